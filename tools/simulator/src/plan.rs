@@ -198,6 +198,16 @@ impl Plan {
         self
     }
 
+    /// Whether at most one fault strikes, at one mount or at the store, and ends well within a write lease.
+    pub(crate) fn has_one_short_fault(&self) -> bool {
+        let mut faults = self.strikes.iter().filter(|strike| strike.fault != Fault::Flood);
+        let is_short = |&Strike { target, fault, duration, .. }: &Strike| {
+            let is_single = !matches!(target, Target::Some | Target::All) || matches!(fault, Fault::StoreDown(_));
+            is_single && duration <= Duration::from_secs(25)
+        };
+        faults.next().is_none_or(is_short) && faults.next().is_none()
+    }
+
     /// Has the mounts sharing one lane, and all working, when the first strike listed comes.
     #[must_use]
     pub fn with_rush(mut self) -> Self {

@@ -31,6 +31,9 @@ const INODE_BYTES: u64 = 200;
 /// The most that the index may add to packs that are half dead, beyond its share for each inode.
 const SLACK_BYTES: u64 = 64 << 10;
 
+/// Why a mount lapses whose lost change has been overtaken.
+pub(crate) const OVERTAKEN: &str = "another mount has used its keys";
+
 /// What happened in a run.
 pub struct Outcome {
     /// Each broken promise, starting with its name. Empty if the run passed.
@@ -40,11 +43,17 @@ pub struct Outcome {
 
 /// Carries out `plan`. The same plan and seed always give the same outcome.
 pub fn run(plan: &Plan, seed: u64) -> Outcome {
-    simulate(plan, seed, async |world| {
+    let mut outcome = simulate(plan, seed, async |world| {
         work_under_faults(world).await;
         end_mounts(world).await;
         audit(world).await;
-    })
+    });
+    let is_needless = |text: &str| text.starts_with("this mount has lapsed") && !text.contains(OVERTAKEN);
+    let lapse = outcome.chronicle.lines.iter().find(|line| is_needless(&line.text));
+    if let Some(line) = lapse.filter(|_| plan.has_one_short_fault()) {
+        outcome.violations.push(format!("lapse: one short fault has cost p{} more than time: {}", line.process, line.text));
+    }
+    outcome
 }
 
 /// Runs `script` in a new world, and judges the history.

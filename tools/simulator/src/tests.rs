@@ -1,7 +1,8 @@
 //! Tests that script each call themselves.
 
-mod absences;
 mod commits;
+mod copies;
+mod double_faults;
 mod fast_log;
 mod forks;
 mod handovers;
@@ -17,21 +18,37 @@ mod slow_stores;
 mod stalls;
 mod standing_aside;
 mod tokens;
-mod witnesses;
 
 use std::sync::Arc;
 
 use tarn_format::{Ino, Kind};
 
 use crate::client::Client;
-use crate::history::{Call, ProcessId};
+use crate::history::{Call, Fact, Name, ProcessId};
 use crate::workload::Role;
 use crate::world::{Node, World};
-use crate::{Outcome, workload};
+use crate::{Outcome, chronicle, workload};
 
 async fn mount(world: &World) -> Client {
     let node = world.add_node(Role::Writer, None);
     world.mount(&node).await.expect("it is alive").expect("it mounts")
+}
+
+/// The first is the steward.
+async fn mounts(world: &World, count: usize) -> Vec<Client> {
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        clients.push(mount(world).await);
+    }
+    clients
+}
+
+fn root(name: &str) -> Name {
+    (Ino::ROOT, name.into())
+}
+
+fn harm(client: &Client) {
+    chronicle::record(client.process.id, Fact::Harmed);
 }
 
 /// Makes an empty file in the root, durably.

@@ -1,7 +1,6 @@
 //! A stall costs time and not the mount: one test for each row of the table in docs/semantics.md.
 
 mod locks;
-mod redos;
 mod waits;
 
 use std::sync::Arc;
@@ -13,18 +12,17 @@ use tarn_fs::{Errno, Result};
 use tarn_store::Urgency;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{assert_sound, make_file, mount};
+use super::{assert_sound, make_file, mount, root};
 use crate::client::{Client, Finish};
-use crate::history::{Call, Data, Edit, Fact, Name};
+use crate::history::{Call, Data, Edit, Fact};
 use crate::machine::network::CutKind;
 use crate::machine::store::Outage;
-use crate::run::{audit, simulate, simulate_for};
+use crate::run::{OVERTAKEN, audit, simulate, simulate_for};
 use crate::workload::Role;
 use crate::world::World;
-use crate::{Fault, Outcome, Plan, chronicle, workload};
+use crate::{Activity, Fault, Outcome, Plan, Strike, Target, chronicle, run, workload};
 
 const EIO: Errno = Errno(libc::EIO);
-const REDONE: &str = "has made again all";
 const STALLS: [Fault; 5] = [
     Fault::Pause,
     Fault::Isolate,
@@ -35,10 +33,6 @@ const STALLS: [Fault; 5] = [
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
-}
-
-fn root(name: &str) -> Name {
-    (Ino::ROOT, name.into())
 }
 
 async fn append(client: &Client, ino: Ino, finish: Finish) -> Result<()> {
@@ -129,7 +123,7 @@ fn a_suspended_mount_resumes_though_everybody_else_has_left() {
         assert!(world.head().await.steward.is_none());
     };
     let (outcome, has_synced) = suspend_after(1, before, meanwhile);
-    assert!(has_synced && outcome.mentions(REDONE) == 1, "{}", outcome.transcript());
+    assert!(has_synced, "{}", outcome.transcript());
 }
 
 /// Its read is held up until its successor has deleted the object. When that comes back, its own
@@ -303,4 +297,35 @@ fn survivors_that_have_all_been_suspended_resume() {
         assert_sound(&outcome);
         assert!(outcome.mentions("resuming after") >= 2, "{}", outcome.transcript());
     }
+}
+
+/// Mounts stall one after another amid random work, on few names or many. Nothing but a lost burst whose keys
+/// were used may lapse one.
+#[test]
+fn random_work_survives_one_stall_after_another() {
+    let (mut voided, mut overtaken) = (0, 0);
+    for seed in 0..200 {
+        let has_bursts = seed % 4 >= 2;
+        let mut plan = Plan { mounts: 3 + seed % 3, rejoins: true, has_bursts, ..Plan::calm() };
+        (plan.workload.names, plan.workload.rest_max_ms) = ([2, 8, 40][seed as usize / 3 % 3], 900);
+        plan.workload.rest = if has_bursts { 0.1 } else { 0.5 };
+        plan.workload.activities.retain(|it| seed % 2 == 0 || *it != Activity::Locked);
+        for turn in 0..3 {
+            plan.strikes.push(Strike {
+                at: Duration::from_millis(1500 + turn * (7000 + seed * 17)),
+                target: if (seed + turn) % 3 == 0 { Target::Steward } else { Target::Member },
+                fault: STALLS[((seed / 2 + turn) % 2) as usize],
+                duration: seconds(3),
+            });
+        }
+        let outcome = run(&plan, seed);
+        assert_sound(&outcome);
+        let lines = outcome.chronicle.lines.iter();
+        for lapse in lines.filter(|line| line.text.starts_with("this mount has lapsed")) {
+            assert!(has_bursts && lapse.text.contains(OVERTAKEN), "{}seed {seed}", outcome.transcript());
+            overtaken += 1;
+        }
+        voided += outcome.mentions("has voided a change");
+    }
+    assert!(voided > 10, "{voided} were voided, and {overtaken} overtaken");
 }

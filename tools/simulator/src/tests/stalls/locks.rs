@@ -3,41 +3,71 @@
 use std::sync::Arc;
 
 use futures::future::join;
-use tokio::time::sleep;
+use tarn_fs::Timing;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{EIO, append, seconds, suspend_after};
 use crate::client::{Client, Finish};
 use crate::history::{Call, Fact};
 use crate::machine::store::Outage;
 use crate::run::simulate;
-use crate::tests::{assert_sound, make_file, mount};
+use crate::tests::{assert_sound, harm, make_file, mount, mounts};
 use crate::world::World;
-use crate::{Plan, chronicle, workload};
+use crate::{Fault, Plan, chronicle, workload};
 
 #[test]
-fn a_lock_is_lost_only_if_another_mount_has_taken_it() {
-    for case in 0..8 {
-        let [is_stored, is_taken, steward_leaves] = [1, 2, 4].map(|bit| case & bit != 0);
-        let before = async |victim: &Client, _: &Client| {
+fn a_stalled_mount_keeps_its_lock_for_its_write_lease_and_no_longer() {
+    for case in 0..16 {
+        let [is_steward, is_stored, steward_leaves, is_long] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let clients = mounts(world, 4).await;
+            let (victim, other) = (&clients[usize::from(!is_steward)], &clients[3]);
             let ino = make_file(victim, "file").await;
             victim.call(Call::Lock(ino, 1)).await.unwrap();
             if is_stored {
                 workload::sync(victim).await.unwrap();
             }
-            ino
-        };
-        let meanwhile = async |world: &Arc<World>, other: &Client, ino| {
-            if is_taken {
+            harm(victim);
+            victim.process.pause();
+            let began = Instant::now();
+            let take = async {
                 other.call(Call::Lock(ino, 2)).await.unwrap();
-                other.call(Call::Unlock(ino, 2)).await.unwrap();
-                workload::sync(other).await.unwrap();
-            }
-            other.call(Call::CollectGarbage).await.unwrap();
-            if steward_leaves {
-                world.leave(&world.node(1).unwrap()).await;
-            }
-        };
-        assert_eq!(suspend_after(1, before, meanwhile).1, !is_taken);
+                began.elapsed()
+            };
+            let stall = async {
+                clients[2].call(Call::CollectGarbage).await.unwrap();
+                if let Some(steward) = world.steward().await.filter(|it| steward_leaves && it.process.id != 4) {
+                    world.leave(&steward).await;
+                }
+                sleep(seconds(if is_long { 45 } else { 25 }) - began.elapsed()).await;
+                victim.process.resume();
+                assert_eq!(workload::sync(victim).await.is_err(), is_long, "case {case}");
+                sleep(seconds(2)).await;
+                let _ = victim.call(Call::Unlock(ino, 1)).await;
+            };
+            let waited = join(take, stall).await.0;
+            let expected = if is_long { Timing::LEASE..seconds(40) } else { seconds(27)..seconds(30) };
+            assert!(expected.contains(&waited), "case {case}: {waited:?}");
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// A closed port may be a daemon that is restarting, so it takes the sentinel's word.
+#[test]
+fn only_a_certain_death_frees_a_lock_at_once() {
+    for (victim, fault) in [0, 1].into_iter().flat_map(|it| [(it, Fault::Kill), (it, Fault::PowerLoss)]) {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let clients = mounts(world, 3).await;
+            let ino = make_file(&clients[victim], "file").await;
+            clients[victim].call(Call::Lock(ino, 1)).await.unwrap();
+            let began = Instant::now();
+            let strike = timeout(seconds(1), world.stall(&clients[victim], fault, seconds(60)));
+            join(strike, clients[2].call(Call::Lock(ino, 2))).await.1.unwrap();
+            let expected = if fault == Fault::Kill { seconds(0)..seconds(4) } else { Timing::LEASE..seconds(40) };
+            assert!(expected.contains(&began.elapsed()), "{fault:?} of {victim}: {:?}", began.elapsed());
+        });
+        assert_sound(&outcome);
     }
 }
 
@@ -59,7 +89,8 @@ fn a_lock_that_had_been_given_up_is_no_loss() {
 #[test]
 fn an_unmount_fails_if_a_lapse_has_taken_an_unlock() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
-        let (other, victim) = (mount(world).await, mount(world).await);
+        // A lone mount's change has no second copy.
+        let victim = mount(world).await;
         let ino = make_file(&victim, "file").await;
         let file = victim.open(ino, false).await.unwrap();
         victim.call(Call::Lock(ino, 1)).await.unwrap();
@@ -67,7 +98,7 @@ fn an_unmount_fails_if_a_lapse_has_taken_an_unlock() {
         victim.call(Call::Unlock(ino, 1)).await.unwrap();
         chronicle::record(victim.process.id, Fact::Harmed);
         victim.process.pause();
-        other.call(Call::Lock(ino, 2)).await.unwrap();
+        mount(world).await.call(Call::Lock(ino, 2)).await.unwrap();
         sleep(seconds(60)).await;
         victim.process.resume();
         sleep(seconds(5)).await;
@@ -79,27 +110,43 @@ fn an_unmount_fails_if_a_lapse_has_taken_an_unlock() {
     assert_sound(&outcome);
 }
 
-/// The taker is suspended before it has stored that it took the lock, so the holder finds it intact.
+/// The taker is suspended as soon as it has the lock, and the old holder is back first.
 #[test]
 fn two_suspended_mounts_do_not_both_keep_a_lock() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
-        let mut clients = Vec::new();
-        for _ in 0..5 {
-            clients.push(mount(world).await);
-        }
-        let [steward, holder, taker, ..] = &clients[..] else { unreachable!() };
+        let [steward, holder, taker, ..] = &mounts(world, 5).await[..] else { unreachable!() };
         let ino = make_file(holder, "file").await;
         holder.call(Call::Lock(ino, 1)).await.unwrap();
         workload::sync(holder).await.unwrap();
-        [holder, taker].iter().for_each(|it| chronicle::record(it.process.id, Fact::Harmed));
+        [holder, taker].into_iter().for_each(harm);
         holder.process.pause();
         taker.call(Call::Lock(ino, 2)).await.unwrap();
         taker.process.pause();
         holder.process.resume();
-        workload::sync(holder).await.unwrap();
-        taker.process.resume();
-        assert_eq!(workload::sync(taker).await, Err(EIO));
+        assert_eq!(workload::sync(holder).await, Err(EIO));
         append(steward, ino, Finish::Close).await.unwrap();
+        taker.process.resume();
+        workload::sync(taker).await.unwrap();
+    });
+    assert_sound(&outcome);
+}
+
+/// The steward gives the stalled mount up, and dies as soon as it has used the lock.
+#[test]
+fn a_mount_whose_lock_was_used_is_not_taken_back_by_the_next_steward() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim) = (mount(world).await, mount(world).await);
+        let ino = make_file(&steward, "file").await;
+        victim.call(Call::Lock(ino, 1)).await.unwrap();
+        harm(&steward);
+        world.isolate(&victim);
+        steward.call(Call::Lock(ino, 2)).await.unwrap();
+        steward.call(Call::Unlock(ino, 2)).await.unwrap();
+        workload::sync(&steward).await.unwrap();
+        world.crash(&steward);
+        world.reconnect(&victim);
+        workload::sync(&victim).await.unwrap_err();
+        sleep(seconds(2)).await;
     });
     assert_sound(&outcome);
 }

@@ -7,7 +7,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{RenameMode, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{REDONE, STALLS, append, root, seconds};
+use super::{STALLS, append, root, seconds};
 use crate::client::{Client, Finish};
 use crate::history::{Call, Fact};
 use crate::machine::network::CutKind;
@@ -19,7 +19,7 @@ use crate::{Activity, Ending, Fault, Outcome, Plan, chronicle, run, workload};
 /// Every mount builds in one directory, with a log open and a lock held, and one of them stalls.
 #[test]
 fn a_stall_within_the_lease_costs_its_mount_only_time_and_the_others_hardly_that() {
-    let mut redone = 0;
+    let mut resumed = 0;
     for (seed, fault) in (0..24).flat_map(|seed| STALLS.map(|fault| (seed, fault))) {
         let length = seconds([3, 5, 10, 27][seed as usize / 2 % 4]);
         let victim = seed as usize % 2;
@@ -44,9 +44,9 @@ fn a_stall_within_the_lease_costs_its_mount_only_time_and_the_others_hardly_that
         let wait = outcome.longest_wait(|other| other == process);
         assert!(wait <= length + seconds(3), "{context}: it waited {wait:?}");
         assert_eq!(outcome.mentions("has lapsed"), 0, "{context}");
-        redone += outcome.mentions(REDONE);
+        resumed += outcome.mentions("resuming after");
     }
-    assert!(redone > 20, "{redone}");
+    assert!(resumed > 20, "{resumed}");
 }
 
 async fn build(client: &Client, until: Instant) -> Result<()> {
@@ -109,7 +109,7 @@ impl Outcome {
     /// How long each call of the `chosen` processes took, shortest first.
     fn waits(&self, chosen: impl Fn(usize) -> bool) -> Vec<Duration> {
         let waits = self.chronicle.history.iter().filter_map(|event| match &event.fact {
-            Fact::Returned(call) if chosen(event.process) => Some(event.at - call.began.1),
+            Fact::Returned(call) if chosen(event.process) => Some(call.ended?.1 - call.began.1),
             _ => None,
         });
         let mut waits: Vec<_> = waits.collect();
