@@ -1,5 +1,5 @@
-"""A stalled mount has made new trees in the places of links, and of trees that it moved aside. Its files there are dated afresh
-if another mount has read their namesakes meanwhile. The others keep their times, as does a file that was only moved across.
+"""A stalled mount has made new trees in the places of links, and of trees that it moved aside. Another mount reads the new
+files meanwhile, and never their old namesakes. So they all keep their times.
 """
 import os
 import shutil
@@ -32,15 +32,11 @@ def run(rig):
     times = {file: file.stat().st_mtime_ns for tree in TREES for file in (editor / tree / "inner").iterdir()}
     rig.pause("editor")
     for tree in TREES:
-        assert (reader / tree / "inner/read").read_text() == "1", "the changes were stored"
+        rig.expect((reader / tree / "inner/read").read_text() == "2", f"another mount read the old file in {tree}")
     (reader / "moved/inner/kept").read_text()
     (reader / "built").write_text("")
     may_store.set()
     rig.resume("editor")
     os.fsync(os.open(editor, os.O_RDONLY))
     for file, before in times.items():
-        after = file.stat().st_mtime_ns
-        if file.name == "read":
-            rig.expect(after > (reader / "built").stat().st_mtime_ns, f"{file.relative_to(editor)} looks older than what was built")
-        else:
-            rig.expect(after == before, f"{file.relative_to(editor)} was dated afresh")
+        rig.expect(file.stat().st_mtime_ns == before, f"{file.relative_to(editor)} was dated afresh")

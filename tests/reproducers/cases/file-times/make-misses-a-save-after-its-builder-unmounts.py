@@ -1,4 +1,4 @@
-"""A save that a stalled mount makes again is newer than what was built from the old bytes meanwhile, though the builder has unmounted."""
+"""`make` ends up with a save whose mount stalled in its close, though another mount built meanwhile and has unmounted."""
 import os
 import subprocess
 import threading
@@ -23,9 +23,8 @@ def run(rig):
     closing.start()
     is_storing.wait()
     rig.pause("editor")
-    # The builder must write nothing after its read, since that would report it.
     read = (builder / "in").read_text()
-    assert read == "old", "the save was stored before the pause"
+    rig.expect(read == "new", "another mount read the old bytes, after the commit had been sent to its keeper")
     rig.umount("builder")
     (steward / "Makefile").write_text("out: in\n\tcp $< $@\n")
     (steward / "out").write_text(read)

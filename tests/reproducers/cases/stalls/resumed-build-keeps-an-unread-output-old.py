@@ -18,7 +18,7 @@ def run(rig):
     may_store.clear()
     subprocess.run(["make", "-rsC", builder], check=True)
     rig.pause("builder")
-    assert (editor / "first.out").read_text() == "0", "the build was stored"
+    rig.expect((editor / "first.out").read_text() == "1", "another mount does not see the build")
     (editor / "second.in").write_text("2")
     may_store.set()
     rig.resume("builder")

@@ -1,6 +1,6 @@
-"""A change that is made again after a stall moves a file's time only if that came from the clock, and the old bytes were read meanwhile.
+"""A stall moves no file's time, and no mount reads a file's old bytes during it.
 
-Several files are saved in several ways, and their mount stalls before it has stored that. Another mount reads all the old files but one.
+Several files are saved in several ways, and their mount stalls before it has stored that. Another mount reads all the files but one.
 With deferred closes such a rename returns before it is stored.
 """
 import os
@@ -35,15 +35,12 @@ def run(rig):
     first = {name: (source / name).stat().st_mtime_ns for name in (*names, "backup~")}
     rig.pause("editor")
     for name in set(names) - {"unread"}:
-        assert (reader / "src" / name).read_text() == "old"
-    read_at = time.time_ns()
+        expected = "old" if name == "touched" else "new"
+        rig.expect((reader / "src" / name).read_text() == expected, f"{name}: another mount read the old file")
     may_store.set()
     rig.resume("editor")
     (editor / "afterwards").write_text("It has not lapsed.")
 
     for name, before in first.items():
         after = (reader / "src" / name).stat().st_mtime_ns
-        if name in ("chosen", "unread", "backup~"):
-            rig.expect(after == before, f"{name}: its time has moved")
-        else:
-            rig.expect(after > read_at, f"{name}: it looks older than what was built from the old bytes")
+        rig.expect(after == before, f"{name}: its time has moved")

@@ -22,7 +22,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             // A crash may undo a bare rename, and so let another win.
             let rival = rival.filter(|rival| {
                 (rival.saved && operation.saved)
-                    || !case.timeline.is_disturbed(rival.start, operation.end.max(rival.end))
+                    || !case.timeline.may_have_lost(rival.start, operation.end.max(rival.end))
             });
             verdict.check(&[Promise::Exclusive], rival.is_none(), || {
                 format!("two winners\n{}\n{operation}", rival.unwrap_or(operation))

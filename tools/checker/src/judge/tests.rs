@@ -285,6 +285,30 @@ fn a_stall_without_conflicts_excuses_no_error() {
 }
 
 #[test]
+fn a_short_pause_of_one_mount_undoes_nothing_that_has_returned() {
+    assert_breaks(&[Visible], |story, wrong| {
+        let old = story.done(0, "f", REPLACE);
+        story.seconds += 10;
+        story.done(0, "f", REPLACE);
+        story.fault(FaultKind::Pause, 0, 20);
+        if !wrong {
+            story.rewind(21);
+            story.fault(FaultKind::Pause, 1, 20);
+        }
+        story.seconds += 10;
+        story.read(2, "f", &[whole(old)]);
+    });
+}
+
+#[test]
+fn a_short_pause_of_one_mount_does_not_lapse_it() {
+    assert_breaks(&[Undisturbed], |story, wrong| {
+        story.fault(if wrong { FaultKind::Pause } else { FaultKind::Cut }, 0, 20);
+        story.failed(0, "probe", Action::Probe);
+    });
+}
+
+#[test]
 fn nothing_is_confirmed_while_the_store_is_down() {
     assert_breaks(&[NoDivergence], |story, wrong| {
         story.fault(FaultKind::Outage, 0, 10);

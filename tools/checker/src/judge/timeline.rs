@@ -7,8 +7,12 @@ use crate::history::{Action, Fault, FaultKind, History, Operation, SECOND, SURVE
 const LAPSING_PAUSE: Time = 39 * SECOND;
 /// A 1 s pause, plus that error. A writer is not suspended for that.
 const HARMLESS_PAUSE: Time = 3 * SECOND / 2;
+/// A pause up to this long is well within a write lease.
+const SHORT_PAUSE: Time = 28 * SECOND;
 /// 10 s without the store, plus that error. Calls wait that long, and do not fail.
 const SURVIVABLE_OUTAGE: Time = 11 * SECOND;
+/// How long a mount may take to resume after a pause.
+const RESUMING: Time = 3 * SECOND;
 
 pub(super) struct Timeline<'a> {
     history: &'a History,
@@ -22,17 +26,39 @@ impl<'a> Timeline<'a> {
         Self { history, faults: faults.collect() }
     }
 
-    /// Whether a change that was never synced could have been lost in this interval. A fault on
-    /// any node counts, since the caller cannot know which mount held the change.
+    /// Whether any fault touches this interval.
     pub(super) fn is_disturbed(&self, from: Time, until: Time) -> bool {
         self.faults.iter().any(|fault| fault.touches(from, until))
+    }
+
+    /// Whether a change that was never synced could have been lost in this interval. A fault on
+    /// any node counts, since the caller cannot know which mount held the change.
+    pub(super) fn may_have_lost(&self, from: Time, until: Time) -> bool {
+        self.faults.iter().any(|fault| fault.touches(from, until) && !self.costs_only_time(fault))
+    }
+
+    /// Whether it is a short pause of one mount, with no other fault near it. All that the mount has
+    /// returned is then on its way to another writer, if there is one.
+    fn costs_only_time(&self, fault: &Fault) -> bool {
+        let is_near = |other: &&&Fault| other.touches(fault.began, fault.ended + RESUMING);
+        let writers = self.history.sessions.iter().filter(|(session, it)| {
+            session.node != SURVEYOR
+                && !it.mode.read_only
+                && !it.mode.read_only_keys
+                && (it.mounted..it.last_seen).contains(&fault.began)
+        });
+        fault.kind == FaultKind::Pause
+            && fault.nodes.len() == 1
+            && fault.ended - fault.began <= SHORT_PAUSE
+            && self.faults.iter().filter(is_near).count() == 1
+            && writers.count() > 1
     }
 
     /// Whether the observer must see the change, or what came after it.
     pub(super) fn is_owed(&self, change: &Operation, observer: &Operation) -> bool {
         change.succeeded()
             && change.end < observer.start
-            && (change.is_owed_at(observer.start) || !self.is_disturbed(change.start, observer.end))
+            && (change.is_owed_at(observer.start) || !self.may_have_lost(change.start, observer.end))
     }
 
     pub(super) fn excuses_failure(&self, failed: &Operation) -> bool {
@@ -50,6 +76,8 @@ impl<'a> Timeline<'a> {
                     false
                 }
                 FaultKind::Stall => false,
+                // A file whose staged bytes were overwritten may fail. Nobody else writes the probe's.
+                FaultKind::Pause if failed.action == Action::Probe && self.costs_only_time(fault) => false,
                 // However long it is, it costs no mount anything once it is over.
                 FaultKind::Outage | FaultKind::HeadOutage => {
                     fault.touches(failed.start, failed.end)
