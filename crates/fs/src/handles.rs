@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tarn_coordination::{Right, Unavailable, Use};
-use tarn_format::{Ino, Key, Kind, Part};
+use tarn_coordination::{Right, Unavailable};
+use tarn_format::{Ino, Key, Part};
 
 use crate::batches::Batches;
 use crate::commit::Commits;
@@ -13,11 +13,12 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::inode::{Stat, require_file};
 use crate::locks::FileLocks;
+use crate::names::Made;
 use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
-use crate::{Errno, Handle, Result, orphans, uses};
+use crate::{Errno, Handle, Result, orphans};
 
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
@@ -59,40 +60,22 @@ impl Handles {
     pub async fn open(&self, ino: Ino, mode: OpenMode) -> Result<(Handle, Stat)> {
         let writes = mode.write || mode.truncate;
         require(!(writes && self.context.options.read_only), libc::EROFS)?;
+        let slot = self.context.open.take_slot()?;
         let in_use = self.context.mount.keep(ino).ok_or(Errno(libc::ESTALE))?;
-        let mut is_anybody_absent = false;
         let opened = self.context.inspect(|transaction| {
             let stat = self.context.stat_in(transaction, ino)?;
             if !writes {
-                // The kernel may have the bytes already, and then sends no read.
-                if stat.attributes.kind == Kind::File {
-                    transaction.note_use(ino, Use::Read);
-                }
-                return Ok((stat, (transaction.life(), transaction.suspensions()), None));
+                return Ok((stat, transaction.life(), None));
             }
             require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
             require_file(&stat.attributes)?;
-            transaction.note_use(ino, Use::Write);
-            is_anybody_absent = transaction.is_anybody_absent();
-            if let Some(directory) = self.rebuildable.directory_of(ino) {
-                uses::note_write_in(transaction, directory)?;
-            }
-            Ok((
-                stat,
-                (transaction.life(), transaction.suspensions()),
-                Some(transaction.confirm_with_stake()?),
-            ))
+            Ok((stat, transaction.life(), Some(transaction.confirm_with_stake()?)))
         });
-        let (mut stat, (life, suspensions), stake) = opened.await?;
+        let (mut stat, life, stake) = opened.await?;
         if stat.attributes.links == 0 {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
-        } else if is_anybody_absent {
-            Box::pin(uses::confirm_open(&self.context, ino, suspensions)).await?;
         }
-        let handle = self.context.open.insert(&stat, life, stake, in_use)?;
-        if let Some(directory) = self.rebuildable.directory_of(ino) {
-            *self.context.open.handle(handle)?.file.found_in.lock() = Some(directory);
-        }
+        let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
         if mode.truncate {
             self.writes
                 .begin_rewrite(handle)
@@ -103,6 +86,28 @@ impl Handles {
             self.context.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes, now);
         }
         Ok((handle, stat))
+    }
+
+    /// Opens a file that has just been made. No outage can fail that, which would leave an empty file behind.
+    pub async fn open_made(&self, made: Made, mode: OpenMode) -> Result<(Handle, Stat)> {
+        let Made { stat, slot, life, stake } = made;
+        let (ino, stake) = (stat.ino, mode.write.then_some(stake));
+        let in_use = self.context.mount.keep(ino).ok_or(Errno(libc::ESTALE))?;
+        // Another mount may have written to it already, and alerts are heeded only for open files.
+        let latest = self.context.inspect(|transaction| self.context.stat_in(transaction, ino));
+        let stat = latest.await.unwrap_or(stat);
+        let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
+        Ok((handle, stat))
+    }
+
+    /// Whether no program has anything open.
+    pub fn is_idle(&self) -> bool {
+        self.context.open.is_idle()
+    }
+
+    /// The same, and if so, every later open fails.
+    pub fn close_if_idle(&self) -> bool {
+        self.context.open.close_if_idle()
     }
 
     /// Notes that `handle` was opened with `O_TRUNC`, even if it made its file and so truncated nothing.
@@ -190,15 +195,10 @@ impl Handles {
         self.unless_deferred(ino, async { Ok(self.context.mount.store_changes().await?) }).await
     }
 
-    /// The next best thing to [`Self::store_as_close_would`], in the time of a round trip to the steward.
-    pub async fn entrust_changes(&self) {
-        self.context.mount.entrust_changes().await;
-    }
-
     /// Waits until the inode would survive a crash, as this mount has shown it and where it has.
     async fn await_saved(&self, open: &OpenHandle) -> Result<()> {
         let mount = &self.context.mount;
-        let settle = || mount.settle_as_shown(open.opening());
+        let settle = || mount.settle_with_path(open.file.ino);
         let settled = match settle().await {
             // A lapse ends every wait, whatever it has taken. Another look shows whether this file has lost anything.
             Err(Unavailable::Lapsed) if !open.may_have_written() => Box::pin(settle()).await,

@@ -25,7 +25,6 @@ mod handover;
 mod inode;
 mod limits;
 mod locks;
-mod lookups;
 mod losses;
 mod names;
 mod open;
@@ -42,8 +41,8 @@ mod spilled;
 mod staged;
 mod streams;
 mod usage;
-mod uses;
 mod watch;
+mod wholesale;
 mod write;
 mod xattr;
 
@@ -53,8 +52,8 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Feed, Leases, MountError, MountState, Mounted, Reservation, Setup,
-    Suspension, Tenure, Timing, Vitals, VolumeStatus,
+    Alert, Alerts, Began, CallerId, Executor, Feed, Leases, MountError, MountState, Mounted, Setup,
+    Suspension, Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted,
 };
 use tarn_format::Totals;
 use tarn_host::Task;
@@ -69,9 +68,8 @@ pub use handles::{Handles, OpenMode};
 pub use handover::BetweenCalls;
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
-pub use lookups::CallerId;
-pub use names::rename::{RenameMode, Renamed};
-pub use names::{Listed, Names, NewNode};
+pub use names::rename::RenameMode;
+pub use names::{Listed, Made, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
@@ -182,6 +180,11 @@ impl Filesystem {
 
     /// Commits everything, gives back the leases and stops. EIO if something could not be saved.
     pub async fn unmount(&self) -> Result<()> {
+        // As one call, so that in an outage the files do not each wait for a deadline of their own.
+        self.begin_waiting().run(self.commit_all_and_leave()).await
+    }
+
+    async fn commit_all_and_leave(&self) -> Result<()> {
         self.context.mount.begin_unmounting();
         let mut committed = Ok(());
         for file in self.context.open.files() {
@@ -229,6 +232,11 @@ impl Filesystem {
     /// The start of a call that arrives now.
     pub fn begin_waiting(&self) -> Began {
         Began::At(self.context.host.now())
+    }
+
+    /// See [`Mount::leave_will_with`].
+    pub fn leave_will_with(&self, executor: Executor) {
+        self.context.mount.leave_will_with(executor);
     }
 
     /// Whether a call that has just failed may have done so for want of the steward or the store.

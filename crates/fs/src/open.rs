@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, InUse, Life, Opening, Stake};
+use tarn_coordination::{Generation, InUse, Life, Stake};
 use tarn_format::{Attributes, Ino, Kind};
 
 use crate::errno::require;
@@ -19,8 +19,6 @@ use crate::{Errno, Handle, Result, Stat};
 /// What all of this mount's handles on one inode share.
 pub(crate) struct OpenFile {
     pub(crate) ino: Ino,
-    /// The directory in which it was found for its latest open, if that is known.
-    pub(crate) found_in: Mutex<Option<Ino>>,
     /// Read and committed inside transactions, so that no reader sees a write twice or not at all.
     /// Whoever holds it must not use [`OpenFiles`], whose lock comes first.
     pub(crate) staged: Mutex<Staged>,
@@ -28,8 +26,8 @@ pub(crate) struct OpenFile {
     pub(crate) turn: tokio::sync::Mutex<()>,
     /// Counts from 1, and rises whenever the staged writes are committed or discarded.
     pub(crate) round: AtomicU64,
-    /// The last round in which anything was written, and the oldest handle that wrote in it.
-    first_writer: Mutex<Option<(u64, Opening)>>,
+    /// Rises with each step of a commit that takes several.
+    pub(crate) progress: AtomicU64,
     /// How often the kernel has filled pages of the file.
     pub(crate) page_fills: AtomicU64,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
@@ -73,7 +71,13 @@ pub(crate) struct OpenHandle {
     pub(crate) whole_in: Mutex<Option<Generation>>,
     /// Present if it is open for writing.
     stake: Option<Stake>,
-    in_use: InUse,
+    _in_use: InUse,
+    _slot: Slot,
+}
+
+/// A place in the table of handles. A create takes it first, so that it cannot fail once it has made its name.
+pub(crate) struct Slot {
+    _counted: Arc<()>,
 }
 
 #[derive(Default)]
@@ -88,6 +92,10 @@ struct Tables {
     /// With the handles on each.
     files: BTreeMap<Ino, (Arc<OpenFile>, BTreeSet<Handle>)>,
     handles_issued: u64,
+    /// Each [`Slot`] has a reference.
+    slots: Arc<()>,
+    /// Whether the mount is ending, and so gives out no more slots.
+    is_closed: bool,
 }
 
 impl Seen {
@@ -111,28 +119,20 @@ impl OpenFile {
         self.rewriter.lock().take_if(|_| staged.data_bytes() == 0);
     }
 
+    pub(crate) fn note_progress(&self) {
+        self.progress.fetch_add(1, Ordering::Relaxed);
+    }
+
     pub(crate) fn note_write_back(&self) {
         let round = self.round.load(Ordering::Relaxed);
         *self.written_back.lock() = Some((round, self.page_fills.load(Ordering::Relaxed)));
-    }
-
-    /// The oldest handle through which any of the staged writes came.
-    pub(crate) fn oldest_writer(&self) -> Option<Opening> {
-        let (round, oldest) = (*self.first_writer.lock())?;
-        (round == self.round.load(Ordering::Relaxed)).then_some(oldest)
     }
 }
 
 impl OpenHandle {
     pub(crate) fn note_write(&self) {
-        let oldest = self.file.oldest_writer().unwrap_or(self.opening()).min(self.opening());
         let round = self.file.round.load(Ordering::Relaxed);
-        *self.file.first_writer.lock() = Some((round, oldest));
         self.wrote_in.store(round, Ordering::Relaxed);
-    }
-
-    pub(crate) fn opening(&self) -> Opening {
-        self.in_use.opening()
     }
 
     pub(crate) fn is_writable(&self) -> bool {
@@ -165,6 +165,15 @@ impl OpenHandle {
 }
 
 impl Tables {
+    fn slots_taken(&self) -> usize {
+        Arc::strong_count(&self.slots) - 1
+    }
+
+    fn is_idle(&self) -> bool {
+        let finished = self.handles.values().filter(|it| it.is_finished.load(Ordering::Relaxed));
+        self.slots_taken() == finished.count()
+    }
+
     /// Writers of different lives never share a file: the kernel would mix their mapped pages, and
     /// send the lost writes again through the new handle.
     fn prepare_to_write(&self, ino: Ino, life: Life) -> Result<()> {
@@ -180,26 +189,44 @@ impl Tables {
 }
 
 impl OpenFiles {
+    pub(crate) fn take_slot(&self) -> Result<Slot> {
+        let tables = self.tables.lock();
+        require(!tables.is_closed, libc::ENOTCONN)?;
+        require(tables.slots_taken() < HANDLES_MAX, libc::ENFILE)?;
+        Ok(Slot { _counted: tables.slots.clone() })
+    }
+
+    /// Whether no program has or is opening a handle.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.tables.lock().is_idle()
+    }
+
+    /// The same, and if so, none can be opened from now on.
+    pub(crate) fn close_if_idle(&self) -> bool {
+        let mut tables = self.tables.lock();
+        tables.is_closed |= tables.is_idle();
+        tables.is_closed
+    }
+
     pub(crate) fn insert(
         &self,
+        slot: Slot,
         stat: &Stat,
         life: Life,
         stake: Option<Stake>,
         in_use: InUse,
     ) -> Result<Handle> {
         let (ino, mut tables) = (stat.ino, self.tables.lock());
-        require(tables.handles.len() < HANDLES_MAX, libc::ENFILE)?;
         if stake.is_some() {
             tables.prepare_to_write(ino, life)?;
         }
         let new_file = || {
             Arc::new(OpenFile {
                 ino,
-                found_in: Mutex::default(),
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),
-                first_writer: Mutex::default(),
+                progress: AtomicU64::new(0),
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
                 seen: Mutex::new(Seen::of(&stat.attributes)),
@@ -227,7 +254,8 @@ impl OpenFiles {
             stream: Mutex::default(),
             whole_in: Mutex::default(),
             stake,
-            in_use,
+            _in_use: in_use,
+            _slot: slot,
         };
         tables.handles.insert(handle, Arc::new(open));
         Ok(handle)

@@ -20,14 +20,14 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tarn_coordination::{Incomplete, Transaction};
-use tarn_format::{Accounts, Attributes, Ino, Key, Quota, QuotaKey, Reservation};
+use tarn_format::{Accounts, Attributes, Ino, Key, Quota, QuotaKey};
 use tokio::sync::Notify;
 
 pub(crate) use self::charges::Account;
 use self::charges::{growth_after, is_over_data};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::{NamelessFiles, OutlastReleases};
-use self::reservations::charge_of;
+use self::reservations::{Told, charge_of};
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
@@ -49,7 +49,20 @@ pub struct Space {
 pub(crate) struct Settlement {
     new: Attributes,
     charge: u64,
-    reservation: Option<Reservation>,
+    reservation: Option<Told>,
+    _tallied: Tallied,
+}
+
+/// The part of a charge that a commit in flight has tallied, and that must not count twice until that returns.
+struct Tallied {
+    bytes: u64,
+    total: Arc<AtomicU64>,
+}
+
+impl Drop for Tallied {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 /// The volume's quota, and what this mount's open files add to its use.
@@ -58,26 +71,32 @@ pub struct Quotas {
     this: Weak<Self>,
     /// The sum of the open files' [`Account`]s.
     charges: Arc<AtomicU64>,
+    /// The sum of the [`Tallied`].
+    tallied: Arc<AtomicU64>,
     nameless: Mutex<NamelessFiles>,
     /// Told when one is added to those.
     has_nameless: Notify,
     outlast_releases: OnceLock<OutlastReleases>,
     /// What this mount last told the others.
-    reserved: Mutex<Option<Reservation>>,
+    reserved: Mutex<Told>,
+    reservations_made: AtomicU64,
     is_trim_due: AtomicBool,
 }
 
 impl Quotas {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
-        let (charges, nameless, reserved, is_trim_due) = Default::default();
+        let (charges, tallied, nameless, reserved, reservations_made, is_trim_due) =
+            Default::default();
         Arc::new_cyclic(|this| Self {
             context,
             this: this.clone(),
             charges,
+            tallied,
             nameless,
             has_nameless: Notify::new(),
             outlast_releases: OnceLock::new(),
             reserved,
+            reservations_made,
             is_trim_due,
         })
     }
@@ -134,7 +153,7 @@ impl Quotas {
 
     /// This mount's, in all.
     fn charge(&self) -> u64 {
-        self.charges.load(Relaxed)
+        self.charges.load(Relaxed).saturating_sub(self.tallied.load(Relaxed))
     }
 
     /// Fails if the volume has all the inodes that it may.
@@ -231,11 +250,17 @@ impl Quotas {
         (old, new): (Attributes, Attributes),
     ) -> Result<Option<Settlement>> {
         let account = file.account.lock();
+        let tally = |left: u64| {
+            let bytes = account.charge().saturating_sub(left);
+            self.tallied.fetch_add(bytes, Relaxed);
+            Tallied { bytes, total: self.tallied.clone() }
+        };
         let Some(quota) = usage::quota(transaction)? else {
-            return Ok((account.charge() > 0).then_some(Settlement {
+            return Ok((account.charge() > 0).then(|| Settlement {
                 new,
                 charge: 0,
                 reservation: None,
+                _tallied: tally(0),
             }));
         };
         let unused = (old.allocated + account.charge()).saturating_sub(new.allocated);
@@ -243,21 +268,19 @@ impl Quotas {
         let is_over = |space: Space| !quota.allows_bytes(space.bytes);
         let keeps_room = is_rewritten && self.count_in(transaction)?.is_some_and(is_over);
         let charge = if keeps_room { unused } else { 0 };
-        let total = self.charge() - account.charge() + charge;
+        let total = self.charge().saturating_sub(account.charge()) + charge;
         // What this commit tallies must not count as reserved too, even for a moment.
         let has_shrunk = charge < account.charge() && total < self.reserved_charge();
         let reservation = (has_shrunk || self.has_grown(quota, total))
-            .then(|| Self::put_reservation(transaction, total));
-        Ok(Some(Settlement { new, charge, reservation }))
+            .then(|| self.put_reservation(transaction, total));
+        Ok(Some(Settlement { new, charge, reservation, _tallied: tally(charge) }))
     }
 
     /// Notes that the commit has been made.
     pub(crate) fn note_commit(&self, file: &OpenFile, settlement: Settlement) {
-        let Settlement { new, charge, reservation } = settlement;
+        let Settlement { new, charge, reservation, _tallied } = settlement;
         file.account.lock().set_charge(&self.charges, charge);
-        if reservation.is_some() {
-            *self.reserved.lock() = reservation;
-        }
+        reservation.inspect(|told| self.note_told(*told));
         if new.links == 0 {
             self.count_while_open(file, new.allocated);
         }
@@ -273,7 +296,7 @@ impl Quotas {
         let charged = self.context.mount.glimpse(|transaction| {
             let Some(quota) = usage::quota(transaction)? else { return Ok(None) };
             // What was reserved under an id that this mount has lost is void.
-            self.reserved.lock().take_if(|it| it.writer != transaction.writer());
+            self.reserved.lock().void_unless_by(transaction.writer());
             let committed = transaction.glimpse(&Key::first_of(ino))?;
             Ok(committed.map(|committed| charge(transaction, &committed).map(|()| quota)))
         });

@@ -88,6 +88,11 @@ impl Mount {
         Ok(Self { device, attachment, sentinel, is_read_only: options.read_only })
     }
 
+    /// A file in memory, which the sentinel hands back to this program after the daemon's death.
+    pub fn will(&self) -> io::Result<File> {
+        self.sentinel.will.try_clone()
+    }
+
     /// How the kernel lists this mount.
     pub fn entry(&self) -> &MountEntry {
         &self.attachment.entry

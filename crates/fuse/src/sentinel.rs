@@ -6,12 +6,13 @@
 //!
 //! After that death it also ends the connection. One of the daemon's threads may be inside a notification,
 //! waiting for a kernel lock whose holder is waiting for a reply. That thread cannot be killed and keeps the
-//! connection open, so both would wait for ever.
+//! connection open, so both would wait for ever. Last, it tells the other mounts, which then free the daemon's locks.
 
 mod list;
 mod sweep;
 mod watch;
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
@@ -19,6 +20,7 @@ use std::process::{self, Command, Stdio};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::setsid;
 use rustix::time::{
@@ -44,6 +46,8 @@ pub(crate) struct Sentinel {
     /// `None` for a volume that never changes, whose pages are good for ever.
     list: Option<Mutex<List>>,
     timer: OwnedFd,
+    /// What the program will need in order to tell the other mounts.
+    pub(crate) will: File,
     /// When the timer goes off, as time since boot. Zero means never.
     alarm: Mutex<Duration>,
 }
@@ -53,7 +57,8 @@ impl Sentinel {
         let list = may_change.then(List::new).transpose()?.map(Mutex::new);
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
         let timer = timerfd_create(TimerfdClockId::Boottime, flags)?;
-        Ok(Self { list, timer, alarm: Mutex::default() })
+        let will = memfd_create("will", MemfdFlags::CLOEXEC)?.into();
+        Ok(Self { list, timer, will, alarm: Mutex::default() })
     }
 
     /// Starts the process, which is this program again. Call this on the main thread, since the sentinel acts
@@ -62,7 +67,8 @@ impl Sentinel {
     /// It gets `device` only if it can abort the connection, since it would otherwise keep that open.
     pub(crate) fn post(&self, entry: &MountEntry, device: BorrowedFd<'_>) -> io::Result<()> {
         let list = self.list.as_ref().map(|list| list.lock().as_raw_fd());
-        let shared = Vec::from_iter([self.timer.as_raw_fd()].into_iter().chain(list));
+        let shared =
+            Vec::from_iter([self.timer.as_raw_fd(), self.will.as_raw_fd()].into_iter().chain(list));
         let mut command = Command::new("/proc/self/exe");
         command.arg0(NAME).arg(process::id().to_string()).env_clear();
         command.args(shared.iter().map(ToString::to_string));

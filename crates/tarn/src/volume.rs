@@ -49,7 +49,7 @@ pub(crate) struct Volume {
     pub(crate) host: HostRef,
     pub(crate) store: Store,
     pub(crate) is_snapshot: bool,
-    url: String,
+    pub(crate) url: String,
     endpoint: String,
 }
 

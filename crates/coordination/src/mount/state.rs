@@ -10,15 +10,17 @@ use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
 use tarn_host::{Moment, Task};
 use tokio::sync::{mpsc, oneshot};
 
+use super::bursts::Bursts;
+use super::deputy::Kept;
 use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
 use super::losses::Loss;
 use super::session::Session;
-use super::uses::Uses;
 use super::view::View;
 use super::writer::{Life, Writer};
 use crate::MountError;
+use crate::keeper::Deputy;
 use crate::message::{Roster, ToSteward};
 use crate::timing::drift_over;
 
@@ -40,9 +42,15 @@ pub(super) struct State {
     /// The last revision of that steward's head to have been read, and when the read leases that it allows end.
     pub(super) read_leases_end: Option<(u64, Moment)>,
     pub(super) roster: Roster,
-    /// Set while mounts that the roster cannot list may have pages of the files before this one.
-    pub(super) first_new_file: Option<Ino>,
-    pub(super) uses: Uses,
+    /// Set while mounts that the roster cannot list may have pages of files older than this writer.
+    pub(super) first_new_writer: Option<WriterId>,
+    /// Set by the steward that this mount last started.
+    pub(super) deputy: Deputy,
+    /// What this mount keeps as a deputy itself.
+    pub(super) kept: Kept,
+    pub(super) bursts: Bursts,
+    /// The writers that will never be back, for as long as a steward may still list them.
+    pub(super) dead: BTreeSet<WriterId>,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
 
@@ -109,8 +117,11 @@ impl State {
             read_lease_max: None,
             read_leases_end: None,
             roster: Roster::default(),
-            first_new_file: None,
-            uses: Uses::default(),
+            first_new_writer: None,
+            deputy: Deputy::default(),
+            kept: Kept::default(),
+            bursts: Bursts::default(),
+            dead: BTreeSet::new(),
             shares_lane: false,
             changed_at: None,
             lapse: None,
@@ -168,17 +179,8 @@ impl State {
     }
 
     /// Whether this mount may answer from what it knows.
-    pub(super) fn is_valid(&self) -> bool {
-        self.has_read_lease() && !self.must_redo()
-    }
-
     pub(super) fn has_read_lease(&self) -> bool {
         self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
-    }
-
-    /// Whether the view lacks changes that programs have been told of.
-    pub(super) fn must_redo(&self) -> bool {
-        self.writer.as_ref().is_some_and(|writer| writer.outbox.redo.is_pending())
     }
 
     pub(super) fn is_in_touch(&self) -> bool {

@@ -51,7 +51,7 @@ impl Rig {
         (head.epoch, head.revision) = (Epoch(2), 1);
         head.steward = Some(tarn_format::Steward { address: HOST.to_string(), writer: HOST });
         let mut claim = Claim {
-            first_new_file: None,
+            first_new_writer: None,
             succession: Succession::Silence(PREDECESSOR),
             inherited_read_lease: BEGAN,
             silent_since: Moment::default(),
@@ -61,7 +61,8 @@ impl Rig {
         };
         adjust(&mut head, &mut claim);
         let current = Versioned { head, version: Version(String::new()) };
-        let term = Term { current, sent: BEGAN, claim, shares_lane: false };
+        let term =
+            Term { current, sent: BEGAN, claim, shares_lane: false, deputy: Deputy::default() };
         let (links, silent, answers, sealed_at) = Default::default();
         let steward = Steward::new(facts(BEGAN), term, 0);
         let mut rig =
@@ -80,7 +81,7 @@ impl Rig {
     }
 
     fn join_with_keys(&mut self, writer: WriterId, may_store: bool) {
-        let (segments, leases, offers, progress, lapse, suspended_at) = Default::default();
+        let (segments, leases, offers, progress, lapse, resumption) = Default::default();
         let join = Join {
             writer: Some(writer),
             address: writer.to_string(),
@@ -91,13 +92,11 @@ impl Rig {
             segments,
             leases,
             offers,
+            kept: Vec::new(),
             progress,
             lapse,
-            suspended_at,
-            resumed_after: None,
-            next_index: None,
+            resumption,
             read_leases_left: None,
-            testimony: Default::default(),
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);

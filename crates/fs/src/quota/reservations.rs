@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tarn_coordination::Transaction;
-use tarn_format::{Quota, QuotaKey, Reservation};
+use tarn_format::{Quota, QuotaKey, Reservation, WriterId};
 
 use super::Quotas;
 
@@ -30,6 +30,22 @@ pub(super) fn charge_of(
 ) -> Option<u64> {
     let is_valid = transaction.is_live(writer) || transaction.may_resume(writer);
     (is_valid && writer != transaction.writer()).then_some(bytes)
+}
+
+/// One of this mount's reservations. They are numbered, since their calls may return in another order.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Told {
+    number: u64,
+    writer: WriterId,
+    bytes: u64,
+}
+
+impl Told {
+    pub(super) fn void_unless_by(&mut self, writer: WriterId) {
+        if self.writer != writer {
+            self.bytes = 0;
+        }
+    }
 }
 
 impl Quotas {
@@ -58,7 +74,7 @@ impl Quotas {
     }
 
     pub(super) fn reserved_charge(&self) -> u64 {
-        self.reserved.lock().map_or(0, |it| it.bytes)
+        self.reserved.lock().bytes
     }
 
     pub(super) async fn reserve_if_grown(&self, quota: Quota) {
@@ -75,21 +91,28 @@ impl Quotas {
 
     /// A failure is no reason to fail the caller's operation, and the next one tries again.
     async fn reserve(&self) {
-        let reserved = self.context.change(|transaction, _| {
-            let reservation = Self::put_reservation(transaction, self.charge());
-            transaction.confirm()?;
-            *self.reserved.lock() = Some(reservation);
-            Ok(())
-        });
+        let put = |transaction: &mut Transaction<'_>, _| {
+            Ok(self.put_reservation(transaction, self.charge()))
+        };
+        let reserved = self.context.change_then(put, |told| self.note_told(told));
         if reserved.await.is_ok() {
             self.context.mount.hurry(DELAY);
         }
     }
 
     /// Stores `bytes` as the sum of this mount's charges.
-    pub(super) fn put_reservation(transaction: &mut Transaction<'_>, bytes: u64) -> Reservation {
+    pub(super) fn put_reservation(&self, transaction: &mut Transaction<'_>, bytes: u64) -> Told {
         let reservation = Reservation { writer: transaction.writer(), bytes };
         transaction.put(QuotaKey::Reservation(transaction.seat()).key(), &reservation);
-        reservation
+        Told {
+            number: self.reservations_made.fetch_add(1, Relaxed) + 1,
+            writer: reservation.writer,
+            bytes,
+        }
+    }
+
+    pub(super) fn note_told(&self, told: Told) {
+        let mut reserved = self.reserved.lock();
+        *reserved = told.max(*reserved);
     }
 }
