@@ -1,5 +1,6 @@
 //! The steps. A steward goes by the number of the mount that hosts it.
 
+use crate::history::BatchId;
 use crate::network::Mode;
 use crate::store::Garbage;
 use crate::{Key, MountId};
@@ -7,6 +8,8 @@ use crate::{Key, MountId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     Write { mount: MountId, key: Key },
+    SendCopy { mount: MountId, deputy: Option<MountId> },
+    ReturnUnanswered { mount: MountId, batch: BatchId },
     Offer { mount: MountId },
     Release { mount: MountId, key: Key, keep: Mode },
     SendSegment { mount: MountId },
@@ -25,6 +28,8 @@ pub(crate) enum Action {
 
     Grant { steward: MountId, to: MountId, key: Key, mode: Mode },
     Seal { steward: MountId, lane: MountId },
+    OfferKept { steward: MountId, of: MountId },
+    GiveUp { steward: MountId, on: MountId },
     ReadLane { steward: MountId, lane: MountId },
     SeeOut { steward: MountId, read_only_mount: MountId },
     Checkpoint { steward: MountId },

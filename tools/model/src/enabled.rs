@@ -3,7 +3,7 @@
 use crate::action::Action;
 use crate::mount::{Mount, Stage};
 use crate::network::Mode;
-use crate::steward::Steward;
+use crate::steward::{Standing, Steward};
 use crate::store::Object;
 use crate::world::World;
 use crate::{MOUNTS_MAX, MountId, Rule};
@@ -37,7 +37,10 @@ impl World {
         for list in hasty.chain([self.env.store.head.garbage]) {
             for (lane, garbage) in list.into_iter().enumerate() {
                 let objects = self.env.store.lanes[lane];
-                allow(objects.without(garbage) != objects, Action::Delete { lane, garbage });
+                allow(
+                    !self.left.is_brisk && objects.without(garbage) != objects,
+                    Action::Delete { lane, garbage },
+                );
             }
         }
         allow(self.left.terms > 0, Action::EndTerm);
@@ -56,6 +59,22 @@ impl World {
             }
             allow(left.shared_lane && !state.secrets.is_empty(), Action::Offer { mount });
         }
+        if left.keepers && !state.uncopied(&self.env).is_empty() {
+            match &self.stewards[mount] {
+                None => allow(true, Action::SendCopy { mount, deputy: None }),
+                Some(own) => (0..MOUNTS_MAX).filter(|it| *it != mount).for_each(|it| {
+                    allow(
+                        own.is(it, Standing::Present),
+                        Action::SendCopy { mount, deputy: Some(it) },
+                    );
+                }),
+            }
+        }
+        if left.bursts && state.may_return_unanswered(&self.env) {
+            for batch in state.unreturned(&self.env).iter() {
+                allow(true, Action::ReturnUnanswered { mount, batch });
+            }
+        }
         let has_room = state.in_flight.len() < left.puts_in_flight.into();
         allow(has_room && !state.unsent().is_empty(), Action::SendSegment { mount });
         for (flight, put) in state.in_flight.iter().enumerate() {
@@ -72,20 +91,23 @@ impl World {
     fn allow_comings_and_goings(&self, state: &Mount, allow: &mut impl FnMut(bool, Action)) {
         let (mount, left, env) = (state.id, &self.left, &self.env);
         let own = self.stewards[mount].as_ref();
+        let is_sealed = env.store.head.members[mount].is_some_and(|it| it.is_sealed());
+        let may_suspend = left.suspensions > 0
+            && state.stage == Stage::Working
+            && if left.is_brisk { is_sealed } else { env.links[mount].is_none() };
+        allow(may_suspend, Action::Suspend { mount });
         if env.links[mount].is_some() {
             allow(self.is_superseded(mount) || left.breaks > 0, Action::Disconnect { mount });
         } else {
             for key in (0..left.keys.into()).filter(|_| left.broken_releases) {
                 allow(state.guards_secret(env, key), Action::ForgetLease { mount, key });
             }
-            let may_suspend = left.suspensions > 0 && state.stage == Stage::Working;
-            allow(may_suspend, Action::Suspend { mount });
             for target in self.stewards.iter().flatten() {
                 let steward = target.host;
                 if state.stage == Stage::Suspended {
                     let may_resume = state.may_join(env, target.epoch())
                         && own.is_none_or(|own| own.host == steward)
-                        && target.can_resume(env, mount, state.slot_of(0));
+                        && target.can_decide(env, state);
                     allow(may_resume, Action::Resume { mount, steward });
                     continue;
                 }
@@ -108,10 +130,19 @@ impl World {
                 None => allow(true, Action::Leave { mount }),
             }
         }
-        if left.takeovers > 0 && !state.has_read_only_keys {
+        if left.takeovers > 0
+            && left.heir.is_none_or(|heir| heir == mount)
+            && !state.has_read_only_keys
+            && state.stage != Stage::Lapsed
+        {
             let is_listed = state.stage != Stage::Registering && env.store.head.is_live(mount);
-            let is_waiting = [Stage::New, Stage::Suspended].contains(&state.stage);
-            allow(is_listed || is_waiting, Action::TakeOver { mount });
+            let is_waiting = state.stage == Stage::New
+                || (state.stage == Stage::Suspended && env.store.head.members[mount].is_some());
+            let is_in_office = own.is_some_and(|own| !own.is_deposed(env));
+            allow(
+                (is_listed || is_waiting) && !(left.is_brisk && is_in_office),
+                Action::TakeOver { mount },
+            );
             allow(is_listed && left.unaware_takeovers, Action::TakeOverUnawares { mount });
         }
     }
@@ -127,8 +158,14 @@ impl World {
                     allow(may_ask && state.can_grant(env, writer, key, mode), grant);
                 }
             }
-            let may_seal = left.seals > 0 && writer != steward && state.is_live(writer);
+            let may_seal = left.seals > 0
+                && writer != steward
+                && left.heir != Some(writer)
+                && state.is_live(writer);
             allow(may_seal, Action::Seal { steward, lane: writer });
+            allow(state.keeps_for(writer), Action::OfferKept { steward, of: writer });
+            let may_give_up = left.give_ups > 0 && writer != steward && state.can_give_up(writer);
+            allow(may_give_up, Action::GiveUp { steward, on: writer });
             allow(state.wants_to_read(writer), Action::ReadLane { steward, lane: writer });
         }
         if let Some(read_only_mount) = left.read_only_mount.filter(|_| left.leaves > 0) {

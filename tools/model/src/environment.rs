@@ -24,6 +24,11 @@ impl Environment {
         self.removed_rule != Some(rule)
     }
 
+    /// Whether sealed mounts can come back, so that it matters what has returned.
+    pub(crate) fn has_resumptions(&self) -> bool {
+        self.resumption_gap.is_some()
+    }
+
     pub(crate) fn tell_steward(&mut self, from: MountId, message: ToSteward) {
         if let Some(link) = self.links[from].as_mut().filter(|link| link.is_attended) {
             link.to_steward.push(message);

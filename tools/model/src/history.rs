@@ -19,6 +19,8 @@ pub(crate) struct Batch {
     pub(crate) writer: MountId,
     pub(crate) key: Key,
     pub(crate) stamp: u8,
+    /// Its number among its writer's. A voided batch shares that with a later one.
+    pub(crate) sequence: u8,
     /// The writes that it read, and its writer's earlier ones.
     pub(crate) built_on: Batches,
 }
@@ -36,7 +38,19 @@ pub(crate) struct History {
     batches: SmallVec<[Batch; 4]>,
     /// The batches for which a close or an fsync may have returned.
     pub(crate) acknowledged: Batches,
-    /// The batches that their mount has taken for lost, and so may make again.
+    /// The batches whose calls have returned. Like the next four, it is kept only if mounts can resume.
+    pub(crate) returned: Batches,
+    /// Those for which a keeper has answered.
+    pub(crate) answered: Batches,
+    /// Those that another mount has since been shown a key without.
+    pub(crate) missed: Batches,
+    /// The other mounts' batches that each has been sent to carry.
+    pub(crate) carried_by: [Batches; MOUNTS_MAX],
+    /// The mounts that have been cut off, sealed or deposed.
+    pub(crate) struck: [bool; MOUNTS_MAX],
+    /// Whether a mount has lapsed that should have lost only time.
+    pub(crate) has_needless_lapse: bool,
+    /// The batches that their mount has voided, and whose calls may run again.
     pub(crate) disowned: Batches,
     /// For each mount, the batches that took its lock while it was suspended.
     pub(crate) took_lock_of: [Batches; MOUNTS_MAX],
@@ -62,6 +76,11 @@ impl History {
 
     pub(crate) fn made_by(&self, writer: MountId) -> Batches {
         self.matching(|batch| batch.writer == writer)
+    }
+
+    /// The highest number of `writer`'s among `batches`.
+    pub(crate) fn watermark(&self, writer: MountId, batches: Batches) -> u8 {
+        (batches & self.made_by(writer)).iter().map(|id| self.batch(id).sequence).max().unwrap_or(0)
     }
 
     pub(crate) fn apply(&self, image: &mut Image, id: BatchId) {

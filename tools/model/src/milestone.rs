@@ -1,7 +1,7 @@
 //! Hard states. A scenario that keeps its promises proves little unless it reaches some of them.
 
 use crate::history::Batches;
-use crate::mount::{Lock, Stage};
+use crate::mount::Stage;
 use crate::network::{Mode, ToMount, ToSteward};
 use crate::steward::Standing;
 use crate::store::Object;
@@ -21,10 +21,18 @@ pub enum Milestone {
     SavedByAnotherLane,
     /// A grant and a release of one key are passing each other.
     GrantCrossesRelease,
-    /// A mount has lost a batch, resumed, and had a later one acknowledged.
-    ChangeMadeAgain,
-    /// A mount has resumed, and found that another had taken its lock.
-    LockFoundTaken,
+    /// A mount has resumed, voided a batch, and had a later one acknowledged.
+    CallRunAgain,
+    /// A batch has returned, been lost, and been put on offer by its mount on resuming.
+    LostBatchRevived,
+    /// A mount has been refused.
+    Lapse,
+    /// A mount has taken the lock of one that was given up.
+    LockTaken,
+    /// A new steward has on offer a batch that had returned, whose writer it has sealed.
+    SavedByDeputy,
+    /// The head tells a sealed mount that a batch which it carried is void.
+    CarriedBatchCutOff,
     /// A segment lies above a seal.
     SegmentBeyondSeal,
     /// A deposed steward has put a seal where a segment was checkpointed and deleted.
@@ -111,10 +119,27 @@ impl Milestone {
                     _ => false,
                 })
             }),
-            Self::ChangeMadeAgain => (history.disowned & own())
+            Self::CallRunAgain => (history.disowned & own())
                 .iter()
                 .any(|lost| (history.acknowledged & own()).iter().any(|batch| batch > lost)),
-            Self::LockFoundTaken => mount.lock == Lock::Lost,
+            Self::LostBatchRevived => {
+                let has_resumed = head.garbage[id].below > 1 && mount.serving().is_some();
+                has_resumed
+                    && (mount.promised(env) - mount.secrets)
+                        .overlaps(history.returned - history.answered)
+            }
+            Self::Lapse => mount.stage == Stage::Lapsed,
+            Self::LockTaken => !history.took_lock_of[id].is_empty(),
+            Self::SavedByDeputy => world.stewards.iter().flatten().any(|steward| {
+                let saved = steward.offered() & mount.secrets & history.answered;
+                steward.epoch() > mount.epoch
+                    && steward.is(id, Standing::Ended)
+                    && !saved.is_empty()
+            }),
+            Self::CarriedBatchCutOff => head.members[id].is_some_and(|member| {
+                let mut carried = mount.carried(env).iter().map(|it| history.batch(it));
+                carried.any(|it| member.cutoffs[it.writer].is_some_and(|last| last < it.sequence))
+            }),
             Self::SegmentBeyondSeal => {
                 lane.0.windows(2).any(|pair| matches!(pair, [Object::Seal, Object::Segment(_)]))
             }

@@ -1,12 +1,12 @@
 //! One mount: its view, its leases, its outbox and its own lane.
 
+mod copies;
 mod joining;
 mod suspension;
 
 use smallvec::SmallVec;
 
 use self::joining::Retained;
-pub(crate) use self::suspension::{LOCKS, Lock};
 use crate::environment::Environment;
 use crate::history::{Batch, BatchId, Batches, Image};
 use crate::network::{Mode, ToMount, ToSteward};
@@ -25,6 +25,7 @@ pub(crate) struct Mount {
     /// What it held when its last link ended.
     retained: Retained,
     stamp: u8,
+    sequence: u8,
     /// What it has made or carries, and does not know to be durable.
     pub(crate) outbox: Batches,
     /// The part of the outbox that has never been on offer.
@@ -39,9 +40,8 @@ pub(crate) struct Mount {
     pub(crate) in_flight: SmallVec<[Flight; 4]>,
     /// The PUTs that it gave up when it was suspended. They may still land.
     pub(crate) late_puts: SmallVec<[(Slot, Batches); 2]>,
-    /// Its own batches that it then did not know to be durable.
-    in_doubt: Batches,
-    pub(crate) lock: Lock,
+    /// What it holds as a deputy, until that is published.
+    pub(crate) kept: Batches,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -54,6 +54,8 @@ pub(crate) enum Stage {
     /// It has stopped using its lane, holds nothing, and waits to be welcomed back.
     Suspended,
     Leaving,
+    /// It has been refused, and does nothing more.
+    Lapsed,
 }
 
 /// All that is lost with the link.
@@ -63,6 +65,8 @@ pub(crate) struct Session {
     pub(crate) is_valid: bool,
     pub(crate) leases: [Mode; KEYS_MAX],
     grants_seen: u8,
+    /// What it has sent its keeper.
+    copied: Batches,
     /// Whether a key has changed under its lease, which the kernel's cache would never notice.
     pub(crate) was_surprised: bool,
 }
@@ -97,9 +101,10 @@ impl Mount {
         let read = env
             .history
             .matching(|batch| batch.writer == self.id || session.leases[batch.key] != Mode::None);
-        self.stamp += 1;
+        (self.stamp, self.sequence) = (self.stamp + 1, self.sequence + 1);
+        let Self { id: writer, stamp, sequence, .. } = *self;
         let built_on = session.view.image.batches & read;
-        let id = env.history.add(Batch { writer: self.id, key, stamp: self.stamp, built_on });
+        let id = env.history.add(Batch { writer, key, stamp, sequence, built_on });
         env.history.apply(&mut session.view.image, id);
         self.secrets |= Batches::only(id);
         self.outbox |= Batches::only(id);
@@ -122,7 +127,9 @@ impl Mount {
     }
 
     pub(crate) fn unsent(&self) -> Batches {
-        if self.has_read_only_keys { Batches::default() } else { self.outbox - self.in_lane }
+        let has_lane =
+            !self.has_read_only_keys && ![Stage::Suspended, Stage::Lapsed].contains(&self.stage);
+        if has_lane { self.outbox - self.in_lane } else { Batches::default() }
     }
 
     pub(crate) fn send_segment(&mut self, env: &Environment) {
@@ -183,6 +190,9 @@ impl Mount {
             ToMount::Carry(id) => {
                 let news = Batches::only(id) - self.session().view.recognised();
                 self.outbox |= news;
+                if env.has_resumptions() {
+                    env.history.carried_by[self.id] |= news;
+                }
                 if self.stage == Stage::Leaving {
                     self.carried_after_leaving |= news;
                 }
@@ -191,9 +201,11 @@ impl Mount {
             ToMount::Publish(batches) => {
                 self.see(env, batches);
                 self.note_durable(env, batches);
+                self.kept -= batches;
             }
+            ToMount::Keep(batches) => self.keep(env, batches),
+            ToMount::Kept(batches) => self.handle_kept(env, batches),
         }
-        self.confirm_lock(env);
     }
 
     fn refuses_to_carry(&self, env: &Environment) -> bool {
@@ -213,6 +225,10 @@ impl Mount {
     /// An fsync waits for what its mount carries too, so those batches count as acknowledged.
     fn note_durable(&mut self, env: &mut Environment, batches: Batches) {
         env.history.acknowledged |= (self.outbox - self.carried_after_leaving) & batches;
+        if env.has_resumptions() {
+            self.handle_kept(env, batches);
+        }
+        self.session.iter_mut().for_each(|session| session.copied -= batches);
         self.outbox -= batches;
         self.carried_after_leaving -= batches;
         self.in_lane -= batches;

@@ -32,6 +32,8 @@ pub(crate) struct Join {
     pub(crate) segments: Segments,
     pub(crate) leases: [Mode; KEYS_MAX],
     pub(crate) offers: Batches,
+    /// What it holds as a deputy.
+    pub(crate) kept: Batches,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -55,9 +57,19 @@ pub(crate) struct AbandonedJoin {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum ToSteward {
-    Release { key: Key, keep: Mode, grants_seen: u8 },
-    Stored { slot: Slot, batches: Batches },
+    Release {
+        key: Key,
+        keep: Mode,
+        grants_seen: u8,
+    },
+    Stored {
+        slot: Slot,
+        batches: Batches,
+    },
     Offer(Batches),
+    Keep(Batches),
+    /// A deputy's answer.
+    Deputed(Batches),
     Leave,
 }
 
@@ -72,6 +84,9 @@ pub(crate) enum ToMount {
         mode: Mode,
     },
     Carry(BatchId),
+    /// To a deputy.
+    Keep(Batches),
+    Kept(Batches),
     Publish(Batches),
 }
 

@@ -2,7 +2,6 @@
 
 use crate::KEYS_MAX;
 use crate::history::{Batches, Image};
-use crate::mount::Lock;
 use crate::network::Mode;
 use crate::steward::Steward;
 use crate::world::World;
@@ -18,13 +17,19 @@ pub enum Promise {
     /// No batch is applied without what it was built on, or over a write that it had not seen:
     /// not in a recovery, nor in the steward's ledger, nor in the view of a mount that may answer.
     Ordered,
-    /// A mount whose locks may be given away has no read lease, and works again only by resuming. It
-    /// does not then believe in a lock that has been taken, by a batch that counts.
+    /// A mount whose locks may be given away has no read lease. If one has been taken, by a batch that
+    /// counts, that mount never works again.
     Fenced,
     /// The steward never has one mount down as writing a key that another holds.
     Exclusive,
-    /// A batch that its mount has taken for lost never turns up, so none is made twice.
+    /// A batch that its mount has voided never turns up, so no call takes effect twice.
     Once,
+    /// A mount that is not sealed, and answers, has all that it has returned or carried. No other mount
+    /// has answered without one of those changes after it had returned.
+    Punctual,
+    /// While only one mount has been struck, none lapses, unless a change that returned unanswered was
+    /// lost, and its key has been granted to another.
+    Spared,
 }
 
 impl Promise {
@@ -58,6 +63,16 @@ impl Promise {
                     && serving.all(|session| is_clean(session.view.image))
                     && stewards.all(|it| it.is_deposed(env) || is_clean(it.published))
             }
+            Self::Punctual => world.mounts.iter().all(|mount| {
+                let head = &env.store.head;
+                let is_current = head.is_live(mount.id) && mount.epoch == head.epoch;
+                let relied =
+                    (history.returned & history.made_by(mount.id)) | history.carried_by[mount.id];
+                mount.serving().filter(|_| is_current).is_none_or(|session| {
+                    session.view.image.batches.includes(relied) && !relied.overlaps(history.missed)
+                })
+            }),
+            Self::Spared => !history.has_needless_lapse,
             Self::Exclusive => {
                 world.stewards.iter().flatten().all(|it| it.is_deposed(env) || !it.has_conflict())
             }
@@ -70,7 +85,7 @@ impl Promise {
                 let shown: Batches = serving.map(|session| session.view.image.batches).collect();
                 let is_taken =
                     history.took_lock_of[mount.id].overlaps(shown | history.acknowledged);
-                let is_deceived = is_robbed || (is_taken && mount.lock == Lock::Held);
+                let is_deceived = is_robbed || is_taken;
                 (!is_deceived || mount.serving().is_none())
                     && (!env.locks_broken[mount.id] || steward.is_none_or(|it| it.is_deposed(env)))
             }),

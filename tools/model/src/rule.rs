@@ -92,8 +92,42 @@ pub enum Rule {
     ResumeWhenNothingIsOnOffer,
     /// Its writer is welcomed only once a committed head shows it open.
     RecordResumptionBeforeWelcome,
-    /// It then believes in its locks only once it has found them untouched.
-    ConfirmLocksOnResuming,
+    /// A sealed writer's locks count for as long as it is listed.
+    KeepLocksWhileListed,
+    /// That is, until a committed head no longer lists it.
+    RecordDismissalBeforeLocksMove,
+
+    /// Outside a burst, a call returns only once its keeper has answered.
+    WaitForTheKeeper,
+    /// What the steward keeps for a mount goes on offer when that mount's link ends.
+    OfferKeptWhenLinkEnds,
+    /// It keeps even those that another mount has put on offer, since the later ones depend on them.
+    KeepCopiesOfKnownOffers,
+    /// A deputy is sent the batches that the steward's mount carries, with its own.
+    SendDeputyWhatIsCarried,
+    /// A deputy brings what it keeps to the next steward.
+    DeputyBringsItsCopies,
+    /// But not once it has been suspended, since their numbers may have been voided.
+    SuspendedDeputyDropsItsCopies,
+
+    /// A resuming mount offers the batches that it has returned, and that were lost.
+    OfferLostBatches,
+    /// No further call returns between its suspension and the welcome.
+    PromiseNothingWhileSuspended,
+    /// It lapses if a key that they wrote has been granted since the seal.
+    LapseIfKeysWereUsed,
+    /// A writer that never joined this steward may have had any key.
+    StrangersMayHaveHeldAnything,
+    /// It also lapses if the steward has no unbroken record of grants since the seal.
+    LapseWithoutARecord,
+    /// The record that a closed volume's head holds is good for the next epoch alone.
+    LeaveRecordsToOneEpoch,
+    /// It lapses if a batch that it carried was lost.
+    LapseOverLostCarriedBatches,
+    /// To tell that, the head notes for each sealed mount how far a resumed writer's old numbers stand.
+    CutOffOnResuming,
+    /// It does the same for a sealed writer that is dismissed.
+    CutOffOnDismissal,
 
     /// A read-only mount declares none at all: it drops what it carries, and may be ended unawares.
     ReadOnlyMountsDeclareNothing,

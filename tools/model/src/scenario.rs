@@ -13,6 +13,8 @@ pub struct Bounds {
     pub newcomers: u8,
     /// The mount that may not write to the store.
     pub read_only_mount: Option<usize>,
+    /// The only mount that takes over, if that is limited. It is never sealed.
+    pub heir: Option<usize>,
     /// Keys.
     pub keys: u8,
     /// Batches, by all mounts together.
@@ -23,6 +25,8 @@ pub struct Bounds {
     pub seals: u8,
     /// Times that a mount takes itself for sealed, and asks to resume.
     pub suspensions: u8,
+    /// Times that a steward gives up on a sealed mount.
+    pub give_ups: u8,
     /// Changes of epoch.
     pub takeovers: u8,
     /// Times that all read leases run out.
@@ -41,6 +45,13 @@ pub struct Bounds {
     pub puts_in_flight: u8,
     /// The mounts whose messages take any time, each way. The others' arrive at once.
     pub slow_links: [bool; MOUNTS_MAX],
+    /// Whether mounts send their changes to a keeper. That matters only if mounts can resume.
+    pub keepers: bool,
+    /// Whether a call can return before any answer.
+    pub bursts: bool,
+    /// Whether stewards swap, read lanes and checkpoint at once, read leases end with each seal or takeover,
+    /// nothing is deleted, and only a sealed mount suspends itself. That leaves room for more mounts and faults.
+    pub is_brisk: bool,
     /// Whether leases can be shared as well as exclusive.
     pub shared_leases: bool,
     /// Whether mounts offer batches at will, and not only when they give a key back.
@@ -80,6 +91,7 @@ impl Bounds {
             Action::Seal { .. } => &mut self.seals,
             Action::TakeOver { .. } | Action::TakeOverUnawares { .. } => &mut self.takeovers,
             Action::Suspend { .. } => &mut self.suspensions,
+            Action::GiveUp { .. } => &mut self.give_ups,
             Action::EndTerm => &mut self.terms,
             Action::Checkpoint { .. } => &mut self.checkpoints,
             Action::Leave { .. } | Action::SeeOut { .. } | Action::CloseVolume { .. } => {
@@ -98,11 +110,13 @@ const CALM: Bounds = Bounds {
     mounts: 2,
     newcomers: 0,
     read_only_mount: None,
+    heir: None,
     keys: 1,
     writes: 2,
     grants: 2,
     seals: 0,
     suspensions: 0,
+    give_ups: 0,
     takeovers: 0,
     terms: 0,
     checkpoints: 0,
@@ -112,11 +126,16 @@ const CALM: Bounds = Bounds {
     abandoned_joins: 0,
     puts_in_flight: 1,
     slow_links: [false; MOUNTS_MAX],
+    keepers: false,
+    bursts: false,
+    is_brisk: false,
     shared_leases: false,
     shared_lane: false,
     broken_releases: false,
     unaware_takeovers: false,
 };
+/// One mount is sealed, and asks to resume.
+const STALL: Bounds = Bounds { seals: 1, suspensions: 1, is_brisk: true, ..CALM };
 const SECOND: [bool; MOUNTS_MAX] = [false, true, false];
 const GUESTS: [bool; MOUNTS_MAX] = [false, true, true];
 const ALL: [bool; MOUNTS_MAX] = [true; MOUNTS_MAX];
@@ -144,14 +163,98 @@ pub static SCENARIOS: &[Scenario] = &[
             shared_lane: true,
             ..CALM
         },
-        milestones: &[SegmentBeyondSeal, ChangeMadeAgain, LockFoundTaken],
+        milestones: &[SegmentBeyondSeal, CallRunAgain],
     },
     // The steward changes before, during or after that.
     Scenario {
         name: "resuming-elsewhere",
         is_large: false,
         bounds: Bounds { seals: 1, suspensions: 1, takeovers: 1, terms: 1, checkpoints: 1, ..CALM },
-        milestones: &[ChangeMadeAgain, LockFoundTaken, WorkResumedAfterTakeover],
+        milestones: &[CallRunAgain, WorkResumedAfterTakeover],
+    },
+    // A mount is given up, by a steward that may be deposed before it has recorded that.
+    Scenario {
+        name: "locks",
+        is_large: false,
+        bounds: Bounds {
+            mounts: 2,
+            writes: 1,
+            grants: 1,
+            give_ups: 1,
+            takeovers: 1,
+            terms: 1,
+            is_brisk: false,
+            ..STALL
+        },
+        milestones: &[LockTaken],
+    },
+    // Calls return with and without an answer, over a slow link that then breaks.
+    Scenario {
+        name: "keeping",
+        is_large: false,
+        bounds: Bounds { keepers: true, bursts: true, breaks: 1, slow_links: SECOND, ..STALL },
+        milestones: &[CallRunAgain, LostBatchRevived, Lapse],
+    },
+    // The steward's own mount is the one that stalls, and it may be carrying a third mount's batch.
+    Scenario {
+        name: "deputy",
+        is_large: false,
+        bounds: Bounds { mounts: 3, heir: Some(2), keepers: true, takeovers: 1, ..STALL },
+        milestones: &[SavedByDeputy, CallRunAgain],
+    },
+    // A lost batch waits for its mount through two changes of steward.
+    Scenario {
+        name: "records",
+        is_large: false,
+        bounds: Bounds {
+            mounts: 3,
+            newcomers: 1,
+            writes: 1,
+            bursts: true,
+            takeovers: 2,
+            leaves: 1,
+            ..STALL
+        },
+        milestones: &[LostBatchRevived, Lapse],
+    },
+    // A maker stalls together with its deputy, or with a mount that carries its batch.
+    Scenario {
+        name: "two-stalls",
+        is_large: false,
+        bounds: Bounds {
+            mounts: 3,
+            heir: Some(2),
+            writes: 1,
+            keepers: true,
+            bursts: true,
+            seals: 2,
+            suspensions: 2,
+            give_ups: 1,
+            takeovers: 1,
+            ..STALL
+        },
+        milestones: &[CarriedBatchCutOff, Lapse, LostBatchRevived],
+    },
+    // The maker resumes first, and uses a voided number again.
+    Scenario {
+        name: "reused-numbers",
+        is_large: false,
+        bounds: Bounds {
+            mounts: 3,
+            heir: Some(2),
+            seals: 2,
+            suspensions: 2,
+            takeovers: 1,
+            ..STALL
+        },
+        milestones: &[CarriedBatchCutOff, CallRunAgain],
+    },
+    // The store is read with no lease, as by a fork, while a lost batch comes back.
+    Scenario {
+        name: "looking-on",
+        is_large: false,
+        bounds: Bounds { bursts: true, looks: 1, ..STALL },
+        milestones: &[PollingOverLanes, LostBatchRevived],
     },
     // Undurable batches pass from hand to hand.
     Scenario {
@@ -486,7 +589,7 @@ pub static SCENARIOS: &[Scenario] = &[
             checkpoints: 1,
             ..CALM
         },
-        milestones: &[SavedByAnotherLane, ChangeMadeAgain],
+        milestones: &[SavedByAnotherLane, CallRunAgain],
     },
     // A new steward gathers a chain of batches from the lanes that carried them.
     Scenario {

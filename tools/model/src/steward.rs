@@ -1,5 +1,6 @@
 //! A steward, which may have been deposed long ago: its swaps, its checkpoints and its read lease.
 
+mod copies;
 mod membership;
 mod offers;
 mod relay;
@@ -8,10 +9,11 @@ mod suspension;
 use smallvec::SmallVec;
 
 use self::offers::{Dependencies, Offer};
+pub(crate) use self::suspension::{LOCKS, Refusal};
 use crate::environment::Environment;
 use crate::history::{BatchId, Batches, Image};
 use crate::network::{Mode, ToMount};
-use crate::store::{Garbage, Head, Member, Segments, Slot};
+use crate::store::{Garbage, Head, Member, Segments, Slot, Vacated};
 use crate::{KEYS_MAX, MOUNTS_MAX, MountId, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +69,11 @@ pub(crate) struct Peer {
     /// The number of the last grant of each key on its present link.
     last_grants: [u8; KEYS_MAX],
     dependencies: Dependencies,
+    /// Its batches of which the steward has a copy, and which are not on offer.
+    kept: Batches,
+    /// From its seal on, if the record is unbroken.
+    vacated: Option<Vacated>,
+    is_given_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -145,7 +152,8 @@ impl Steward {
     }
 
     pub(crate) fn can_close_volume(&self, env: &Environment) -> bool {
-        self.peers.iter().flatten().count() == 1
+        let is_suspended = |writer| env.has_resumptions() && self.can_give_up(writer);
+        (0..MOUNTS_MAX).filter(|it| self.peers[*it].is_some() && !is_suspended(*it)).count() == 1
             && self.is_all_checkpointed()
             && self.offers.is_empty()
             && !self.has_strays
@@ -154,7 +162,10 @@ impl Steward {
     }
 
     pub(crate) fn close_volume(&self, env: &mut Environment) {
-        env.store.swap(Head { members: [None; MOUNTS_MAX], ..self.next_head(env) });
+        let mut head = self.next_head(env);
+        head.members[self.host] = None;
+        head.vacated = self.peers.map(|peer| peer?.vacated);
+        env.store.swap(head);
     }
 
     fn is_all_checkpointed(&self) -> bool {
@@ -168,6 +179,11 @@ impl Steward {
             members: self.peers.map(|peer| peer.map(|peer| peer.record)),
             stray_read_lease: (has_sealed || self.has_strays)
                 && env.obeys(Rule::RecordStrayReadLease),
+            vacated: if env.obeys(Rule::LeaveRecordsToOneEpoch) {
+                Default::default()
+            } else {
+                self.committed.vacated
+            },
             index: self.index,
             garbage: self.garbage,
         }

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::history::{Batches, Image};
-use crate::{MOUNTS_MAX, MountId};
+use crate::{KEYS_MAX, MOUNTS_MAX, MountId};
 
 /// A lane's slots count from 0, so the number of slots in a prefix is also the slot after it.
 pub(crate) type Slot = u8;
@@ -26,6 +26,8 @@ pub(crate) struct Head {
     pub(crate) epoch: u8,
     pub(crate) members: [Option<Member>; MOUNTS_MAX],
     pub(crate) stray_read_lease: bool,
+    /// What a steward that has closed the volume leaves to the next epoch.
+    pub(crate) vacated: [Option<Vacated>; MOUNTS_MAX],
     pub(crate) index: Image,
     /// Nothing ever leaves this list, since a deposed steward may act on an old one at any time.
     pub(crate) garbage: [Garbage; MOUNTS_MAX],
@@ -35,6 +37,15 @@ pub(crate) struct Head {
 pub(crate) struct Member {
     pub(crate) checkpointed_slots: Slot,
     pub(crate) end: Option<LaneEnd>,
+    /// The last number that stands of each writer that has resumed or been dismissed since this one was sealed.
+    pub(crate) cutoffs: [Option<u8>; MOUNTS_MAX],
+}
+
+/// The keys that a sealed writer may have had, and those of them that have been granted since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Vacated {
+    pub(crate) held: [bool; KEYS_MAX],
+    pub(crate) taken: [bool; KEYS_MAX],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,7 +84,7 @@ impl Store {
 
     /// What `lane` now holds that `head` has not checkpointed.
     pub(crate) fn tail(&self, head: &Head, lane: MountId) -> Batches {
-        let Some(Member { checkpointed_slots, end }) = head.members[lane] else {
+        let Some(Member { checkpointed_slots, end, .. }) = head.members[lane] else {
             return Batches::default();
         };
         let count = end.map_or(Slot::MAX, |end| end.slots - checkpointed_slots);
@@ -84,6 +95,12 @@ impl Store {
 impl Head {
     pub(crate) fn is_live(&self, writer: MountId) -> bool {
         self.members[writer].is_some_and(|member| member.end.is_none())
+    }
+}
+
+impl Member {
+    pub(crate) fn is_sealed(self) -> bool {
+        self.end.is_some_and(|end| end.is_sealed)
     }
 }
 

@@ -7,12 +7,12 @@
 use crate::action::Action;
 use crate::environment::Environment;
 use crate::history::Batches;
-use crate::mount::{LOCKS, Mount, Stage};
-use crate::network::{AbandonedJoin, Link, ToMount, ToSteward};
+use crate::mount::{Mount, Stage};
+use crate::network::{AbandonedJoin, Link, Mode, ToMount, ToSteward};
 use crate::polling::Polling;
-use crate::steward::Steward;
-use crate::store::Member;
-use crate::{Bounds, MOUNTS_MAX, MountId, Rule};
+use crate::steward::{LOCKS, Refusal, Steward};
+use crate::store::{Member, Vacated};
+use crate::{Bounds, KEYS_MAX, MOUNTS_MAX, MountId, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct World {
@@ -35,7 +35,12 @@ impl World {
             polling: Polling::default(),
             env: Environment::default(),
             abandoned_join: None,
-            left: Bounds { takeovers: 1, slow_links: [false; MOUNTS_MAX], ..bounds },
+            left: Bounds {
+                takeovers: 1,
+                is_brisk: false,
+                slow_links: [false; MOUNTS_MAX],
+                ..bounds
+            },
         };
         world.step(Action::TakeOver { mount: 0 });
         for mount in 0..(bounds.mounts - bounds.newcomers).into() {
@@ -51,11 +56,16 @@ impl World {
     pub(crate) fn step(&mut self, action: Action) {
         self.left.spend(action, self.is_free(action));
         self.polling.age(&self.env);
+        self.note_victims(action);
         self.perform(action);
+        if self.left.is_brisk && matches!(action, Action::Seal { .. } | Action::TakeOver { .. }) {
+            self.end_term();
+        }
         loop {
             self.stewards.iter_mut().flatten().for_each(|steward| steward.advance(&mut self.env));
-            match self.prompt_delivery() {
-                Some(delivery) => self.perform(delivery),
+            self.note_misses();
+            match self.prompt_delivery().or_else(|| self.brisk_step()) {
+                Some(step) => self.perform(step),
                 None => return self.polling.abandon_if_doomed(&self.env),
             }
         }
@@ -79,6 +89,67 @@ impl World {
         })
     }
 
+    fn brisk_step(&self) -> Option<Action> {
+        self.stewards.iter().flatten().filter(|_| self.left.is_brisk).find_map(|it| {
+            let steward = it.host;
+            let lane =
+                (0..MOUNTS_MAX).find(|lane| it.wants_to_read(*lane) && !it.is_deposed(&self.env));
+            (it.in_flight.map(|_| Action::LearnOfSwap { steward }))
+                .or(lane.map(|lane| Action::ReadLane { steward, lane }))
+                .or(it.can_swap(&self.env).then_some(Action::Swap { steward }))
+                .or((it.can_checkpoint() && self.left.checkpoints == 0)
+                    .then_some(Action::Checkpoint { steward }))
+        })
+    }
+
+    fn note_victims(&mut self, action: Action) {
+        if !self.env.has_resumptions() {
+            return;
+        }
+        let is_free = self.is_free(action);
+        let struck = &mut self.env.history.struck;
+        match action {
+            Action::Seal { lane: mount, .. }
+            | Action::Suspend { mount }
+            | Action::Leave { mount } => struck[mount] = true,
+            Action::Disconnect { mount } if !is_free => struck[mount] = true,
+            Action::TakeOver { .. } | Action::TakeOverUnawares { .. } => {
+                for steward in self.stewards.iter().flatten() {
+                    // A mount that is deposed after its own stall has met two faults.
+                    if std::mem::replace(&mut struck[steward.host], true) {
+                        *struck = [true; MOUNTS_MAX];
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Notes each returned batch that another mount may now answer without.
+    fn note_misses(&mut self) {
+        let history = &mut self.env.history;
+        for session in self.mounts.iter().filter_map(|mount| mount.serving()) {
+            for key in (0..KEYS_MAX).filter(|key| session.leases[*key] != Mode::None) {
+                history.missed |=
+                    (history.returned & history.writes_to(key)) - session.view.image.batches;
+            }
+        }
+    }
+
+    fn resume(&mut self, mount: MountId, host: MountId) {
+        let (steward, env) = (at(&mut self.stewards, host), &mut self.env);
+        let Some(refusal) = steward.refusal(env, &self.mounts[mount]) else {
+            steward.reopen(env, &self.mounts[mount]);
+            return self.join(mount, host);
+        };
+        steward.give_up(mount);
+        self.mounts[mount].stage = Stage::Lapsed;
+        let history = &mut env.history;
+        let is_excused = history.struck.iter().filter(|it| **it).count() > 1
+            || matches!(refusal, Refusal::KeysWereUsed(lost) if !lost.overlaps(history.answered));
+        history.has_needless_lapse |= !is_excused;
+    }
+
     fn perform(&mut self, action: Action) {
         let Self { mounts, stewards, env, .. } = self;
         match action {
@@ -86,12 +157,22 @@ impl World {
                 let batch = Batches::only(mounts[mount].write(env, key));
                 let steward =
                     env.links[mount].as_ref().and_then(|link| stewards[link.host].as_ref());
-                let takes_locks = key == LOCKS && env.resumption_gap.is_some();
+                let takes_locks = key == LOCKS && env.has_resumptions();
                 for holder in (0..MOUNTS_MAX).filter(|holder| takes_locks && *holder != mount) {
-                    if steward.is_some_and(|it| it.has_suspended(holder)) {
+                    if steward.is_some_and(|it| it.has_freed_locks_of(env, holder)) {
                         env.history.took_lock_of[holder] |= batch;
                     }
                 }
+            }
+            Action::SendCopy { mount, deputy } => {
+                if let Some((batches, deputy)) =
+                    mounts[mount].send_copy(env, deputy.is_some()).zip(deputy)
+                {
+                    at(stewards, mount).send_to_deputy(env, deputy, batches);
+                }
+            }
+            Action::ReturnUnanswered { mount, batch } => {
+                mounts[mount].return_unanswered(env, batch)
             }
             Action::Offer { mount } => mounts[mount].offer_all(env),
             Action::Release { mount, key, keep } => mounts[mount].release(env, key, keep),
@@ -110,23 +191,27 @@ impl World {
                 let join = mounts[mount].join(env, at(stewards, host).epoch());
                 self.abandoned_join = Some(AbandonedJoin { host, join, is_overtaken: false });
             }
-            Action::Suspend { mount } => mounts[mount].suspend(env),
-            Action::LandLateSegment { mount, put } => mounts[mount].land_late(env, put),
-            Action::Resume { mount, steward } => {
-                at(stewards, steward).reopen(env, mount);
-                self.join(mount, steward);
+            Action::Suspend { mount } => {
+                if self.env.links[mount].is_some() {
+                    self.disconnect(mount);
+                }
+                self.mounts[mount].suspend(&self.env);
             }
+            Action::LandLateSegment { mount, put } => mounts[mount].land_late(env, put),
+            Action::Resume { mount, steward } => self.resume(mount, steward),
             Action::Leave { mount } => {
                 mounts[mount].stage = Stage::Leaving;
                 env.tell_steward(mount, ToSteward::Leave);
             }
             Action::TakeOver { mount } => self.take_over(mount),
-            Action::TakeOverUnawares { mount } => self.claim_head(mount),
+            Action::TakeOverUnawares { mount } => _ = self.claim_head(mount),
 
             Action::Grant { steward, to, key, mode } => {
                 at(stewards, steward).grant(env, to, key, mode);
             }
             Action::Seal { steward, lane } => at(stewards, steward).seal(env, lane),
+            Action::OfferKept { steward, of } => at(stewards, steward).offer_kept(env, of),
+            Action::GiveUp { steward, on } => at(stewards, steward).give_up(on),
             Action::ReadLane { steward, lane } => at(stewards, steward).read_lane(env, lane),
             Action::SeeOut { steward, read_only_mount } => {
                 at(stewards, steward).handle_leave(env, read_only_mount)
@@ -195,20 +280,27 @@ impl World {
         }
     }
 
-    /// The read and the swap are one step: a swap wins only if nothing came between them.
-    fn claim_head(&mut self, mount: MountId) {
+    /// The read and the swap are one step: a swap wins only if nothing came between them. Returns
+    /// the records that the last steward has left.
+    fn claim_head(&mut self, mount: MountId) -> [Option<Vacated>; MOUNTS_MAX] {
         let mut head = self.env.store.head;
+        let vacated = head.vacated;
+        if self.env.obeys(Rule::LeaveRecordsToOneEpoch) {
+            head.vacated = Default::default();
+        }
         head.epoch += 1;
         head.members[mount].get_or_insert(Member::default());
         self.env.store.swap(head);
+        vacated
     }
 
     fn take_over(&mut self, mount: MountId) {
         // At its hastiest, the successor first saw the old head the instant that it was written.
         let inherited_read_lease = self.env.store.head_is_recent;
-        self.claim_head(mount);
+        let vacated = self.claim_head(mount);
         self.disconnect(mount);
-        self.stewards[mount] = Some(Steward::succeed(&self.env, mount, inherited_read_lease));
+        self.stewards[mount] =
+            Some(Steward::succeed(&self.env, mount, inherited_read_lease, vacated));
         let state = &mut self.mounts[mount];
         state.epoch = self.env.store.head.epoch;
         if state.stage == Stage::New {

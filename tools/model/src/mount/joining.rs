@@ -45,7 +45,7 @@ impl Mount {
     }
 
     pub(crate) fn may_join(&self, env: &Environment, epoch: u8) -> bool {
-        self.stage != Stage::Registering
+        ![Stage::Registering, Stage::Lapsed].contains(&self.stage)
             && (epoch >= self.epoch || !env.obeys(Rule::ShunOlderEpochs))
     }
 
@@ -63,10 +63,22 @@ impl Mount {
             segments,
             leases,
             offers: self.offer_afresh(env),
+            kept: if env.obeys(Rule::DeputyBringsItsCopies) {
+                self.kept
+            } else {
+                Batches::default()
+            },
         }
     }
 
     fn offer_afresh(&mut self, env: &Environment) -> Batches {
+        if self.stage == Stage::Suspended {
+            return if env.obeys(Rule::OfferLostBatches) {
+                self.promised(env)
+            } else {
+                Batches::default()
+            };
+        }
         let guarded = env.history.matching(|it| self.retained.leases[it.key] == Mode::Exclusive);
         if !guarded.includes(self.secrets) && env.obeys(Rule::OfferUnguardedSecrets) {
             self.secrets = Batches::default();
@@ -99,6 +111,7 @@ impl Mount {
             false => published.batches - unlisted,
         };
         self.note_durable(env, done);
+        self.kept -= done;
         let told_slots = self.settled.len() - usize::from(untold_slots);
         for (slot, batches) in (0..).zip(self.settled.clone()).skip(told_slots) {
             if kept.is_none() && env.obeys(Rule::ReapplyUntoldSlots) {

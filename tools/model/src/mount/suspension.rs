@@ -1,42 +1,27 @@
 //! What a mount gives up when it takes itself for sealed, and what it learns when it resumes.
 //!
-//! To make a lost change again is an ordinary write, under leases that are granted anew. What the
-//! model checks is that the mount is right about which of its batches were lost.
-//!
-//! Every mount holds a lock from the start. Locks are an ordinary key, [`LOCKS`], so any write to
-//! that by a mount which disregards another's lock stands for taking it.
+//! To run a voided call again is an ordinary write, under leases that are granted anew.
 
 use super::{Mount, Stage};
+use crate::Rule;
 use crate::environment::Environment;
 use crate::history::Batches;
-use crate::network::Mode;
 use crate::store::{Object, Slot};
-use crate::{Key, Rule};
-
-pub(crate) const LOCKS: Key = 0;
-
-/// What a mount believes of its lock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) enum Lock {
-    #[default]
-    Held,
-    /// It has been suspended, and confirms nothing until it has looked.
-    InDoubt,
-    /// It has found the lock taken, and so has lapsed.
-    Lost,
-}
 
 impl Mount {
+    /// Its outbox stays as it is.
     pub(crate) fn suspend(&mut self, env: &Environment) {
         let flights = (self.slot_of(0)..).zip(&self.in_flight);
         let unlanded = flights.filter(|(_, flight)| !flight.has_landed);
+        let drops_kept = env.obeys(Rule::SuspendedDeputyDropsItsCopies);
         *self = Self {
             stage: Stage::Suspended,
-            lock: if env.obeys(Rule::ConfirmLocksOnResuming) { Lock::InDoubt } else { Lock::Held },
             epoch: self.epoch,
             stamp: self.stamp,
+            sequence: self.sequence,
+            outbox: self.outbox,
+            kept: if drops_kept { Batches::default() } else { self.kept },
             late_puts: unlanded.map(|(slot, flight)| (slot, flight.batches)).collect(),
-            in_doubt: self.outbox & env.history.made_by(self.id),
             settled: std::mem::take(&mut self.settled),
             ..Self::new(self.id, self.has_read_only_keys)
         };
@@ -47,19 +32,24 @@ impl Mount {
         env.store.lanes[self.id].create(slot, Object::Segment(batches));
     }
 
-    /// Looks at its lock, if it must and as soon as it has the lease to.
-    pub(super) fn confirm_lock(&mut self, env: &Environment) {
-        let session = self.serving().filter(|it| it.leases[LOCKS] == Mode::Exclusive);
-        if let (Lock::InDoubt, Some(session)) = (self.lock, session) {
-            let is_taken = session.view.image.batches.overlaps(env.history.took_lock_of[self.id]);
-            self.lock = if is_taken { Lock::Lost } else { Lock::Held };
-        }
+    /// Its own batches that have returned, and are not known to be durable.
+    pub(crate) fn promised(&self, env: &Environment) -> Batches {
+        self.outbox & env.history.made_by(self.id) & env.history.returned
     }
 
+    pub(crate) fn carried(&self, env: &Environment) -> Batches {
+        self.outbox - env.history.made_by(self.id)
+    }
+
+    /// It goes by numbers alone, and uses those of its voided batches again.
     pub(super) fn resume(&mut self, env: &mut Environment, published: Batches, next_slot: Slot) {
-        let in_doubt = std::mem::take(&mut self.in_doubt);
-        env.history.acknowledged |= in_doubt & published;
-        env.history.disowned |= in_doubt - published;
+        let history = &env.history;
+        let last = history.watermark(self.id, published | self.promised(env));
+        let own = self.outbox & history.made_by(self.id);
+        let voided = own & history.matching(|batch| batch.sequence > last);
+        env.history.disowned |= voided;
+        env.history.returned |= own - voided;
+        (self.outbox, self.sequence) = (own - voided, last);
         self.settled.resize(next_slot.into(), Batches::default());
         self.stage = Stage::Working;
     }

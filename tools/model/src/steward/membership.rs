@@ -2,19 +2,26 @@
 
 use smallvec::SmallVec;
 
+use super::copies::NOBODY;
 use super::{Peer, Recovery, Standing, Steward};
 use crate::environment::Environment;
 use crate::history::Batches;
 use crate::network::{Join, ToMount, Welcome};
-use crate::store::{LaneEnd, Member, Object, Segments};
+use crate::store::{LaneEnd, Member, Object, Segments, Vacated};
 use crate::{MOUNTS_MAX, MountId, Rule};
 
 impl Steward {
     /// The steward that `host` has become by the swap that is now in the store.
-    pub(crate) fn succeed(env: &Environment, host: MountId, inherited_read_lease: bool) -> Self {
+    pub(crate) fn succeed(
+        env: &Environment,
+        host: MountId,
+        inherited_read_lease: bool,
+        vacated: [Option<Vacated>; MOUNTS_MAX],
+    ) -> Self {
         let head = env.store.head;
-        let inherit = |record: Member| Peer {
+        let inherit = |record: Member, vacated| Peer {
             record,
+            vacated,
             standing: if record.end.is_some() { Standing::Ended } else { Standing::Absent },
             may_be_valid: inherited_read_lease && record.end.is_none(),
             known_slots: record.checkpointed_slots,
@@ -27,7 +34,9 @@ impl Steward {
             has_authority: true,
             inherited_read_lease,
             has_strays: inherited_read_lease && head.stray_read_lease,
-            peers: head.members.map(|member| member.map(inherit)),
+            peers: std::array::from_fn(|it| {
+                head.members[it].map(|record| inherit(record, vacated[it]))
+            }),
             recovery: Some(Recovery::default()),
             published: head.index,
             offers: SmallVec::new(),
@@ -46,7 +55,10 @@ impl Steward {
 
     /// Whether its mounts may take over `writer`'s locks, with a lease that they hold already.
     pub(crate) fn disregards_locks_of(&self, env: &Environment, writer: MountId) -> bool {
-        let is_off_roster = self.peers[writer].is_none() || self.is(writer, Standing::Ended);
+        let is_off_roster = match env.has_resumptions() {
+            true => self.has_freed_locks_of(env, writer),
+            false => self.peers[writer].is_none() || self.is(writer, Standing::Ended),
+        };
         is_off_roster
             && self.recovery.is_none()
             && !self.is_deposed(env)
@@ -67,6 +79,7 @@ impl Steward {
         let (may_be_valid, leases) = (peer.may_be_valid, join.leases);
         *peer = Peer { may_be_valid, leases, ..peer.stripped(Standing::Joined) };
         self.take_offers(env, writer, join.offers);
+        self.take_offers(env, NOBODY, join.kept);
     }
 
     /// The writer keeps its leases.
@@ -78,6 +91,7 @@ impl Steward {
     }
 
     pub(crate) fn note_absence(&mut self, env: &Environment, writer: MountId) {
+        self.let_go_of_kept(env, writer);
         if let Some(recovery) =
             self.recovery.as_mut().filter(|_| !env.obeys(Rule::KeepOffersOfAbsent))
         {
@@ -104,6 +118,9 @@ impl Steward {
 
     pub(crate) fn seal(&mut self, env: &mut Environment, writer: MountId) {
         self.drop_link(env, writer);
+        if env.has_resumptions() {
+            self.vacate(env, writer);
+        }
         self.peer(writer).standing = Standing::Sealing;
         if env.obeys(Rule::SealBeforeLeasesMove) {
             let lane = &mut env.store.lanes[writer];
@@ -186,8 +203,8 @@ impl Steward {
                     self.welcome(env, writer);
                 }
                 Standing::Sealed if has_ended && has_expired => {
-                    // A mount that resumes finds out first whether it still has its locks.
-                    env.locks_broken[writer] = env.resumption_gap.is_none();
+                    // A mount that may resume keeps its locks.
+                    env.locks_broken[writer] = !env.has_resumptions();
                     *self.peer(writer) = peer.stripped(Standing::Ended);
                 }
                 _ => {}
@@ -199,8 +216,7 @@ impl Steward {
         self.peer(writer).standing = Standing::Present;
         let index = self.committed.index.batches;
         let unlisted = env.history.matching(|batch| self.committed.members[batch.writer].is_none());
-        let next_slot =
-            if env.resumption_gap.is_some() { self.peer(writer).known_slots } else { 0 };
+        let next_slot = if env.has_resumptions() { self.peer(writer).known_slots } else { 0 };
         let welcome = Welcome { published: self.published, index, unlisted, next_slot };
         self.tell(env, writer, ToMount::Welcome(welcome));
         self.renew(env, writer);
@@ -208,12 +224,12 @@ impl Steward {
 
     pub(super) fn dismiss_checkpointed_members(&mut self, env: &Environment) {
         for writer in 0..MOUNTS_MAX {
-            let Some(Peer { standing: Standing::Ended, record, known_slots, .. }) =
+            let Some(Peer { standing: Standing::Ended, record, known_slots, is_given_up, .. }) =
                 self.peers[writer]
             else {
                 continue;
             };
-            if env.resumption_gap.is_some() && record.end.is_some_and(|end| end.is_sealed) {
+            if env.has_resumptions() && record.is_sealed() && !is_given_up {
                 continue;
             }
             let own = env.history.made_by(writer);
@@ -222,6 +238,10 @@ impl Steward {
             let has_offers = self.offered().overlaps(own);
             if is_checkpointed && (!has_offers || !env.obeys(Rule::StayListedWhileOnOffer)) {
                 self.peers[writer] = None;
+                if env.has_resumptions() && record.is_sealed() && env.obeys(Rule::CutOffOnDismissal)
+                {
+                    self.cut_off(env, writer, Batches::default());
+                }
                 let seal = record.end.filter(|end| end.is_sealed).map(|end| end.slots);
                 self.garbage[writer].from =
                     seal.map(|seal| if env.obeys(Rule::KeepSeals) { seal + 1 } else { seal });
@@ -238,7 +258,7 @@ impl Steward {
 impl Peer {
     /// The same writer, holding nothing.
     fn stripped(&self, standing: Standing) -> Self {
-        let Self { record, known_slots, .. } = *self;
-        Self { record, known_slots, standing, is_accounted_for: true, ..Self::default() }
+        let Self { record, known_slots, vacated, .. } = *self;
+        Self { record, known_slots, vacated, standing, is_accounted_for: true, ..Self::default() }
     }
 }

@@ -1,5 +1,6 @@
 //! The batches that mounts have handed over before they are durable, and who must carry which.
 
+use super::copies::NOBODY;
 use super::{Standing, Steward};
 use crate::environment::Environment;
 use crate::history::{BatchId, Batches};
@@ -37,15 +38,24 @@ impl Steward {
             true => (batches & listed) - self.published.batches,
             false => batches - (self.published.batches & listed),
         };
-        news.iter().for_each(|batch| self.take_offer(env, origin, batch));
+        let mut dependencies = match origin {
+            NOBODY => Dependencies::default(),
+            _ => self.peer(origin).dependencies,
+        };
+        news.iter().for_each(|batch| self.take_offer(env, &mut dependencies, batch));
+        if origin != NOBODY {
+            let peer = self.peer(origin);
+            peer.dependencies = dependencies;
+            peer.kept -= batches;
+        }
     }
 
-    fn take_offer(&mut self, env: &Environment, origin: MountId, batch: BatchId) {
+    fn take_offer(&mut self, env: &Environment, dependencies: &mut Dependencies, batch: BatchId) {
         let is_known = self.offered().contains(batch);
         if is_known && !env.obeys(Rule::DependOnKnownOffers) {
             return;
         }
-        let (dependencies, itself) = (&mut self.peer(origin).dependencies, Batches::only(batch));
+        let itself = Batches::only(batch);
         let depends_on = dependencies.depends_on | itself;
         dependencies.sent |= itself;
         if env.obeys(Rule::DependOnEarlierOffers) {
@@ -66,6 +76,7 @@ impl Steward {
         for peer in self.peers.iter_mut().flatten() {
             peer.dependencies.depends_on -= durable;
             peer.dependencies.sent -= durable;
+            peer.kept -= durable;
         }
     }
 

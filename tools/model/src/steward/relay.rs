@@ -18,6 +18,8 @@ impl Steward {
             }
             ToSteward::Stored { slot, batches } => self.take_slot(env, writer, slot, batches),
             ToSteward::Offer(batches) => self.take_offers(env, writer, batches),
+            ToSteward::Keep(batches) => self.keep(env, writer, batches),
+            ToSteward::Deputed(batches) => self.tell(env, self.host, ToMount::Kept(batches)),
             ToSteward::Leave => self.handle_leave(env, writer),
         }
     }
@@ -75,6 +77,7 @@ impl Steward {
         if env.obeys(Rule::CarryBeforeGrant) {
             self.carry_for(env, to, key);
         }
+        self.note_grant(key);
         let peer = self.peer(to);
         peer.leases[key] = mode;
         peer.last_grants[key] = peer.last_grants.into_iter().max().unwrap_or_default() + 1;
