@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tarn_format::Ino;
 use tarn_fs::Author;
 
+use super::growth::Growth;
 use super::staleness::Staleness;
 use super::{Nodes, Twins};
 use crate::bypass::Bypass;
@@ -30,13 +31,12 @@ pub(super) struct Open {
     last_writer: Option<Thread>,
     /// The leader of that thread's process, if the write was part of a rewrite.
     last_rewriter: Option<Thread>,
-    /// Whether it has been emptied, and since then only stored to.
-    is_rewritten_by_stores: bool,
     /// Kept while one of the handles could be mapped for writing.
     pub(super) twins: Twins,
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
     pub(super) staleness: Staleness,
+    pub(super) growth: Option<Growth>,
     /// Shared by the notifications that are raising the size.
     pub(super) raising: Arc<()>,
 }
@@ -108,27 +108,8 @@ impl Nodes {
         self.with(ino, |node| {
             if let Some(open) = &mut node.open {
                 (open.last_writer, open.last_rewriter) = (thread, process);
-                open.is_rewritten_by_stores = false;
             }
         });
-    }
-
-    /// Notes the thread that has emptied `ino`.
-    pub(crate) fn note_rewriter(&self, ino: Ino, thread: Thread) {
-        self.note_writer(ino, Some(thread), true);
-        self.with(ino, |node| node.open.as_mut().map(|open| open.is_rewritten_by_stores = true));
-    }
-
-    /// Like [`Self::author`], for a chosen time. That has stores written back however far their program has got,
-    /// so they are no sign that a caller who cannot be seen has finished a rewrite.
-    pub(crate) fn author_of_time(&self, ino: Ino, thread: Thread) -> Author {
-        let has_only_stores = self
-            .with(ino, |node| node.open.as_ref().is_some_and(|open| open.is_rewritten_by_stores));
-        if thread.is_anonymous() && has_only_stores {
-            Author::Bystander
-        } else {
-            self.author(ino, thread)
-        }
     }
 
     /// Whether `thread` may belong to the process that last wrote to `ino`.
