@@ -19,8 +19,8 @@ use tokio::time::Instant;
 use tracing::field::{Field, Visit};
 use tracing::span;
 
-pub(crate) use self::flights::watch;
 use self::flights::Flights;
+pub(crate) use self::flights::watch;
 use crate::history::{Answer, Call, Event, Fact, Glimpse, ProcessId, Returned, Staged};
 
 /// The process that the simulator's own events belong to.
@@ -191,7 +191,8 @@ impl Chronicle {
             return self.land_commit(process, ino);
         }
         let (call, now) = (Call::Refuse(ino, edits), (self.history.len(), self.now()));
-        let refusal = Returned { call, answer: Ok(Answer::Done), began: now, batch: None, ended: Some(now) };
+        let refusal =
+            Returned { call, answer: Ok(Answer::Done), began: now, batch: None, ended: Some(now) };
         self.record(process, Fact::Returned(refusal));
     }
 
@@ -200,8 +201,12 @@ impl Chronicle {
         let batch = BatchId { writer: WriterId(writer), sequence };
         match text.as_str() {
             "made a change" => return self.take_off(process, batch),
-            text if text.starts_with("making an inode") => return self.flights.new_inode = Some(Ino(ino)),
-            text if text.starts_with("committing what is staged") => return self.flights.committing = Some(Ino(ino)),
+            text if text.starts_with("making an inode") => {
+                return self.flights.new_inode = Some(Ino(ino));
+            }
+            text if text.starts_with("committing what is staged") => {
+                return self.flights.committing = Some(Ino(ino));
+            }
             text if text.starts_with(COMMITTED) => self.end_staging(process, Ino(ino), true),
             text if text.starts_with(DROPPED) => self.end_staging(process, Ino(ino), false),
             "resuming after the batches that survived" => self.resume(process, batch),
@@ -222,9 +227,7 @@ impl Chronicle {
             text if text.contains("so every operation will read") => {
                 self.record(process, Fact::Unattended)
             }
-            text if text.starts_with("this mount has lapsed") => {
-                self.record(process, Fact::Lapsed)
-            }
+            text if text.starts_with("this mount has lapsed") => self.record(process, Fact::Lapsed),
             text if text.starts_with("this mount writes again") => {
                 self.record(process, Fact::Revived)
             }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
-    AttributeChanges, Author, CallerId, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position,
-    Result, Stat, Timing, Trusted,
+    AttributeChanges, Author, CallerId, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode,
+    Position, Result, Stat, Timing, Trusted,
 };
 
 use crate::chronicle;
@@ -260,11 +260,15 @@ impl Client {
         work: impl FnOnce(Self) -> F + Send + 'static,
     ) -> Result<Answer> {
         let (client, began) = (self.clone(), chronicle::position());
-        let work = async move { chronicle::watch(client.process.id, call, began, work(client)).await };
+        let work =
+            async move { chronicle::watch(client.process.id, call, began, work(client)).await };
         self.run(work).await.unwrap_or(Err(DEAD))
     }
 
-    async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Option<T> {
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
         match self.has_bursts {
             true => self.process.run(CallerId(1).run(work)).await,
             false => self.process.run(work).await,

@@ -181,7 +181,9 @@ impl Call {
 
     /// Whether its success is a change of its own.
     pub(crate) fn is_change(&self) -> bool {
-        self.is_locking() || matches!(self, Self::SetMode(..)) || !self.changed_directories().is_empty()
+        self.is_locking()
+            || matches!(self, Self::SetMode(..))
+            || !self.changed_directories().is_empty()
     }
 
     /// The inodes that it names.

@@ -68,7 +68,8 @@ impl Chronicle {
         for (position, life, returned) in self.calls() {
             pending.extend(returned.batch.map(|_| (life, position, returned)));
             if returned.acknowledges().is_some() {
-                let covered = pending.extract_if(.., |it| it.0 == life && returned.covers(it.1, it.2));
+                let covered =
+                    pending.extract_if(.., |it| it.0 == life && returned.covers(it.1, it.2));
                 acknowledged.extend(covered.map(|(_, made, change)| (position, made, change)));
             }
         }

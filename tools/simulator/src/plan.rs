@@ -202,7 +202,8 @@ impl Plan {
     pub(crate) fn has_one_short_fault(&self) -> bool {
         let mut faults = self.strikes.iter().filter(|strike| strike.fault != Fault::Flood);
         let is_short = |&Strike { target, fault, duration, .. }: &Strike| {
-            let is_single = !matches!(target, Target::Some | Target::All) || matches!(fault, Fault::StoreDown(_));
+            let is_single = !matches!(target, Target::Some | Target::All)
+                || matches!(fault, Fault::StoreDown(_));
             is_single && duration <= Duration::from_secs(25)
         };
         faults.next().is_none_or(is_short) && faults.next().is_none()

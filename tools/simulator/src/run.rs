@@ -48,10 +48,14 @@ pub fn run(plan: &Plan, seed: u64) -> Outcome {
         end_mounts(world).await;
         audit(world).await;
     });
-    let is_needless = |text: &str| text.starts_with("this mount has lapsed") && !text.contains(OVERTAKEN);
+    let is_needless =
+        |text: &str| text.starts_with("this mount has lapsed") && !text.contains(OVERTAKEN);
     let lapse = outcome.chronicle.lines.iter().find(|line| is_needless(&line.text));
     if let Some(line) = lapse.filter(|_| plan.has_one_short_fault()) {
-        outcome.violations.push(format!("lapse: one short fault has cost p{} more than time: {}", line.process, line.text));
+        outcome.violations.push(format!(
+            "lapse: one short fault has cost p{} more than time: {}",
+            line.process, line.text
+        ));
     }
     outcome
 }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_chunks::CacheConfig;
 use tarn_format::Head;
-use tarn_fs::{Errno, Filesystem, MountError, Options, Setup};
+use tarn_fs::{Errno, Filesystem, MountError, Options, Setup, execute_will};
 use tarn_store::{Backend, Store, StoreError};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -44,6 +44,8 @@ pub(crate) struct Node {
     pub(crate) address: String,
     pub(crate) role: Role,
     client: Mutex<Option<Client>>,
+    /// What its sentinel holds.
+    will: Arc<Mutex<Vec<u8>>>,
     stop: CancellationToken,
     is_leaving: AtomicBool,
     /// Mounts, and runs the programs.
@@ -98,6 +100,7 @@ impl World {
             address: address.unwrap_or(format!("machine:{id}")),
             role,
             client: Mutex::default(),
+            will: Arc::default(),
             stop: CancellationToken::new(),
             is_leaving: AtomicBool::new(false),
             life: Default::default(),
@@ -135,8 +138,11 @@ impl World {
             let answer = mounted.as_ref().map(|_| Answer::Done).map_err(|_| Errno(libc::EIO));
             chronicle::record_answer(process.id, Call::Mount, answer, began);
         }
-        let client =
-            mounted.map(|filesystem| Client::new(process.clone(), filesystem, &self.plan));
+        if let Ok(filesystem) = &mounted {
+            let will = node.will.clone();
+            filesystem.leave_will_with(Box::new(move |new| *will.lock() = new.into()));
+        }
+        let client = mounted.map(|filesystem| Client::new(process.clone(), filesystem, &self.plan));
         *node.client.lock() = client.as_ref().ok().cloned();
         Some(client)
     }
@@ -170,10 +176,15 @@ impl World {
         join_all((0..self.job.workload.programs).map(program)).await;
     }
 
-    /// Ends a process with no warning. Its machine resets its connections, if it can be heard.
+    /// Ends a process with no warning. If its machine can be heard, that resets its connections, and its
+    /// sentinel tells the other mounts.
     pub(crate) fn kill(&self, node: &Node) {
         chronicle::record(node.process.id, Fact::Killed);
         node.exit();
+        let sentinel = Process::new(node.process.id, &self.dice, Default::default());
+        let (port, will) =
+            (self.switch.port(sentinel, String::new()), node.will.lock().split_off(0));
+        tokio::spawn(async move { execute_will(&*port, &will).await });
     }
 
     /// Unmounts once the programs have finished their steps.

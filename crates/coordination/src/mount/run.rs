@@ -329,7 +329,6 @@ impl Shared {
         }
         let (writer, session) = state.writer.as_mut().zip(state.session.as_mut())?;
         let (batch, record) = (writer.outbox.open_id(), effects.record);
-        tracing::trace!(writer = writer.id.0, sequence = batch.sequence, "made a change");
         state.changed_at = Some(state.now);
         record.changes.keys().for_each(|key| _ = state.watches.remove(key));
         state.view.write(batch, record.changes.clone().into_iter());
@@ -341,7 +340,11 @@ impl Shared {
             session.holdings.tenure = Tenure::default();
         }
         let made = (0..effects.inodes_created).filter_map(|new| writer.fresh_ino(new));
-        made.for_each(|ino| session.holdings.note_made(ino));
+        for ino in made {
+            tracing::trace!(ino = ino.0, "making an inode");
+            session.holdings.note_made(ino);
+        }
+        tracing::trace!(writer = writer.id.0, sequence = batch.sequence, "made a change");
         effects.changed_file.inspect(|ino| session.holdings.make_private(*ino));
         writer.inodes_created += effects.inodes_created;
         writer.changed_files.extend(effects.changed_file);

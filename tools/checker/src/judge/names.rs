@@ -164,7 +164,8 @@ fn check_rename(case: &Case, verdict: &mut Verdict, token: &str, source: &Name, 
             // Nothing changes during a survey. Otherwise a crash may undo a rename that was seen.
             let one_survey = later.node() == SURVEYOR && earlier.id.session() == later.id.session();
             let since = renamed_from.unwrap_or(earlier.start).min(earlier.start);
-            one_survey || earlier.end < later.start && !case.timeline.may_have_lost(since, later.end)
+            one_survey
+                || earlier.end < later.start && !case.timeline.may_have_lost(since, later.end)
         })?;
         Some(format!("renamed:     {earlier}\nnot renamed: {later}"))
     });

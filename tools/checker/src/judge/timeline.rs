@@ -58,7 +58,8 @@ impl<'a> Timeline<'a> {
     pub(super) fn is_owed(&self, change: &Operation, observer: &Operation) -> bool {
         change.succeeded()
             && change.end < observer.start
-            && (change.is_owed_at(observer.start) || !self.may_have_lost(change.start, observer.end))
+            && (change.is_owed_at(observer.start)
+                || !self.may_have_lost(change.start, observer.end))
     }
 
     pub(super) fn excuses_failure(&self, failed: &Operation) -> bool {
@@ -77,7 +78,11 @@ impl<'a> Timeline<'a> {
                 }
                 FaultKind::Stall => false,
                 // A file whose staged bytes were overwritten may fail. Nobody else writes the probe's.
-                FaultKind::Pause if failed.action == Action::Probe && self.costs_only_time(fault) => false,
+                FaultKind::Pause
+                    if failed.action == Action::Probe && self.costs_only_time(fault) =>
+                {
+                    false
+                }
                 // However long it is, it costs no mount anything once it is over.
                 FaultKind::Outage | FaultKind::HeadOutage => {
                     fault.touches(failed.start, failed.end)

@@ -66,7 +66,8 @@ impl Chronicle {
             self.flights.commits.insert((process, ino), now.0);
             (Call::Commit(ino, edits.clone()), now)
         } else {
-            let Some(watched) = self.flights.polled.as_mut().filter(|it| it.call.is_change()) else {
+            let Some(watched) = self.flights.polled.as_mut().filter(|it| it.call.is_change())
+            else {
                 return;
             };
             let earlier = watched.made.map(|made| &mut self.history[made].fact);
@@ -86,14 +87,17 @@ impl Chronicle {
     pub(super) fn land_commit(&mut self, process: ProcessId, ino: Ino) {
         let made = self.flights.commits.remove(&(process, ino));
         if !self.land(made, &Ok(Answer::Done)) {
-            self.violations.push(format!("once: process {process} took a void commit of {ino} for done"));
+            self.violations
+                .push(format!("once: process {process} took a void commit of {ino} for done"));
         }
     }
 
     /// Notes that a call has returned `answer`. True if the change at `made` now stands for that.
     fn land(&mut self, made: Option<usize>, answer: &Result<Answer>) -> bool {
         let now = (self.history.len(), self.now());
-        let Some(made) = made.filter(|made| stands(&self.history[*made].fact)) else { return false };
+        let Some(made) = made.filter(|made| stands(&self.history[*made].fact)) else {
+            return false;
+        };
         let Fact::Returned(change) = &mut self.history[made].fact else { return false };
         if change.answer == *answer {
             change.ended = Some(now);
@@ -108,7 +112,8 @@ impl Chronicle {
     pub(super) fn resume(&mut self, process: ProcessId, last: BatchId) {
         let nobody = WriterId(u32::MAX - self.history.len() as u32);
         for event in &mut self.history {
-            if let Fact::Carried(batch) | Fact::Returned(Returned { batch: Some(batch), .. }) = &mut event.fact
+            if let Fact::Carried(batch) | Fact::Returned(Returned { batch: Some(batch), .. }) =
+                &mut event.fact
                 && batch.writer == last.writer
                 && batch.sequence > last.sequence
             {

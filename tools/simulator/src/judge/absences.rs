@@ -19,12 +19,17 @@ fn judge_resumptions(chronicle: &Chronicle) -> Verdict {
     let read_only_mounts = chronicle.read_only_mounts();
     for (position, Event { process, fact, .. }) in chronicle.history.iter().enumerate() {
         match fact {
-            Fact::Carried(batch) if !chronicle.survives(*batch) && !read_only_mounts.contains(process) => {
+            Fact::Carried(batch)
+                if !chronicle.survives(*batch) && !read_only_mounts.contains(process) =>
+            {
                 deceived.insert(process, position);
             }
             Fact::Joined(id) if ids.insert(process, id) != Some(id) => _ = deceived.remove(process),
             Fact::Resumed if deceived.contains_key(process) => {
-                return Err((position, format!("it had carried #{}, which is lost", deceived[process])));
+                return Err((
+                    position,
+                    format!("it had carried #{}, which is lost", deceived[process]),
+                ));
             }
             _ => {}
         }

@@ -113,11 +113,7 @@ impl<'a> Replay<'a> {
         for (position, life, change) in
             self.chronicle.calls().filter(|(_, _, change)| is_shown(change))
         {
-            tree.apply(
-                &change.call,
-                new_inode(change),
-                Occasion::of(life.process, position),
-            );
+            tree.apply(&change.call, new_inode(change), Occasion::of(life.process, position));
         }
         let acknowledgements = self.chronicle.acknowledgements();
         let missed = acknowledgements.iter().find(|(_, _, change)| !is_shown(change));
@@ -180,8 +176,13 @@ impl<'a> Replay<'a> {
             // It keeps the lost batches that it has offered again, which may yet be lost for good.
             Fact::Resumed => {
                 self.drop_illusion(*process, position);
-                let own = self.lost.iter().filter(|(batch, _)| Some(&batch.writer) == self.ids.get(process));
-                for (occasion, returned) in Vec::from_iter(own.flat_map(|(_, changes)| changes.clone())) {
+                let own = self
+                    .lost
+                    .iter()
+                    .filter(|(batch, _)| Some(&batch.writer) == self.ids.get(process));
+                for (occasion, returned) in
+                    Vec::from_iter(own.flat_map(|(_, changes)| changes.clone()))
+                {
                     self.illusion(*process).apply(&returned.call, new_inode(returned), occasion);
                 }
             }

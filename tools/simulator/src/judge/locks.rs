@@ -23,21 +23,25 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         let ended =
             own.clone().find(|(_, _, it)| is_unlock(&it.call)).map_or(usize::MAX, |it| it.0);
         own.any(|(position, _, returned)| {
-            (taken..=ended).contains(&*position)
-                && counts(returned, taken)
+            (taken..=ended).contains(position) && counts(returned, taken)
         })
     };
 
     let (mut holders, mut ousted) = (BTreeMap::new(), BTreeMap::new());
     for &(position, life, returned) in &calls {
         match (&returned.call, &returned.answer) {
-            (Call::Lock(ino, owner), Ok(_)) if (returned.ended.is_some() || survives(returned)) && is_used(life, position, (*ino, *owner)) => {
+            (Call::Lock(ino, owner), Ok(_))
+                if (returned.ended.is_some() || survives(returned))
+                    && is_used(life, position, (*ino, *owner)) =>
+            {
                 if let Some((holder, _)) = holders.insert(*ino, (life, *owner)) {
                     ousted.entry(holder).or_insert(position);
                 }
             }
             (Call::Unlock(ino, owner), _)
-                if (survives(returned) || (returned.batch.is_some() && returned.ended.is_some())) && holders.get(ino) == Some(&(life, *owner)) =>
+                if (survives(returned)
+                    || (returned.batch.is_some() && returned.ended.is_some()))
+                    && holders.get(ino) == Some(&(life, *owner)) =>
             {
                 holders.remove(ino);
             }
@@ -49,10 +53,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     }
     for (life, taken) in ousted {
         let ends_it = |event: &Event| {
-            event.process == life.process && matches!(event.fact, Fact::Killed | Fact::Lapsed | Fact::Leaving)
+            event.process == life.process
+                && matches!(event.fact, Fact::Killed | Fact::Lapsed | Fact::Leaving)
         };
         if !chronicle.history[life.began..].iter().any(ends_it) {
-            return Err((taken, format!("it took the lock of p{}, which neither died nor lapsed", life.process)));
+            return Err((
+                taken,
+                format!("it took the lock of p{}, which neither died nor lapsed", life.process),
+            ));
         }
     }
     Ok(())

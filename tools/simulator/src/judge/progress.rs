@@ -52,7 +52,8 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 }
                 let may_queue = matches!(returned.call, Call::Lock(..) | Call::CollectGarbage);
                 let ended_at = returned.ended.map_or(event.at, |(_, at)| at);
-                let calm_since = disturbances.iter().rfind(|at| **at <= ended_at).copied().unwrap_or_default();
+                let calm_since =
+                    disturbances.iter().rfind(|at| **at <= ended_at).copied().unwrap_or_default();
                 let stall = ended_at.saturating_sub(returned.began.1.max(calm_since));
                 let why = match (&returned.call, &returned.answer) {
                     (_, Err(Errno(libc::EIO))) => "an unharmed mount failed",

@@ -40,7 +40,10 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         let missing = lost.range(..returned.began.0).find(|(_, (maker, change))| {
             match (&returned.call, &returned.answer) {
                 (Call::Unlock(..), Ok(_)) => {
- returned.batch.is_some() && *maker == process && change.has_ended_by(returned.began.0) }
+                    returned.batch.is_some()
+                        && *maker == process
+                        && change.has_ended_by(returned.began.0)
+                }
                 // A sealed mount may have taken its change with it before the fsync could ask for it.
                 (Call::Sync(cover), Ok(_)) => {
                     changes(change, cover.ino)

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures::future::select;
 use parking_lot::Mutex;
 use tarn_host::{Channel, DialError, Link, Network, Outlet, Secret};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, WeakUnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{
+    UnboundedReceiver, UnboundedSender, WeakUnboundedSender, unbounded_channel,
+};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -97,20 +99,25 @@ impl Switch {
 
     /// Gives `process` the address, which a dead process may have had.
     pub(crate) fn plug(self: &Arc<Self>, process: Arc<Process>, address: String) -> Arc<Port> {
+        let port = self.port(process, address.clone());
+        self.state.lock().ports.insert(address, port.clone());
+        port
+    }
+
+    /// An endpoint that can call others, and that nobody can call.
+    pub(crate) fn port(self: &Arc<Self>, process: Arc<Process>, address: String) -> Arc<Port> {
         let backlog = || {
             let (sender, receiver) = unbounded_channel();
             Backlog(sender, receiver.into())
         };
-        let port = Arc::new(Port {
+        Arc::new(Port {
             switch: self.clone(),
             process,
-            address: address.clone(),
+            address,
             has_secret: AtomicBool::new(false),
             control: backlog(),
             bulk: backlog(),
-        });
-        self.state.lock().ports.insert(address, port.clone());
-        port
+        })
     }
 
     pub(crate) fn unplug_all(&self) {
@@ -173,12 +180,16 @@ impl Switch {
             (caller, callee.id, &mut ours, near.incoming, far.outgoing),
             (callee, caller.id, &mut theirs, far.incoming, near.outgoing),
         ] {
-            let socket = Arc::new(Socket { queue: end.outgoing.downgrade(), is_written: false.into() });
+            let socket =
+                Arc::new(Socket { queue: end.outgoing.downgrade(), is_written: false.into() });
             end.outlet = Some(Arc::downgrade(&socket) as _);
             let (switch, from, reset) = (self.clone(), from.clone(), reset.clone());
             tokio::spawn(async move {
-                select(pin!(reset.cancelled()), pin!(switch.pump((&from, &socket), to, sent, &delivered)))
-                    .await;
+                select(
+                    pin!(reset.cancelled()),
+                    pin!(switch.pump((&from, &socket), to, sent, &delivered)),
+                )
+                .await;
                 // The end of a connection is a packet like any other, so one side may learn of it late.
                 switch.travel(from.id, to).await;
             });
@@ -200,7 +211,8 @@ impl Switch {
         let mut messages = Vec::new();
         while sent.recv_many(&mut messages, usize::MAX).await > 0 {
             // The daemon's own tasks write the rest, so a pause holds that back.
-            while from.is_paused() && !from.is_dead() && !socket.is_written.load(Ordering::Relaxed) {
+            while from.is_paused() && !from.is_dead() && !socket.is_written.load(Ordering::Relaxed)
+            {
                 sleep(HANDSHAKE_POLL).await;
             }
             if socket.is_written.swap(false, Ordering::Relaxed) {

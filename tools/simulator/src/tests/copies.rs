@@ -92,7 +92,13 @@ async fn build_on_changes(other: &Client, outer: Ino) {
 #[test]
 fn whatever_strikes_one_mount_the_others_see_all_that_it_has_returned() {
     use CutKind::{Both, Deaf, HalfOpen, Mute, Refusing};
-    let stops = [Fault::Pause, Fault::Isolate, Fault::Kill, Fault::PowerLoss, Fault::StoreCut(Outage::Silent)];
+    let stops = [
+        Fault::Pause,
+        Fault::Isolate,
+        Fault::Kill,
+        Fault::PowerLoss,
+        Fault::StoreCut(Outage::Silent),
+    ];
     let faults = stops.into_iter().chain([Both, Deaf, Mute, Refusing, HalfOpen].map(Fault::Cut));
     for (seed, fault) in (0..).zip(faults) {
         for (count, victim) in [(2, 0), (2, 1), (4, 0), (4, 1)] {
@@ -126,7 +132,11 @@ fn a_burst_survives_a_pause_or_a_kill() {
                 victim.call(Call::Make(root(&number.to_string()), Kind::File)).await.unwrap();
             }
             harm(victim);
-            if is_killed { world.crash(victim) } else { victim.process.pause() }
+            if is_killed {
+                world.crash(victim)
+            } else {
+                victim.process.pause()
+            }
             assert_eq!(names(other, Ino::ROOT).await.len(), 50, "case {case}");
             if !is_killed {
                 victim.process.resume();
@@ -148,7 +158,11 @@ fn a_stalled_mount_carries_on_whatever_becomes_of_the_stewards_meanwhile() {
             victim.process.pause();
             build_on_changes(steward, outer).await;
             sleep(Duration::from_secs(if idles { 12 } else { 1 })).await;
-            if is_killed { world.crash(steward) } else { world.send_away(steward).await }
+            if is_killed {
+                world.crash(steward)
+            } else {
+                world.send_away(steward).await
+            }
             other.call(Call::CollectGarbage).await.unwrap();
             if has_newcomer {
                 mount(world).await;
@@ -223,7 +237,9 @@ fn a_lost_burst_comes_back_unless_another_mount_has_used_its_keys() {
 /// If the visitor has left, only the head can say what it used.
 #[test]
 fn a_lone_mounts_change_comes_back_unless_a_visitor_has_used_its_keys() {
-    for (leaves, deed) in [false, true].into_iter().flat_map(|it| (0..5).map(move |deed| (it, deed))) {
+    for (leaves, deed) in
+        [false, true].into_iter().flat_map(|it| (0..5).map(move |deed| (it, deed)))
+    {
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let victim = mount(world).await;
             let elsewhere = set_scene(&victim).await;
@@ -253,7 +269,11 @@ fn a_call_in_flight_takes_effect_once() {
             let (victim, other) = (&clients[usize::from(!is_steward)], &clients[2]);
             let log = make_file(victim, "log").await;
             let act = async |client: &Client| match appends {
-                true => client.edit(log, vec![Edit::Append(Data("x".into()))], async {}, Finish::Sync).await,
+                true => {
+                    client
+                        .edit(log, vec![Edit::Append(Data("x".into()))], async {}, Finish::Sync)
+                        .await
+                }
                 false => client.call(Call::Make(root("lock"), Kind::File)).await.map(drop),
             };
             // This brings the leases.
@@ -261,7 +281,10 @@ fn a_call_in_flight_takes_effect_once() {
             let _ = victim.call(Call::Unlink(root("lock"))).await;
             workload::sync(victim).await.unwrap();
             harm(victim);
-            let cut = Cut { process: victim.process.id, kind: if is_heard { CutKind::Deaf } else { CutKind::Both } };
+            let cut = Cut {
+                process: victim.process.id,
+                kind: if is_heard { CutKind::Deaf } else { CutKind::Both },
+            };
             world.switch.cut(cut);
             world.bucket.outages.lock().push((Some(victim.process.id), Outage::Silent));
             let meanwhile = async {
@@ -276,7 +299,9 @@ fn a_call_in_flight_takes_effect_once() {
             };
             let (own, rival) = join(act(victim), meanwhile).await;
             let successes = u64::from(own.is_ok()) + u64::from(rival.is_ok());
-            let Answer::Stat { size, .. } = other.call(Call::Stat(log)).await.unwrap() else { unreachable!() };
+            let Answer::Stat { size, .. } = other.call(Call::Stat(log)).await.unwrap() else {
+                unreachable!()
+            };
             match appends {
                 true => assert_eq!((own, size), (Ok(()), Some(1 + successes)), "case {case}"),
                 false => assert_eq!(successes, 1, "case {case}: {own:?} and {rival:?}"),

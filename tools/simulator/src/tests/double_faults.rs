@@ -63,7 +63,10 @@ fn an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives
             };
             let synced = join(opener.sync(file, 0), stall).await.0;
             assert_eq!(synced, if maker_is_first { Ok(()) } else { Err(EIO) });
-            assert_eq!((opener.sync(file, 0).await, opener.has_lapsed()), (synced, !maker_is_first));
+            assert_eq!(
+                (opener.sync(file, 0).await, opener.has_lapsed()),
+                (synced, !maker_is_first)
+            );
             assert_eq!(other.call(Call::Lookup(root("file"))).await.is_ok(), !maker_dies);
         });
         assert_sound(&outcome);
@@ -89,7 +92,11 @@ fn a_mount_that_carried_a_void_batch_lapses() {
                 world.bucket.outages.lock().clear();
                 world.switch.break_connections(maker.process.id, 1.0);
                 world.switch.mend(deaf);
-                if maker_dies { world.crash(maker) } else { maker.process.resume() }
+                if maker_dies {
+                    world.crash(maker)
+                } else {
+                    maker.process.resume()
+                }
                 sleep(Duration::from_secs(5)).await;
                 if !maker_dies {
                     for name in ["one", "two", "three"] {
@@ -117,7 +124,11 @@ fn a_lost_burst_does_not_come_back_without_an_unbroken_record_of_grants() {
             make_file(victim, "old").await;
             world.lose_rename(victim).await;
             other.call(Call::SetMode(bait, 0o600)).await.unwrap();
-            if is_killed { world.crash(steward) } else { world.send_away(steward).await }
+            if is_killed {
+                world.crash(steward)
+            } else {
+                world.send_away(steward).await
+            }
             other.call(Call::SetMode(bait, 0o640)).await.unwrap();
             world.reconnect(victim);
             assert_eq!(workload::sync(victim).await, Err(EIO));
@@ -268,7 +279,8 @@ fn commit_after_maker_has_left(then: impl AsyncFn(&World, &Client)) {
 fn random_work_survives_two_stalls_at_once() {
     let mut resumed = 0;
     for seed in 0..150 {
-        let mut plan = Plan { mounts: 3 + seed % 3, rejoins: true, has_bursts: seed % 5 != 0, ..Plan::calm() };
+        let mut plan =
+            Plan { mounts: 3 + seed % 3, rejoins: true, has_bursts: seed % 5 != 0, ..Plan::calm() };
         (plan.workload.names, plan.workload.rest_max_ms) = ([2, 4, 12][seed as usize / 3 % 3], 600);
         plan.workload.activities.retain(|it| seed % 2 == 0 || *it != Activity::Locked);
         for turn in 0..3 {

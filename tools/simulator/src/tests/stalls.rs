@@ -322,7 +322,11 @@ fn random_work_survives_one_stall_after_another() {
         assert_sound(&outcome);
         let lines = outcome.chronicle.lines.iter();
         for lapse in lines.filter(|line| line.text.starts_with("this mount has lapsed")) {
-            assert!(has_bursts && lapse.text.contains(OVERTAKEN), "{}seed {seed}", outcome.transcript());
+            assert!(
+                has_bursts && lapse.text.contains(OVERTAKEN),
+                "{}seed {seed}",
+                outcome.transcript()
+            );
             overtaken += 1;
         }
         voided += outcome.mentions("has voided a change");

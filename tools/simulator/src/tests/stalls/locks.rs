@@ -18,7 +18,8 @@ use crate::{Fault, Plan, chronicle, workload};
 #[test]
 fn a_stalled_mount_keeps_its_lock_for_its_write_lease_and_no_longer() {
     for case in 0..16 {
-        let [is_steward, is_stored, steward_leaves, is_long] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let [is_steward, is_stored, steward_leaves, is_long] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let clients = mounts(world, 4).await;
             let (victim, other) = (&clients[usize::from(!is_steward)], &clients[3]);
@@ -36,7 +37,9 @@ fn a_stalled_mount_keeps_its_lock_for_its_write_lease_and_no_longer() {
             };
             let stall = async {
                 clients[2].call(Call::CollectGarbage).await.unwrap();
-                if let Some(steward) = world.steward().await.filter(|it| steward_leaves && it.process.id != 4) {
+                if let Some(steward) =
+                    world.steward().await.filter(|it| steward_leaves && it.process.id != 4)
+                {
                     world.leave(&steward).await;
                 }
                 sleep(seconds(if is_long { 45 } else { 25 }) - began.elapsed()).await;
@@ -46,7 +49,8 @@ fn a_stalled_mount_keeps_its_lock_for_its_write_lease_and_no_longer() {
                 let _ = victim.call(Call::Unlock(ino, 1)).await;
             };
             let waited = join(take, stall).await.0;
-            let expected = if is_long { Timing::LEASE..seconds(40) } else { seconds(27)..seconds(30) };
+            let expected =
+                if is_long { Timing::LEASE..seconds(40) } else { seconds(27)..seconds(30) };
             assert!(expected.contains(&waited), "case {case}: {waited:?}");
         });
         assert_sound(&outcome);
@@ -56,7 +60,9 @@ fn a_stalled_mount_keeps_its_lock_for_its_write_lease_and_no_longer() {
 /// A closed port may be a daemon that is restarting, so it takes the sentinel's word.
 #[test]
 fn only_a_certain_death_frees_a_lock_at_once() {
-    for (victim, fault) in [0, 1].into_iter().flat_map(|it| [(it, Fault::Kill), (it, Fault::PowerLoss)]) {
+    for (victim, fault) in
+        [0, 1].into_iter().flat_map(|it| [(it, Fault::Kill), (it, Fault::PowerLoss)])
+    {
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let clients = mounts(world, 3).await;
             let ino = make_file(&clients[victim], "file").await;
@@ -64,8 +70,16 @@ fn only_a_certain_death_frees_a_lock_at_once() {
             let began = Instant::now();
             let strike = timeout(seconds(1), world.stall(&clients[victim], fault, seconds(60)));
             join(strike, clients[2].call(Call::Lock(ino, 2))).await.1.unwrap();
-            let expected = if fault == Fault::Kill { seconds(0)..seconds(4) } else { Timing::LEASE..seconds(40) };
-            assert!(expected.contains(&began.elapsed()), "{fault:?} of {victim}: {:?}", began.elapsed());
+            let expected = if fault == Fault::Kill {
+                seconds(0)..seconds(4)
+            } else {
+                Timing::LEASE..seconds(40)
+            };
+            assert!(
+                expected.contains(&began.elapsed()),
+                "{fault:?} of {victim}: {:?}",
+                began.elapsed()
+            );
         });
         assert_sound(&outcome);
     }
