@@ -30,9 +30,9 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let (mut holders, mut ousted) = (BTreeMap::new(), BTreeMap::new());
     for &(position, life, returned) in &calls {
         match (&returned.call, &returned.answer) {
+            // The change of a call that has not returned may be only its place in the queue.
             (Call::Lock(ino, owner), Ok(_))
-                if (returned.ended.is_some() || survives(returned))
-                    && is_used(life, position, (*ino, *owner)) =>
+                if returned.ended.is_some() && is_used(life, position, (*ino, *owner)) =>
             {
                 if let Some((holder, _)) = holders.insert(*ino, (life, *owner)) {
                     ousted.entry(holder).or_insert(position);
