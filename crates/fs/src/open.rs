@@ -26,8 +26,8 @@ pub(crate) struct OpenFile {
     pub(crate) turn: tokio::sync::Mutex<()>,
     /// Counts from 1, and rises whenever the staged writes are committed or discarded.
     pub(crate) round: AtomicU64,
-    /// Rises with each step of a commit that takes several.
-    pub(crate) progress: AtomicU64,
+    /// Rises with each pack that a commit finds stored.
+    pub(crate) packs_awaited: AtomicU64,
     /// How often the kernel has filled pages of the file.
     pub(crate) page_fills: AtomicU64,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
@@ -117,10 +117,6 @@ impl OpenFile {
     pub(crate) fn note_locking(&self) {
         let staged = self.staged.lock();
         self.rewriter.lock().take_if(|_| staged.data_bytes() == 0);
-    }
-
-    pub(crate) fn note_progress(&self) {
-        self.progress.fetch_add(1, Ordering::Relaxed);
     }
 
     pub(crate) fn note_write_back(&self) {
@@ -226,7 +222,7 @@ impl OpenFiles {
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),
-                progress: AtomicU64::new(0),
+                packs_awaited: AtomicU64::new(0),
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
                 seen: Mutex::new(Seen::of(&stat.attributes)),
