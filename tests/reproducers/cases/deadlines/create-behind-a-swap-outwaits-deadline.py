@@ -1,4 +1,4 @@
-"""On a mount that is cut off, a create fails after about 40 s, even if it has spent them behind a rename that waited for the store and then succeeded.
+"""On a mount that is cut off, a create fails after about 40 s, even if it has spent them behind a rename that was waiting for its second copy.
 """
 import contextlib
 import os
@@ -22,15 +22,21 @@ def run(rig):
         with contextlib.suppress(OSError):
             os.open(a / "new", os.O_CREAT | os.O_WRONLY)
 
+    def rename():
+        with contextlib.suppress(OSError):
+            os.rename(a / "next", a / "link")
+
+    # This brings the leases, so that the rename is made, and then waits.
+    os.rename(a / "next", a / "spare"), os.rename(a / "spare", a / "next")
     may_store.clear()
-    swap, creation = threading.Thread(target=os.rename, args=[a / "next", a / "link"]), threading.Thread(target=create)
+    rig.cut("a")
+    swap, creation = threading.Thread(target=rename), threading.Thread(target=create)
     swap.start(), time.sleep(0.2)
     began = time.monotonic()
-    creation.start(), time.sleep(0.1)
-    rig.cut("a")
+    creation.start()
     creation.join(CUT)
     waited = time.monotonic() - began
     may_store.set(), rig.heal("a")
     swap.join(), creation.join()
-    assert waited > 5, "the rename was stored before the cut"
+    assert waited > 5, "the create did not wait"
     rig.expect(waited < BOUND, f"a create waited {waited:.0f} s in a cut of {CUT} s")

@@ -1,6 +1,6 @@
-"""A lock that a stalled mount had not stored is taken again unless another mount has meanwhile held one that conflicts, even for a moment.
+"""A lock that a stalled mount had not stored keeps out every lock that conflicts with it, and no other.
 
-The other lock is given up again before the stalled mount is back, and the steward that saw it has left.
+The mount carries on, though the steward has left meanwhile.
 """
 import fcntl
 import os
@@ -30,7 +30,11 @@ def run(rig):
         holder.stdout.readline()
         rig.pause(name)
         second = os.open(steward / name, os.O_RDWR)
-        fcntl.lockf(second, theirs | fcntl.LOCK_NB, 10, start)
+        try:
+            fcntl.lockf(second, theirs | fcntl.LOCK_NB, 10, start)
+            rig.expect(not conflicts, f"{name}: another mount took a stalled mount's lock")
+        except BlockingIOError:
+            rig.expect(conflicts, f"{name}: a lock was refused that conflicts with none")
         os.close(second)
         steward = rig.mount(f"steward-{name}")
         rig.umount(f"steward-{last}")
@@ -39,8 +43,7 @@ def run(rig):
         rig.resume(name)
         try:
             (stalled / f"{name}.afterwards").write_text("")
-            rig.expect(not conflicts, f"{name}: the mount kept a lock that had been taken from it")
         except OSError:
-            rig.expect(conflicts, f"{name}: the mount lapsed")
+            rig.expect(False, f"{name}: the mount lapsed")
         holder.communicate(b"\n")
         rig.umount(name)

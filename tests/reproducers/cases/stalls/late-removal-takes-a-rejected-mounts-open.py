@@ -1,6 +1,7 @@
 """A mount that comes back from a stall does not take away a file that another opened for writing just as the steward crashed, though a firewall rejects the opener.
 
-Only the steward has heard of the open, and its successor finds the opener's port closed. What the program then writes and closes is at the file's path.
+Only the steward has heard of the open, and its successor finds the opener's port closed. The removal came first, so the open has made a new file.
+What the program then writes is at the file's path, unless its mount has lapsed with that create, and the write has failed.
 """
 import contextlib
 import os
@@ -8,9 +9,10 @@ import subprocess
 import threading
 import time
 
+from held_logs import expect_loud_lapse
 from rig import sh
 
-WRITER = 'read word; exec 3>> "$0"; echo; read word; echo new >&3; exec 3>&-'
+WRITER = 'read word; exec 3>> "$0"; echo; read word; echo new >&3'
 PEERS, WITNESSES = "10.200.0.2-10.200.0.254", "10.200.0.5-10.200.0.7"
 
 
@@ -49,10 +51,15 @@ def run(rig):
         with contextlib.suppress(OSError):
             (remover / "afterwards").write_text("")
 
-    redo = threading.Thread(target=go_on)
-    redo.start(), redo.join(5)
+    going_on = threading.Thread(target=go_on)
+    going_on.start(), going_on.join(5)
     rig.heal("opener")
     rig.resume("opener")
     writer.communicate(b"write\n")
-    redo.join()
-    rig.expect((witness / "out").exists() and (witness / "out").read_text() == "oldnew\n", "the program's bytes are not at the file's path")
+    going_on.join()
+    found = (witness / "out").read_text() if (witness / "out").exists() else None
+    if writer.returncode:
+        expect_loud_lapse(rig, opener)
+        rig.expect(not found, f"the write failed, and the file holds {found!r}")
+    else:
+        rig.expect(found == "new\n", f"the write succeeded, and the file holds {found!r}")

@@ -1,6 +1,6 @@
 """A record that a read has shown keeps its offset when a mount that stalled in the middle of a close is back, even if the reader has stalled too.
 
-If the record was appended before that close's write, the close succeeds. If it has taken that write's place during the stall, the close fails.
+The others go on with that close's write. So it succeeds, and the record follows it, whether that was appended earlier or during the stall.
 """
 import os
 import threading
@@ -45,8 +45,8 @@ def stall(rig, scene, is_contested, read, reader_stalls):
     is_saved = closing.result()
     rig.resume(reader.name)
     final = (reader / "log").read_bytes()
-    rig.expect(is_saved != is_contested, f"{scene}: the close {'succeeded' if is_saved else 'failed'}")
-    rig.expect(final == (RECORD if is_contested else LINE.upper() + RECORD), f"{scene}: the log is {final}")
+    rig.expect(is_saved, f"{scene}: the close failed")
+    rig.expect(final == (LINE if is_contested else LINE.upper()) + RECORD, f"{scene}: the log is {final}")
     rig.expect(read != "log" or shown.index(RECORD) == final.index(RECORD), f"{scene}: a read showed {shown}, and the log then became {final}")
 
 

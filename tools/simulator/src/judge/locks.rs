@@ -1,4 +1,4 @@
-//! A lock has one holder. It is taken from a mount only if that mount is dead or lapses, and nothing
+//! A lock has one holder. It is taken from a mount only if that mount never resumes, and nothing
 //! that it does later counts. A taker's call may be voided, provided that nothing counts which it did meanwhile.
 
 use std::collections::BTreeMap;
@@ -52,14 +52,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         }
     }
     for (life, taken) in ousted {
-        let ends_it = |event: &Event| {
-            event.process == life.process
-                && matches!(event.fact, Fact::Killed | Fact::Lapsed | Fact::Leaving)
+        let own = |from: usize| {
+            chronicle.history[from..].iter().filter(move |it| it.process == life.process)
         };
-        if !chronicle.history[life.began..].iter().any(ends_it) {
+        let resumes = |event: &Event| matches!(event.fact, Fact::Resumed);
+        if own(taken).any(resumes) && !own(life.began).any(|it| matches!(it.fact, Fact::Lapsed)) {
             return Err((
                 taken,
-                format!("it took the lock of p{}, which neither died nor lapsed", life.process),
+                format!("it took the lock of p{}, which then resumed", life.process),
             ));
         }
     }

@@ -79,12 +79,10 @@ fn a_mount_that_carried_a_void_batch_lapses() {
     for maker_dies in [false, true] {
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let (clients, bait) = maker_and_keeper(world).await;
-            let [maker, carrier, other, ..] = &clients[..] else { unreachable!() };
-            carrier.call(Call::SetMode(bait, 0o700)).await.unwrap();
-            // The steward's mount carries whatever is on offer, and this mount's call is never answered.
-            let deaf = Cut { process: carrier.process.id, kind: CutKind::Deaf };
+            let [carrier, maker, other, ..] = &clients[..] else { unreachable!() };
+            // The steward's mount carries whatever is on offer, and the maker's call is never answered.
+            let deaf = Cut { process: maker.process.id, kind: CutKind::Deaf };
             world.switch.cut(deaf);
-            let (carrier, maker) = (maker, carrier);
             let stall = async {
                 sleep(Duration::from_millis(1100)).await;
                 [maker, carrier].iter().for_each(|client| client.process.pause());
@@ -180,6 +178,7 @@ fn a_cut_of_twenty_seconds_fails_no_call_though_the_steward_has_vanished() {
             };
             join(workload::sync(victim), mishaps).await.0.unwrap();
             assert!(began.elapsed() < Timing::OPERATION_DEADLINE);
+            sleep(Duration::from_secs(2)).await;
         });
         assert_sound(&outcome);
     }

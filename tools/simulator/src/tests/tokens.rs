@@ -114,6 +114,8 @@ fn race(seed: u64, faults: &[Fault], appends_first: bool) {
         if let Ok(Answer::Stat { size: found, .. }) = mounts[APPENDER].call(Call::Stat(ino)).await {
             size = found;
         }
+        // The judges know of what is durable only once a steward has heard of it.
+        sleep(Duration::from_secs(5)).await;
     });
     assert_sound(&outcome);
     let may_fail = !appends_first && faults.iter().any(|it| it.may_cost_the_writer_its_token());

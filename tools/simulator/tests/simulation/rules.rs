@@ -230,8 +230,8 @@ fn a_long_pause_lapses_a_mount_even_if_nobody_took_over() {
 fn a_revived_mount_acknowledges_nothing_through_its_old_files() {
     Scenario::new()
         .with(|plan| plan.rejoins = true)
-        .strike(1000, Member, Isolate, 6000)
-        .strike(9000, Steward, Pause, 6000)
+        .strike(1000, Member, Isolate, 36_000)
+        .strike(39_000, Steward, Pause, 36_000)
         .reaches(&["this mount writes again"]);
 }
 
@@ -301,7 +301,7 @@ fn a_read_only_mount_shows_nothing_that_it_could_not_save() {
     // By then another mount is usually the steward, so this cut comes before the takeover.
     without_store()
         .strike(1500, Steward, Cut(CutKind::Both), 6500)
-        .reaches(&["dropping what this read-only mount carried", "this mount has lapsed"]);
+        .reaches(&["dropping what this read-only mount carried", "resuming after the batches"]);
 }
 
 #[test]

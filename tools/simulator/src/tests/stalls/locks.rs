@@ -52,6 +52,7 @@ fn a_stalled_mount_keeps_its_lock_for_its_write_lease_and_no_longer() {
             let expected =
                 if is_long { Timing::LEASE..seconds(40) } else { seconds(27)..seconds(30) };
             assert!(expected.contains(&waited), "case {case}: {waited:?}");
+            sleep(seconds(2)).await;
         });
         assert_sound(&outcome);
     }
@@ -80,6 +81,7 @@ fn only_a_certain_death_frees_a_lock_at_once() {
                 "{fault:?} of {victim}: {:?}",
                 began.elapsed()
             );
+            sleep(seconds(2)).await;
         });
         assert_sound(&outcome);
     }
