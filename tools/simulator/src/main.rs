@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 24] = [
+const COUNTED: [&str; 22] = [
     "as a ReadOnlyMount",
     "the volume is paused",
     "will read the lanes",
@@ -23,9 +23,7 @@ const COUNTED: [&str; 24] = [
     "this mount is now the steward",
     "suspending a mount",
     "resuming after the batches",
-    "has made again all",
-    "has changed what its unsaved",
-    "has been given to another",
+    "has voided a change",
     "this mount has lapsed",
     "could not mount",
     "could not say goodbye",

@@ -69,6 +69,8 @@ pub struct Plan {
     pub rejoins: bool,
     /// Whether a close returns without waiting for the store.
     pub async_close: bool,
+    /// Whether calls that follow each other closely return before their second copies are answered.
+    pub has_bursts: bool,
     /// The size of each mount's cache of objects.
     pub cache_bytes: u64,
     /// If the volume has a fast log, which bucket its outages strike.
@@ -113,6 +115,7 @@ impl Plan {
             network_delay_max_ms: 2,
             rejoins: false,
             async_close: false,
+            has_bursts: false,
             cache_bytes: 96 << 20,
             fast_log: None,
             quota: None,
@@ -161,6 +164,7 @@ impl Plan {
             rejoins: dice.chance(0.3),
             cache_bytes: dice.pick(&[1 << 10, 96 << 20, 96 << 20]),
             async_close: dice.chance(0.1),
+            has_bursts: !seed.is_multiple_of(4),
             fast_log: None,
             quota: None,
         };
@@ -192,6 +196,17 @@ impl Plan {
         self.workload.activities = vec![Jumble, Jumble, Jumble, Rewrite, Append, Read];
         (self.workload.names, self.workload.depth) = (1, 0.0);
         self
+    }
+
+    /// Whether at most one fault strikes, at one mount or at the store, and ends well within a write lease.
+    pub(crate) fn has_one_short_fault(&self) -> bool {
+        let mut faults = self.strikes.iter().filter(|strike| strike.fault != Fault::Flood);
+        let is_short = |&Strike { target, fault, duration, .. }: &Strike| {
+            let is_single = !matches!(target, Target::Some | Target::All)
+                || matches!(fault, Fault::StoreDown(_));
+            is_single && duration <= Duration::from_secs(25)
+        };
+        faults.next().is_none_or(is_short) && faults.next().is_none()
     }
 
     /// Has the mounts sharing one lane, and all working, when the first strike listed comes.
