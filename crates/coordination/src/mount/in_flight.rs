@@ -160,7 +160,6 @@ impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
             tracing::debug!("a suspension has voided a change, whose call will run again");
             return Ok(None);
         }
-        tracing::trace!(writer = batch.writer.0, sequence = batch.sequence, "promised a change");
         writer.in_flight.ended += 1;
         writer.outbox.promised = writer.outbox.promised.max(batch.sequence);
         state.bursts.excuse(state.now - began);

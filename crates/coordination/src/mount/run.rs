@@ -22,7 +22,7 @@ use crate::Unavailable;
 use crate::keeper::Keeper;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::ToSteward;
-use crate::timing::{CHECKPOINTING, COMPLAINT, PIN};
+use crate::timing::{CHECKPOINTING, COMPLAINT, MOMENT, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
@@ -361,11 +361,6 @@ impl Shared {
         let flight = if is_lone { None } else { state.copy_change(batch, effects.leases) };
         let outbox = &mut state.writer.as_mut()?.outbox;
         if flight.is_none() {
-            tracing::trace!(
-                writer = batch.writer.0,
-                sequence = batch.sequence,
-                "promised a change"
-            );
             outbox.promised = batch.sequence;
         }
         if outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
@@ -435,6 +430,8 @@ impl State {
     pub(super) fn has_room(&self) -> bool {
         self.writer.as_ref().is_none_or(|writer| writer.outbox.bytes() < UNDURABLE_BYTES_MAX)
             && self.is_in_touch()
+            // A call reads again once its change has a second copy, and would then fail although it had taken effect.
+            && self.session.as_ref().is_some_and(|session| session.valid_until - self.now > MOMENT)
     }
 
     /// Lets `pins` last for no more than `term` from now.
