@@ -208,7 +208,6 @@ A test removes each of these 56 rules in turn, and requires this outcome.
 | And only when all that it held is in the index | Durable | resuming | 14 |
 | And only when no batch of its writer's is on offer | Once | resuming | 13 |
 | Its writer is welcomed only once the head shows it open | Durable | resuming | 13 |
-| It then believes in its locks only once it has found them untouched | Fenced | resuming | 12 |
 | A read-only mount declares no leases | Fresh | read-only | 12 |
 | A leaving steward ends a read-only mount only once its read lease has run out | Fresh | read-only | 7 |
 | A read-only mount with no steward looks at the store for every call | Fresh | polling | 8 |

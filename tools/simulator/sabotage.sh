@@ -126,7 +126,7 @@ without "a read-only mount reads the lanes" a_read_only_mount_reads_the_lanes \
 without "a read-only mount reads the lanes for every call" polling_finds \
     upkeep 's/self.beyond.as_ref() == Some(&slots)/self.beyond.is_some()/'
 without "a read-only mount shows only what is durable" a_read_only_mount_shows_nothing \
-    coordination 's/Ok(result) if shared.setup.may_store/Ok(result) if shared.setup.may_store | true/'
+    coordination 's/(result, _) if shared.setup.may_store/& | true/'
 without "a read-only mount is waited out" a_volume_closes_only \
     coordination 's/peer.is_live() && self.now >= peer.valid_until/peer.is_live()/'
 without "a join brings its own offers" a_join_brings_what_its_mount_had \
@@ -136,7 +136,7 @@ without "a join brings what it carries" a_join_brings_what_its_mount_carries \
 without "a secret needs its lease" a_join_keeps_no_secret \
     coordination 's/|= !are_held/|= !are_held \& false/'
 without "offers are set aside in recovery" offers_wait_until \
-    coordination 's/return recovery.offers.push((writer, offers));//'
+    coordination 's/return recovery.offers.push((origin, offers));//'
 without "offers outlast their link" offers_outlast \
     coordination 's/"a mount.s link broke");/& self.recovery.iter_mut().for_each(|it| it.offers.retain(|it| it.0 != writer));/'
 without "a known offer keeps its place" an_offer_that_is_brought_again \
@@ -209,16 +209,14 @@ without "fix for feuding newcomers" newcomers_that_refuse \
     coordination 's/&& !self.has_held_office//'
 without "fix for a deadline that overflows" a_request_outlasts \
     store 's/(deadline \* 2 - DEADLINE).min(self.patience + transfer)/deadline * 2 - DEADLINE/;s/is_retry) = (None, true)/is_retry) = (None, false)/'
-without "a lost change is made again only on its premises" is_not_made_again \
-    coordination 's/if !holds ||/if false \&\& !holds ||/'
-without "a lost change undoes nothing that was written meanwhile" is_not_taken_again \
-    coordination 's/ || self.meanwhile.is_undone_by(change)//'
-without "a name that came and went is a conflict" has_made_and_removed \
-    coordination 's/(Some(Part::Entry(_)), Some(was_untouched)) => was_untouched/(Some(Part::Entry(_)), Some(_)) => true/'
-without "a resuming mount confirms its locks" a_lock_is_lost_only_if \
-    coordination 's/Ok(!own.is_empty())/Ok(true)/'
-without "an fsync waits for what is made again" whose_put_lost_to_a_seal \
-    coordination 's/else if state.is_finding_its_changes()/else if false \&\& state.is_finding_its_changes()/'
+without "a lost burst comes back only if its keys are unused" a_lost_burst_comes_back \
+    coordination 's/is_leased(key) && vacated.is_taken(key)/false \&\& &/'
+without "a mount that carried a lost batch lapses" only_if_the_file_survives \
+    coordination 's/return Some(Err(Refusal::CarriedLost));/continue;/'
+without "a voided call runs again" a_call_in_flight_takes_effect_once \
+    coordination 's/self.in_flight.void_after(last);//'
+without "a keeper stores what it keeps" the_others_see_all_that_it_has_returned \
+    coordination 's/self.take_offers(Some(writer), kept);/drop(kept);/'
 without "fix for a recovery without the fast log" a_successor_that_is_cut_off_from_the_fast_log \
     coordination 's/if self.recovery.is_some() && self.is_cut_off_from_log/if false/'
 without "fix for survivors that are all suspended" survivors_that_have_all \
@@ -227,8 +225,6 @@ without "fix for a deposed steward's missing object" does_not_call_an_object_mis
     coordination 's/state.has_read_lease() && self.liveness/(true || state.has_read_lease()) \&\& self.liveness/'
 without "an unmount answers for a lost unlock" has_taken_an_unlock \
     coordination 's/match state.lost.is_empty() {/match state.lost.values().all(|it| *it == Loss::Lock) {/'
-without "an fsync doubts a file that it carried" only_if_the_file_survives \
-    coordination 's/if self.shared.in_use.is_in_doubt(open.ino) {/if false {/'
 without "fix for a stuck successor" names_a_stuck_successor \
     coordination 's/self.failures >= if candidates/false \&\& &/'
 without "a successor waits out long read leases" gives_no_stale_answer \

@@ -235,6 +235,24 @@ pub static SCENARIOS: &[Scenario] = &[
         },
         milestones: &[CarriedBatchCutOff, Lapse, LostBatchRevived],
     },
+    // A deputy's answer is lost, and it is then sealed together with the maker.
+    Scenario {
+        name: "stale-copies",
+        is_large: false,
+        bounds: Bounds {
+            mounts: 3,
+            heir: Some(2),
+            writes: 1,
+            grants: 1,
+            keepers: true,
+            seals: 2,
+            suspensions: 2,
+            takeovers: 1,
+            slow_links: SECOND,
+            ..STALL
+        },
+        milestones: &[SavedByDeputy],
+    },
     // The maker resumes first, and uses a voided number again.
     Scenario {
         name: "reused-numbers",

@@ -77,7 +77,7 @@ fn consequence(rule: Rule) -> (&'static str, Promise) {
         KeepCopiesOfKnownOffers => ("deputy", Ordered),
         SendDeputyWhatIsCarried => ("deputy", Ordered),
         DeputyBringsItsCopies => ("deputy", Spared),
-        SuspendedDeputyDropsItsCopies => ("two-stalls", Once),
+        SuspendedDeputyDropsItsCopies => ("stale-copies", Once),
         OfferLostBatches => ("keeping", Punctual),
         PromiseNothingWhileSuspended => ("keeping", Punctual),
         LapseIfKeysWereUsed => ("keeping", Punctual),

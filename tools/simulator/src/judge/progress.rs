@@ -47,7 +47,12 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 {
                     made.insert(*ino);
                 }
-                if excuses.cover(event.process, &returned.call) {
+                // A change is recorded before its call has waited for a second copy.
+                let waiting =
+                    &chronicle.history[position..returned.ended.map_or(position, |it| it.0)];
+                let is_harm =
+                    |it: &Event| it.process == event.process && matches!(it.fact, Fact::Harmed);
+                if excuses.cover(event.process, &returned.call) || waiting.iter().any(is_harm) {
                     continue;
                 }
                 let may_queue = matches!(returned.call, Call::Lock(..) | Call::CollectGarbage);
