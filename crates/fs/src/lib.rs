@@ -36,6 +36,7 @@ mod quota;
 mod read;
 mod rebuildable;
 mod references;
+mod rejoining;
 mod spill;
 mod spilled;
 mod staged;
@@ -52,8 +53,8 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, CallerId, Executor, Feed, Leases, MountError, MountState, Mounted, Setup,
-    Suspension, Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted,
+    Alert, Alerts, Began, Call, CallerId, Executor, Feed, Leases, MountError, MountState, Mounted,
+    Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted,
 };
 use tarn_format::Totals;
 use tarn_host::Task;
@@ -76,6 +77,7 @@ pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Layout, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
+pub use rejoining::Rejoining;
 pub use staged::{Author, Position};
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
@@ -104,6 +106,7 @@ pub struct Filesystem {
     pub inodes: Arc<Inodes>,
     pub xattrs: Arc<Xattrs>,
     pub changes: Arc<Changes>,
+    pub rejoining: Rejoining,
 }
 
 impl Filesystem {
@@ -159,6 +162,7 @@ impl Filesystem {
             commits: commits.clone(),
             between_calls: Default::default(),
         });
+        let rejoining = Rejoining::new(context.clone(), locks.clone());
         Ok(Arc::new(Self {
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
             handovers,
@@ -175,6 +179,7 @@ impl Filesystem {
             inodes,
             xattrs,
             changes,
+            rejoining,
         }))
     }
 

@@ -16,6 +16,7 @@ use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
 use super::losses::Loss;
+use super::revival::{EarlierLoss, Revivals};
 use super::session::Session;
 use super::view::View;
 use super::writer::{Life, Writer};
@@ -60,10 +61,10 @@ pub(super) struct State {
     pub(super) lapse: Option<String>,
     /// The inodes whose changes were lost to the lapse, each with the gravest.
     pub(super) lost: BTreeMap<Ino, Loss>,
-    pub(super) may_revive: bool,
+    pub(super) revivals: Revivals,
     pub(super) life: Life,
-    /// The inodes whose changes were lost in earlier lives, each until an fsync has reported that.
-    pub(super) lost_earlier: BTreeSet<Ino>,
+    /// The inodes whose changes were lost in earlier lives.
+    pub(super) lost_earlier: BTreeMap<Ino, EarlierLoss>,
     /// The open inodes with changes that this mount was carrying when its id expired, until its next welcome.
     pub(super) dropped: BTreeSet<Ino>,
     pub(super) mount_failure: Option<MountError>,
@@ -128,9 +129,9 @@ impl State {
             changed_at: None,
             lapse: None,
             lost: BTreeMap::new(),
-            may_revive: false,
+            revivals: Revivals::Never,
             life: Life::default(),
-            lost_earlier: BTreeSet::new(),
+            lost_earlier: BTreeMap::new(),
             dropped: BTreeSet::new(),
             mount_failure: None,
             took_office_unseated: false,
