@@ -115,7 +115,7 @@ pub(crate) const RECENT: Duration = scaled(TRIP, 14, 1);
 /// A thread whose changes come closer together than this is in a burst, and does not wait for their second copies.
 /// So waiting costs a thread at most one round trip in this time. Zero makes every change wait, which protects a burst
 /// against a cut too, and makes bulk work several times slower (`journal/second-copy.md`).
-pub(crate) const BURST_GAP: Duration = Duration::ZERO;
+pub(crate) const BURST_GAP: Duration = scaled(TRIP, 1, 25);
 /// How far a burst may run ahead of its keeper's answers.
 pub(crate) const BURST_LEAD: Duration = scaled(TRIP, 2, 5);
 
