@@ -21,3 +21,5 @@ commits that too, if the child closes its copy of the descriptor.
 
 **Attacked.** It held in 42 scenes: `fcntl` and `flock`; a descriptor that was left open, closed, duplicated, emptied, or opened by a thread that had ended; a mapping that was kept or removed; and another program that mapped the file before or after.
 Sixty such exits neither tore nor cut short an ancestor's writes of 8 MiB, though they committed them. Beside 1,000 files that it had stored to, an exit took 0.14 s. [A long outage still dropped an exit's writes](long-outage-drops-an-exiting-programs-writes.md).
+
+**Since then** the mechanism [has been replaced](../changes-that-no-close-follows.md).

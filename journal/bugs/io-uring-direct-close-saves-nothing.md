@@ -21,3 +21,5 @@ and to commit at each of those would publish every rewrite half done.
 **Test.** `io-uring-direct-close-is-overtaken` holds. `io-uring-direct-close-saves-nothing` and `unseen-direct-close-is-overtaken` are expected to fail.
 
 **Attacked.** `io-uring-direct-close-is-overtaken` fails on 0c457dc2, and holds now. Its waits are [those of an unmapping](last-unmapping-commits-late.md), which were attacked in its place.
+
+**Since then** the mechanism [has been replaced](../changes-that-no-close-follows.md).

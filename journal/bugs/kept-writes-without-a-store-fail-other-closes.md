@@ -10,3 +10,5 @@ On 9335c3d8 the closes fail in the same way after an exit that the daemon sees. 
 **Cause.** The release keeps trying to upload the writes, and a close waits for all of its mount's earlier releases (`Dispatcher::outlast_releases`).
 
 **Test.** `kept-writes-without-a-store-fail-other-closes`, which is expected to fail. Its control is a daemon that sees the `close`.
+
+**Since then** the mechanism [has been replaced](../changes-that-no-close-follows.md).

@@ -24,3 +24,5 @@ and wait for up to 40 s if its release cannot reach the store. A close waits for
 
 **Attacked.** Both cases fail on 0c457dc2. Two mounts read each other's stores after 5,000 unmappings, beside other calls on those files, and none was stale, against 2 in 5 before. gold, LMDB, SQLite and git ran on two mounts through pauses, an outage and the steward's death, and lost nothing.
 But [waiters let each other go early](rival-waiters-overtake-a-late-commit.md), [a mount that polled waited for good](polling-mount-awaits-a-late-commit-for-good.md) and [copies did not wait](copy-overtakes-a-late-commit.md), which are fixed. [A mount without a store still holds the others up](late-commit-without-a-store-holds-up-other-mounts.md). What is not waited for now [has cases](late-commits-that-are-not-awaited.md).
+
+**Since then** the mechanism [has been replaced](../changes-that-no-close-follows.md).

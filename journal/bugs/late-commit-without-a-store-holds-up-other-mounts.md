@@ -10,3 +10,5 @@
 may yet succeed. So to let the others go on would bring that loss back for every large file. Only this file's calls wait, and they fail with `EIO` after 40 s.
 
 **Test.** `late-commit-without-a-store-holds-up-other-mounts`, which is expected to fail.
+
+**Since then** the mechanism [has been replaced](../changes-that-no-close-follows.md).

@@ -15,3 +15,5 @@
   and the paused mount had then lapsed. A machine's death would do that to any mapped file with staged stores, if one of its descriptors had been closed. Nor would it help if the paused mount were the steward.
 
 **Test.** `suspended-late-commit-replaces-a-synced-write`, `unannounced-late-commit-is-overtaken`, `new-steward-forgets-a-late-commit`, `unqueued-release-is-overtaken` and `late-commit-behind-a-write-is-overtaken`, which are expected to fail.
+
+**Since then** the mechanism [has been replaced](../changes-that-no-close-follows.md).

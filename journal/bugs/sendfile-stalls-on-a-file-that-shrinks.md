@@ -1,6 +1,6 @@
 # `sendfile` stalls on a file that shrinks
 
-**Found by** the history checker, in `races` with seed 471906 at 5a015242, on a busy machine. It is not fixed.
+**Found by** the history checker, in `races` with seed 471906 at 5a015242, on a busy machine.
 
 **How it showed.** One `sendfile` took 4.2 s and gave `EINTR`, on a mount that no fault had touched. That mount had just written 222,288 bytes, and two others were rewriting the file at smaller sizes. Their syncs and closes took up to 1.7 s meanwhile.
 [The semantics](../../docs/semantics.md) allow `EINTR` on a file that shrinks, though the checker's blind `sendfile` does not. They do not allow for the wait.
@@ -14,3 +14,5 @@ A size can be beyond `pages_end` and yet below the kernel's, so the reply both c
 
 **Test.** `sendfile-stalls-on-a-file-that-shrinks` showed it in 2 s, in each of three runs. It also shows if the sending mount never writes, and with a single writer.
 With the sending mount not writing, it held for 25 s with `pread` in place of `sendfile`, with one size, and with only two, as that cause predicts.
+
+**Fix.** A READ notes which pages it holds while it waits for the size to fall. The reply then drops only the padded pages outside those. That is safe, since the READ reads again after each wait.

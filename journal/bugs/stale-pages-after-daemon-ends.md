@@ -25,3 +25,6 @@ A daemon that was process 1, or ran from a deleted file on another Tarn mount, e
 A [sentinel that had been stopped](stopped-sentinel-keeps-a-dead-mount-open.md) kept a dead mount open.
 A daemon without root, through `fusermount3`, was paused, killed, terminated and unmounted. It did as root's does if `/sys/fs/fuse/connections` was mounted, and otherwise had no sentinel. Without `/proc`, `tarn mount` refuses to start. With `hidepid` it works,
 and a sentinel whose `/proc` was covered later still dropped 300 files' pages. Another user could reach neither its memory nor its descriptors, and its environment is empty, but could [forge its signal](forged-signal-ends-a-mount.md).
+
+**Later.** A sentinel that may not abort the connection has the kernel queue the dead daemon's requests again (`FUSE_NOTIFY_RESEND`, from Linux 6.9), and fails them until its sweep is over.
+Its own exit then ends the connection (`sentinel/refusal.rs`, and the case `stale-pages-of-a-daemon-without-root`).

@@ -7,3 +7,5 @@
 **Cause.** The writer is suspected only after a second, and suspended 1.5 s later. The question is repeated once a second (`await_late_commits`).
 
 **Test.** `stalled-late-commit-outwaits-the-bound`, which is expected to fail. No fix has been tried.
+
+**Since then** the mechanism [has been replaced](../changes-that-no-close-follows.md).

@@ -8,3 +8,5 @@
 **Cause.** That read alone makes the file a SQLite database, whatever its bytes are. So the removal commits it, and refuses the next `write` as before.
 
 **Test.** `unseen-write-after-a-header-and-a-lock-directory-fails`, which is expected to fail.
+
+**Fixed** without knowing the program: the thread that removes the directory cannot be inside a `write`, so its last one has returned and nothing is cut. To look for SQLite's magic string would have left encrypted databases out.

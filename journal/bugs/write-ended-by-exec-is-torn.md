@@ -15,6 +15,8 @@ then taken back unless its last piece was broken off. If that look blocks, or th
 
 **Attacked.** A call that had returned short at a bad address [was taken back](short-write-is-taken-back.md) at an `exec`, or at an exit under another name. That is mended.
 
-**On other kernels.** The case failed every time on Linux 6.18.44, and does on 6.12.100. They close a program's files while `exec` holds `exec_update_lock`, which a read of
-`stat` or `syscall` needs. So the look blocked behind the very FLUSH that was making it, and the pieces were kept. Linux 6.12.124 and 7.3 close the files before they take that lock.
-`status` needs no lock, and shows no code mapped between two programs. That is now looked at first, and again if the other look blocks.
+**On other kernels.** The case left 1 MiB every time on Linux 6.18.44. On 6.12.100, under emulation, the mount hung instead. Both close a program's files while `exec` holds `exec_update_lock`, which a read of
+`stat` or `syscall` needs. So the look blocked behind the very FLUSH that was making it, and after 2 s the pieces were kept. Linux 6.12.124 and 7.3 close the files before they take that lock, and there the case held.
+
+`status` needs no lock, and shows no code mapped between two programs. That is now looked at first, and again if the other look blocks. That alone still hung on 6.12.100: to find whose share of threads a look
+counts against, the daemon read the link `ns/user` on its own thread, and by all signs that kernel guards the link with the same lock. The user is now noted when the call begins. The case then held on 6.12.100. 6.18.44 was not at hand.

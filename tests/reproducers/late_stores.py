@@ -1,4 +1,4 @@
-"""A program that makes its stores to a mapping after it has closed the file, so that only the release commits them."""
+"""A program that makes its stores to a mapping after it has closed the file, so that no close follows them."""
 
 SOURCE = r"""
 #include <fcntl.h>

@@ -93,9 +93,7 @@ pub(crate) async fn answer(
         modified,
         changed,
     };
-    // The caller falls back on `lstat`, which waits for a late commit.
-    let is_settled = |stat: &Stat| !filesystem.commits.may_be_late_elsewhere(stat.ino);
-    let stamps: Vec<_> = stats.into_iter().map(|stat| stat.filter(is_settled).map(stamp)).collect();
+    let stamps: Vec<_> = stats.into_iter().map(|stat| stat.map(stamp)).collect();
     Ok(postcard::to_stdvec(&stamps).expect("stamps serialise").into())
 }
 

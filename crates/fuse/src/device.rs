@@ -76,7 +76,8 @@ impl Errand {
 /// Opens a second descriptor of the same connection, which unlike a `dup` closes independently of
 /// the first.
 pub(crate) fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
-    let (clone, number) = (File::options().write(true).open("/dev/fuse")?, device.as_raw_fd());
+    let (clone, number) =
+        (File::options().read(true).write(true).open("/dev/fuse")?, device.as_raw_fd());
     // SAFETY: it reads one 32-bit number.
     match unsafe { libc::ioctl(clone.as_raw_fd(), FUSE_DEV_IOC_CLONE as _, &raw const number) } {
         0 => Ok(clone.into()),

@@ -175,7 +175,9 @@ impl KernelCache {
         }
         let Ok(Stat { attributes, .. }) = self.filesystem.inodes.stat(ino).await else { return };
         if self.nodes.copy(ino, |copy| !copy.has_size(attributes.size)) {
-            let _ = Box::pin(self.catch_up(ino.into(), Some(caller))).await;
+            // A close may be part of an `exec`, during which a look at its thread could wait for us.
+            let caller = Some(caller).filter(|it| !it.is_between_programs());
+            let _ = Box::pin(self.catch_up(ino.into(), caller)).await;
         }
     }
 
@@ -238,8 +240,15 @@ impl KernelCache {
     /// that fill the last one. A reply with a smaller size must not wait for pages to be dropped,
     /// since a READ that holds one may need that reply.
     pub(crate) async fn drop_outgrown_pages(&self, stat: &Stat) {
-        if self.nodes.outgrows_pages(stat) {
-            self.drop_old_pages(stat).await;
+        if !self.nodes.outgrows_pages(stat) {
+            return;
+        }
+        // A size can be beyond the pages' end, and yet be the smaller one that a READ is waiting for.
+        let Some(parts) = self.nodes.padded_but_awaiting(stat.ino, stat.attributes.size) else {
+            return self.drop_old_pages(stat).await;
+        };
+        for part in parts {
+            self.notifier.drop_pages_at_once(stat.ino.into(), part).await;
         }
     }
 

@@ -111,7 +111,7 @@ impl Mount {
         let locks = &dispatcher.adapter.cache.filesystem.locks;
         locks.finish_releases_with(Box::new(|ino| Box::pin(dispatcher.finish_releases(ino))));
         let quotas = &dispatcher.adapter.cache.filesystem.quotas;
-        quotas.outlast_releases_with(Box::new(|it| dispatcher.outlast_prompt_releases(it).boxed()));
+        quotas.outlast_releases_with(Box::new(|| dispatcher.intake.catch_up().boxed()));
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
         if !is_read_only {

@@ -18,6 +18,7 @@ mod unlinked;
 
 use std::any::Any;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
@@ -30,9 +31,7 @@ use tarn_fs::{Stat, Tenure};
 use tokio::sync::Notify;
 
 pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
-pub(crate) use self::database_names::{
-    SHARED_MEMORY_SUFFIX, WAL_SUFFIX, database_name, lmdb_data_name, may_be_journal,
-};
+pub(crate) use self::database_names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
 use self::directories::Directories;
 pub(crate) use self::directories::{LIMBO, Position, Standing};
 pub(crate) use self::family::{CachedName, Family};
@@ -64,6 +63,8 @@ pub(crate) struct Nodes {
     keeps_last_names: bool,
     /// Told of each release of a handle on a file.
     released: Notify,
+    /// Includes every file that is being read and may have pages. Lock this before any node.
+    paged: Mutex<BTreeSet<Ino>>,
 }
 
 #[derive(Default)]
@@ -141,6 +142,7 @@ impl Nodes {
             needs_names,
             keeps_last_names,
             released: Notify::new(),
+            paged: Mutex::default(),
         };
         nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
         nodes
@@ -161,8 +163,7 @@ impl Nodes {
         if self.needs_names {
             node.note_name(dentry);
         }
-        let may_be_shared_memory =
-            dentry.name.ends_with(SHARED_MEMORY_SUFFIX) || lmdb_data_name(&dentry.name).is_some();
+        let may_be_shared_memory = dentry.name.ends_with(SHARED_MEMORY_SUFFIX);
         if stat.attributes.kind == Kind::File
             && (may_be_shared_memory || may_be_journal(&dentry.name))
         {

@@ -26,6 +26,8 @@ use crate::threads::OwnThread;
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
 const STORE: i32 = 4;
+/// Since Linux 6.9.
+const RESEND: i32 = 7;
 /// Since Linux 6.18.
 const PRUNE: i32 = 9;
 const STORE_BYTES_MAX: u64 = 1 << 30;
@@ -207,6 +209,11 @@ impl Notifier {
 /// The notification that drops the pages of `node` in `bytes`.
 pub(crate) fn message_to_drop(node: NodeId, bytes: Range<u64>) -> Vec<u8> {
     message(INVALIDATE_INODE, &stretch_of(node, bytes.start as i64, bytes.end - bytes.start))
+}
+
+/// The notification that queues again all the requests that have been read and not answered.
+pub(crate) fn message_to_resend() -> Vec<u8> {
+    message(RESEND, &[])
 }
 
 fn message(code: i32, body: &[u8]) -> Vec<u8> {

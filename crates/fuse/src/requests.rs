@@ -76,6 +76,9 @@ impl Dispatcher {
             FUSE_SETATTR => {
                 let set: fuse_setattr_in = request.take()?;
                 let handle = (set.valid & FATTR_FH != 0).then_some(Handle(set.fh));
+                if let Some(handle) = handle.filter(|_| set.valid & FATTR_LOCKOWNER != 0) {
+                    adapter.note_writer(handle, set.lock_owner, caller.user);
+                }
                 let (changes, drops_privileges) =
                     (attribute_changes(&set), set.valid & FATTR_KILL_SUIDGID != 0);
                 let check = adapter.check(caller, [node; 2]);
@@ -164,12 +167,11 @@ impl Dispatcher {
                 self.answer(id, Operation::Create, work.map_ok(Reply::of_created))
             }
             FUSE_READ => {
-                let fuse_read_in { fh, offset, size, read_flags, lock_owner, flags, .. } =
-                    request.take()?;
+                let fuse_read_in { fh, offset, size, read_flags, .. } = request.take()?;
                 // Only a direct read names its caller. One that fills the page cache does not.
                 let caller = (read_flags & FUSE_READ_LOCKOWNER != 0).then_some(thread);
                 if caller.is_some() && offset == 0 {
-                    adapter.reads.note_start_read(Handle(fh), lock_owner, size, flags as i32);
+                    adapter.reads.note_start_read(Handle(fh), size);
                 }
                 let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
                 let work = adapter.reads.read(handle, thread, read).map_err(move |error| {
@@ -227,18 +229,12 @@ impl Dispatcher {
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
-                self.answer_for_open_file(id, Operation::Close, async move {
-                    let close = || adapter.handles.close(Handle(fh), caller, lock_owner);
-                    match adapter.is_for_writing(Handle(fh)) {
-                        true => self.after_releases(file, close).await,
-                        false => close().await,
-                    }
-                })
+                let close = adapter.handles.close(Handle(fh), thread, lock_owner);
+                self.answer_for_open_file(id, Operation::Close, close)
             }
             FUSE_FSYNC => {
-                let handle = Handle(request.take()?);
-                let sync = move || adapter.writes.sync(handle, thread);
-                self.answer_for_open_file(id, Operation::Fsync, self.after_releases(file, sync))
+                let sync = adapter.writes.sync(Handle(request.take()?), thread);
+                self.answer_for_open_file(id, Operation::Fsync, sync)
             }
             FUSE_RELEASE => self.acknowledge(adapter.handles.release(Handle(request.take()?))),
 
@@ -259,9 +255,8 @@ impl Dispatcher {
                 })
             }
             FUSE_FSYNCDIR => {
-                let handle = Handle(request.take()?);
-                let sync = move || adapter.listings.sync_directory(node, handle);
-                self.answer(id, Operation::Fsync, self.after_releases(file, sync))
+                let sync = adapter.listings.sync_directory(node, Handle(request.take()?));
+                self.answer(id, Operation::Fsync, sync)
             }
             FUSE_IOCTL => {
                 let fuse_ioctl_in { fh, cmd, in_size, .. } = request.take()?;
@@ -320,13 +315,8 @@ impl Dispatcher {
                     FUSE_SETLKW => Locking::Wait(request.id()),
                     _ => Locking::Try,
                 };
-                self.answer(id, Operation::Lock, async move {
-                    if let Locking::Unlock = locking {
-                        // An unlock must not fail for an outage.
-                        let _ = self.outlast_releases(file).await;
-                    }
-                    adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking).await
-                })
+                let work = adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking);
+                self.answer(id, Operation::Lock, work)
             }
             FUSE_INTERRUPT => {
                 adapter.locks.interrupt(request.take::<fuse_interrupt_in>()?.unique);

@@ -9,6 +9,7 @@
 //! connection open, so both would wait for ever.
 
 mod list;
+mod refusal;
 mod sweep;
 mod watch;
 
@@ -32,6 +33,7 @@ use self::list::List;
 pub use self::watch::serve_if_sentinel;
 use crate::kernel_cache::REVOCATION_TIME;
 use crate::mount_table::{MountEntry, abort_switch};
+use crate::notifier::message_to_resend;
 
 const NAME: &str = "tarn-sentinel";
 /// How long before the end of a read lease the timer goes off. A daemon that is running has acted by then.
@@ -59,7 +61,8 @@ impl Sentinel {
     /// Starts the process, which is this program again. Call this on the main thread, since the sentinel acts
     /// when the *thread* that started it ends.
     ///
-    /// It gets `device` only if it can abort the connection, since it would otherwise keep that open.
+    /// It gets `device` only if it can abort the connection or fail its requests, since it would otherwise keep that open.
+    /// No request may have been read yet.
     pub(crate) fn post(&self, entry: &MountEntry, device: BorrowedFd<'_>) -> io::Result<()> {
         let list = self.list.as_ref().map(|list| list.lock().as_raw_fd());
         let shared = Vec::from_iter([self.timer.as_raw_fd()].into_iter().chain(list));
@@ -67,7 +70,10 @@ impl Sentinel {
         command.arg0(NAME).arg(process::id().to_string()).env_clear();
         command.args(shared.iter().map(ToString::to_string));
         command.stdin(device.try_clone_to_owned()?);
-        command.stdout(abort_switch(entry)?).stderr(Stdio::null());
+        let abort = abort_switch(entry).map(Stdio::from).or_else(|error| {
+            rustix::io::write(device, &message_to_resend()).map(|_| Stdio::null()).or(Err(error))
+        });
+        command.stdout(abort?).stderr(Stdio::null());
         let prepare = move || {
             for number in &shared {
                 // SAFETY: `self` keeps it open until the process has started.

@@ -111,12 +111,6 @@ impl Thread {
         pending().is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0)
     }
 
-    /// Whether it has let go of its table of descriptors, which only its exit does. Unlike the flag in
-    /// `stat`, this can be read while its process is in `exec`.
-    pub(crate) fn is_exiting(self) -> bool {
-        self.read("status").is_some_and(|status| field(&status, "FDSize:") == Some("0"))
-    }
-
     /// How many kB of code it has mapped, unless it has given up its memory or cannot be seen.
     fn code_size(self) -> Option<u64> {
         let status = self.read("status")?;
@@ -382,6 +376,18 @@ impl Thread {
         let entries = fs::read_dir(thread.path_of("fd")?).ok()?.flatten();
         let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         Some(numbers.filter_map(move |number| thread.descriptor_info(number)))
+    }
+
+    /// Whether its process has a descriptor through which it could write to an inode with the number `ino`.
+    pub(crate) fn can_write_to(self, ino: Ino) -> Option<bool> {
+        let writes = |info: &str| {
+            let flags = i32::from_str_radix(field(info, "flags:")?, 8).ok()?;
+            Some(
+                field(info, "ino:")?.parse() == Ok(ino.0)
+                    && flags & libc::O_ACCMODE != libc::O_RDONLY,
+            )
+        };
+        Some(self.descriptor_infos()?.any(|info| writes(&info) == Some(true)))
     }
 
     fn link_of(self, descriptor: u32) -> Option<io::Result<PathBuf>> {

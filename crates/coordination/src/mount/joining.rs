@@ -162,7 +162,6 @@ impl Shared {
             sender.send(&ToSteward::CollectGarbage);
         }
         self.nameless.note_welcome(state.now, (welcome.epoch, &welcome.roster), &sender);
-        self.late_commits.note_welcome(&sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
         state.session = Some(Session {

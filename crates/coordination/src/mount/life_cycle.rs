@@ -58,7 +58,6 @@ impl Mount {
             signals,
             in_use: Registry::default(),
             nameless: Default::default(),
-            late_commits: Default::default(),
             // Names start at random, because a copy of the volume has the same writer ids, and a
             // shared disk cache may already hold the copy's objects.
             finish_releases: Default::default(),

@@ -16,8 +16,7 @@ use super::shared::{Mount, Shared};
 use crate::message::ToSteward;
 use crate::timing::{OPERATION_DEADLINE, RESPITE};
 
-/// Ends once the locks on an inode whose files have been closed so far have been given up, and their
-/// writes committed.
+/// Ends once the locks on an inode whose files have been closed so far have been given up.
 pub type FinishReleases = Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send + Sync>;
 
 impl Mount {

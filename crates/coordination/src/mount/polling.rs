@@ -69,7 +69,6 @@ pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head) {
     }
     shared.disconnect(state);
     shared.handle_roster(state, Roster::default());
-    shared.late_commits.forget_elsewhere();
     let mut holdings = Holdings::default();
     holdings.add(Lease { range: Key::everything(), mode: Mode::Shared });
     let looking = keep_polling(shared.clone(), head.clone(), state.link_number);

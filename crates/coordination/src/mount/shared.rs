@@ -9,7 +9,6 @@ use tarn_host::Task;
 use tokio::sync::{Notify, mpsc};
 
 use super::in_use::Registry;
-use super::late_commits::LateCommits;
 use super::liveness::Liveness;
 use super::lock_releases::FinishReleases;
 use super::nameless::Nameless;
@@ -40,7 +39,6 @@ pub(super) struct Shared {
     pub(super) signals: mpsc::UnboundedSender<Signal>,
     pub(super) in_use: Registry,
     pub(super) nameless: Nameless,
-    pub(super) late_commits: Arc<LateCommits>,
     pub(super) finish_releases: OnceLock<FinishReleases>,
     pub(super) next_name: AtomicU64,
 }

@@ -190,7 +190,6 @@ impl Steward {
             self.peers[writer].send(&ToMount::UnknownReaders { first_new_writer });
         }
         self.holders.welcome(writer, &mut self.peers);
-        self.late_commits.welcome(writer, &mut self.peers);
         self.peers[writer].send_uses();
         let dismissed: Vec<_> = self.ledger.dismissed().collect();
         if !dismissed.is_empty() {

@@ -101,7 +101,6 @@ impl Steward {
         self.advance_recovery()?;
         self.advance_giving_up();
         self.holders.advance(&mut self.peers);
-        self.late_commits.advance(&mut self.peers);
         let has_strays = self.now < self.strays_until;
         if std::mem::replace(&mut self.has_strays, has_strays) != has_strays {
             self.broadcast_roster();

@@ -9,7 +9,7 @@
 //! | Concern | The parts |
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
-//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over, the [`holders`] of nameless files, their [`late_commits`], and the [`unknown_readers`] of a volume that was paused |
+//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over, the [`holders`] of nameless files, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and the [`reports`] of what was read under them |
 //! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
@@ -28,7 +28,6 @@ mod eviction;
 mod handover;
 mod holders;
 mod job;
-mod late_commits;
 mod ledger;
 mod long_read_leases;
 mod membership;
@@ -63,7 +62,6 @@ use self::handover::Handover;
 use self::holders::Holders;
 use self::job::{Action, Actions};
 pub(crate) use self::job::{Applicant, Event};
-use self::late_commits::LateCommits;
 use self::ledger::{Gap, Ledger};
 use self::offers::Offers;
 use self::peer::{Peer, Standing};
@@ -152,7 +150,6 @@ struct Steward {
     links_opened: u64,
     evictions: Evictions,
     holders: Holders,
-    late_commits: LateCommits,
 
     table: LeaseTable,
     ledger: Ledger,
@@ -194,7 +191,6 @@ impl Steward {
             links_opened: 0,
             evictions: Evictions::default(),
             holders: Holders::default(),
-            late_commits: LateCommits::default(),
             table: LeaseTable::default(),
             ledger: Ledger::default(),
             offers: Offers::default(),

@@ -16,8 +16,7 @@ use super::Quotas;
 use super::following::HOLDING_POLL;
 use crate::open::OpenFile;
 
-pub(super) type OutlastReleases =
-    Box<dyn Fn(BTreeSet<Ino>) -> BoxFuture<'static, ()> + Send + Sync>;
+pub(super) type OutlastReleases = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// Those that one mount holds.
 #[derive(Default)]
@@ -99,7 +98,7 @@ impl Quotas {
         *file.nameless.lock() = Some(nameless);
     }
 
-    /// Says how to wait, briefly, for the releases of those of some files that have been closed. Call it at most once.
+    /// Says how to wait, briefly, for the releases of the files that have been closed. Call it at most once.
     pub fn outlast_releases_with(&self, outlast: OutlastReleases) {
         let _ = self.outlast_releases.set(outlast);
     }
@@ -110,7 +109,7 @@ impl Quotas {
         let mut open = BTreeSet::from_iter(self.nameless.lock().files.keys().copied());
         open.retain(|ino| self.context.open.file(*ino).is_some());
         if let Some(outlast) = self.outlast_releases.get().filter(|_| !open.is_empty()) {
-            outlast(open).await;
+            outlast().await;
         }
         let files = self.nameless.lock().files.clone();
         let unsure = Vec::from_iter(files.iter().filter_map(|(ino, (file, _))| {

@@ -1,12 +1,16 @@
 //! Passing other mounts' commits on to the kernel, for the calls that it answers without asking.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Alert, Alerts};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::listing::Listings;
@@ -16,83 +20,154 @@ use crate::kernel_cache::{KernelCache, REVOCATION_TIME};
 
 /// How long catching up may take before cruder means are used, well within the wait of another mount's close.
 const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(300);
+/// How many of the open files are caught up with at once. A mount may have half a million.
+const SWEEP_WIDTH: usize = 256;
 
-pub(super) async fn heed_alerts(
+/// Keeps what the kernel has of the open files and directories up to date.
+pub(super) struct Watch {
     cache: &'static KernelCache,
     files: &'static OpenFiles,
     listings: &'static Listings,
-    mut alerts: Alerts,
-) {
-    while let Some(alert) = alerts.recv().await {
-        // Each alert gets a task, so that one file's wait does not hold up the others.
-        tokio::spawn(heed(cache, files, listings, alert));
-    }
+    /// Asks for a sweep. Any number of requests during one make one more.
+    is_sweep_due: Notify,
+    /// Whether that must take in everything that is open, and not only the stale files.
+    has_missed_alerts: AtomicBool,
+    /// The nodes that a sweep's tasks are at, each with whether a later sweep has come by since its attempt began.
+    under_way: Mutex<HashMap<NodeId, bool>>,
 }
 
-/// Keeps a read lease while files that are being read have pages, and revokes those whenever it is about to run
-/// out, since alerts may then no longer arrive. A running program's own file is left alone: that is not
-/// changed in place, and its program can use no other bytes.
-pub(super) async fn watch_read_lease(cache: &'static KernelCache, files: &'static OpenFiles) {
-    let filesystem = &cache.filesystem;
-    loop {
-        let being_read = files.being_read();
-        if being_read.iter().any(|ino| cache.nodes.may_have_pages(*ino)) {
-            filesystem.keep_read_lease();
+impl Watch {
+    pub(super) fn new(
+        cache: &'static KernelCache,
+        files: &'static OpenFiles,
+        listings: &'static Listings,
+    ) -> Self {
+        let (is_sweep_due, has_missed_alerts, under_way) = Default::default();
+        Self { cache, files, listings, is_sweep_due, has_missed_alerts, under_way }
+    }
+
+    /// Never ends.
+    pub(super) async fn keep(&'static self, alerts: Alerts) {
+        // The end of a read lease must not wait for a sweep to yield.
+        tokio::spawn(self.sweep());
+        join(self.heed_alerts(alerts), self.watch_read_lease()).await;
+    }
+
+    async fn heed_alerts(&'static self, mut alerts: Alerts) {
+        while let Some(alert) = alerts.recv().await {
+            // Each alert gets a task, so that one file's wait does not hold up the others.
+            tokio::spawn(self.heed(alert));
         }
-        let mut renewal = pin!(filesystem.next_renewal());
-        let left = filesystem.read_lease_left();
-        if left > REVOCATION_TIME {
-            cache.sentinel.follow_read_lease(filesystem);
-            // The sentinel hears of each renewal well before it would act.
-            sleep((left - REVOCATION_TIME).min(REVOCATION_TIME)).await;
-            continue;
+    }
+
+    /// Keeps a read lease while files that are being read have pages, and revokes those whenever it is about to run
+    /// out, since alerts may then no longer arrive. A running program's own file is left alone: that is not
+    /// changed in place, and its program can use no other bytes.
+    async fn watch_read_lease(&'static self) {
+        let Self { cache, files, .. } = *self;
+        let filesystem = &cache.filesystem;
+        loop {
+            if cache.nodes.are_pages_being_read() {
+                filesystem.keep_read_lease();
+            }
+            let mut renewal = pin!(filesystem.next_renewal());
+            let left = filesystem.read_lease_left();
+            if left > REVOCATION_TIME {
+                cache.sentinel.follow_read_lease(filesystem);
+                // The sentinel hears of each renewal well before it would act.
+                sleep((left - REVOCATION_TIME).min(REVOCATION_TIME)).await;
+                continue;
+            }
+            let revocation = cache.revoke(files.being_read());
+            tokio::spawn(async {
+                revocation.begun().await;
+                cache.sentinel.stand_down();
+            });
+            if timeout(left, &mut renewal).await.is_err() {
+                // What has been opened or looked at in the meantime is no better.
+                files.being_read().into_iter().for_each(|ino| cache.nodes.note_stale(ino));
+                renewal.await;
+            }
+            self.is_sweep_due.notify_one();
         }
-        let revocation = cache.revoke(being_read);
-        tokio::spawn(async {
-            revocation.begun().await;
-            cache.sentinel.stand_down();
+    }
+
+    async fn heed(&'static self, alert: Alert) {
+        let Self { cache, listings, .. } = *self;
+        let Some(files) = &alert.files else { return self.note_alerts_missed(alert.is_loss) };
+        files.iter().filter(|_| alert.is_loss).for_each(|ino| cache.nodes.note_loss(*ino));
+        let files = BTreeSet::from_iter(files.iter().copied());
+        let given_away = alert.given_away.iter().flat_map(|ino| {
+            let file = cache.nodes.may_be_open(*ino).then_some(NodeId::from(*ino));
+            listings.open_nodes_of(*ino).into_iter().chain(file)
         });
-        if timeout(left, &mut renewal).await.is_err() {
-            // What has been opened or looked at in the meantime is no better.
-            files.being_read().into_iter().for_each(|ino| cache.nodes.note_stale(ino));
-            renewal.await;
+        let open = files.into_iter().filter(|ino| cache.nodes.may_be_open(*ino));
+        tokio::join!(
+            join_all(open.map(|ino| tell_kernel(cache, ino, true))),
+            join_all(given_away.map(|node| cache.impose_owner(node))),
+        );
+        drop(alert);
+    }
+
+    /// Notes that anything may have changed. No other mount waits for the kernel to be told.
+    fn note_alerts_missed(&self, is_loss: bool) {
+        for ino in self.files.being_read() {
+            // A lapse takes nothing from a running program's file without changing its version.
+            if is_loss {
+                self.cache.nodes.note_loss(ino);
+            }
+            self.cache.nodes.note_stale(ino);
         }
-        for ino in files.inodes().into_iter().filter(|ino| cache.nodes.is_stale(*ino)) {
-            tokio::spawn(cache.catch_up(ino.into(), None));
+        self.has_missed_alerts.store(true, Ordering::SeqCst);
+        self.is_sweep_due.notify_one();
+    }
+
+    /// Catches up with the files that may have changed while this mount was out of touch, a few at a time.
+    async fn sweep(&'static self) {
+        let nodes = &self.cache.nodes;
+        loop {
+            self.is_sweep_due.notified().await;
+            let takes_all = self.has_missed_alerts.swap(false, Ordering::SeqCst);
+            let files = self.files.inodes().into_iter();
+            let (paged, others): (Vec<_>, Vec<_>) = files
+                .filter(|ino| takes_all || nodes.is_stale(*ino))
+                .partition(|ino| nodes.may_have_pages(*ino));
+            let directories = if takes_all { self.listings.open_nodes() } else { BTreeSet::new() };
+            let due = paged.into_iter().chain(others).map(NodeId::from).chain(directories);
+            stream::iter(due).for_each_concurrent(SWEEP_WIDTH, |node| self.visit(node)).await;
         }
     }
-}
 
-async fn heed(cache: &'static KernelCache, open: &OpenFiles, listings: &Listings, alert: Alert) {
-    let files: BTreeSet<_> = match &alert.files {
-        Some(files) => files.iter().copied().collect(),
-        None => open.inodes(),
-    };
-    // A lapse takes nothing from a running program's file without changing its version.
-    let lost = if alert.files.is_some() { &files } else { &open.being_read() };
-    lost.iter().filter(|_| alert.is_loss).for_each(|ino| cache.nodes.note_loss(*ino));
-    let (being_read, others): (Vec<_>, Vec<_>) =
-        files.into_iter().partition(|ino| cache.nodes.is_open_to_read(*ino));
-    let in_doubt = others.into_iter().filter(|ino| cache.nodes.may_be_written_in_doubt(*ino));
-    let given_away = alert.given_away.iter().flat_map(|ino| {
-        let file = cache.nodes.may_be_open(*ino).then_some(NodeId::from(*ino));
-        listings.open_nodes_of(*ino).into_iter().chain(file)
-    });
-    let unheard_of = match alert.files {
-        Some(_) => BTreeSet::new(),
-        None => open.inodes().into_iter().map(NodeId::from).chain(listings.open_nodes()).collect(),
-    };
-    tokio::join!(
-        join_all(unheard_of.into_iter().map(|node| cache.impose_missed_owner(node))),
-        join_all(being_read.into_iter().map(|ino| tell_kernel(cache, ino, alert.files.is_some()))),
-        join_all(in_doubt.map(|ino| tell_size(cache, ino))),
-        join_all(given_away.map(|node| cache.impose_owner(node))),
-    );
-    drop(alert);
+    /// A file can be held up by its programs for as long as they like. Its task then goes on alone.
+    async fn visit(&'static self, node: NodeId) {
+        self.cache.outlast_silence().await;
+        if *self.under_way.lock().entry(node).and_modify(|again| *again = true).or_default() {
+            return;
+        }
+        let task = tokio::spawn(async move {
+            loop {
+                let ino = self.cache.nodes.ino(node);
+                join(self.cache.impose_missed_owner(node), tell_kernel(self.cache, ino, false))
+                    .await;
+                let mut under_way = self.under_way.lock();
+                if under_way.remove(&node) != Some(true) {
+                    return;
+                }
+                under_way.insert(node, false);
+            }
+        });
+        let _ = timeout(CATCHING_UP_PATIENCE, task).await;
+    }
 }
 
 /// If this fails, the file is stale, and is caught up with when the read lease is back.
 async fn tell_kernel(cache: &'static KernelCache, ino: Ino, has_changed: bool) {
+    if !cache.nodes.is_open_to_read(ino) {
+        if cache.nodes.may_be_written_in_doubt(ino) {
+            tell_size(cache, ino).await;
+        }
+        return;
+    }
     let mut catching_up = pin!(cache.catch_up(ino.into(), None));
     if timeout(CATCHING_UP_PATIENCE, &mut catching_up).await.is_err() {
         match has_changed {

@@ -79,8 +79,6 @@ impl InodeAttributes {
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.namespace.give_way_to_moves(thread).await;
             self.catch_up_with_names(thread, node).await?;
-        } else {
-            self.filesystem.commits.await_late(self.nodes.ino(node)).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread).await;
@@ -131,7 +129,6 @@ impl InodeAttributes {
         // These can commit the file.
         if !is_empty && !is_own || is_truncation {
             self.cache.end_write_call(ino).await;
-            self.filesystem.commits.await_late_as_known(ino).await?;
         }
         if !is_empty && !is_own && !is_truncation {
             match changes.modified {
@@ -159,7 +156,6 @@ impl InodeAttributes {
             changes.cleared_mode = SET_USER | SET_GROUP;
         }
         if let Some(handle) = handle.filter(|_| is_truncation) {
-            self.files.get(handle)?.holders.lock().note_change(thread);
             let lost = self.set_id.drop_known_bits(check.caller, ino, drops_privileges).await?;
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }

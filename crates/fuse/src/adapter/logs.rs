@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tarn_fs::{Filesystem, Handle};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use super::open_files::{OpenFile, OpenFiles};
@@ -18,6 +18,8 @@ use crate::own_calls::OwnCalls;
 /// How long an append waits for others to share its commit. Like any change that nobody waits for,
 /// the commit is then sent to the store within another second.
 const GATHERING: Duration = Duration::from_secs(1);
+/// How many are committed at once. Each may ask the steward for a lease.
+const COMMITS_MAX: usize = 256;
 
 /// The handles that have appended, each with the time at which its commit is due.
 pub(super) struct Logs {
@@ -26,17 +28,25 @@ pub(super) struct Logs {
     files: &'static OpenFiles,
     queue: mpsc::UnboundedSender<(Instant, Handle)>,
     due: Mutex<mpsc::UnboundedReceiver<(Instant, Handle)>>,
+    places: Semaphore,
 }
 
 impl Logs {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
         let KernelCache { filesystem, own_calls, .. } = cache;
         let (queue, due) = mpsc::unbounded_channel();
-        Self { filesystem, own_calls, files, queue, due: Mutex::new(due) }
+        Self {
+            filesystem,
+            own_calls,
+            files,
+            queue,
+            due: Mutex::new(due),
+            places: Semaphore::new(COMMITS_MAX),
+        }
     }
 
-    /// Notes that an append has been staged through `handle`.
-    pub(super) fn note_append(&self, handle: Handle, file: &OpenFile) {
+    /// Has what is staged through `handle` committed shortly, or else once that is possible.
+    pub(super) fn commit_soon(&self, handle: Handle, file: &OpenFile) {
         if !file.is_commit_due.swap(true, Ordering::SeqCst) {
             let _ = self.queue.send((Instant::now() + GATHERING, handle));
         }
@@ -55,11 +65,12 @@ impl Logs {
     /// Outlasts any outage, since the log's program may never call again. It holds nothing between its
     /// attempts, so the file's other calls keep their deadlines.
     async fn commit_log(&'static self, handle: Handle) {
+        self.filesystem.outlast_silence().await;
         self.try_to_commit(handle).await;
         if self.filesystem.commits.has_staged(handle) && self.filesystem.is_in_outage() {
             self.filesystem.outlast_outage().await;
             if let Ok(file) = self.files.get(handle) {
-                self.note_append(handle, &file);
+                self.commit_soon(handle, &file);
             }
         }
     }
@@ -72,6 +83,7 @@ impl Logs {
         }
         let lock = |writer| self.own_calls.lock(file.ino.into(), writer);
         if let Some(_turn) = file.write_calls.between_whole_calls(lock).await {
+            let _place = self.places.acquire().await;
             // After a failure the writes are still staged, and their close or fsync reports it.
             let _ = self.filesystem.commits.commit(handle).await;
         }

@@ -1,8 +1,8 @@
 //! The table of the files that the kernel has open.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -10,8 +10,9 @@ use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
 use tokio::task::JoinHandle;
 
-use super::holders::Holders;
+use super::holders::{Holders, Whose};
 use super::lock_owners::{Owner, OwnerName};
+use super::unattended::Closing;
 use crate::bypass::Bypass;
 use crate::nodes::{Access, Sending};
 use crate::own_calls::OwnCalls;
@@ -23,23 +24,20 @@ pub(super) struct OpenFile {
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     /// The unlocks through this handle that go on after an outage has failed their calls.
     pub(super) unfinished_unlocks: Mutex<Vec<JoinHandle<Result<()>>>>,
-    /// The handles that a process has yet to close, whose exit is ending its locks through this one.
-    pub(super) left_open: Mutex<Vec<Handle>>,
+    /// The handles to commit before the locks go that a close of this one has ended.
+    pub(super) left_open: Mutex<BTreeMap<Handle, Whose>>,
     pub(super) holders: Mutex<Holders>,
-    /// The process, by its name as an owner of locks, that first read the file's start through this handle.
-    pub(super) first_reader: OnceLock<u64>,
-    /// Whether that read was of the length of a SQLite database's header, and the file of a database's size.
+    /// Whether the file's start has been read through this handle.
+    pub(super) has_read_start: AtomicBool,
+    /// Whether the first such read was of the length of a SQLite database's header, and the file of a database's size.
     pub(super) has_read_header: AtomicBool,
-    /// Whether SQLite seems to have read or locked the file through this handle.
-    pub(super) is_database: AtomicBool,
-    /// Whether it has taken its lock, which no other program does by chance.
+    /// Whether SQLite has taken its lock through this handle, which no other program does by chance.
     pub(super) is_locked_as_database: AtomicBool,
-    /// The SQLite database whose journal, log or shared memory it was, by its name, when it was opened for writing.
+    /// The SQLite database whose journal or log it was, by its name, when it was opened for writing.
     pub(super) named_after: Option<Ino>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
-    /// Whether io_uring has opened it for writing, perhaps as a direct descriptor, whose close sends no FLUSH.
-    pub(super) may_skip_close: bool,
+    pub(super) closing: Mutex<Closing>,
     /// The latest change that the kernel's copy of the file had when the handle was opened.
     pub(super) opened_after: u64,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
@@ -53,6 +51,13 @@ pub(super) struct OpenFile {
 }
 
 impl OpenFile {
+    /// Whether SQLite seems to have read or locked the file through this handle.
+    pub(super) fn is_database(&self) -> bool {
+        [&self.has_read_header, &self.is_locked_as_database]
+            .iter()
+            .any(|it| it.load(Ordering::Relaxed))
+    }
+
     pub(super) fn note_unfinished(&self, unlock: JoinHandle<Result<()>>) {
         let mut unfinished = self.unfinished_unlocks.lock();
         unfinished.retain(|unlock| !unlock.is_finished());
@@ -94,17 +99,11 @@ impl OpenFiles {
         self.files.lock().values().filter(|file| file.access.writes).cloned().collect()
     }
 
-    /// The handles whose first reader is `owner`.
-    pub(super) fn read_by(&self, owner: u64) -> Vec<(Handle, Arc<OpenFile>)> {
+    /// The handles that are open for writing, and of which `judge` has something to say. It must not use this table.
+    pub(super) fn select<T>(&self, judge: impl Fn(&OpenFile) -> Option<T>) -> Vec<(Handle, T)> {
         let files = self.files.lock();
-        let read = files.iter().filter(|(_, file)| file.first_reader.get() == Some(&owner));
-        read.map(|(handle, file)| (*handle, file.clone())).collect()
-    }
-
-    /// The handles for which `is_wanted` holds. It may take its time.
-    pub(super) fn select(&self, is_wanted: impl Fn(&OpenFile) -> bool) -> Vec<Handle> {
-        let files = self.files.lock().clone();
-        files.into_iter().filter(|(_, file)| is_wanted(file)).map(|(handle, _)| handle).collect()
+        let writers = files.iter().filter(|(_, file)| file.access.writes);
+        writers.filter_map(|(handle, file)| Some((*handle, judge(file)?))).collect()
     }
 
     /// One of the handles through which `ino` could be mapped for writing.
@@ -144,7 +143,7 @@ impl OpenFiles {
         let files: Vec<_> = {
             let files = self.files.lock();
             self.is_stopping.store(true, Ordering::Relaxed);
-            files.values().cloned().collect()
+            files.values().filter(|file| file.access.writes).cloned().collect()
         };
         let stop = async |file: &Arc<OpenFile>| {
             file.write_calls.stop(|writer| self.own_calls.lock(file.ino.into(), writer)).await

@@ -15,11 +15,9 @@ use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
 use super::open_files::{OpenFile, OpenFiles};
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{Nodes, SHARED_MEMORY_SUFFIX, WAL_SUFFIX, database_name, may_be_journal};
+use crate::nodes::{Nodes, SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
 use crate::write_calls::Proof;
 
-/// Every connection has a shared lock on this byte.
-const PRESENCE_BYTE: u64 = 128;
 /// A connection with a rollback journal locks this byte of the database from the start of a change to its end.
 const RESERVED_BYTE: u64 = 0x4000_0001;
 /// A connection with a rollback journal locks this byte of the database exclusively while it writes.
@@ -42,12 +40,12 @@ impl Sqlite {
         Self { filesystem, nodes, files }
     }
 
-    /// The database that `ino`, which is being opened, is named after, if it could be the journal, log or shared memory
+    /// The database that `ino`, which is being opened, is named after, if it could be the journal or log
     /// of one that is in use here. Another mount may rename them all while they are open, and this one is not told.
     pub(super) async fn database_of(&self, ino: Ino) -> Option<Ino> {
         let Dentry { directory, name } = self.nodes.dentry_of(ino.into())?;
-        let name = database_name(&name).or_else(|| name.strip_suffix(SHARED_MEMORY_SUFFIX))?;
-        self.files.find(|file| file.is_database.load(Ordering::Relaxed))?;
+        let name = database_name(&name)?;
+        self.files.find(OpenFile::is_database)?;
         let lookup = self.filesystem.names.lookup(self.nodes.ino(directory), name);
         Some(Box::pin(lookup).await.ok()?.ino)
     }
@@ -55,32 +53,29 @@ impl Sqlite {
     /// Notes that `file` is a database, if `request` is for the lock under which SQLite reads one.
     pub(super) fn note_lock(file: &OpenFile, request: LockRequest) {
         if request.family == LockFamily::Range && request.first == FIRST_SHARED_BYTE {
-            file.is_database.store(true, Ordering::Relaxed);
             file.is_locked_as_database.store(true, Ordering::Relaxed);
         }
     }
 
-    /// Notes that `file` is a database, if it is opened and first read as SQLite does it. That comes before any lock,
-    /// and some connections take none. `tar` and `rsync` do the same to a file of just that length.
-    pub(super) fn note_first_read(&self, file: &OpenFile, length: u32, open_flags: i32) {
+    /// Notes that `file` is a database, if it is first read as SQLite does it. That comes before any lock, and some
+    /// connections take none. `tar` and `rsync` do the same to a file of just that length.
+    pub(super) fn note_first_read(&self, file: &OpenFile, length: u32) {
         let size = || self.nodes.copy(file.ino, |copy| copy.least_size());
         if length == HEADER_BYTES && !(1..PAGE_BYTES_MIN).contains(&size()) {
             file.has_read_header.store(true, Ordering::Relaxed);
-            file.is_database.fetch_or(open_flags & libc::O_NOFOLLOW != 0, Ordering::Relaxed);
         }
     }
 
     /// The error for a `read` through `handle` that has failed with `error`. SQLite reports EIO from a read
     /// as a corrupt database, which many programs then delete, so only real damage may give that.
     ///
-    /// Any handle of a database counts, since an older SQLite is known only by its locks. A journal is read only
+    /// Any handle of a database counts. A journal is read only
     /// while its database is open.
     pub(super) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
         let is_sqlites = |ino: Ino| {
             let dentry = self.nodes.dentry_of(ino.into());
             let is_journal = dentry.is_some_and(|it| may_be_journal(&it.name));
-            let is_database = |file: &OpenFile| file.is_database.load(Ordering::Relaxed);
-            self.files.find(|file| is_database(file) && (is_journal || file.ino == ino)).is_some()
+            self.files.find(|file| file.is_database() && (is_journal || file.ino == ino)).is_some()
         };
         let would_mislead = error == Errno(libc::EIO)
             && self.files.get(handle).is_ok_and(|file| is_sqlites(file.ino))
@@ -116,36 +111,13 @@ impl Sqlite {
         proof: Proof,
     ) -> Result<()> {
         let (first, last) = (request.first.max(RESERVED_BYTE), request.last.min(FIRST_SHARED_BYTE));
-        let ends_transaction = file.is_database.load(Ordering::Relaxed)
+        let ends_transaction = file.is_database()
             && first <= last
             && (self.filesystem.locks)
                 .ends_exclusive_lock(file.ino, LockRequest { first, last, ..request });
         if ends_transaction {
             for journal in self.unsaved_journals(file.ino).await? {
                 self.commit(&journal, proof).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Commits the write-ahead log of the database `file`, if `unlock` gives up the shared lock that a connection in
-    /// WAL mode holds for as long as it is open. A program that exits closes the database first, and that lock is all
-    /// that keeps out a connection with `locking_mode=EXCLUSIVE`, which uses no shared memory.
-    pub(super) async fn commit_log(
-        &'static self,
-        file: &OpenFile,
-        unlock: LockRequest,
-        proof: Proof,
-    ) -> Result<()> {
-        let is_farewell = file.is_database.load(Ordering::Relaxed)
-            && (unlock.first..=unlock.last).contains(&FIRST_SHARED_BYTE);
-        if is_farewell {
-            for journal in self.unsaved_journals(file.ino).await? {
-                let dentry = self.nodes.dentry_of(journal.ino.into());
-                // A rollback journal belongs to another connection, which is still writing it.
-                if dentry.is_some_and(|it| it.name.ends_with(WAL_SUFFIX)) {
-                    self.commit(&journal, proof).await?;
-                }
             }
         }
         Ok(())
@@ -181,37 +153,5 @@ impl Sqlite {
             Err(errno @ Errno(libc::EIO)) => Err(errno),
             Err(_) => Ok(false),
         }
-    }
-
-    /// Commits a database and its log, if `unlock` gives up the byte that a connection holds for as
-    /// long as it is open. SQLite closes those files only afterwards, and need not have synced
-    /// them, but another mount may start using the database at once.
-    pub(super) async fn hand_over_database(
-        &'static self,
-        file: &OpenFile,
-        unlock: LockRequest,
-        proof: Proof,
-    ) -> Result<()> {
-        let is_farewell = (unlock.first..=unlock.last).contains(&PRESENCE_BYTE);
-        let Some(shared) = self.shared_memory(file.ino).filter(|_| is_farewell) else {
-            return Ok(());
-        };
-        let mut inodes = Vec::new();
-        if let Some(database) = file.named_after {
-            let logs = self.files.writers().into_iter();
-            let logs = logs.filter(|it| it.named_after == Some(database) && it.ino != file.ino);
-            inodes.extend(logs.map(|log| log.ino).chain([database]));
-        }
-        let database = shared.name.strip_suffix(SHARED_MEMORY_SUFFIX).unwrap_or_default();
-        for name in [[database, WAL_SUFFIX].concat(), database.to_vec()] {
-            let found = self.filesystem.names.lookup(self.nodes.ino(shared.directory), &name).await;
-            inodes.extend(found.ok().map(|it| it.ino).filter(|ino| !inodes.contains(ino)));
-        }
-        for ino in inodes {
-            if let Some(writer) = self.files.find(|file| file.ino == ino) {
-                self.commit(&writer, proof).await?;
-            }
-        }
-        Ok(())
     }
 }

@@ -74,18 +74,23 @@ impl KernelCache {
         work: impl Future<Output = T>,
     ) -> T {
         let drop_the_rest = async {
-            loop {
-                let revocation = self.revocations.notified();
-                if self.nodes.has_lost_pages(ino) {
-                    break;
-                }
-                revocation.await;
-            }
+            self.await_revocation(ino).await;
             let rest = end.next_multiple_of(page_size() as u64).min(END - 1)..END;
             Box::pin(self.notifier.drop_pages_at_once(ino.into(), rest)).await;
             pending().await
         };
         tokio::select! { biased; outcome = work => outcome, never = drop_the_rest => never }
+    }
+
+    /// Returns once the file's pages are being taken away, or have been and are not yet trusted again.
+    pub(crate) async fn await_revocation(&self, ino: Ino) {
+        loop {
+            let revocation = self.revocations.notified();
+            if self.nodes.has_lost_pages(ino) {
+                return;
+            }
+            revocation.await;
+        }
     }
 
     /// Waits until the kernel may be given pages of a file. Those of a read lease's last moments would

@@ -1,11 +1,11 @@
-//! The names by which the files of SQLite and LMDB are known.
+//! The names by which the files of SQLite are known.
 
 /// How the name of a SQLite database's shared memory ends (see `adapter/sqlite.rs`).
 pub(crate) const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
 /// How the name of its rollback journal ends.
 const JOURNAL_SUFFIX: &[u8] = b"-journal";
 /// How the name of its write-ahead log ends.
-pub(crate) const WAL_SUFFIX: &[u8] = b"-wal";
+const WAL_SUFFIX: &[u8] = b"-wal";
 
 /// Whether `name` could be that of a SQLite database's rollback journal or write-ahead log.
 pub(crate) fn may_be_journal(name: &[u8]) -> bool {
@@ -15,9 +15,4 @@ pub(crate) fn may_be_journal(name: &[u8]) -> bool {
 /// The name of that database, if it could.
 pub(crate) fn database_name(journal: &[u8]) -> Option<&[u8]> {
     journal.strip_suffix(JOURNAL_SUFFIX).or_else(|| journal.strip_suffix(WAL_SUFFIX))
-}
-
-/// The name of an LMDB database's data, if `name` could be its lock file's (see `adapter/lmdb.rs`).
-pub(crate) fn lmdb_data_name(name: &[u8]) -> Option<&[u8]> {
-    if name == b"lock.mdb" { Some(b"data.mdb") } else { name.strip_suffix(b"-lock") }
 }

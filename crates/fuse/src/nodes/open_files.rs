@@ -1,9 +1,11 @@
 //! The handles on each file, and who has written through them.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tarn_format::Ino;
-use tarn_fs::Author;
+use tarn_fs::{Author, Handle};
 
 use super::growth::Growth;
 use super::staleness::Staleness;
@@ -20,8 +22,8 @@ pub(super) struct Open {
     /// Whether pages were made while one of the handles could be mapped. Older pages do not count,
     /// since the kernel drops them when a direct handle is mapped.
     pub(super) is_mapped: bool,
-    /// Whether a descriptor that could be mapped for writing has been closed. A mapping outlives that.
-    may_outlive_close: bool,
+    /// The handles that could be mapped for writing, and of which a descriptor has been closed. A mapping outlives that.
+    closed: BTreeSet<Handle>,
     has_appended: bool,
     has_been_stored_to: bool,
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
@@ -36,6 +38,8 @@ pub(super) struct Open {
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
     pub(super) staleness: Staleness,
+    /// The pages that READs hold while they wait for the kernel to take a smaller size. Each then reads again.
+    pub(super) awaiting_size: Vec<Range<u64>>,
     pub(super) growth: Option<Growth>,
     /// Shared by the notifications that are raising the size.
     pub(super) raising: Arc<()>,
@@ -59,11 +63,15 @@ impl Access {
 
 impl Nodes {
     pub(crate) fn open(&self, ino: Ino, access: Access) -> (Arc<WriteCalls>, Arc<Bypass>) {
-        self.with(ino, |node| {
+        let shared = self.with(ino, |node| {
             let open = node.open.get_or_insert_default();
             open.handles.push(access);
             (open.write_calls.clone(), open.bypass.clone())
-        })
+        });
+        if self.may_have_pages(ino) {
+            self.paged.lock().insert(ino);
+        }
+        shared
     }
 
     /// Undoes the `open` that returned `write_calls`. A release is acknowledged before its work is
@@ -77,7 +85,7 @@ impl Nodes {
                 let position = open.handles.iter().position(|handle| *handle == access);
                 position.map(|position| open.handles.swap_remove(position));
                 if !open.can_store() {
-                    (open.twins, open.may_outlive_close) = (Twins::default(), false);
+                    open.twins = Twins::default();
                 }
                 open.handles.is_empty()
             })
@@ -147,15 +155,20 @@ impl Nodes {
         })
     }
 
-    pub(crate) fn note_close(&self, ino: Ino, access: Access) {
+    pub(crate) fn note_close(&self, ino: Ino, handle: Handle, access: Access) {
         if access.reads && access.writes {
-            self.with(ino, |node| node.open.as_mut().map(|open| open.may_outlive_close = true));
+            self.with(ino, |node| node.open.as_mut().map(|open| open.closed.insert(handle)));
         }
+    }
+
+    /// Notes the release of `handle`, which comes after the end of its last mapping.
+    pub(crate) fn note_unmapped(&self, ino: Ino, handle: Handle) {
+        self.with(ino, |node| node.open.as_mut().map(|open| open.closed.remove(&handle)));
     }
 
     /// Whether stores may come from a mapping that no close will follow.
     pub(crate) fn may_be_stored_to_after_close(&self, ino: Ino) -> bool {
-        self.with(ino, |node| node.open.as_ref().is_some_and(|open| open.may_outlive_close))
+        self.with(ino, |node| node.open.as_ref().is_some_and(|open| !open.closed.is_empty()))
     }
 
     pub(crate) fn note_closed_by(&self, ino: Ino, writer: Thread) {
@@ -198,6 +211,11 @@ impl Nodes {
 impl Open {
     pub(super) fn reads(&self) -> bool {
         self.handles.iter().any(|handle| handle.reads)
+    }
+
+    /// Whether it is open for reading, other than to be run.
+    pub(super) fn is_read(&self) -> bool {
+        self.handles.iter().any(|handle| handle.reads && !handle.executes())
     }
 
     pub(super) fn may_be_dirty(&self) -> bool {

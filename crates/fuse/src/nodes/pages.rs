@@ -1,5 +1,8 @@
 //! What the kernel's pages of each file may hold.
 
+use std::ops::Range;
+
+use rangemap::RangeSet;
 use tarn_format::Ino;
 use tarn_fs::Stat;
 
@@ -49,12 +52,23 @@ impl Nodes {
 
     /// Notes a request that fills pages, before its bytes are read or written.
     pub(crate) fn note_pages_made(&self, ino: Ino) {
-        self.with(ino, |node| {
-            node.has_had_pages = true;
+        let has_had_pages = self.with(ino, |node| {
             if let Some(open) = &mut node.open {
                 open.is_mapped |= open.reads();
             }
+            std::mem::replace(&mut node.has_had_pages, true)
         });
+        if !has_had_pages {
+            self.paged.lock().insert(ino);
+        }
+    }
+
+    /// Whether any file that is open for reading, other than to be run, may have pages. It looks only at those that have had some.
+    pub(crate) fn are_pages_being_read(&self) -> bool {
+        let mut paged = self.paged.lock();
+        let is_read = |node: &mut Node| node.open.as_deref().is_some_and(Open::is_read);
+        paged.retain(|ino| self.with(*ino, is_read));
+        !paged.is_empty()
     }
 
     /// Whether there are pages that a mapping could be showing.
@@ -92,6 +106,27 @@ impl Nodes {
             node.pages_end = node.pages_end.min(end);
             node.note_reply_since(mark, |node| node.copy.note_short_page(end));
         });
+    }
+
+    /// Notes that the READ which holds the pages of `held` begins to wait for the kernel's size to fall.
+    pub(crate) fn note_awaiting_size(&self, ino: Ino, held: Range<u64>) {
+        self.with(ino, |node| node.open.as_mut().map(|open| open.awaiting_size.push(held)));
+    }
+
+    pub(crate) fn note_size_awaited(&self, ino: Ino, held: Range<u64>) {
+        self.with(ino, |node| {
+            let all = &mut node.open.as_mut()?.awaiting_size;
+            Some(all.swap_remove(all.iter().position(|it| *it == held)?))
+        });
+    }
+
+    /// The parts of the file up to `size` that may be padded with zeros, other than those that such READs hold.
+    /// `None` if there is no such READ.
+    pub(crate) fn padded_but_awaiting(&self, ino: Ino, size: u64) -> Option<Vec<Range<u64>>> {
+        self.with(ino, |node| {
+            let held = RangeSet::from_iter(node.open.as_ref()?.awaiting_size.iter().cloned());
+            (!held.is_empty()).then(|| held.gaps(&(node.pages_end..size)).collect())
+        })
     }
 
     /// Whether the size in `stat` reaches into the zeros with which the kernel has padded a page.

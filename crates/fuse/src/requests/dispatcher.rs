@@ -1,10 +1,8 @@
 //! Runs a request's work on the thread that read it, or else as a task, and times it.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::os::fd::OwnedFd;
-use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use crossbeam_queue::SegQueue;
@@ -15,7 +13,6 @@ use rustix::event::{EventfdFlags, eventfd};
 use tarn_format::Ino;
 use tarn_fs::{Call, Errno, Result, Timing};
 use tokio::runtime::{EnterGuard, Handle};
-use tokio::time::timeout;
 use zerocopy::IntoBytes;
 
 use super::Request;
@@ -28,7 +25,6 @@ use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::meter::{Meter, Operation};
 use crate::mount_table::MountEntry;
-use crate::references::FORGETTING_PATIENCE;
 use crate::sharded::{Sharded, sharded};
 
 pub(crate) struct Dispatcher {
@@ -105,43 +101,10 @@ impl Dispatcher {
         outcome.map(|outcome| Answer(id, outcome))
     }
 
-    /// Waits until the locks on `ino` whose files have been closed so far have been given up, and their
-    /// writes committed.
+    /// Waits until the locks on `ino` whose files have been closed so far have been given up.
     pub(crate) async fn finish_releases(&self, ino: Ino) {
         self.intake.drain(&self.device).await;
         self.adapter.locks.await_releases(ino).await;
-        self.adapter.releases.outlast(|released| released == ino).await;
-    }
-
-    /// Waits for the earlier releases of `inodes`, but not for long, since one may need the store or the caller's turn.
-    pub(crate) async fn outlast_prompt_releases(&self, inodes: BTreeSet<Ino>) {
-        self.intake.catch_up().await;
-        let released = self.adapter.releases.outlast(|ino| inodes.contains(&ino));
-        let _ = timeout(FORGETTING_PATIENCE, released).await;
-    }
-
-    /// Waits for the commits of earlier releases: all of this mount's, and other mounts' of `ino`.
-    pub(super) async fn outlast_releases(&self, ino: Ino) -> Result<()> {
-        let filesystem = &self.adapter.cache.filesystem;
-        let released = async {
-            if filesystem.commits.may_be_late() {
-                self.intake.catch_up().await;
-            }
-            self.adapter.releases.outlast(|_| true).await;
-            filesystem.commits.await_late_as_known(ino).await
-        };
-        filesystem.unless_outage_lasts(pin!(released)).await?
-    }
-
-    /// Does `work`, which saves `ino`, after those commits. If an outage ends that wait, the work is still
-    /// done, since a close must end its locks.
-    pub(super) async fn after_releases<F: Future<Output = Result<()>>>(
-        &self,
-        ino: Ino,
-        work: impl FnOnce() -> F,
-    ) -> Result<()> {
-        let released = self.outlast_releases(ino).await;
-        work().await.and(released)
     }
 
     pub(super) fn answer_late(&self, answer: Answer) {

@@ -49,7 +49,7 @@ impl Intake {
     }
 
     /// Waits until the releases that were queued ahead of a request that has been read have been begun.
-    pub(super) async fn catch_up(&self) {
+    pub(crate) async fn catch_up(&self) {
         let _ = timeout(PATIENCE, self.all_begun()).await;
     }
 

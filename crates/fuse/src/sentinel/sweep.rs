@@ -76,6 +76,10 @@ impl Sweep {
         }
     }
 
+    pub(super) fn is_over(&self) -> bool {
+        self.0.iter().all(JoinHandle::is_finished)
+    }
+
     /// Waits for the notifications, which the end of the process could cut short.
     pub(super) fn finish(self) {
         self.0.into_iter().for_each(|thread| _ = thread.join());

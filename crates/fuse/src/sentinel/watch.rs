@@ -1,4 +1,4 @@
-//! The sentinel's process. Its standard input is the connection, and its standard output the abort file.
+//! The sentinel's process. Its standard input is the connection, and its standard output the abort file, if there is one.
 
 use std::fs::File;
 use std::mem::offset_of;
@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
+use super::refusal::refuse_requests_during;
 use super::sweep::{HoldUps, Sweep};
 use super::{NAME, list};
 
@@ -38,6 +39,7 @@ pub fn serve_if_sentinel() {
     // The kernel takes no notification after the abort. But that frees the pages for those that have begun.
     let last = sweep(HoldUps::Wait);
     let _ = rustix::io::write(io::stdout(), b"1");
+    refuse_requests_during(&last);
     last.finish();
     process::exit(0);
 }

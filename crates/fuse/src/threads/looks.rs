@@ -33,6 +33,14 @@ impl Thread {
         run_in(SHARES.take(self), look).await
     }
 
+    /// The same for a thread of `user`'s that may not be waiting for us, so that even to ask whose it is could block.
+    pub(crate) async fn look_apart_for<T: Send + 'static>(
+        user: u32,
+        look: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        run_in(SHARES.take_for(Some(user)), look).await
+    }
+
     /// The same for a look that pages memory in, which can take for ever. Such looks have a share of
     /// their own, and none waits for a place in it, so that those which are stuck hold up no other.
     pub(crate) async fn look_paging_in<T: Send + 'static>(

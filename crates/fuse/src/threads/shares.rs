@@ -57,7 +57,8 @@ impl Thread {
     /// The user who made the outermost user namespace that it is in, unless that is root. All the ids of a
     /// rootless container belong to that user, and have one share between them.
     pub(crate) fn namespace_owner(self) -> Option<u32> {
-        if self.shares_user_namespace()? {
+        // On some kernels, this link too is locked while an `exec` closes files.
+        if self.is_between_programs() || self.shares_user_namespace()? {
             return None;
         }
         let parent = |namespace: &File| {

@@ -10,6 +10,7 @@ use super::intent::{Intent, Source};
 use super::unfinished::{Status, Unfinished};
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
+use crate::threads::Process;
 
 /// The kernel ends a direct piece at this many pages of its caller's memory, or else at 1 MiB. A
 /// buffer takes at least one, so a piece that is followed by another has at least this many bytes.
@@ -105,12 +106,13 @@ impl Piece {
         self.sequel = match rest {
             0 => Sequel::at_end_of(source),
             _ => {
-                let leader = self.writer.thread.process()?.leader;
+                let Process { leader, user } = self.writer.thread.process()?;
                 let program = Status::of(leader)?.program;
                 Sequel::More(Unfinished {
                     cache,
                     ino,
                     leader,
+                    user,
                     program,
                     source,
                     total,
@@ -150,6 +152,11 @@ impl Piece {
 
     pub(crate) fn may_have_sequel(&self) -> bool {
         !matches!(self.sequel, Sequel::Nothing)
+    }
+
+    /// Whether its call is known to have more to write.
+    pub(crate) fn is_unfinished(&self) -> bool {
+        matches!(self.sequel, Sequel::More(_))
     }
 
     /// Whether nothing shows that it belongs to another call than `earlier`.

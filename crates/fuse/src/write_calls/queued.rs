@@ -65,7 +65,9 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
             Placement::AtEnd | Placement::Unknown => !piece.may_continue,
         };
         let source = (is_aio && is_first).then_some(Source::new(buffers, call));
-        Some(Intent { placement, buffers: Some(buffers.count()), call: None, source })
+        let seems_to_go_on = placement == Placement::AtOffset
+            && matches!((description.offset, buffers), (Some(start), Buffers::One { length, .. }) if start.saturating_add(length) > piece.bytes.end);
+        Some(Intent { placement, buffers: Some(buffers.count()), seems_to_go_on, call: None, source })
     });
     let either = |(one, other): (Source, Source)| {
         if one.buffers == other.buffers {
@@ -90,6 +92,7 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
             Placement::Unknown
         },
         buffers: one.buffers.max(other.buffers),
+        seems_to_go_on: one.seems_to_go_on && other.seems_to_go_on,
         call: None,
         source: one.source.zip(other.source).and_then(either),
     })

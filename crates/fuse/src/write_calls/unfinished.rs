@@ -46,7 +46,9 @@ pub(crate) struct Unfinished {
     pub(super) ino: Ino,
     /// The first thread of the caller's process.
     pub(super) leader: Thread,
-    /// What that thread showed as the call began.
+    /// Whom that process counts against.
+    pub(super) user: u32,
+    /// What its first thread showed as the call began.
     pub(super) program: Program,
     pub(super) source: Source,
     /// How many bytes it is to write in all.
@@ -154,7 +156,7 @@ impl Unfinished {
             Fate::Alive | Fate::DumpingCore | Fate::Exiting => Some(Some(false)),
             Fate::Gone => Some(None),
         };
-        let verdict = match writer.look_apart(look).await {
+        let verdict = match Thread::look_apart_for(self.user, look).await {
             Some(verdict) => verdict,
             // An `exec` can begin during the look, and then blocks it.
             None => (self.fate_in_exec(writer) != Some(Fate::Gone)).then_some(false),
@@ -166,7 +168,7 @@ impl Unfinished {
         // and nothing else stops a call that could go on. A look blocks if the process is in `exec`.
         (self.could_go_on || late_look.is_some())
             && !is_broken_off
-            && self.leader.look_apart(move || Some(self.fate_of(self.leader))).await
+            && Thread::look_apart_for(self.user, move || Some(self.fate_of(self.leader))).await
                 != Some(Fate::Alive)
             && match late_look {
                 // It keeps the program's memory, and so can outlive the program.

@@ -1,8 +1,6 @@
-"""A file that is opened, written and closed through one of io_uring's direct descriptors is not yet durable when the close succeeds.
+"""A file that is opened, written and closed through one of io_uring's direct descriptors is durable when the close succeeds.
 
-A crash just then loses the new bytes. The control makes the same calls with an ordinary descriptor.
-
-The kernel sends no FLUSH for such a close, but only a RELEASE, for which it does not wait.
+The control makes the same calls with an ordinary descriptor.
 """
 import subprocess
 

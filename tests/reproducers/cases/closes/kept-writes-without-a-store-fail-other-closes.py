@@ -1,8 +1,6 @@
-"""If a mount that is cut off from the store alone keeps over 4 MiB of writes for a release, every other close of a written file on it fails after 40 s, until the cut ends.
+"""A mount that is cut off from the store alone, and keeps over 4 MiB of writes for a release, can still close other files.
 
-Here the daemon cannot inspect the `close` that failed. An exit or `dup2` does the same under any daemon. The control is a daemon that sees the `close`, and so throws the writes away after 80 s.
-Cause: the release keeps trying to upload them (`Handles::release_after_outage`), and a close waits for all earlier releases (`Dispatcher::outlast_releases`), though a small commit could go through the steward.
-Possible fix: let only the file's own calls wait for a release that has failed once.
+Here the daemon cannot inspect the `close` that failed. The control is a daemon that sees it, and so throws the writes away after 80 s.
 """
 import time
 

@@ -1,7 +1,4 @@
-"""With SQLite before 3.31, which this imitates, ATTACH calls an intact database corrupt if its very first read fails.
-
-Cause: it opens a database without O_NOFOLLOW, so nothing shows that the file is one (journal/bugs/sqlite-attach-calls-an-unread-database-corrupt.md).
-"""
+"""With SQLite before 3.31, which this imitates by opening without O_NOFOLLOW, ATTACH does not call an intact database corrupt if its very first read fails."""
 import sqlite3
 import subprocess
 import sys

@@ -1,9 +1,4 @@
-"""A sendfile stalls for a second or several, and can then give EINTR, on a file that other mounts keep rewriting at different sizes.
-
-A READ beyond the new end waits for the daemon's own stat to lower the kernel's size. By the code, if the new size is larger than an earlier
-end of the pages, the reply to that stat takes it for growth, and waits for the READ's pages (`drop_outgrown_pages`). The READ gives up after a second.
-A fix could spare that reply the pages that the READ holds, as `raise_size` does.
-"""
+"""A sendfile does not stall on a file that other mounts keep rewriting at different sizes."""
 import contextlib
 import os
 import random

@@ -1,6 +1,5 @@
-"""A daemon without root has no sentinel unless /sys/fs/fuse/connections is mounted, so a mapping gives a file's old bytes once it is killed.
+"""A mapping gives no old bytes once a daemon without root has been killed, though /sys/fs/fuse/connections is not mounted. Nor does a call hang.
 
-A sentinel that could not abort the connection would keep it open, and calls would hang (journal/bugs/stale-pages-after-daemon-ends.md).
 Here a user namespace takes root's capabilities away, since not every machine lets users open /dev/fuse.
 """
 import os
@@ -23,3 +22,5 @@ def run(rig):
     with open(file, "r+b") as other:
         other.write(b"new")
     rig.expect(look(1) != b"old", "a mapping gave the old bytes after another mount's close")
+    stat = subprocess.run(["timeout", "-s", "KILL", "20", *enter, "stat", rig.home / "b/file"], capture_output=True, text=True)
+    rig.expect(stat.returncode == 1, "a call on the dead mount did not fail")

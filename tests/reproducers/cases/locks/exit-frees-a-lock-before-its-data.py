@@ -1,7 +1,6 @@
 """A program exits, or is killed, while it holds a lock file. The next holder, on another mount, finds what it wrote to its other files.
 
-Those are committed no sooner than its own closes would have done it: not when a program that goes on closes the lock file, and not if only
-its child still has them open.
+So it does if the program closes the lock file and goes on. A file that only its child still has open is not committed.
 """
 from lock_files import is_handed_over, start
 
@@ -46,4 +45,4 @@ def run(rig):
             rewriter.wait()
         found = (b / "data").read_text()
         rewriter.communicate()
-        rig.expect(found == "old", f"the end of a lock published unfinished work ({how}): {found}")
+        rig.expect(found == ("o" if how == "close" else "old"), f"after the end of a lock, another mount has {found!r} ({how})")

@@ -13,9 +13,10 @@ def run(rig):
     a = rig.mount("a", env=env)
 
     def unmap_slowly(name):
+        unmap = store(a / name, is_written_back=False)
         go.clear()
-        store(a / name)()
         threading.Timer(2, go.set).start()
+        unmap()
 
     def git(*argv):
         return subprocess.run(["git", "-C", b, "-c", "user.name=a", "-c", "user.email=a@b", *argv], check=True, capture_output=True, text=True).stdout

@@ -1,4 +1,7 @@
-"""A program that exits with a lock held commits no stores to a mapping that are an unrelated program's or another user's, or part of its parent's rewrite."""
+"""A program that exits with a lock held commits the stores that have been written back, whoever made them, but none that are part of another's rewrite.
+
+One that holds no lock commits none.
+"""
 from lock_files import start
 
 MAPPER = """
@@ -40,7 +43,10 @@ def run(rig):
     for child in "none", "stranger", "rewrite":
         (a / "data").write_text("old")
         mapper = start(MAPPER, a, child)
+        if child == "none":
+            start(LOCKER.replace("LOCK_EX", "LOCK_UN"), a).wait()
+            rig.expect((b / "data").read_text() == "old", "an exit that ended no lock published stores")
         start(LOCKER, a).wait()
         found = (b / "data").read_text()
         mapper.communicate()
-        rig.expect(found == "old", f"an exit published unfinished work ({child}): {found!r}")
+        rig.expect(found == ("old" if child == "rewrite" else "nld"), f"after an exit, another mount has {found!r} ({child})")

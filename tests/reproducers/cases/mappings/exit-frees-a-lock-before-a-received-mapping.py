@@ -1,8 +1,6 @@
-"""A program that exits with an `fcntl` lock file held frees it before its stores to a mapping are committed, if the file's opener is not among its ancestors.
+"""A program that exits with an `fcntl` lock file held keeps it until its stores to a mapping are committed, though the file's opener is not among its ancestors.
 
 Here the descriptor comes through a socket from a program that has ended. The control is one that the parent has opened.
-
-Stores name no process, so the daemon goes by descent. It could read `/proc/PID/fd` and `maps` at each lock, which would still miss what is received afterwards.
 """
 import fcntl
 import os

@@ -1,4 +1,4 @@
-"""Whatever follows the last unmapping of a closed file comes after the commit of its stores, though the kernel does not wait for that.
+"""Whatever follows the last unmapping of a closed file comes after the commit of its stores.
 
 Another mount reads the new bytes, and what it writes and syncs stays. A stamp that is closed afterwards does not outlive them
 in a crash. The control closes the file after unmapping it.

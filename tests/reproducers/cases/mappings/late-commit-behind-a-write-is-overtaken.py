@@ -1,7 +1,4 @@
-"""If a closed file is unmapped during a long `write` to it, another mount reads the old bytes. The control has no such call.
-
-The release waits for that call, which may take any time, and so nobody waits for the release.
-"""
+"""Stores that were written back before a long `write` to their file began are seen by another mount once they are unmapped. The control has no such call."""
 import ctypes
 import mmap
 import os
@@ -16,15 +13,18 @@ READY, MAP_FIXED = 1 << 20, 0x10
 def run(rig):
     rig.start()
     b, a = rig.mount("b"), rig.mount("a")
+    unmaps = {}
+    for name in "control", "written":
+        (a / name).write_bytes(b"o" * SIZE)
+        unmaps[name] = store(a / name)
     rig.tarn("create", "s3://b/slow", check=True)
     page = rig.mount("slow", url="s3://b/slow") / "page"
     page.write_bytes(bytes(4096))
     buffer = libc.mmap(None, READY + 4096, mmap.PROT_READ, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
     libc.mmap(ctypes.c_void_p(buffer + READY), 4096, mmap.PROT_READ, mmap.MAP_PRIVATE | MAP_FIXED, os.open(page, os.O_RDONLY), 0)
     rig.pause("slow")
-    for name in "control", "written":
-        (a / name).write_bytes(b"o" * SIZE)
-        log, unmap = os.open(a / name, os.O_WRONLY | os.O_APPEND), store(a / name)
+    for name, unmap in unmaps.items():
+        log = os.open(a / name, os.O_WRONLY | os.O_APPEND)
         if name == "written":
             threading.Thread(target=libc.write, args=[log, ctypes.c_void_p(buffer), READY + 4096], daemon=True).start()
             time.sleep(0.5)

@@ -1,9 +1,4 @@
-"""If a mount cannot reach the store when a closed file is unmapped, a healthy mount's `stat` of that file waits, for up to 40 s.
-
-So does `ls -l` of its directory. The control is a file that is only mapped.
-
-The releasing mount still answers its peers, so it is not suspended, and its answer waits for the upload.
-"""
+"""If a mount cannot reach the store when a closed file is unmapped, a healthy mount's `stat` of that file does not wait. The control is a file that is only mapped."""
 import os
 import threading
 

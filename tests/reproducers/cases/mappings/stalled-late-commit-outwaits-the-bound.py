@@ -1,8 +1,4 @@
-"""A `stat` waits for 3 s, where 2.5 s is promised, if a mount has stalled with stores to that file that it has announced as a late commit.
-
-Cause: the writer is suspected only after a second, and suspended 1.5 s later. The question is repeated once a second (`await_late_commits`).
-Possible fix: suspect it sooner, or end the wait as soon as its announcement is withdrawn.
-"""
+"""A `stat` waits no longer than is promised for a mount that has stalled with a closed file mapped and stored to."""
 import os
 import time
 

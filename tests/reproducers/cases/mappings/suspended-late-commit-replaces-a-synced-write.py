@@ -1,7 +1,4 @@
-"""If a mount stalls just as a closed file is unmapped, another reads the old bytes, and what it writes and syncs is then replaced.
-
-A suspended mount's announcements are forgotten, and it commits the earlier stores when it wakes. The control does not stall.
-"""
+"""If a mount stalls just as a closed file is unmapped, another reads the stores, and what it writes and syncs stays. The control does not stall."""
 import os
 
 from late_mappings import SIZE, first_byte, store

@@ -1,6 +1,6 @@
 """If a mount cannot reach the steward when a closed file is unmapped, `munmap` returns and another mount reads the old bytes.
 
-The announcement is given up after 1.6 s, so that an unmapping does not wait out an outage. The control is not cut off.
+That mount can commit nothing, and `munmap` can report no error. The control is not cut off.
 """
 from late_mappings import SIZE, first_byte, store
 

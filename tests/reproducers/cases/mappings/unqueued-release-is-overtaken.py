@@ -1,7 +1,4 @@
-"""If a closed file is unmapped while 256 reads ahead wait for the store, another mount reads the old bytes. The control has no such reads.
-
-The kernel keeps the RELEASE back until one of those ends, and the daemon cannot know that there is one.
-"""
+"""Another mount reads the stores of a closed file that is unmapped while 256 reads ahead keep its RELEASE back. The control has no such reads."""
 import os
 import threading
 import time

@@ -1,6 +1,6 @@
 """Under a daemon that may not trace its callers, another mount sees the old size of a file whose direct descriptor io_uring has just closed.
 
-Such a daemon cannot tell that io_uring has opened the file, so it announces no late commit.
+Such a daemon can read neither the program's calls nor its descriptors, so it cannot tell that no close will be sent.
 """
 import subprocess
 

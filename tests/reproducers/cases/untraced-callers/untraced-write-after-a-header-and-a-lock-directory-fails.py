@@ -1,9 +1,6 @@
-"""Under a daemon that may not trace its callers, a `write` to `NAME` after the removal of a directory `NAME.lock` fails with `EINTR`, if the program began by reading 100 bytes of that file.
+"""Under a daemon that may not trace its callers, a `write` to `NAME` succeeds after its thread has removed a directory `NAME.lock`, though it began by reading 100 bytes of that file.
 
-The file must then have been empty, or of a multiple of 512 bytes. The program has one thread and gets no signal, and C's streams lose its record.
-The controls are a daemon that sees it, and a read of another length.
-
-The file is taken for a SQLite database, and committed without knowing that the last `write` has returned. The daemon could also look for SQLite's magic string.
+The file is then taken for a SQLite database, and committed. The controls are a daemon that sees the program, and a read of another length.
 """
 import subprocess
 

@@ -9,7 +9,8 @@ use tarn_fs::{Handle, Result};
 use super::Handles;
 use crate::adapter::ioctls::batch_tag;
 use crate::adapter::open_files::OpenFile;
-use crate::caller::Caller;
+use crate::adapter::unattended::Closing;
+use crate::threads::Thread;
 use crate::write_calls::Proof;
 
 impl Handles {
@@ -17,13 +18,14 @@ impl Handles {
     pub(crate) async fn close(
         &'static self,
         handle: Handle,
-        caller: Caller,
+        thread: Thread,
         lock_owner: u64,
     ) -> Result<()> {
-        let (file, thread) = (self.files.get(handle)?, caller.thread);
+        let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
         self.nodes.note_write_returned(file.ino, thread);
-        self.nodes.note_close(file.ino, file.access);
+        self.nodes.note_close(file.ino, handle, file.access);
+        *file.closing.lock() = Closing::InDoubt;
         file.holders.lock().note_close(lock_owner, thread);
         let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
         let caught_up = match file.access.writes && !is_in_batch {
@@ -40,7 +42,7 @@ impl Handles {
         if committed.is_ok() || thread.will_hear_of_flush().await {
             file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
         }
-        let unlocked = self.locks.unlock_at_close(&file, lock_owner, caller).await;
+        let unlocked = self.locks.unlock_at_close(&file, lock_owner, thread).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
             self.filesystem.handles.settle_later(handle)?;
@@ -57,13 +59,10 @@ impl Handles {
         Ok(())
     }
 
-    /// Ends a handle. Stores through a mapping can arrive after the last close, so this commits
-    /// too.
+    /// Ends a handle, and commits what an outage or a call under way has kept from being committed sooner.
     pub(crate) async fn release(&'static self, handle: Handle) {
         let Some(file) = self.files.remove(handle) else { return };
-        if self.filesystem.commits.has_staged(handle) {
-            self.releases.begin(handle, &file);
-        }
+        self.nodes.note_unmapped(file.ino, handle);
         self.cache.sentinel.release(handle);
         self.locks.unlock_at_release(&file, handle).await;
         match file.access.writes {
@@ -72,7 +71,6 @@ impl Handles {
             true => _ = tokio::spawn(self.release_after_outage(file.clone(), handle)).await,
             false => self.filesystem.handles.release(handle).await,
         }
-        self.releases.end(handle);
         self.nodes.release(file.ino, file.access, &file.write_calls);
     }
 

@@ -24,7 +24,6 @@ impl Writes {
         if file.is_synchronous || self.nodes.may_be_mapped(file.ino) {
             return Err(Errno(libc::EOPNOTSUPP));
         }
-        self.filesystem.commits.await_late(self.files.get(source)?.ino).await?;
         file.holders.lock().note_change(caller.thread);
         let drops_privileges = !caller.has_everywhere(CapabilitySet::FSETID);
         let mut copied = 0;

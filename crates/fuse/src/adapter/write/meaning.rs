@@ -8,6 +8,7 @@ use tokio::time::timeout;
 
 use super::{Write, Writes};
 use crate::adapter::open_files::OpenFile;
+use crate::adapter::unattended::has_no_descriptor;
 use crate::threads::Thread;
 use crate::write_calls::{Intent, Piece, Placement, Sought};
 
@@ -56,7 +57,9 @@ impl Writes {
             || self.nodes.copy(ino, |copy| copy.may_have_ended_at(offset, file.opened_after));
         let sought = Sought { thread, ino, bytes, appends, may_continue: earlier.is_some() };
         let may_begin_several = earlier.is_none() && !piece.looks_last();
-        let searches_queues = needs_sync || piece.may_append && !appends || may_begin_several;
+        let is_unattended = !write.is_copied && has_no_descriptor(file, thread).await;
+        let searches_queues =
+            needs_sync || is_unattended || piece.may_append && !appends || may_begin_several;
         piece.intent = match write.is_copied {
             true => Intent::PLAIN,
             false => Intent::of(sought, searches_queues).await,
@@ -75,10 +78,13 @@ impl Writes {
                 .finished_writes()
                 .map_or(Syncing::Piece, |calls_before| Syncing::Call { calls_before }),
             true => Syncing::Piece,
+            false if is_unattended && !piece.intent.seems_to_go_on => Syncing::Piece,
             false => Syncing::No,
         };
         let call_length = if syncing == Syncing::Piece {
-            piece.end_call(has_flag(libc::O_DIRECT));
+            if needs_sync {
+                piece.end_call(has_flag(libc::O_DIRECT));
+            }
             None
         } else {
             piece.measure(last, self.cache, ino).await

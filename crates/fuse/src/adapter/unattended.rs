@@ -1,0 +1,82 @@
+//! Changes that no close will follow.
+//!
+//! The last unmapping of a file that has been closed sends only a RELEASE, as does the close of one of io_uring's
+//! direct descriptors. The kernel does not wait for that. So such a change is committed before its own request is answered.
+
+use tarn_fs::Handle;
+
+use super::logs::Logs;
+use super::open_files::OpenFile;
+use crate::kernel_cache::{KernelCache, REVOCATION_TIME};
+use crate::threads::{SystemCall, Thread};
+
+/// Whether a FLUSH will follow a write through a handle.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Closing {
+    Expected,
+    /// io_uring has opened it, or a descriptor has been closed, so that only a ring may have it.
+    InDoubt,
+    Unexpected,
+}
+
+impl Closing {
+    pub(super) fn at_open(call: Option<SystemCall>) -> Self {
+        if call.is_some_and(|call| call.is_queued_io()) { Self::InDoubt } else { Self::Expected }
+    }
+}
+
+/// Whether `writer`, which is waiting for our reply, is seen to write to `file` without having a descriptor to close.
+pub(super) async fn has_no_descriptor(file: &OpenFile, writer: Thread) -> bool {
+    let mut closing = *file.closing.lock();
+    if closing == Closing::InDoubt {
+        let ino = file.ino;
+        let lacks_one = writer.waiting_call().await.is_some_and(|call| call.is_queued_io())
+            && writer.look_apart(move || writer.can_write_to(ino)).await == Some(false);
+        closing = if lacks_one { Closing::Unexpected } else { Closing::Expected };
+        *file.closing.lock() = closing;
+    }
+    closing == Closing::Unexpected
+}
+
+/// Commits the stores of mappings whose descriptors may all have been closed.
+pub(super) struct Unattended {
+    cache: &'static KernelCache,
+    logs: &'static Logs,
+}
+
+impl Unattended {
+    pub(super) fn new(cache: &'static KernelCache, logs: &'static Logs) -> Self {
+        Self { cache, logs }
+    }
+
+    /// Call this once stores have been staged through `handle`, and before whoever unmaps them can go on. If they
+    /// cannot be committed now, they are as soon as they can be.
+    pub(super) async fn commit_stores(&self, handle: Handle, file: &OpenFile) {
+        let KernelCache { nodes, filesystem, .. } = self.cache;
+        if nodes.may_be_stored_to_after_close(file.ino)
+            && Box::pin(self.try_to_commit(file)).await.is_none()
+            && !filesystem.writes.is_file_emptied(file.ino)
+        {
+            self.logs.commit_soon(handle, file);
+        }
+    }
+
+    async fn try_to_commit(&self, file: &OpenFile) -> Option<()> {
+        let filesystem = &self.cache.filesystem;
+        // The first to get this commits for all the write-backs that were under way.
+        let write_backs = file.bypass.write_backs.write().await;
+        // Pages are being taken away then, one at a time, and must not each wait out an outage.
+        if filesystem.read_lease_left() <= REVOCATION_TIME
+            || filesystem.is_in_outage()
+            || self.cache.is_stopping()
+        {
+            return None;
+        }
+        // A call that is under way may be waiting for these very pages.
+        let turn = file.write_calls.unless_in_call().await?;
+        let safety = filesystem.commits.commit_unattended(file.ino).await.ok()?;
+        drop((turn, write_backs));
+        tokio::select! { biased; () = safety => {}, () = self.cache.await_revocation(file.ino) => {} }
+        Some(())
+    }
+}

@@ -1,0 +1,45 @@
+# Who commits what no close will follow?
+
+**The request that brings it, before it is answered.** And a close that ends an `fcntl` lock commits what its owner has written elsewhere.
+
+## The problem
+
+The last unmapping of a closed file, and the close of one of io_uring's direct descriptors, send only a RELEASE. The kernel does not wait for that. At a8b8603e the RELEASE committed, and
+[everything else waited for it](bugs/last-unmapping-commits-late.md): the mount announced such files through the steward, other mounts asked it to finish its releases, and its own closes waited for all of them.
+Eight open cases were holes in that waiting: a new steward, a stall, a RELEASE that the kernel had not queued, a long `write`, and healthy calls that waited for a mount without a store.
+
+An exit had three hand-overs of its own, by `/proc`, by SQLite's names and by LMDB's magic number. They missed a mapping whose descriptor had come through a socket.
+
+## Options for stores
+
+| Option | Outcome |
+| --- | --- |
+| Announce, and have others wait (a8b8603e) | Two messages, a table in the steward and in each mount, a look in every `stat` and `read`, and the eight cases. |
+| Readers recall the writer's staged bytes | Not built. Any `git status` would make half a save durable. |
+| The last write-back in flight commits for all | A prototype's. `munmap` of 256 MiB took 1.96 s against 1.77. But an earlier one is answered uncommitted, and its unmapper need not wait for a later one. |
+| **Each write-back waits for a commit that covers it** | Chosen. Those in flight share one, by a reader-writer lock. |
+
+What the write-back waits for matters, since the kernel also writes pages back *one at a time* when it drops them.
+
+- It never waits for other mounts' kernels. Two mounts that both store to a file would each hold a page that the other's alert must drop.
+- A small commit is handed to the steward, and only one of over 128 KiB waits for the store. To wait each time would cost 2,048 trips to the store for 8 MiB.
+- At the end of a read lease nothing is tried, since pages must then go quickly. The commit is left to the queue that commits logs. So it is during another `write` to the file, which may be waiting for that very page.
+
+A first version stopped waiting as soon as the file's pages were revoked. By reasoning, a change of steward during the upload would then have let `munmap` return early, so a commit that has begun is awaited to its end.
+
+## Options for io_uring
+
+To sync every write through a file that io_uring has opened would slow Node.js, whose descriptors are ordinary. So the first queued write after such an open, or after any close, looks whether its process has a descriptor
+that could write to the file. If it has none, each call is synced at its last piece, which the ring's entry shows. If the entry is unclear, the piece is synced and the call ends short. A daemon that may not trace its callers cannot tell,
+and leaves the commit to the RELEASE. So is a truncation that no write follows, since an OPEN does not say which kind of descriptor it is for.
+
+## Locks
+
+WRITE, SETATTR and FLUSH all carry the name under which their process locks. So a close that ends a lock knows which handles its process has changed, without asking whether it is exiting. An `O_TRUNC`, a hole and a copy carry none,
+and go by the process in `/proc`. Stores name nobody, so all that have been written back are committed, but for those of a rewrite. That replaced the hand-overs of SQLite's log and shared memory and of LMDB's data.
+
+It publishes more than before: a program that closes a lock file in the middle of saving another shows half of that save, as it does on ext4.
+
+## What is left
+
+A mount that is cut off can commit nothing, and `munmap` can report no error (`unannounced-late-commit-is-overtaken`).
