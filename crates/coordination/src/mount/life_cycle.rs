@@ -57,7 +57,6 @@ impl Mount {
             signals,
             in_use: Registry::default(),
             nameless: Default::default(),
-            late_commits: Default::default(),
             secret: head.secret,
             executor: Default::default(),
             // Names start at random, because a copy of the volume has the same writer ids, and a

@@ -157,7 +157,10 @@ impl Shared {
                 Err(lack) => lack,
             };
             waiting.get_or_insert_with(|| shared.waiting());
-            if !matches!(lack, Lack::Blocks(..) | Lack::Grant { continues: true, .. }) {
+            if !matches!(
+                lack,
+                Lack::Blocks(..) | Lack::Call(_) | Lack::Grant { continues: true, .. }
+            ) {
                 turns += u32::from(!pins.is_empty());
                 pins.clear();
             }

@@ -163,7 +163,6 @@ impl Steward {
             self.peers[writer].send(&ToMount::UnknownReaders { first_new_writer });
         }
         self.holders.welcome(writer, &mut self.peers);
-        self.late_commits.welcome(writer, &mut self.peers);
         self.answer_heartbeat(writer);
         self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);

@@ -9,7 +9,7 @@
 //! | Concern | The parts |
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
-//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, their [`late_commits`], and the [`unknown_readers`] of a volume that was paused |
+//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
 //! | The log | the [`ledger`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
@@ -28,7 +28,6 @@ mod handover;
 mod holders;
 mod job;
 mod keeping;
-mod late_commits;
 mod ledger;
 mod long_read_leases;
 mod membership;
@@ -64,7 +63,6 @@ use self::handover::Handover;
 use self::holders::Holders;
 use self::job::{Action, Actions};
 pub(crate) use self::job::{Applicant, Event};
-use self::late_commits::LateCommits;
 use self::ledger::{Gap, Ledger};
 use self::offers::Offers;
 use self::peer::{Peer, Standing};
@@ -154,7 +152,6 @@ struct Steward {
     links_opened: u64,
     evictions: Evictions,
     holders: Holders,
-    late_commits: LateCommits,
 
     table: LeaseTable,
     ledger: Ledger,
@@ -198,7 +195,6 @@ impl Steward {
             links_opened: 0,
             evictions: Evictions::default(),
             holders: Holders::default(),
-            late_commits: LateCommits::default(),
             table: LeaseTable::default(),
             ledger: Ledger::default(),
             offers: Offers::default(),
