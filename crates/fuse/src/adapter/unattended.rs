@@ -74,10 +74,15 @@ impl Unattended {
         }
         // A call that is under way may be waiting for these very pages.
         let _turn = file.write_calls.unless_in_call().await?;
+        let lease_ends = async {
+            while let Some(left) = filesystem.read_lease_left().checked_sub(REVOCATION_TIME) {
+                tokio::time::sleep(left).await;
+            }
+        };
         tokio::select! {
             biased;
             committed = filesystem.commits.commit_unattended(file.ino) => committed.ok(),
-            () = self.cache.await_revocation(file.ino) => None,
+            () = lease_ends => None,
         }
     }
 }
