@@ -4,7 +4,6 @@
 //! time against the holder's convenience (`journal/write-token.md`).
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -63,12 +62,11 @@ impl Handovers {
         if token.right() == Right::Privacy || !token.is_held() {
             return;
         }
-        let is_in_transaction = AtomicBool::new(false);
-        let mut commit = pin!(self.commit_after_outage(&file, &token, &is_in_transaction));
+        let mut commit = pin!(self.commit_after_outage(&file, &token));
         tokio::select! {
             biased;
             () = &mut commit => return,
-            () = self.outlast_progress(&file, &is_in_transaction) => token.give_up(),
+            () = self.outlast_progress(&file) => token.give_up(),
         }
         tracing::warn!("inode {} cannot be committed in time, and has lost its token", file.ino);
         commit.await
@@ -95,14 +93,9 @@ impl Handovers {
     }
 
     /// An outage stops the waiting mount too, so the token is kept through it. The file's own writes go on meanwhile.
-    async fn commit_after_outage(
-        &self,
-        file: &OpenFile,
-        token: &Token,
-        is_in_transaction: &AtomicBool,
-    ) {
+    async fn commit_after_outage(&self, file: &OpenFile, token: &Token) {
         while while_held(token, self.context.mount.outlast_outage()).await.is_some() {
-            let commit = self.commit(file, token, is_in_transaction).boxed();
+            let commit = self.commit(file, token).boxed();
             match self.between_calls.get() {
                 Some(between_calls) => between_calls(file.ino, commit).await,
                 None => commit.await,
@@ -111,16 +104,14 @@ impl Handovers {
     }
 
     /// Gives the token up, unless an outage has failed the commit.
-    async fn commit(&self, file: &OpenFile, token: &Token, is_in_transaction: &AtomicBool) {
+    async fn commit(&self, file: &OpenFile, token: &Token) {
         let _turn = file.turn.lock().await;
         // Once the token has gone there is no reason to commit, nor to hold up the file's writes.
         let Some(uploaded) = while_held(token, self.commits.upload(file)).await else { return };
         let mut outcome = uploaded.map(drop);
         if outcome.is_ok() && token.is_held() {
             *file.rewriter.lock() = None;
-            is_in_transaction.store(true, Ordering::Relaxed);
             outcome = self.commits.commit_in_turn(file).await;
-            is_in_transaction.store(false, Ordering::Relaxed);
         }
         // After a failure the writes are still staged or recorded as lost, and their close reports it.
         if outcome.is_ok() || !self.context.mount.is_out_of_reach() {
@@ -129,17 +120,25 @@ impl Handovers {
     }
 
     /// Returns once the file's commit has stopped coming nearer, for a reason of this mount's own. A long call or
-    /// a large file is only taking its time, and a transaction waits for the steward, as the other mount's would.
-    async fn outlast_progress(&self, file: &OpenFile, is_in_transaction: &AtomicBool) {
-        let progress =
-            || (file.staged.lock().uploads.len(), file.packs_awaited.load(Ordering::Relaxed));
-        let (mut last, mut waited, mut stalled) = (progress(), Duration::ZERO, Duration::ZERO);
+    /// a large file is only taking its time, and whatever else has the file's turn waits for the steward, as the other mount would.
+    async fn outlast_progress(&self, file: &OpenFile) {
+        let uploads = || {
+            let uploads = &file.staged.lock().uploads;
+            (
+                uploads.len(),
+                uploads.iter().filter(|it| it.stored.clone().now_or_never().is_none()).count(),
+            )
+        };
+        let (mut last, mut waited, mut stalled) = (uploads(), Duration::ZERO, Duration::ZERO);
         // Steps are counted and not time, so that a pause of the daemon is not taken for a failure to commit.
         while stalled < PATIENCE && waited < DEADLINE {
             sleep(TURN).await;
-            let has_moved = std::mem::replace(&mut last, progress()) != last;
-            let is_working = !self.context.mount.read_lease_left().is_zero();
-            let is_stalled = is_working && !has_moved && !is_in_transaction.load(Ordering::Relaxed);
+            let (mount, has_moved) =
+                (&self.context.mount, std::mem::replace(&mut last, uploads()) != last);
+            let awaits_store = last.1 > 0 || mount.is_out_of_reach();
+            let awaits_call = file.turn.try_lock().is_ok();
+            let is_working = !mount.read_lease_left().is_zero();
+            let is_stalled = is_working && !has_moved && (awaits_store || awaits_call);
             stalled = if is_stalled { stalled + TURN } else { Duration::ZERO };
             waited += if is_working { TURN } else { Duration::ZERO };
         }

@@ -30,8 +30,6 @@ pub(crate) struct OpenFile {
     pub(crate) round: AtomicU64,
     /// The last round in which anything was written, and the oldest handle that wrote in it.
     first_writer: Mutex<Option<(u64, Opening)>>,
-    /// Rises with each pack that a commit finds stored.
-    pub(crate) packs_awaited: AtomicU64,
     /// How often the kernel has filled pages of the file.
     pub(crate) page_fills: AtomicU64,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
@@ -265,7 +263,6 @@ impl OpenFiles {
                 turn: Default::default(),
                 round: AtomicU64::new(1),
                 first_writer: Mutex::default(),
-                packs_awaited: AtomicU64::new(0),
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
                 seen: Mutex::new(Seen::of(&stat.attributes)),

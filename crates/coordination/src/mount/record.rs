@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tarn_format::{Attributes, InlineChunk, Ino, Key, Value};
 
+use super::tokens::Right;
+
 /// What one or more operations change.
 #[derive(Clone, Default)]
 pub(super) struct Record {
@@ -13,6 +15,8 @@ pub(super) struct Record {
     pub(super) freed_bytes: u64,
     /// The files whose modification time stands for the moment of this change.
     pub(super) dated: Vec<Ino>,
+    /// The token under which this change was made.
+    pub(super) token: Option<(Ino, Right)>,
 }
 
 impl Record {

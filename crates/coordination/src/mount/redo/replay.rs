@@ -93,6 +93,10 @@ impl Redo {
                     let awaited = |premise| self.awaited_for(premise, transaction);
                     return Err(change.premises.iter().find_map(awaited).unwrap_or(LOCK_LOST));
                 }
+                // Otherwise it could land beneath what a healthy mount has staged meanwhile.
+                if let Some((ino, right)) = change.record.token {
+                    transaction.require_token(ino, right)?;
+                }
                 // The transaction runs to its end even if a premise fails, so that all its leases
                 // are asked for at once.
                 let (mut holds, mut early) = (true, None);
