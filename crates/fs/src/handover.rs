@@ -132,6 +132,7 @@ impl Handovers {
         let (mut last, mut waited, mut stalled) = (uploads(), Duration::ZERO, Duration::ZERO);
         // Steps are counted and not time, so that a pause of the daemon is not taken for a failure to commit.
         while stalled < PATIENCE && waited < DEADLINE {
+            self.context.mount.keep_read_lease();
             sleep(TURN).await;
             let (mount, has_moved) =
                 (&self.context.mount, std::mem::replace(&mut last, uploads()) != last);
