@@ -113,3 +113,17 @@ The last row got slower for another reason: the leased lookups had made the writ
   then comes from the table of names.
 - *An event may be late without harm.* If this mount removes a file before another's creation of it is replayed, the last event would say that it
   exists. So this mount's own change is replayed too, when it has overtaken one.
+
+## Watches that are sent to another process
+
+A descriptor can be sent to a process that never makes a request. We swept every process only if a thread had been caught adding a watch, by a look at its first request, and had then ended. A sender that made
+any other call first, or only closed its copy, left a deaf watch. And changes were not kept while the descriptor was in a socket.
+
+| Option | Cost |
+| --- | --- |
+| Replay always | About 0.6 cores on a busy mount, by the figures above. |
+| Look at the system call behind every GETATTR | A read of `/proc` for each step of each path. Not built. |
+| **Sweep whenever there have been callers and another mount has changed something** | A sweep rests for 100 times the processor time of its reads, and for 2 s at least. A lone or idle mount makes none. |
+
+Other mounts' changes are kept until a sweep has ended, and for 15 s while any socket holds descriptors, since nothing shows what those watch. That replaces the look at first requests and the tracking of
+recipients and their heirs. What is left: a process that receives a watch and makes a request before the next sweep is taken to have added it, and misses the changes in between.

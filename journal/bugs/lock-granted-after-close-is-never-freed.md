@@ -26,3 +26,6 @@ because the next process to close the file gets the id of the lock's dead owner.
 **Attacked.** With an inherited descriptor the lock stayed, which is mended as above.
 That [dropped a second thread's lock](late-lock-takes-a-live-one.md), which is mended too. Locks on unlinked and replaced files, through very long paths, a detached mount and a thread's own table of descriptors were kept.
 The argument that no fix is possible was checked against the source of `fcntl_setlk`, `locks_remove_posix` and `fuse_setlk`, and holds. Kernels from before July 2024 sent an unlock in that race.
+
+**Since then.** A wait that cannot be inspected now fails with `EBADF` after any close by its process, and its lock is given back. We had held that this fails a correct program, one that closes a duplicate. But that close would
+end the lock if it came a moment later, so no program can rely on it. A FLUSH that overtakes its SETLKW is still missed.

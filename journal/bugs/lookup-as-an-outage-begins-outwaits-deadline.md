@@ -9,4 +9,6 @@ With one program on each mount that calls `stat` on deep paths, 3 of 110 mounts 
 (`admit` in `fuse/src/cached_names.rs`). If the read lease ends between the two, the second waits for 40 s, and its failure only means that the name is not cached. The lookup succeeds,
 so no failure is noted (`requests/dispatcher.rs`), and the call's next request has a fresh deadline, unless another thread's lookup or `stat` has just failed.
 
-**Test.** `lookup-as-an-outage-begins-outwaits-deadline`, which is expected to fail. It is a race, and often holds.
+**Fix.** The second read no longer waits: if it cannot be answered at once, the name is not cached. To note its failure instead would have failed a lookup that had its answer.
+
+**Test.** `lookup-as-an-outage-begins-outwaits-deadline`. It is a race, and often held before too.

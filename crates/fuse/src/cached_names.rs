@@ -19,6 +19,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result};
@@ -81,12 +82,7 @@ impl CachedNames {
     ///
     /// The name is recorded first and checked afterwards. A gate that has missed the record is therefore
     /// earlier than the check, and the name was true at some moment in the call that passed that gate.
-    pub(crate) async fn admit(
-        &self,
-        thread: Thread,
-        dentry: &Dentry,
-        node: NodeId,
-    ) -> Option<Unsent> {
+    pub(crate) fn admit(&self, thread: Thread, dentry: &Dentry, node: NodeId) -> Option<Unsent> {
         // Where directories are being replaced, names would soon be false. The kernel may also have the old
         // one there still. The caller then waits for the parent's lock, and gives no receipt meanwhile.
         if !thread.is_visible()
@@ -103,7 +99,8 @@ impl CachedNames {
         }
         let is_admitted = !self.barred.lock().contains(dentry)
             && self.nodes.is_at(node, dentry)
-            && self.is_true(&name).await.unwrap_or(false);
+            // Caching is not worth a wait. One that an outage ended would give the call a second deadline.
+            && self.is_true(&name).now_or_never() == Some(Ok(true));
         if !is_admitted {
             name.note_gone();
         }

@@ -21,7 +21,7 @@ use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{Nodes, Unsent};
+use crate::nodes::{Nodes, Overtaking, Unsent};
 use crate::notifier::Notifier;
 use crate::own_calls::{NAME_BYTES, OwnCalls};
 use crate::rename_race::{Sightings, Verdict};
@@ -121,7 +121,7 @@ impl Namespace {
         if entry.stat.attributes.kind != Kind::Directory {
             return Ok(Found(entry, None));
         }
-        let unsent = self.cached_names.admit(thread, dentry, entry.node).await;
+        let unsent = self.cached_names.admit(thread, dentry, entry.node);
         Ok(Found(entry, unsent))
     }
 
@@ -216,10 +216,11 @@ impl Namespace {
         }
         self.cache.keep_size_for_setattr(stat.ino, stat.attributes.size);
         self.cache.keep_stamp(thread, node, &stat);
-        // No `stat` shows this count.
-        stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
-        if self.nodes.may_overtake_unlink(thread, &stat) {
-            self.notifier.void_replies(node);
+        match self.nodes.overtaking(thread, &stat) {
+            // No `stat` shows this count.
+            Some(Overtaking::AddLink) => stat.attributes.links += 1,
+            Some(Overtaking::Discard) => self.notifier.void_replies(node),
+            None => {}
         }
         Entry { node, stat }
     }

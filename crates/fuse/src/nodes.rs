@@ -25,7 +25,7 @@ use std::time::Instant;
 use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
 use rustix::thread::{CapabilitySet, capabilities};
-use tarn_format::{Ino, Kind};
+use tarn_format::{Ino, Kind, Time};
 use tarn_fs::{Stat, Tenure};
 use tokio::sync::Notify;
 
@@ -44,7 +44,7 @@ use self::open_files::Open;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 pub(crate) use self::replies::ReplyMark;
 pub(crate) use self::twins::Twins;
-pub(crate) use self::unlinked::Unlinking;
+pub(crate) use self::unlinked::{Overtaking, Unlinking};
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
@@ -94,8 +94,8 @@ struct Node {
     is_fifo: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
-    /// Its count of links when an [`Unlinking`] began, or else zero.
-    links_before_unlink: u32,
+    /// Its change time when the [`Unlinking`] that is under way began.
+    changed_before_unlink: Option<Time>,
     /// The count of links in the newest attributes that were told, less any that the kernel takes off by itself.
     links_told: u32,
     returning: Option<Box<unlinked::Returning>>,

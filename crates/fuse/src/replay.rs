@@ -75,8 +75,8 @@ impl Replay {
 
     /// Records that `thread` has been answered a GETATTR, and so may be adding a watch. That is the
     /// only request that `inotify_add_watch` causes.
-    pub(crate) async fn note_caller(&self, thread: Thread) {
-        self.callers.note(thread).await;
+    pub(crate) fn note_caller(&self, thread: Thread) {
+        self.callers.note(thread);
     }
 
     /// Waits until the replaying thread no longer has `ino` open for writing.

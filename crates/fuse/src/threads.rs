@@ -100,11 +100,6 @@ impl Thread {
         Pid::from_raw(self.0 as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
     }
 
-    /// The same, or it only waits for its parent to take note.
-    pub(crate) fn has_ended(self) -> bool {
-        self.state() == Some('Z') || self.is_gone()
-    }
-
     /// Whether it will end as soon as the kernel lets go of it. Any fatal signal shows as a pending `SIGKILL`.
     pub(crate) fn is_being_killed(self) -> bool {
         let pending = || u64::from_str_radix(field(&self.read("status")?, "SigPnd:")?, 16).ok();

@@ -100,9 +100,7 @@ pub(crate) fn play(
             launcher.extend(["setpriv", "--bounding-set=-sys_ptrace"].map(String::from));
         }
         if scenario.powerless {
-            launcher.extend(
-                ["setpriv", "--bounding-set=-dac_override,-dac_read_search"].map(String::from),
-            );
+            launcher.extend(["setpriv", "--bounding-set=-dac_read_search"].map(String::from));
         }
         if scenario.skewed_clocks {
             launcher.extend(skewed_clock(random.i32(-6..=6))?);

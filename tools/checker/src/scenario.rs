@@ -43,7 +43,7 @@ pub(crate) struct Scenario {
     pub read_only_mounts: u32,
     /// The daemons may not trace the programs, and so cannot read their calls.
     pub untraced: bool,
-    /// The daemons lack root's power to pass over permissions.
+    /// The daemons cannot open an inode by its number, as in a container with Docker's usual capabilities.
     pub powerless: bool,
     /// The volume keeps its lanes in a second store.
     pub fast_log: bool,

@@ -148,6 +148,11 @@ impl EntryTable {
         changes
     }
 
+    /// Whether any name refers to `ino`.
+    pub fn has_name(&self, ino: Ino) -> bool {
+        self.names.links_to(ino).next().is_some()
+    }
+
     /// The names that lead from the root to `directory`, the last first.
     pub fn ancestry(&self, mut directory: Ino) -> Option<Vec<Vec<u8>>> {
         let mut names = Vec::new();

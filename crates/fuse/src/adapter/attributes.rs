@@ -12,7 +12,7 @@ use super::set_id::SetId;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::nodes::{Access, Nodes, ReplyMark, Unconditional, Unsent};
+use crate::nodes::{Access, Nodes, Overtaking, ReplyMark, Unconditional, Unsent};
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::permissions::{Check, SET_GROUP, SET_USER};
@@ -61,7 +61,8 @@ impl InodeAttributes {
             self.cache.drop_outgrown_pages(&stat).await;
             self.cache.keep_size_for_setattr(stat.ino, stat.attributes.size);
             self.cache.keep_stamp(thread, node, &stat);
-            stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
+            stat.attributes.links +=
+                u32::from(self.nodes.overtaking(thread, &stat) == Some(Overtaking::AddLink));
             return Ok(stat);
         }
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
@@ -83,7 +84,7 @@ impl InodeAttributes {
             self.filesystem.commits.await_late(self.nodes.ino(node)).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
-        self.replay.note_caller(thread).await;
+        self.replay.note_caller(thread);
         let mut stat = stat?;
         self.cache.keep_stamp(thread, node, &stat);
         if self.nodes.may_be_dirty(stat.ino) {
@@ -94,7 +95,7 @@ impl InodeAttributes {
             self.namespace.confirm_parent(thread, node, &stat).await?;
         }
         self.namespace.cached_names.confirm(thread, node).await?;
-        if self.nodes.is_ahead_of_unlink(&stat) || self.nodes.may_overtake_unlink(thread, &stat) {
+        if self.nodes.overtaking(thread, &stat).is_some() {
             self.notifier.void_replies(node);
         }
         Ok(stat)

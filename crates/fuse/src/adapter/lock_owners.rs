@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ pub(super) struct Owner {
     lockers: Mutex<BTreeMap<Handle, RangeSet<u64>>>,
     /// How many releases there have been. Each holds this mutex while it unlocks.
     pub(super) releases: tokio::sync::Mutex<u64>,
+    /// How often it has closed a descriptor of the file, if it is a process.
+    pub(super) closes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -52,6 +55,13 @@ impl LockOwners {
             locked.remove(stretch_of(request));
             !locked.is_empty()
         });
+    }
+
+    /// Notes that the process which locks as `name` is closing a descriptor of `ino`.
+    pub(super) fn note_close(&self, ino: Ino, name: u64) {
+        if let Some(owner) = self.0.lock().get(&(ino, (name, false))).and_then(Weak::upgrade) {
+            owner.closes.fetch_add(1, Ordering::SeqCst);
+        }
     }
 
     /// Waits for the releases of `ino`'s locks that are under way.

@@ -168,10 +168,9 @@ impl Namespace {
 
     /// Notes that it has lost it. If another mount has taken the file already, the count is not ours to foresee.
     fn note_unlinked(&self, thread: Thread, unlinking: &mut Option<Unlinking<'_>>) {
-        if let Some(unlinking) = unlinking
-            && let Some(Ok(stat)) = self.filesystem.inodes.stat(unlinking.ino()).now_or_never()
-        {
-            unlinking.note_done(thread, &stat);
+        if let Some(unlinking) = unlinking {
+            let stat = self.filesystem.inodes.stat(unlinking.ino()).now_or_never();
+            unlinking.note_done(thread, stat.and_then(Result::ok));
         }
     }
 

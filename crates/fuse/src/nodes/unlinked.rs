@@ -23,15 +23,24 @@ pub(crate) struct Unlinking<'a> {
     ino: Ino,
     /// The count of links that the kernel will be left with, if it had the true one.
     links_left: Option<u32>,
-    /// The caller, and the change time that the removal has given the file.
-    done: Option<(Thread, Time)>,
+    /// The caller, and the change time that the removal has given the file if the kernel will then have the true count.
+    done: Option<(Thread, Option<Time>)>,
 }
 
 /// Such a call once it has been answered. The kernel may not have taken the link off yet.
 pub(super) struct Returning {
     thread: Thread,
-    changed: Time,
+    changed: Option<Time>,
     answered_at: Instant,
+}
+
+/// What becomes of a reply that may reach the kernel before a removal returns.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Overtaking {
+    /// It shows nothing but that removal, so the kernel's own count will be right.
+    Discard,
+    /// The kernel may be left with a link too many until its next look, which at worst delays `DELETE_SELF`.
+    AddLink,
 }
 
 impl Nodes {
@@ -50,31 +59,35 @@ impl Nodes {
     pub(crate) fn begin_unlinking(&self, Stat { ino, attributes }: &Stat) -> Option<Unlinking<'_>> {
         (attributes.kind != Kind::Directory && attributes.links > 1).then(|| {
             let links_left = self.with(*ino, |node| {
-                (node.links_before_unlink, node.returning) = (attributes.links, None);
+                (node.changed_before_unlink, node.returning) = (Some(attributes.changed), None);
                 (node.links_told == attributes.links).then(|| attributes.links - 1)
             });
             Unlinking { nodes: self, ino: *ino, links_left, done: None }
         })
     }
 
-    /// Whether `stat` may show a removal that has not returned, and that leaves the file a name.
+    /// How to keep the kernel from counting a removal twice, if `stat` may show one that has not returned yet.
     ///
-    /// The kernel must not take that count of links, since it takes one off by itself when the call returns. With
-    /// none left, it would refuse to link the file.
-    pub(crate) fn is_ahead_of_unlink(&self, Stat { ino, attributes }: &Stat) -> bool {
-        (1..self.with(*ino, |node| node.links_before_unlink)).contains(&attributes.links)
-    }
-
-    /// Whether a reply to `thread` shows only what a removal has done that may still be returning. The kernel must
-    /// discard it, or it could count that removal twice.
-    pub(crate) fn may_overtake_unlink(&self, thread: Thread, stat: &Stat) -> bool {
-        stat.attributes.kind != Kind::Directory
-            && self.with(stat.ino, |node| {
-                let is_back = |it: &Returning| it.thread == thread;
-                node.returning.take_if(|it| is_back(it) || it.answered_at.elapsed() > RETURN_TIME);
-                node.returning.as_ref().is_some_and(|it| it.changed == stat.attributes.changed)
-                    && node.copy.has(node.copy.changes())
-            })
+    /// The kernel takes a link off by itself when that call returns. With none left, it would refuse to link the file.
+    pub(crate) fn overtaking(
+        &self,
+        thread: Thread,
+        Stat { ino, attributes }: &Stat,
+    ) -> Option<Overtaking> {
+        if attributes.kind == Kind::Directory || attributes.links == 0 {
+            return None;
+        }
+        self.with(*ino, |node| {
+            if node.changed_before_unlink.is_some_and(|before| before != attributes.changed) {
+                return Some(Overtaking::AddLink);
+            }
+            node.returning.take_if(|it| {
+                it.thread == thread || it.answered_at.elapsed() > RETURN_TIME || it.thread.is_gone()
+            });
+            let is_known = node.returning.as_ref()?.changed == Some(attributes.changed)
+                && node.copy.has(node.copy.changes());
+            Some(if is_known { Overtaking::Discard } else { Overtaking::AddLink })
+        })
     }
 
     /// Notes that the kernel has moved a name of `ino` to `dentry`.
@@ -95,11 +108,12 @@ impl Unlinking<'_> {
         self.ino
     }
 
-    /// Notes that `thread` has removed the name, which has left the file with `stat`.
-    pub(crate) fn note_done(&mut self, thread: Thread, stat: &Stat) {
-        if self.links_left == Some(stat.attributes.links) {
-            self.done = Some((thread, stat.attributes.changed));
-            self.nodes.with(self.ino, |node| node.note_change(&stat.attributes));
+    /// Notes that `thread` has removed the name, which has left the file with `stat`, if that is known.
+    pub(crate) fn note_done(&mut self, thread: Thread, stat: Option<Stat>) {
+        let foreseen = stat.map(|it| it.attributes).filter(|it| self.links_left == Some(it.links));
+        self.done = Some((thread, foreseen.as_ref().map(|it| it.changed)));
+        if let Some(attributes) = foreseen {
+            self.nodes.with(self.ino, |node| node.note_change(&attributes));
         }
     }
 }
@@ -109,8 +123,9 @@ impl Drop for Unlinking<'_> {
         let returning =
             |(thread, changed)| Returning { thread, changed, answered_at: Instant::now() };
         let returning = self.done.map(returning).map(Box::new);
-        self.nodes
-            .with(self.ino, |node| (node.links_before_unlink, node.returning) = (0, returning));
+        self.nodes.with(self.ino, |node| {
+            (node.changed_before_unlink, node.returning) = (None, returning)
+        });
     }
 }
 

@@ -6,7 +6,7 @@
 //! However fast others change the volume, what waits here is bounded. More than that counts as a gap in the
 //! feed, after which the volume is compared with the table, and that reports each name once.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ const ROUND_CHANGES_MAX: usize = 256;
 const EVICTION_POLLS: usize = 40;
 /// How far to search a new directory for what to evict.
 const DESCENDANTS_MAX: usize = 4096;
+/// How often the kernel is asked again to evict a watched file that has no name.
+const LINGER_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// No further batch is spelled out once this many changes are waiting, and no more are kept for new watches.
 const CHANGES_MAX: usize = 1 << 15;
@@ -62,6 +64,9 @@ struct Follower {
     unlinked: HashSet<Ino>,
     /// Those that were left with none while they were open.
     orphans: HashSet<Ino>,
+    /// Those that the kernel has kept even so. It may count a link too many, or a descriptor with `O_PATH`, whose
+    /// close sends no request, may hold an old name. Each has the time at which to correct the count, until that is done.
+    lingering: HashMap<Ino, Option<Instant>>,
 }
 
 /// Replays other mounts' changes for as long as the daemon lives. `device` is the mount's `major:minor`.
@@ -70,7 +75,7 @@ pub(crate) fn follow_changes(
     device: &str,
 ) -> impl Future<Output = ()> + use<> {
     let (table, watches, overtaken, unlinked_elsewhere, unlinked_here_too) = Default::default();
-    let (unlinked, orphans) = Default::default();
+    let (unlinked, orphans, lingering) = Default::default();
     let (batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
     let feed = replay.filesystem.changes.feed();
     Follower {
@@ -85,6 +90,7 @@ pub(crate) fn follow_changes(
         unlinked_here_too,
         unlinked,
         orphans,
+        lingering,
     }
     .run(Lookout::new(&replay.callers, device))
 }
@@ -96,9 +102,10 @@ impl Follower {
         loop {
             if self.raised.is_empty() && self.batches.is_empty() {
                 tokio::select! {
-                    batch = self.feed.next() => self.receive(batch),
+                    batch = self.feed.next() => self.receive(batch, &mut lookout),
                     () = lookout.await_suspects() => {}
                     () = await_close(self.replay, &self.orphans) => {}
+                    () = sleep(LINGER_INTERVAL), if !self.lingering.is_empty() => {}
                 }
             }
             match self.table {
@@ -112,11 +119,13 @@ impl Follower {
                 }
             }
             while let Some(batch) = tokio::task::unconstrained(self.feed.next()).now_or_never() {
-                self.receive(batch);
+                self.receive(batch, &mut lookout);
             }
             let arrived = Instant::now();
+            let mut discovered = Vec::new();
             if arrived >= lookout.rests_until() {
                 let discovery = lookout.look().await;
+                discovered.extend(discovery.watches.inodes());
                 let earlier = std::mem::replace(&mut self.watches, lookout.watches());
                 match self.table {
                     Some(_) => self.catch_up(discovery, &earlier).await,
@@ -125,21 +134,25 @@ impl Follower {
             }
             if self.watches.is_empty() {
                 // The table goes, and with it the changes that were spelled out from it.
-                self.batches.forget_before(lookout.known_until());
+                self.batches.forget_before(lookout.told_until());
                 if self.table.take().is_some() {
-                    self.stand_down(lookout.known_until());
+                    self.stand_down(lookout.told_until());
                 }
                 continue;
             }
             let changes = self.take_changes(applied_until, arrived).await;
             applied_until = arrived;
+            self.note_nameless(discovered);
             self.raise(changes, self.watches.clone()).await;
             self.finish_deletions().await;
-            self.raised.forget_before(lookout.known_until());
+            self.raised.forget_before(lookout.told_until());
         }
     }
 
-    fn receive(&mut self, batch: Option<Arc<Batch>>) {
+    fn receive(&mut self, batch: Option<Arc<Batch>>, lookout: &mut Lookout) {
+        if !batch.as_ref().is_some_and(|batch| self.feed.is_own(batch)) {
+            lookout.note_change();
+        }
         let Some(batch) = batch else {
             self.feed = self.replay.filesystem.changes.feed();
             return self.batches.note_gap(Instant::now());
@@ -155,6 +168,7 @@ impl Follower {
         }
         (self.raised, self.overtaken) = (Recent::new(CHANGES_MAX), HashSet::new());
         self.orphans.clear();
+        self.lingering.clear();
     }
 
     /// Raises what new watches may have missed, without repeating it for the `earlier` ones.
@@ -254,6 +268,14 @@ impl Follower {
         }
     }
 
+    /// Notes those of the newly `discovered` files that have lost their last names before anybody knew of their watches.
+    fn note_nameless(&mut self, discovered: Vec<Ino>) {
+        let Some(table) = self.table.as_ref().map(|table| table.lock()) else { return };
+        let is_nameless =
+            |ino: &Ino| !table.has_name(*ino) && !self.replay.nodes.is_directory((*ino).into());
+        self.unlinked.extend(discovered.into_iter().filter(is_nameless));
+    }
+
     /// Raises the `DELETE_SELF` that the kernel leaves out while it has a dead file's old name cached, or if it has
     /// removed the last name while it counted two. For a file that is open, none is due until the close.
     async fn finish_deletions(&mut self) {
@@ -261,7 +283,13 @@ impl Follower {
         self.orphans.retain(|ino| self.watches.has(*ino));
         let closed = self.orphans.extract_if(|ino| !nodes.may_be_open(*ino));
         let due = Vec::from_iter(self.unlinked.drain().chain(closed));
+        self.lingering.retain(|ino, _| self.watches.has(*ino) && nodes.has((*ino).into()));
         let (mut dead, mut miscounted) = (Vec::new(), Vec::new());
+        for (&ino, correct_at) in &mut self.lingering {
+            dead.push(NodeId::from(ino));
+            miscounted
+                .extend(correct_at.take_if(|at| *at <= Instant::now()).map(|_| NodeId::from(ino)));
+        }
         for ino in due {
             // If the kernel has forgotten the file, it has raised the event and ended the watches.
             if !nodes.has(ino.into()) || !self.is_dead(ino).await {
@@ -272,6 +300,9 @@ impl Follower {
                 self.orphans.insert(ino);
             } else if self.unlinked_here_too.contains(&ino) {
                 miscounted.push(NodeId::from(ino));
+                self.lingering.insert(ino, None);
+            } else {
+                self.lingering.insert(ino, Some(Instant::now() + LINGER_INTERVAL));
             }
         }
         self.unlinked_elsewhere.retain(|ino| self.watches.has(*ino));

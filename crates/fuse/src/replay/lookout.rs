@@ -3,27 +3,27 @@
 //! The kernel does not tell a filesystem about watches. But adding a watch checks a permission,
 //! which sends us a GETATTR, and `/proc` lists every watch of a process. So soon after a thread has
 //! sent a GETATTR, we look at its process's entry in `/proc`. We also look once at each process that
-//! has started since the last look, which may have inherited a watch. A watcher that ends may have sent its
-//! descriptor to any process at all, so its watches count until a *sweep* has looked at every one.
-//! One that ends before it has been found brings a sweep too, if it was caught in the act of adding a watch.
-//! A descriptor may still be in a socket then, so whoever has such a socket is looked at until it is empty of them.
+//! has started since the last look, which may have inherited a watch. A descriptor can also be sent to any process
+//! at all, and only a *sweep*, which looks at every one, finds that (`sweeps`). A watcher that ends may have done
+//! so, and its watches count until the next sweep.
 //!
 //! A user can make their own entries cost any amount to read. So each user's are searched apart
 //! (`search`), and a look does not wait for a search that is slow.
 
 mod search;
+mod sweeps;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tarn_format::Ino;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
-use self::search::{Processes, Searching, rest_after, timed};
+use self::search::{Processes, Searching, Since, rest_after, timed};
+use self::sweeps::{Sweeps, Toll};
 use crate::dentry::NodeId;
 use crate::sharded::{Sharded, sharded};
 use crate::threads::{Process, Thread};
@@ -32,8 +32,6 @@ const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// The same on a mount that has no watch. Most never will, and only the first one's first events wait.
 const UNWATCHED_LOOK_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const LOOK_INTERVAL_MAX: Duration = Duration::from_secs(1);
-/// Any user can cause a sweep, and it adds to every other's search.
-const SWEEP_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// How long a look waits for the searches that it has started.
 const SEARCH_PATIENCE: Duration = Duration::from_millis(50);
 /// How many threads may be reading `/proc`, for all users together.
@@ -42,8 +40,6 @@ const THREADS_MAX: usize = 32;
 /// The threads that have asked for attributes since the last look.
 pub(super) struct Callers {
     threads: Sharded<Thread, Option<Process>>,
-    /// Those of them that first asked in order to add a watch. To look at every request would cost too much.
-    adders: Mutex<HashSet<Thread>>,
     has_some: Notify,
 }
 
@@ -60,9 +56,7 @@ pub(super) struct Lookout {
     watches: Arc<Watches>,
     /// The watches whose holders have ended, each with the time of the sweep for it, once that has begun.
     adrift: HashMap<(Ino, NodeId), Option<Instant>>,
-    /// Whether a thread that was adding a watch has ended unsearched since the last sweep.
-    has_missed_adder: bool,
-    next_sweep: Instant,
+    sweeps: Sweeps,
     /// When the last look began.
     looked_at: Instant,
     rests_until: Instant,
@@ -95,16 +89,12 @@ pub(super) struct Discovery {
 
 impl Callers {
     pub(super) fn new() -> Self {
-        Self { threads: sharded(), adders: Mutex::default(), has_some: Notify::new() }
+        Self { threads: sharded(), has_some: Notify::new() }
     }
 
     /// The thread must still be waiting for its answer, since it may end as soon as it has that.
-    pub(super) async fn note(&self, thread: Thread) {
+    pub(super) fn note(&self, thread: Thread) {
         if !thread.is_unseen() && !self.threads.contains_key(&thread) {
-            let call = Box::pin(thread.waiting_call()).await;
-            if call.is_some_and(|call| call.number == libc::SYS_inotify_add_watch) {
-                self.adders.lock().insert(thread);
-            }
             self.threads.insert(thread, thread.process());
             self.has_some.notify_one();
         }
@@ -144,7 +134,7 @@ impl Lookout {
         let searching = Arc::new(Searching { device, threads: Semaphore::new(THREADS_MAX) });
         let (known, now) = (Thread::births().collect(), Instant::now());
         let (users, watches, adrift) = Default::default();
-        let [next_sweep, looked_at, rests_until] = [now; 3];
+        let [looked_at, rests_until] = [now; 2];
         Self {
             callers,
             searching,
@@ -152,8 +142,7 @@ impl Lookout {
             users,
             watches,
             adrift,
-            has_missed_adder: false,
-            next_sweep,
+            sweeps: Sweeps::new(now),
             looked_at,
             rests_until,
         }
@@ -163,7 +152,7 @@ impl Lookout {
     pub(super) fn has_suspects(&self) -> bool {
         !self.callers.threads.is_empty()
             || !self.adrift.is_empty()
-            || self.has_missed_adder
+            || self.sweeps.is_owed()
             || self.users.values().any(User::is_suspect)
     }
 
@@ -182,36 +171,47 @@ impl Lookout {
         self.watches.clone()
     }
 
-    /// Every watch that was added before this moment has been found.
-    pub(super) fn known_until(&self) -> Instant {
+    /// Call this before another mount's change is kept for the watches that are yet to be found.
+    pub(super) fn note_change(&mut self) {
+        self.sweeps.note_change(self.has_suspects());
+    }
+
+    /// No watch that is yet to be found can have missed a change from before this moment.
+    pub(super) fn told_until(&self) -> Instant {
+        self.sweeps.owed_since().into_iter().fold(self.known_until(), Instant::min)
+    }
+
+    /// Every watch that was added before this moment has been found, if its own process still has it.
+    fn known_until(&self) -> Instant {
         self.users.values().map(|user| user.known_until).fold(self.looked_at, Instant::min)
     }
 
     /// Searches the processes of each user that is not resting, and brings the watches up to date.
     pub(super) async fn look(&mut self) -> Discovery {
         let began = Instant::now();
-        let adders = std::mem::take(&mut *self.callers.adders.lock());
-        self.has_missed_adder |= adders.into_iter().any(Thread::has_ended);
-        let is_sweep = began >= self.next_sweep
-            && (self.has_missed_adder || self.adrift.values().any(Option::is_none));
+        if !self.callers.threads.is_empty() || self.users.values().any(User::has_callers) {
+            self.sweeps.note_callers(began);
+        }
+        let is_sweep = self.sweeps.begin_if_due(began, self.adrift.values().any(Option::is_none));
         if is_sweep {
-            self.has_missed_adder = false;
             self.known.clear();
             self.adrift.values_mut().for_each(|swept_at| _ = swept_at.get_or_insert(began));
         }
         let mut cost = self.gather_suspects().await;
         if is_sweep {
-            self.next_sweep = began + rest_after(std::mem::take(&mut cost)).max(SWEEP_INTERVAL_MIN);
+            self.sweeps.add_to_toll(Toll { cost: std::mem::take(&mut cost), ..Toll::default() });
         }
         for user in self.users.values_mut() {
             user.is_swept |= is_sweep;
-            user.start_search(&self.searching, began);
+            user.start_search(&self.searching, began, self.sweeps.owed_since());
         }
         let (deadline, mut since) = (Instant::now() + SEARCH_PATIENCE, None);
         for user in self.users.values_mut() {
             let before = user.watches.clone();
             since = since.into_iter().chain(user.finish_search(deadline).await).min();
-            if matches!(&user.state, State::Resting(processes) if processes.has_lost_watcher) {
+            let State::Resting(processes) = &mut user.state else { continue };
+            self.sweeps.add_to_toll(std::mem::take(&mut processes.toll));
+            if processes.has_lost_watcher {
                 self.adrift.extend(before.difference(&user.watches).map(|watch| (*watch, None)));
             }
         }
@@ -236,6 +236,7 @@ impl Lookout {
         let rest_min = if is_unwatched { UNWATCHED_LOOK_INTERVAL_MIN } else { LOOK_INTERVAL_MIN };
         self.rests_until = Instant::now() + rest_after(cost).clamp(rest_min, LOOK_INTERVAL_MAX);
         self.looked_at = began;
+        self.sweeps.end_if_searched(self.known_until());
         Discovery { watches: added, since: since.unwrap_or(began) }
     }
 
@@ -286,12 +287,23 @@ impl User {
         matches!(self.state, State::Searching { .. })
     }
 
+    /// Whether a thread of theirs that has made a request may not have added its watch yet.
+    fn has_callers(&self) -> bool {
+        let State::Resting(processes) = &self.state else { return true };
+        processes.has_callers() || !self.suspects.is_empty()
+    }
+
     fn is_suspect(&self) -> bool {
         let State::Resting(processes) = &self.state else { return true };
         processes.has_suspects() || !self.suspects.is_empty() || !self.newcomers.is_empty()
     }
 
-    fn start_search(&mut self, searching: &Arc<Searching>, began: Instant) {
+    fn start_search(
+        &mut self,
+        searching: &Arc<Searching>,
+        began: Instant,
+        owed_since: Option<Instant>,
+    ) {
         let is_suspect = self.is_suspect();
         let State::Resting(processes) = &mut self.state else { return };
         if processes.is_resting() {
@@ -304,8 +316,12 @@ impl User {
         let suspects = std::mem::take(&mut self.suspects);
         let (newcomers, known_until) = (std::mem::take(&mut self.newcomers), self.known_until);
         let is_sweep = std::mem::take(&mut self.is_swept);
+        let since = Since {
+            added: known_until,
+            received: owed_since.unwrap_or(known_until).min(known_until),
+        };
         let search = tokio::spawn(async move {
-            processes.search(&searching, suspects, newcomers, known_until, is_sweep).await;
+            processes.search(&searching, suspects, newcomers, since, is_sweep).await;
             processes
         });
         self.state = State::Searching { began, search };

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::env;
+use std::io;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,8 @@ use std::sync::Arc;
 
 use bytesize::ByteSize;
 use rustix::fs::Mode;
+use rustix::process::geteuid;
+use rustix::thread::{CapabilitySet, capabilities};
 use sd_notify::NotifyState;
 use tarn_format::Head;
 use tarn_fs::{Filesystem, Options};
@@ -203,8 +206,21 @@ struct Started {
     hold: Option<Hold>,
 }
 
+/// Root's mount admits every user, so its daemon must be able to go wherever they can. Otherwise it could not follow a
+/// directory that another mount moves into somebody's private one, and that directory's lock could get two holders.
+fn require_right_to_search() -> Result<(), Failure> {
+    let searching = CapabilitySet::DAC_READ_SEARCH | CapabilitySet::DAC_OVERRIDE;
+    let held = capabilities(None).map_err(io::Error::from)?.effective;
+    if geteuid().is_root() && !held.intersects(searching) {
+        return Err(Failure::new("this root may not search other users' directories")
+            .hint("Give the daemon CAP_DAC_READ_SEARCH or CAP_DAC_OVERRIDE."));
+    }
+    Ok(())
+}
+
 /// Whatever can go wrong on this machine does so before the volume is touched.
 async fn start(args: &Args) -> Result<Started, Failure> {
+    require_right_to_search()?;
     let mut volume = Volume::or_snapshot_at(&args.url).await?;
     let is_snapshot = volume.is_snapshot;
     let read_only = args.read_only || is_snapshot;

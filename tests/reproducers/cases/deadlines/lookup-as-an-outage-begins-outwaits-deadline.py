@@ -1,7 +1,5 @@
-"""A call waits for 40 s more if it is looking up a directory at the moment when an outage ends its mount's read lease.
+"""A call has one deadline, even if it is looking up a directory at the moment when an outage ends its mount's read lease.
 
-The lookup has found the name, and then waits for 40 s to learn whether the kernel may cache it (`CachedNames::admit`). It ignores that failure and
-succeeds, so the call's next request gets a deadline of its own. A fix would note an overdue lookup as a failure, as is done for an overdue create.
 About one busy mount in thirty meets that moment.
 """
 import os

@@ -2,13 +2,14 @@
 import os
 import time
 
-WITHOUT_SEARCH = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"]
+from ordinary_rights import ordinary_rights
+
 IS_KEPT_OPEN = True
 
 
 def run(rig):
     rig.start(latency="5")
-    there, here = rig.mount("there"), rig.mount("here", prefix=WITHOUT_SEARCH)
+    there, here = rig.mount("there"), rig.mount("here", env=ordinary_rights(rig))
     (here / "work").mkdir(), (here / "home/projects").mkdir(parents=True)
     os.chown(here / "home", 1000, 1000), os.chmod(here / "home", 0o700)
     if IS_KEPT_OPEN:

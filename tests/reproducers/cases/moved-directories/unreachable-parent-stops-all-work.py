@@ -6,7 +6,7 @@ import os
 import shutil
 import subprocess
 
-WITHOUT_RIGHTS = ("setpriv", "--bounding-set=-dac_read_search,-dac_override")
+from ordinary_rights import ordinary_rights
 
 
 def outcome(call):
@@ -18,7 +18,7 @@ def outcome(call):
 
 def run(rig):
     rig.start(latency="5")
-    a, b = rig.mount("a", prefix=WITHOUT_RIGHTS), rig.mount("b")
+    a, b = rig.mount("a", env=ordinary_rights(rig)), rig.mount("b")
 
     def move(name, hide):
         (a / name / "old/work").mkdir(parents=True)

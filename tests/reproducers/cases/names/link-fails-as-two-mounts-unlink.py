@@ -1,8 +1,4 @@
-"""`link` can give ENOENT for a file that exists, if this mount and another are removing other names of it at the same moment.
-
-Cause: the kernel takes one link off as a removal returns, perhaps from a count that shows that removal already. A reply that also shows another mount's change cannot just be discarded.
-Possible fix: none without a proof that a caller which keeps running has taken the reply.
-"""
+"""`link` succeeds for a file that exists, while this mount and another are removing other names of it."""
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -1,7 +1,4 @@
-"""The lock of untraced-late-lock-lasts also stays while its program goes on running, though that was told EBADF.
-
-This shows the bug every time. That case can miss it, since a lock of a program that has ended is sometimes freed by chance.
-"""
+"""The lock of untraced-late-lock-lasts is also given back while its program goes on running."""
 import fcntl
 import os
 import subprocess

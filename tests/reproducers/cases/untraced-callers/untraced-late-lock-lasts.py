@@ -1,8 +1,4 @@
-"""A lock that is granted after its descriptor has been closed stays, if another process has that open file and the daemon cannot inspect the caller.
-
-It lasts until that process closes the file too. The kernel fails the call with EBADF and tells the daemon nothing. All that the daemon gets
-is a FLUSH during the wait, which the close of a duplicate sends too, and after that one the lock must be kept. A fix needs the kernel to send an unlock.
-"""
+"""A lock that is granted after its descriptor has been closed is given back, though another process has that open file and the daemon cannot inspect the caller."""
 
 from late_locks import is_freed
 

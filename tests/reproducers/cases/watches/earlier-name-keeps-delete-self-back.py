@@ -1,8 +1,6 @@
-"""A watch on a file gets no `DELETE_SELF` when its own mount removes the last name, if another mount has removed a second name that this kernel had seen,
-and either the watch is brand new, or a descriptor with `O_PATH` was opened by that second name.
+"""A watch on a file gets `DELETE_SELF` when its own mount removes the last name, though another mount has removed a second name that this kernel had seen.
 
-Likely cause: the kernel keeps the removed name. It is pruned only if the daemon has found the watch, and the name is not in use.
-Possible fix: keep a mount's own removals for watches that are found late, and look up every name that a watched file loses.
+That holds if the watch is brand new, and if a descriptor with `O_PATH` was opened by that second name.
 """
 import ctypes
 import os

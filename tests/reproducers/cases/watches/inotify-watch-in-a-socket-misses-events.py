@@ -1,7 +1,4 @@
-"""A watch whose sender has ended misses what other mounts do while it is still in a socket.
-
-Cause: nothing shows what such a descriptor watches (journal/bugs/inotify-watch-that-is-received-late-is-deaf.md).
-"""
+"""A watch whose sender has ended hears of what other mounts did while it was still in a socket."""
 import ctypes
 import os
 import select

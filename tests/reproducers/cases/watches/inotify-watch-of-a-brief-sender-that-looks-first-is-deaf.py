@@ -1,7 +1,4 @@
-"""A watch that was sent to an old process, which makes no call on the mount, is deaf if its sender has just made another call there and ends at once.
-
-Cause: the daemon looks at what a thread is doing only for its first request in a while. See journal/bugs/inotify-watch-of-a-brief-sender-is-deaf.md.
-"""
+"""A watch that was sent to an old process, which makes no call on the mount, hears though its sender had just made another call there and ended at once."""
 import ctypes
 import os
 import select

@@ -12,11 +12,12 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
+use super::sweeps::Toll;
 use crate::dentry::NodeId;
 use crate::threads::Thread;
 
 /// After a search we rest for this many times the processor time that it took,
-const REST_FACTOR: u32 = 100;
+pub(super) const REST_FACTOR: u32 = 100;
 /// but for no longer than this.
 const REST_MAX: Duration = Duration::from_secs(3);
 /// A watch appears only when its thread has run again after our answer, so one search is not enough.
@@ -47,16 +48,22 @@ pub(super) struct Processes {
     watchers: HashSet<Thread>,
     /// Whether one of those from the search before had none left.
     pub(super) has_lost_watcher: bool,
-    /// The processes that have had descriptors on their way to them since a sweep. Any of those may have a watch.
-    recipients: HashSet<Thread>,
-    /// Whether there were any before the last search. One of those may have left its socket to a child.
-    had_recipients: bool,
+    /// What their part in a sweep has come to, until the lookout takes it.
+    pub(super) toll: Toll,
     stragglers: HashMap<Thread, Straggler>,
     /// It is replaced only if it changes.
     watches: Arc<Found>,
     /// How old the watches that the last search added can be.
     since: Option<Instant>,
     rests_until: Option<Instant>,
+}
+
+/// The earliest changes that a watch which the last search missed can have missed.
+#[derive(Clone, Copy)]
+pub(super) struct Since {
+    /// If its process has made a request, and so is taken to have added it.
+    pub(super) added: Instant,
+    pub(super) received: Instant,
 }
 
 #[derive(Default)]
@@ -74,7 +81,11 @@ struct Straggler {
 
 impl Processes {
     pub(super) fn has_suspects(&self) -> bool {
-        !self.suspects.is_empty() || !self.stragglers.is_empty() || !self.recipients.is_empty()
+        self.has_callers() || !self.stragglers.is_empty()
+    }
+
+    pub(super) fn has_callers(&self) -> bool {
+        !self.suspects.is_empty()
     }
 
     pub(super) fn is_resting(&self) -> bool {
@@ -85,14 +96,13 @@ impl Processes {
         (self.watches.clone(), self.since)
     }
 
-    /// Reads the watches of the `suspects`' processes, the `newcomers` and the known watchers. No watch
-    /// that the last search missed is older than `since`.
+    /// Reads the watches of the `suspects`' processes, the `newcomers` and the known watchers.
     pub(super) async fn search(
         &mut self,
         searching: &Arc<Searching>,
         suspects: HashMap<Thread, Thread>,
         newcomers: HashSet<Thread>,
-        since: Instant,
+        since: Since,
         is_sweep: bool,
     ) {
         self.suspects.extend(suspects.into_iter().map(|(thread, leader)| (thread, (leader, 0))));
@@ -100,24 +110,18 @@ impl Processes {
         let mut regulars = watchers.clone();
         regulars.extend(self.suspects.values().map(|(leader, _)| *leader));
         regulars.extend(self.stragglers.keys());
-        let recipients = std::mem::take(&mut self.recipients);
-        regulars.extend(&recipients);
-        let may_have_heirs = self.had_recipients || !recipients.is_empty();
-        self.had_recipients = !recipients.is_empty();
         let mut cost = self.age_suspects().await;
 
-        let (mut watches, mut oldest) = (Found::new(), since);
+        let (mut watches, mut oldest) = (Found::new(), since.added);
         self.has_lost_watcher = false;
         for process in &regulars | &newcomers {
             let earlier = self.stragglers.remove(&process);
             let patience = if earlier.is_some() { Duration::ZERO } else { PROCESS_PATIENCE };
-            let may_be_recipient = is_sweep
-                || recipients.contains(&process)
-                || may_have_heirs && newcomers.contains(&process);
+            let is_regular = regulars.contains(&process);
             let mut straggler = earlier.unwrap_or_else(|| Straggler {
-                reading: tokio::spawn(read(searching.clone(), process, may_be_recipient)),
+                reading: tokio::spawn(read(searching.clone(), process, is_sweep)),
                 watches: self.watches.clone(),
-                since,
+                since: if is_regular { since.added } else { since.received },
             });
             let outcome = match self.stragglers.len() < STRAGGLERS_MAX {
                 true => timeout(patience, &mut straggler.reading).await,
@@ -129,9 +133,10 @@ impl Processes {
                 continue;
             };
             let (Reading { found, is_recipient }, took) = outcome.unwrap_or_default();
-            self.recipients.extend(is_recipient.then_some(process));
+            self.toll.has_met_recipient |= is_recipient;
+            self.toll.cost += if is_sweep && !is_regular { took } else { Duration::ZERO };
             // A newcomer is read only once, and most have nothing to do with this mount.
-            cost += if regulars.contains(&process) { took } else { took / REST_FACTOR };
+            cost += if is_regular { took } else { took / REST_FACTOR };
             if !found.is_empty() {
                 self.watchers.insert(process);
                 oldest = oldest.min(straggler.since);
