@@ -27,7 +27,9 @@ const LULL: Duration = Duration::from_millis(10);
 const POLL: Duration = Duration::from_millis(2);
 /// A holder whose commit has come no nearer for this long gives the token up without one.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// So does one that is merely slow, before the waiting call would fail.
+/// Before that it sends its packs again, since the store would take longer than that over one lost reply.
+const RESEND_AFTER: Duration = Duration::from_secs(2);
+/// One that is merely slow gives it up too, before the waiting call would fail.
 const DEADLINE: Duration = Timing::LEASE;
 
 /// Runs a commit of a file at a moment when no `write()` call on it is half-way through.
@@ -141,6 +143,9 @@ impl Handovers {
             let is_working = !mount.read_lease_left().is_zero();
             let is_stalled = is_working && !has_moved && (awaits_store || awaits_call);
             stalled = if is_stalled { stalled + TURN } else { Duration::ZERO };
+            if stalled == RESEND_AFTER {
+                file.staged.lock().uploads.iter().for_each(|it| it.resend.notify_waiters());
+            }
             waited += if is_working { TURN } else { Duration::ZERO };
         }
     }

@@ -17,7 +17,7 @@ use tarn_coordination::{Began, ChunkSource, Timing};
 use tarn_format::{Identity, ObjectId, PackBuilder, Place, frame};
 use tarn_host::Moment;
 use tarn_store::{Created, Store, Urgency};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
@@ -205,6 +205,8 @@ impl Spiller {
         let ((begun, started), (done, stored)) = (oneshot::channel::<()>(), oneshot::channel());
         let bytes = chunks.iter().map(|chunk| chunk.raw().len()).sum();
         usage.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let resend = Arc::new(Notify::new());
+        let overdue = resend.clone();
         let upload = async move {
             let permit = turns.acquire_owned().await;
             usage.waiting_bytes.fetch_sub(bytes, Ordering::Relaxed);
@@ -217,9 +219,16 @@ impl Spiller {
                 return discard();
             }
             let (body, places) = encode(&reader, pack, &chunks);
+            let name = pack.to_string();
+            let send = || store.create(&name, body.clone(), Urgency::Foreground);
             let created = loop {
                 let sent_at = host.now();
-                match store.create(&pack.to_string(), body.clone(), Urgency::Foreground).await {
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = send() => outcome,
+                    outcome = overdue.notified().then(|()| send()) => outcome,
+                };
+                match outcome {
                     // The file is still open, and must outlast an outage of any length and kind.
                     Err(error) if !done.is_closed() => {
                         if failing_since.lock().get_or_insert(sent_at) == &sent_at {
@@ -256,6 +265,7 @@ impl Spiller {
         self.context.host.spawn(upload.boxed());
         Upload {
             pack,
+            resend,
             started: started.map(drop).boxed().shared(),
             stored: stored.map(Result::ok).boxed().shared(),
         }

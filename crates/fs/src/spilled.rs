@@ -8,6 +8,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tarn_coordination::ChunkSource;
 use tarn_format::{ChunkId, ObjectId, Place};
+use tokio::sync::Notify;
 
 use crate::{Errno, Result};
 
@@ -32,6 +33,8 @@ pub(crate) struct Upload {
     /// Ends when its turn to be sent has come.
     pub(crate) started: Shared<BoxFuture<'static, ()>>,
     pub(crate) stored: Shared<BoxFuture<'static, Option<u64>>>,
+    /// Has a second copy sent, if the first is on its way.
+    pub(crate) resend: Arc<Notify>,
 }
 
 /// What the staged writes of all files hold.
