@@ -20,4 +20,11 @@ Whoever can write the head can now choose the key of other machines' writes. The
 **Existing volumes.** A steward that has the setting records it in a head that names none. Mounts that have joined that steward already do not read the head, so
 `tarn rekey` on the paused volume is the sure way.
 
+**Forks.** A second look at the headers found three faults.
+
+- `tarn fork` with a tenant's key used it on a template that named none, for the pin and for the head, which the first fork marks. Revoking that tenant's key would have taken the template with it.
+  The settings are now the fork's alone. The price is that a bucket whose policy demands a key refuses the pin until the parent has been given its own, which is loud and has a remedy.
+- A fork of a snapshot took the key that the snapshot's head named. So a restore after `tarn rekey` silently wrote under the old key, or under none. It now takes the volume's, at the cost of one more read beside the others.
+- `tarn rekey` recorded any word as the log's method, and every later write would have been refused. Methods are now checked.
+
 **Test.** `volume-forgets-its-encryption` looks at the headers of every PUT of every command.

@@ -60,8 +60,11 @@ impl S3Backend {
         let config = config.with_files_read()?;
         let credentials = config.credentials().map(Arc::new);
         let builder = config.builder(url.bucket(), credentials.clone())?;
+        // Reads need a customer's key too. Any other is for `encrypt_with` to give, since the settings
+        // may be meant for another volume.
+        let cipher = config.cipher()?.filter(|cipher| cipher.method == config::BY_CUSTOMER);
         Ok(Self {
-            client: config::client(&builder, config.cipher()?.as_deref())?,
+            client: config::client(&builder, cipher.as_deref())?,
             builder: Arc::new(builder),
             writer: Arc::default(),
             has_order: Arc::new(AtomicBool::new(zone_of(url.bucket()).is_none())),

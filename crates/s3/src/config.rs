@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::executor::block_on;
+use http::HeaderValue;
 use http::uri::Authority;
 use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
@@ -31,6 +32,8 @@ const BUCKET_KEY: &str = "AWS_SSE_BUCKET_KEY_ENABLED";
 const CUSTOMER_KEY: &str = "AWS_SSE_CUSTOMER_KEY_BASE64";
 /// Between them, these are a [`Cipher`].
 const CIPHER: &[&str] = &[METHOD, KMS_KEY, BUCKET_KEY];
+pub(crate) const BY_CUSTOMER: &str = "sse-c";
+const METHODS: &[&str] = &["AES256", "aws:kms", "aws:kms:dsse", BY_CUSTOMER];
 /// No chain of roles is longer, unless it is a circle.
 const PROFILES_MAX: usize = 16;
 /// How the variables that name files of keys end, after `AWS` or `TARN_LOG`.
@@ -56,6 +59,9 @@ pub enum ConfigError {
     /// The key in the first variable would be ignored, since the method is not the second.
     #[error("{0} has no effect unless AWS_SERVER_SIDE_ENCRYPTION is {1}")]
     UnusedKey(&'static str, &'static str),
+    /// A head that named it would have every later write refused.
+    #[error("{0} is no server-side encryption: use AES256, aws:kms, aws:kms:dsse or sse-c")]
+    UnknownMethod(String),
     /// The client library rejected a setting.
     #[error("bad AWS settings: {0}")]
     Invalid(String),
@@ -216,11 +222,17 @@ impl S3Config {
     pub(crate) fn cipher(&self) -> Result<Option<Box<Cipher>>, ConfigError> {
         let kms_key = self.first_of(&[KMS_KEY]).map(str::to_owned);
         let method = self.first_of(&[METHOD]).or(kms_key.as_ref().map(|_| "aws:kms"));
+        if let Some(unknown) = method.filter(|it| !METHODS.contains(it)) {
+            return Err(ConfigError::UnknownMethod(unknown.to_owned()));
+        }
+        if let Some(key) = kms_key.as_ref().filter(|it| HeaderValue::from_str(it).is_err()) {
+            return Err(ConfigError::Invalid(format!("{key:?} cannot be the name of a key")));
+        }
         if kms_key.is_some() && !method.is_some_and(|it| it.starts_with("aws:kms")) {
             return Err(ConfigError::UnusedKey(KMS_KEY, "aws:kms or aws:kms:dsse"));
         }
-        if self.variables.contains_key(CUSTOMER_KEY) && method != Some("sse-c") {
-            return Err(ConfigError::UnusedKey(CUSTOMER_KEY, "sse-c"));
+        if self.variables.contains_key(CUSTOMER_KEY) && method != Some(BY_CUSTOMER) {
+            return Err(ConfigError::UnusedKey(CUSTOMER_KEY, BY_CUSTOMER));
         }
         let uses_bucket_key = self.first_of(&[BUCKET_KEY]).map(is_yes);
         Ok(method
@@ -392,6 +404,7 @@ mod tests {
         assert_eq!(chosen(&plainer_log).unwrap(), [kms("a"), Some("AES256".into())]);
         assert!(chosen(&[(KMS_KEY, "a"), (METHOD, "AES256")]).is_err());
         assert!(chosen(&[(CUSTOMER_KEY, "a")]).is_err());
+        assert!(chosen(&[(KMS_KEY, "a"), ("TARN_LOG_SERVER_SIDE_ENCRYPTION", "kms")]).is_err());
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
-use tarn_format::Head;
+use tarn_format::{Encryption, Head};
 use tarn_fs::Setup;
 use tarn_host::{HostRef, Network};
 use tarn_s3::{S3Backend, S3Config, VolumeUrl};
@@ -80,22 +80,48 @@ impl Volume {
     ///
     /// A volume's own name may hold an `@` too. If there is such a volume, it is the one meant.
     pub(crate) async fn or_snapshot_at(url: &VolumeUrl) -> Result<Self, Failure> {
+        Ok(Self::find(url, async |_| Ok(())).await?.0)
+    }
+
+    /// The same, and for a snapshot, the encryption that its volume has now. The snapshot's own head
+    /// names what it had then, which `tarn rekey` may have replaced.
+    pub(crate) async fn with_later_encryption(
+        url: &VolumeUrl,
+    ) -> Result<(Self, Encryption), Failure> {
+        Self::find(url, async |volume| match tarn_volume::read_first(volume, Head::KEY).await {
+            Ok(stored) => {
+                let head = stored.and_then(|it| Head::decode(&it.bytes).ok());
+                Ok(head.map(|head| head.encryption).unwrap_or_default())
+            }
+            // Keys for a template's snapshots need not be able to read its secret.
+            Err(StoreError::Refused(_)) => Ok(Encryption::default()),
+            Err(error) => Err(error),
+        })
+        .await
+    }
+
+    /// If `url` is a snapshot's, `ask` is put to its volume meanwhile.
+    async fn find<T: Default>(
+        url: &VolumeUrl,
+        ask: impl AsyncFnOnce(&Store) -> Result<T, StoreError>,
+    ) -> Result<(Self, T), Failure> {
         let (literal, text) = (Self::at(url)?, url.to_string());
         let parts = text.rsplit_once('@');
         let Some((parent, name)) = parts.and_then(|it| it.0.parse().ok().zip(it.1.parse().ok()))
         else {
-            return Ok(literal);
+            return Ok((literal, T::default()));
         };
         let parent = Self::at(&parent)?;
-        let (head, snapshot) = tokio::join!(
+        let (head, snapshot, answer) = tokio::join!(
             tarn_volume::read_first(&literal.store, Head::KEY),
-            tarn_volume::open_snapshot(&parent.store, &name)
+            tarn_volume::open_snapshot(&parent.store, &name),
+            ask(&parent.store)
         );
         match head {
-            Ok(Some(head)) if Head::decode(&head.bytes).is_ok() => Ok(literal),
+            Ok(Some(head)) if Head::decode(&head.bytes).is_ok() => Ok((literal, T::default())),
             // Keys that are confined to the parent may not look there.
             Ok(_) | Err(StoreError::Refused(_)) => {
-                Ok(Self { store: snapshot?, is_snapshot: true, ..literal })
+                Ok((Self { store: snapshot?, is_snapshot: true, ..literal }, answer?))
             }
             Err(error) => Err(error.into()),
         }

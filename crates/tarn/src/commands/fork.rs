@@ -34,10 +34,15 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 async fn fork(Args { url, new_url, log }: &Args) -> Result<(), Failure> {
-    let (parent, target) = (Volume::or_snapshot_at(url).await?, Volume::at(new_url)?);
+    let (parent, inherited) = Volume::with_later_encryption(url).await?;
+    let target = Volume::at(new_url)?.store;
+    let encryption = target.chosen_encryption().or(inherited.clone());
+    let target = target.choosing(encryption);
     let log = log.as_ref().map(VolumeUrl::to_string);
     let network = parent.dialler().await;
-    match tarn_volume::fork(parent.store, target.store, log.as_deref(), network.as_deref()).await {
+    // The settings are the fork's. A template whose head was marked under one tenant's key would go with that key.
+    let parent = parent.store.choosing(inherited);
+    match tarn_volume::fork(parent, target, log.as_deref(), network.as_deref()).await {
         Err(error @ VolumeError::Store(StoreError::Refused(_))) => Err(Failure::from(error).hint(
             "Both volumes must be at one endpoint, and these keys must be able to write both.",
         )),

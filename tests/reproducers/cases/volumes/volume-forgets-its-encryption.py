@@ -58,6 +58,12 @@ def run(rig):
     rig.tarn("destroy", "s3://b/own", "--yes", check=True)
     check("destroy", b_own="second")
 
+    rig.tarn("snapshot", rig.url, "s", check=True)
+    for number, template in enumerate([rig.url, f"{rig.url}@s"]):
+        rig.tarn("fork", template, f"s3://b/tenant{number}", env=key("guest"), check=True)
+        rig.expect(not any(named for path, _, named in puts if path.startswith("/b/v/")), f"a fork's key was used on {template}")
+        check("a fork of a volume that has no key", **{f"b_tenant{number}": "guest"})
+
     write(rig.url, **key("late"))
     write(rig.url)
     check("a volume that was first given a key by a mount", b_v="late")
@@ -66,3 +72,8 @@ def run(rig):
         rig.tarn("rekey", url, env=key("new"), check=True)
         write(url)
         check("rekey", b_secret="new", fast_two="new")
+        rig.tarn("fork", f"{url}@s", "s3://b/restored", check=True)
+        write("s3://b/restored")
+        check("a fork of a snapshot from before the rekey", b_restored="new")
+        rig.tarn("fork", f"{rig.url}@s", "s3://b/later", check=True)
+        check("a fork of a snapshot from before the first key", b_v="late", b_later="late")
