@@ -105,6 +105,7 @@ Before any code, we read [what other systems did](prior-art.md).
 - [One file for each bug](bugs) that a hunt round the protocol found, or an attack on its fix, and [what the fixes cost](cost-of-the-fixes.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
+- [The verdicts](verdicts.md) on the cases that no daemon can mend.
 - [A second look](changed-tests.md) at every test that was changed after it failed.
 - [The renaming](renaming.md) of private words to the field's terms, with a table that translates the older entries.
 - [Splitting the large types](structure.md), and four crates that were not adopted.

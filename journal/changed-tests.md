@@ -374,3 +374,28 @@ At f28766e3, `swaps-of-links-outwait-deadline` reported a wait of 52 s in a run 
 
 **The first was very probably none, but the log cannot prove that.** A jump of 12 s on the usual wait gives its figure, and so would one of 2 s on a real wait to the outage's end. In 12 runs at 5a015242, on a busy
 machine, every rename took 40.0 to 40.3 s. A real wait of 50 s would still fail the case, whose limit is 43 s.
+
+## Holes, inode numbers, encryption, unseen callers and `tarn rejoin`
+
+We read every change to a test between a8b8603e and e7c7b8d5. We also ran the 31 reproducers that were deleted with unseen callers, under a daemon that may not trace its callers, to see which bugs can still arise.
+
+| Change | Verdict |
+| --- | --- |
+| `posix/sparse.rs` and `posix/limits.rs` expect holes in whole blocks | **As strict as the new rule.** The offsets are still exact, and the search across pages of fragments still has a hole to find. |
+| `tests/promises/relay` bounds a file's bytes for `df`, where it had counted them | **Looser by up to 511 bytes a file**, since no call shows the exact count any more. The upper bound from seeking and the lower from non-zero bytes are independent of the counter that is judged. |
+| The tests of earlier builds' messages are gone | **Gone with their rule**, since those builds are refused. The fuzzer's bound is stricter. But nothing now notices a message that changes within one version, so "builds of one version work together" has no test. |
+| `scripts/test.sh` leaves the listed reproducers to the long run, and twice as many run at once | **As strict for fixed bugs**, with the same limits. Those few that give no finding on a busy machine will do so more often. |
+| `rival_marks_neither_get_lost_nor_depose_the_steward` no longer asks for a mark | **Stricter on the mark, but it no longer has a race**, since the head is marked before the fork begins. The race that is left is between a fork and a first mount. We ran that 12 times on real mounts, and both always succeeded. |
+| `a_paused_volume_stays_paused` takes the stored size from the JSON | **As strict**, together with `status-miscounts-bytes`, which checks the values. |
+| `damaged-snapshot-name-goes-unnoticed` | **Stricter.** |
+| `list_page` in the tests' stores, `route` in the tests of settings, format 9 in `cli.rs`, `Ino(3 << 32 \| 9)` in a golden test, and docstrings | **No assertion changed.** The simulator's store still reads a listing in two steps. |
+| Some 80 cases, Rust tests and scenarios have a daemon that may not trace, where it was in a container | **As strict as the new rule.** Their scenes, limits and assertions are unchanged. But no scenario under faults has an unseen *reader* any more, so promise 50 is judged only by reproducers. |
+| `unseen-fstat-fails-in-a-moved-directory` was deleted as withdrawn | **Wrong: the bug is still there.** It failed in 6 runs of 6 at a8b8603e and 5 of 7 at dcadb9d5. It is listed again, as `untraced-fstat-fails-in-a-moved-directory`. |
+| The other 11 listed cases that were deleted | **Rightly withdrawn.** All held. `unseen-rename-in-a-moved-directory-stalls`, which is a race, held in 9 runs of 9 on an overloaded machine. |
+| 19 guards of fixed bugs were deleted | **Four are back.** All 19 held, and most guard code that has gone. But `untraced-renames-leave-a-lock-behind` guards the turning back of calls, which stays. `untraced-root-loses-races`, `untraced-root-moves-busy-directories` and `lapsed-mount-refuses-untraced-root-with-estale` assert what root relies on under any daemon. |
+| `one_mount_wins_each_rename_among_other_unseen_callers` and `a_reservation_outlasts_a_change_of_steward` are gone | **Gone with their mechanisms.** |
+| `batch-beyond-the-limit-skips-mapped-stores` reaches its code by using up the batches | **As strict**, and it asserts that it got there. |
+| A batch under a daemon that cannot see it must exit 125; a mark is tested on a plain mount | **As strict as the new rule.** |
+| `rejoin.rs` expects a clean descriptor to work again | **As strict as the new rule.** Its write must arrive, and the dirty one, its reader and the directory must still fail. |
+| After a rejoin, the checker and rule 77 judge only an old directory | **As strict as the new rule, by two routes.** A file's descriptor that wrongly worked is now caught only if it confirms something that is then missing, and by `rejoin-resumes-a-descriptor-that-lost-a-commit`. |
+| Two listed cases of lost locks became `untraced-callers-wait-for-a-lost-lock` | **The rule was changed, and nothing was fixed.** Both old cases still fail. The new one pins the refusal and the recovery. So under such a daemon, after a rejoin, one user's lost lock still stops every other user's changes. |

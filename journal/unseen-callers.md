@@ -29,7 +29,8 @@ now refused (`call-that-cannot-be-judged-is-refused`). Keeping the fallbacks for
 **We took all 26 open cases for the mode's own.** A daemon that sees its callers but may not trace them (no `CAP_SYS_PTRACE`, or no root
 under Yama) cannot read their calls either. So we ran the cases on a8b8603e with that daemon in place of the container, leaving out the 14 in which root
 is sent back for its permissions. Of the 22 open ones that ran, 13 failed in the same way. Those, and the guards of fixed bugs that such a daemon can meet,
-are now in `untraced-callers`. The journal has their stories under `unseen`. Twelve open cases went with the mode. Two are about reads, and stay.
+are now in `untraced-callers`. The journal has their stories under `unseen`. Two are about reads, and stay. Twelve seemed to go with the mode, but one of those is a race that had held by luck.
+It failed in six runs of six on a second look, and is open again as `untraced-fstat-fails-in-a-moved-directory`.
 
 **We thought that a refused write changes nothing.** Through a descriptor with `O_WRONLY` and `O_DSYNC` that was sent out of the namespace, the kernel
 copies the bytes into its pages before it asks, and a mapping went on showing them. The refusal now drops those pages.

@@ -7,7 +7,7 @@ found an empty bucket of the same name, and succeeded. [No file's bytes can stay
 
 **Cause.** A log whose last object has been deleted looks like one at another endpoint.
 
-**Why no fix is possible.** Take two runs that are interrupted, one just before it deletes the log's last object and one just after. They leave the same head. Repeat the first at another store,
+**Why no answer suits both.** Take two runs that are interrupted, one just before it deletes the log's last object and one just after. They leave the same head. Repeat the first at another store,
 and the second at another address of the right store. Both repeats see that head, an address that the head has never heard of, and an empty listing. So both must fail, or both succeed.
 This case wants the first to fail, and `destroy-interrupted-at-every-step` wants the second to succeed, so the two contradict each other. Leaving an object by which to know the store only makes that one the last.
 
@@ -15,3 +15,7 @@ Recording the endpoint in the head, and failing whenever it differs, would satis
 user to `--accept-loss`, all for an object of no bytes that holds nothing and blocks no name. So the other case wins.
 
 **Test.** `destroy-leaves-the-logs-anchor`, which is expected to fail.
+
+**Why it is still a bug.** The proof shows that a repeat cannot be right in both histories, and not that it must claim success in either. With the address of the run that emptied the log in the retired head,
+a repeat could tell that it has another address and sees no anchor, and refuse. What stands in the way is a choice: `destroy-interrupted-at-every-step` repeats at another address, because its first run goes through a proxy.
+Where Tarn can tell, it must refuse, so the [verdict](../verdicts.md) of impossible was not accepted. The harm is one empty object, and the fix has not been made.

@@ -2,7 +2,7 @@
 bucket of that name is empty. It succeeds, and the anchor, an empty object, stays in the real log for good. No file's bytes stay.
 
 Cause: the head says only that the anchor may be left. A log whose anchor has been deleted then looks like one at another endpoint.
-Fix: none is possible unless a correct repeat at another address of the same store fails too (see the journal).
+Fix: record the address in the head and refuse any other, even one of the same store (see the journal).
 """
 
 
