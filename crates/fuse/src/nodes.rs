@@ -18,6 +18,7 @@ mod unlinked;
 
 use std::any::Any;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
@@ -25,14 +26,12 @@ use std::time::Instant;
 use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
 use rustix::thread::{CapabilitySet, capabilities};
-use tarn_format::{Ino, Kind};
+use tarn_format::{Ino, Kind, Time};
 use tarn_fs::{Stat, Tenure};
 use tokio::sync::Notify;
 
 pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
-pub(crate) use self::database_names::{
-    SHARED_MEMORY_SUFFIX, WAL_SUFFIX, database_name, lmdb_data_name, may_be_journal,
-};
+pub(crate) use self::database_names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
 use self::directories::Directories;
 pub(crate) use self::directories::{LIMBO, Position, Standing};
 pub(crate) use self::family::{CachedName, Family};
@@ -44,7 +43,7 @@ use self::open_files::Open;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 pub(crate) use self::replies::ReplyMark;
 pub(crate) use self::twins::Twins;
-pub(crate) use self::unlinked::Unlinking;
+pub(crate) use self::unlinked::{Overtaking, Unlinking};
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
@@ -64,6 +63,8 @@ pub(crate) struct Nodes {
     keeps_last_names: bool,
     /// Told of each release of a handle on a file.
     released: Notify,
+    /// Includes every file that is being read and may have pages. Lock this before any node.
+    paged: Mutex<BTreeSet<Ino>>,
 }
 
 #[derive(Default)]
@@ -94,8 +95,8 @@ struct Node {
     is_fifo: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
-    /// Its count of links when an [`Unlinking`] began, or else zero.
-    links_before_unlink: u32,
+    /// Its change time when the [`Unlinking`] that is under way began.
+    changed_before_unlink: Option<Time>,
     /// The count of links in the newest attributes that were told, less any that the kernel takes off by itself.
     links_told: u32,
     returning: Option<Box<unlinked::Returning>>,
@@ -141,6 +142,7 @@ impl Nodes {
             needs_names,
             keeps_last_names,
             released: Notify::new(),
+            paged: Mutex::default(),
         };
         nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
         nodes
@@ -161,8 +163,7 @@ impl Nodes {
         if self.needs_names {
             node.note_name(dentry);
         }
-        let may_be_shared_memory =
-            dentry.name.ends_with(SHARED_MEMORY_SUFFIX) || lmdb_data_name(&dentry.name).is_some();
+        let may_be_shared_memory = dentry.name.ends_with(SHARED_MEMORY_SUFFIX);
         if stat.attributes.kind == Kind::File
             && (may_be_shared_memory || may_be_journal(&dentry.name))
         {

@@ -12,7 +12,7 @@ use super::set_id::SetId;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::nodes::{Access, Nodes, ReplyMark, Unconditional, Unsent};
+use crate::nodes::{Access, Nodes, Overtaking, ReplyMark, Unconditional, Unsent};
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::permissions::{Check, SET_GROUP, SET_USER};
@@ -61,7 +61,8 @@ impl InodeAttributes {
             self.cache.drop_outgrown_pages(&stat).await;
             self.cache.keep_size_for_setattr(stat.ino, stat.attributes.size);
             self.cache.keep_stamp(thread, node, &stat);
-            stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
+            stat.attributes.links +=
+                u32::from(self.nodes.overtaking(thread, &stat) == Some(Overtaking::AddLink));
             return Ok(stat);
         }
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
@@ -79,11 +80,9 @@ impl InodeAttributes {
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.namespace.give_way_to_moves(thread).await;
             self.catch_up_with_names(thread, node).await?;
-        } else {
-            self.filesystem.commits.await_late(self.nodes.ino(node)).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
-        self.replay.note_caller(thread).await;
+        self.replay.note_caller(thread);
         let mut stat = stat?;
         self.cache.keep_stamp(thread, node, &stat);
         if self.nodes.may_be_dirty(stat.ino) {
@@ -94,7 +93,7 @@ impl InodeAttributes {
             self.namespace.confirm_parent(thread, node, &stat).await?;
         }
         self.namespace.cached_names.confirm(thread, node).await?;
-        if self.nodes.is_ahead_of_unlink(&stat) || self.nodes.may_overtake_unlink(thread, &stat) {
+        if self.nodes.overtaking(thread, &stat).is_some() {
             self.notifier.void_replies(node);
         }
         Ok(stat)
@@ -131,7 +130,6 @@ impl InodeAttributes {
         // These can commit the file.
         if !is_empty && !is_own || is_truncation {
             self.cache.end_write_call(ino).await;
-            self.filesystem.commits.await_late_as_known(ino).await?;
         }
         if !is_empty && !is_own && !is_truncation {
             match changes.modified {
@@ -159,7 +157,6 @@ impl InodeAttributes {
             changes.cleared_mode = SET_USER | SET_GROUP;
         }
         if let Some(handle) = handle.filter(|_| is_truncation) {
-            self.files.get(handle)?.holders.lock().note_change(thread);
             let lost = self.set_id.drop_known_bits(check.caller, ino, drops_privileges).await?;
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }
