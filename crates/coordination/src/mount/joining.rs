@@ -87,7 +87,7 @@ impl Shared {
             progress: state.progress().filter(|_| self.setup.may_store && suspended.is_none()),
             leases,
             offers,
-            lapse: state.lapse.clone().filter(|_| !state.may_revive),
+            lapse: state.lapse.clone().filter(|_| !state.may_revive()),
             may_store: self.setup.may_store,
             heartbeat,
             resumed_after: state.writer.as_ref().and_then(|it| it.outbox.redo.resumed_after()),
@@ -151,7 +151,6 @@ impl Shared {
             sender.send(&ToSteward::CollectGarbage);
         }
         self.nameless.note_welcome(state.now, (welcome.epoch, &welcome.roster), &sender);
-        self.late_commits.note_welcome(&sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
         self.in_use.tokens.keep_only(&writer.retained);
