@@ -220,6 +220,16 @@ impl Edit {
         matches!(self, Self::Append(_))
     }
 
+    /// What it makes of a file's `size`.
+    pub(crate) fn resizes(&self, size: u64) -> u64 {
+        match self {
+            Self::Write(offset, Data(data)) => size.max(offset + data.len() as u64),
+            Self::Append(Data(data)) => size + data.len() as u64,
+            Self::Truncate(new) => *new,
+            Self::Punch(..) => size,
+        }
+    }
+
     /// An append replaces nothing.
     pub(crate) fn replaces(&self) -> Option<Range<u64>> {
         match self {

@@ -24,6 +24,7 @@ struct Commit {
     left: Vec<Range<u64>>,
     truncates: bool,
     shortens: bool,
+    size: u64,
 }
 
 impl File {
@@ -33,7 +34,7 @@ impl File {
 
     /// Whether `edits` would replace nothing that another mount has done since, and undo no truncation.
     pub(super) fn may_commit(&self, edits: &[Staged]) -> bool {
-        edits.iter().all(|staged| {
+        self.place(edits).iter().all(|staged| {
             let Some(range) = staged.edit.replaces() else { return true };
             let mut later = self.others(staged).filter(|it| it.occasion.first_position > staged.at);
             !later.any(|it| it.shortens || overlaps(&it.left, &range))
@@ -42,15 +43,48 @@ impl File {
 
     /// Whether something has arrived that `edits` need not be committed over.
     pub(super) fn may_refuse(&self, edits: &[Staged]) -> bool {
-        // Other edits can tie appends to their offsets.
-        let has_append = edits.iter().any(|it| it.edit.is_append());
-        let is_particular = |it: &Staged| has_append || matches!(it.edit, Edit::Truncate(_));
-        let minds_anything = edits.iter().any(is_particular);
+        let minds_anything = edits.iter().any(|it| matches!(it.edit, Edit::Truncate(_)));
         let Some(first) = edits.first() else { return false };
-        edits.iter().filter_map(|it| it.edit.replaces()).any(|range| {
+        self.place(edits).iter().chain(edits).filter_map(|it| it.edit.replaces()).any(|range| {
             let mut later = self.others(first).filter(|it| it.occasion.position >= first.looked_at);
             later.any(|it| minds_anything || it.truncates || overlaps(&it.touched, &range))
         })
+    }
+
+    /// Appends go behind all the other edits, unless a later one has reached them, which makes them writes at the
+    /// offsets that they had then. That changes nothing while their mount has the token.
+    fn place(&self, edits: &[Staged]) -> Vec<Staged> {
+        let (mut placed, mut floating) = (Vec::<Staged>::new(), Vec::new());
+        for staged in edits {
+            let Some(range) = staged.edit.replaces() else {
+                floating.push(staged.clone());
+                continue;
+            };
+            let is_known = |it: &&Commit| match it.occasion.process == staged.maker {
+                true => it.occasion.first_position < staged.at,
+                false => it.occasion.position < staged.at,
+            };
+            let size = self.commits.iter().rfind(is_known).map_or(0, |it| it.size);
+            let start = placed.iter().fold(size, |size, it| it.edit.resizes(size));
+            let end = floating.iter().fold(start, |size, it| it.edit.resizes(size));
+            let is_beyond = matches!(staged.edit, Edit::Punch(..)) && range.start >= end;
+            if range.end > start && !is_beyond {
+                floating.drain(..).fold(start, |offset, it| {
+                    let Edit::Append(data) = &it.edit else { unreachable!("only appends float") };
+                    placed.push(Staged { edit: Edit::Write(offset, data.clone()), ..*staged });
+                    it.edit.resizes(offset)
+                });
+            }
+            // A hole ends where the file does.
+            let edit = match staged.edit {
+                Edit::Punch(offset, length) => {
+                    Edit::Punch(offset, length.min(end.saturating_sub(offset)))
+                }
+                ref other => other.clone(),
+            };
+            placed.push(Staged { edit, ..*staged });
+        }
+        [placed, floating].concat()
     }
 
     fn others(&self, staged: &Staged) -> impl Iterator<Item = &Commit> {
@@ -62,7 +96,7 @@ impl File {
         match edits.first() {
             Some(first) if self.commits.iter().all(|it| it.first_edit != first.at) => {
                 let mut bytes = self.content.0.to_vec();
-                edits.iter().for_each(|it| _ = apply(&it.edit, &mut bytes));
+                self.place(edits).iter().for_each(|it| _ = apply(&it.edit, &mut bytes));
                 Data(bytes.into())
             }
             _ => self.content.clone(),
@@ -78,8 +112,9 @@ impl File {
             left: Vec::new(),
             truncates: false,
             shortens: false,
+            size: 0,
         };
-        for Staged { edit, .. } in edits {
+        for Staged { edit, .. } in &self.place(edits) {
             let range = apply(edit, &mut bytes);
             for it in self.commits.iter_mut().chain([&mut commit]) {
                 remove(&mut it.left, &range);
@@ -96,6 +131,7 @@ impl File {
                 }
             }
         }
+        commit.size = bytes.len() as u64;
         self.content = Data(bytes.into());
         self.commits.push(commit);
     }
@@ -120,7 +156,7 @@ fn apply(edit: &Edit, bytes: &mut Vec<u8>) -> Range<u64> {
 }
 
 fn overlaps(ranges: &[Range<u64>], other: &Range<u64>) -> bool {
-    ranges.iter().any(|range| range.start < other.end && other.start < range.end)
+    ranges.iter().any(|range| range.start.max(other.start) < range.end.min(other.end))
 }
 
 fn remove(ranges: &mut Vec<Range<u64>>, removed: &Range<u64>) {
