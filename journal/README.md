@@ -24,6 +24,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
 | [How does a takeover fit into four seconds?](quicker-takeovers.md) | The waits stay, and the work around them shrinks. |
 | [Must a mount store everything before it joins a new steward?](joining-without-the-store.md) | No: it brings its batches along. |
+| [When is a steward that still gets through replaced?](fitness.md) | When most of its links keep stalling, or the store is quick for another mount. |
+| [What may a new mount conclude, and what must it put right?](newcomers.md) | Nothing from a closed port, and what earlier crashes have left undone. |
 | [How does a steward leave without a stall?](handover.md) | As in a takeover, but the mounts keep their leases. |
 
 ## The wait for a close

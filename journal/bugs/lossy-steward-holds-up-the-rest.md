@@ -1,4 +1,4 @@
-# A steward that loses packets holds up the rest (open)
+# A steward that loses packets holds up the rest
 
 **Found by** the profile `wires` of [the promise check](../promise-checks.md#runs-at-5a015242).
 
@@ -14,4 +14,6 @@ With four mounts that only append to a log, once each, the longest append took:
 
 **Cause.** Not traced. Probably enough heartbeats get through to keep the steward in office, while each lost message waits for TCP to send it again.
 
-**Test.** `lossy-steward-holds-up-the-rest`, which is expected to fail.
+**Fix.** Such a steward is [unfit](../fitness.md), and hands over.
+
+**Test.** `lossy-steward-holds-up-the-rest`.

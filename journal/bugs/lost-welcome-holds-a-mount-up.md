@@ -1,4 +1,4 @@
-# A lost welcome holds a mount up (open)
+# A lost welcome holds a mount up
 
 **Found by** a tester of the last leads, at 5a015242.
 
@@ -6,4 +6,6 @@
 
 **Cause.** A mount sends no heartbeat until it is welcomed, so nothing shows it that the link has gone. It dials again only at `WELCOME_DEADLINE`.
 
-**Test.** `lost-welcome-holds-a-mount-up`, which is expected to fail.
+**Fix.** A mount [shows that it is waiting](../fitness.md#from-the-join-on) from its join on, and a welcome ends any demand for a sign of life.
+
+**Test.** `lost-welcome-holds-a-mount-up`.

@@ -10,7 +10,7 @@
 as it always has for a machine that does not answer. If the steward renews the head, the mount fails to start and says that it cannot reach the steward.
 
 **Cost.** If every mount has crashed, a mount on another machine starts no sooner than 8 or 9 s after the last renewal, where it took 0.4 s. A later one, or one on the same machine, is as quick as before.
-A mount that advertises the same host as the steward, but runs elsewhere, still takes it for dead.
+A mount that advertises the same host as the steward, but runs elsewhere, still takes it for dead. On the same machine, a closed port [has since ceased to be enough](../newcomers.md).
 
 **Test.** `mount-behind-a-firewall-lapses-healthy-mounts`, and `a_newcomer_on_another_machine_replaces_a_steward_that_has_died_but_not_one_behind_a_firewall`.
 The simulator's other mounts now share one host name, so that its seeds go on taking the hasty way.

@@ -22,5 +22,5 @@ connections for a machine that has gone, a writer still gets the further 30 s.
 **Why no fix is possible** for that writer. It is the only one to use the store in the first 35 s, so a cut and an outage leave the same objects, with the same times. Its own requests fail alike,
 and the newcomer starts after both. Every process therefore sees the same in `newcomer-revives-a-zombie`, where `fsync` must fail, and in the test below, where it must succeed.
 
-**Attacked.** A writer that was cut off for 7 s as an outage of 35 s ended did lapse (`a_writer_that_is_briefly_cut_off_as_an_outage_ends_outlasts_a_newcomer`, which is expected to fail). Before
+**Attacked.** A writer that was cut off for 7 s as an outage of 35 s ended did lapse (`a_writer_that_is_briefly_cut_off_as_an_outage_ends_lapses_and_says_so`). Before
 this fix it did not. But with one writer, the newcomer and the writer each see the same in both histories, so one of the two rules must give. The fix stays: its lapse is reported, and needs an outage, a newcomer and a cut at once.

@@ -1,4 +1,4 @@
-# A steward whose connections are reset holds up the rest (open)
+# A steward whose connections are reset holds up the rest
 
 **Found by** a tester of the promises, with the profile `wires` of [the promise check](../promise-checks.md).
 
@@ -8,4 +8,6 @@ In the case one packet in ten does so, for 20 s, and appends on healthy mounts t
 **Cause.** The mounts keep joining again, so the steward has its quorum and goes on renewing the head, and nobody replaces it. It blames each mount that is late with a join or a lease, and suspends them in turn.
 One mount in the run resumed 15.2 s after it had asked to, and 13 s after the fault. It had probably missed both its welcome and the reset, and so [waited out `WELCOME_DEADLINE`](lost-welcome-holds-a-mount-up.md).
 
-**Test.** `resetting-steward-holds-up-the-rest`, which is expected to fail.
+**Fix.** Such a steward is [unfit](../fitness.md), and hands over.
+
+**Test.** `resetting-steward-holds-up-the-rest`.

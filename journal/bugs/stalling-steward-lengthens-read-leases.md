@@ -11,10 +11,9 @@ when the steward stalled for good, the other mount waited for 4.9 s.
 
 **Cost.** A mount that is paused for over 1.6 s during every swap serves nothing until it runs for long enough to finish one.
 
-**Still open.** A steward whose own route to the store is slow cannot tell that from a slow store. A mount that is in use replaces it, but an idle one does not notice. If the steward then fails,
-that mount waits for up to 10 s (9.2 s was measured). Waking the idle mounts would have each of them read the head of a store that may already be overloaded.
+**Fix for a slow route.** A steward whose own route to the store was slow took that for a slow store too, and an idle mount then waited 9.2 s. It now [asks one other mount](../fitness.md#a-slow-route).
 
-**Test.** `a_steward_that_keeps_stalling_does_not_take_the_store_for_slow`, and `a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer`, which is expected to fail.
+**Test.** `a_steward_that_keeps_stalling_does_not_take_the_store_for_slow`, and `a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer`.
 
 **Attacked.** At first no swap that spanned a pause counted. With a store that was truly slow and a steward that paused for 0.8 s every second or two, the read leases then never grew, and another mount's calls failed
 in 17 of 40 runs. Hence the exception (`a_slow_store_serves_a_steward_that_is_paused_now_and_then`).

@@ -32,8 +32,8 @@ use crate::MountError;
 use crate::head::Versioned;
 use crate::message::Whereabouts;
 use crate::timing::{
-    COMPLAINT, EXCHANGE, GRACE, HEARTBEAT, LEASE, LINGER, PATIENCE, READ_LEASE, READ_LEASE_MAX,
-    RENEWAL, SLOW_REQUEST, TRIP, WELCOME_DEADLINE, drift_over,
+    COMPLAINT, EXCHANGE, GRACE, HEARTBEAT, HOST_GRACE, LEASE, LINGER, PATIENCE, READ_LEASE,
+    READ_LEASE_MAX, RENEWAL, SLOW_REQUEST, TRIP, WELCOME_DEADLINE, drift_over,
 };
 
 /// One mount's part in choosing a steward.
@@ -52,12 +52,14 @@ pub(crate) struct Election {
     read_took: Duration,
     read_at: Moment,
     next_read_at: Moment,
-    /// A mount that has been steward no longer takes a closed port for a crash. Otherwise two
-    /// newcomers that a firewall keeps apart would depose each other without end.
+    /// A mount that has been steward no longer hastens to replace one that seems to have crashed. Otherwise two
+    /// newcomers that each take the other for dead would depose each other without end.
     has_held_office: bool,
-    /// After a term that ended almost at once, this mount lets the others take over first until
-    /// this time.
+    /// After a term that ended almost at once, or for which it was unfit, this mount lets the others take over
+    /// first until this time.
     reluctant_until: Moment,
+    /// A claim before this time relieves a steward that has said that it is unfit.
+    relieves_until: Moment,
     /// How many links in a row have fallen silent after their welcome. If that keeps happening, this
     /// mount is probably stuck itself, and would depose each healthy steward in turn.
     silent_links: u32,
@@ -106,6 +108,8 @@ pub(crate) struct Facts {
     /// Whether this mount would be slow to read and seal lanes. A quick swap of the head does not
     /// show that, since the lanes may be in another bucket.
     pub(crate) is_log_swamped: bool,
+    /// Whether the steward's messages are arriving, and the mount is not taking them in.
+    pub(crate) is_stuck: bool,
     pub(crate) in_use_since: Option<Moment>,
     /// When the steward last said anything, if it has been welcomed on its present link.
     pub(crate) heard_at: Option<Moment>,
@@ -136,7 +140,11 @@ pub(crate) enum Event {
     Connected,
     LinkEnded {
         was_refused: bool,
+        /// As in [`tarn_host::Network::has_died`], of the steward.
+        has_died: bool,
     },
+    /// The steward, which may be this mount's own, wants to be relieved (`steward/fitness.rs`).
+    StewardIsUnfit,
     TermEnded(Epoch),
     Failed(MountError),
     /// The mount has been suspended or has lost its id, and with that any link and any office.
@@ -204,6 +212,8 @@ pub(crate) struct Claim {
     /// Whether the claimant was welcomed by the steward that it replaces. If not, that steward may have
     /// stood aside during its recovery, in vain.
     pub(crate) is_first_successor: bool,
+    /// The steward that it replaces, if that had found itself unfit.
+    pub(crate) relieved: Option<WriterId>,
     /// The claimant's id. A newcomer lists itself in the same swap, unless every seat is taken.
     pub(crate) writer: Option<WriterId>,
     /// If the volume has just been paused: every file that it had then is older than this writer.
@@ -215,7 +225,7 @@ pub(crate) struct Claim {
 pub(crate) enum Succession {
     /// The last steward stepped down.
     Vacancy,
-    /// A newcomer on the same machine found its port closed, so other closed ports are taken for dead mounts too.
+    /// A newcomer on the same machine found that its process had ended, so mounts with closed ports are sealed at once.
     Crash,
     /// The last steward, which was this writer, stopped renewing the head.
     Silence(WriterId),
@@ -225,6 +235,13 @@ pub(crate) enum Succession {
     /// A newcomer found that the head had stood for longer than a lease. The listed mounts may be alive
     /// all the same, since the head also stands while the store is down.
     Abandonment,
+}
+
+impl Succession {
+    /// Whether a mount that was starting replaced a steward that none of the listed mounts had.
+    pub(crate) fn is_by_a_newcomer(self) -> bool {
+        matches!(self, Self::Crash | Self::Desertion | Self::Abandonment)
+    }
 }
 
 impl Election {
@@ -241,6 +258,7 @@ impl Election {
             next_read_at: now,
             has_held_office: false,
             reluctant_until: Moment::default(),
+            relieves_until: Moment::default(),
             silent_links: 0,
             failed_handovers: 0,
             actions: VecDeque::new(),
@@ -284,11 +302,21 @@ impl Election {
                     self.dial(facts.now, steward);
                 }
             }
-            Event::Named(current) => self.claim(facts, current, facts.now, Succession::Vacancy),
+            Event::Named(current) => {
+                let heard = facts.revision.filter(|it| it.0 == current.head.revision);
+                let seen = heard.map_or(facts.now, |(_, heard_at)| heard_at);
+                self.claim(facts, current, seen, Succession::Vacancy)
+            }
             Event::Connected => {
                 self.watch().into_iter().for_each(|it| it.note_connection(facts.now))
             }
-            Event::LinkEnded { was_refused } => self.handle_link_end(facts, was_refused),
+            Event::LinkEnded { was_refused, has_died } => {
+                self.handle_link_end(facts, was_refused, has_died)
+            }
+            Event::StewardIsUnfit => match self.phase {
+                Phase::InOffice { .. } => self.reluctant_until = facts.now + LEASE,
+                _ => self.relieves_until = facts.now + LEASE / 2,
+            },
             Event::TermEnded(ended) => {
                 if matches!(self.phase, Phase::InOffice { epoch, .. } if epoch == ended) {
                     self.leave_office(facts.now);
@@ -343,8 +371,10 @@ impl Election {
         let Phase::Watching(watch) = &self.phase else { return };
         let Some(current) = watch.current().cloned() else { return };
         let (now, head) = (facts.now, &current.head);
-        let is_reluctant =
-            now < self.reluctant_until || self.silent_links >= 2 || facts.is_log_swamped;
+        let is_reluctant = now < self.reluctant_until
+            || self.silent_links >= 2
+            || facts.is_log_swamped
+            || facts.is_stuck;
         let reluctance = if is_reluctant { READ_LEASE } else { Duration::ZERO };
         // The steward's swaps may be as slow as this mount's reads.
         let slowness = if self.read_took < SLOW_REQUEST { Duration::ZERO } else { self.read_took };
@@ -373,7 +403,7 @@ impl Election {
         }
     }
 
-    fn handle_link_end(&mut self, facts: &Facts, was_refused: bool) {
+    fn handle_link_end(&mut self, facts: &Facts, was_refused: bool, has_died: bool) {
         let Some(ended) = self.link.take() else { return };
         // A steward cannot do without its own mount's link.
         self.leave_office(facts.now);
@@ -382,11 +412,10 @@ impl Election {
             return self.next_read_at = self.read_at + TRIP;
         }
         self.next_read_at = self.next_read_at.min(self.read_at + EXCHANGE);
-        // Another machine's refusal may come from a firewall. One from this machine's own address is
-        // taken for a crash, by a newcomer that programs are waiting for. For a running mount haste
-        // would gain little, since writes must wait out the old read leases anyway.
+        // Only a newcomer that programs are waiting for replaces a dead steward at once. For a running
+        // mount haste would gain little, since writes must wait out the old read leases anyway.
         if let Phase::Watching(watch) = &self.phase
-            && machine_of(&ended.steward.address) == machine_of(&self.address)
+            && has_died
             && facts.is_mounting
             && !facts.is_errand
             && self.may_store
@@ -415,7 +444,8 @@ impl Election {
         let read_lease = told.map_or(READ_LEASE_MAX, |(_, longest)| longest);
         // The new head says the same, in case this mount is replaced before those read leases end.
         let read_lease = read_lease.max(head.long_read_lease());
-        let replaces_itself = head.steward.as_ref().is_some_and(|it| Some(it.writer) == writer);
+        let predecessor = head.steward.as_ref().map(|steward| steward.writer);
+        let replaces_itself = predecessor.is_some() && predecessor == writer;
         let undoes_handover = facts.is_leaving && replaces_itself;
         head.epoch.0 += 1;
         head.steward =
@@ -427,6 +457,7 @@ impl Election {
             silent_since: watch.began().min(facts.answered_at + HEARTBEAT),
             failed_handovers: if undoes_handover { self.failed_handovers + 1 } else { 0 },
             is_first_successor: told.is_some(),
+            relieved: predecessor.filter(|_| facts.now < self.relieves_until),
             writer,
             first_new_writer,
         };
@@ -475,6 +506,9 @@ impl Election {
 
     fn should_dial(&self, facts: &Facts, steward: &Whereabouts) -> bool {
         let is_stuck = |link: &Link| match facts.heard_at {
+            // A new link would excuse a stuck mount from all that it has been asked, so that each of many
+            // would hold the others up in its turn.
+            Some(heard_at) if facts.is_stuck => facts.now - heard_at > HOST_GRACE,
             Some(heard_at) => facts.now - heard_at > PATIENCE,
             None => facts.now - link.began > WELCOME_DEADLINE,
         };
@@ -492,11 +526,6 @@ impl Election {
         self.next_read_at = now + RENEWAL;
         self.actions.push_back(Action::Fail(error));
     }
-}
-
-/// An address without its port.
-fn machine_of(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(machine, _)| machine)
 }
 
 /// What to do if `head` shows that the lane of the writer with `identity` has ended.

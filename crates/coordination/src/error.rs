@@ -1,6 +1,6 @@
 //! What can go wrong, in the terms that callers act on.
 
-use tarn_format::HeadError;
+use tarn_format::{HeadError, Seat};
 use tarn_store::StoreError;
 use tarn_upkeep::LostAncestor;
 
@@ -31,6 +31,9 @@ pub enum MountError {
     /// A steward is renewing the head, but does not answer us.
     #[error("the mount that coordinates this volume is alive, but cannot be reached at {0}")]
     StewardUnreachable(String),
+    /// Every seat is taken by a mount that is at work.
+    #[error("it has {} mounts already, which is the limit", Seat::COUNT)]
+    Full,
     /// The volume is mounted by a build that this one cannot talk to.
     #[error("another mount speaks version {theirs} of the protocol, and this one version {ours}")]
     OtherProtocol {

@@ -33,6 +33,8 @@ pub(crate) const TRIP: Duration = Duration::from_millis(50);
 
 /// A message that has taken this long is late. Work that is due is done within it.
 pub(crate) const MOMENT: Duration = scaled(TRIP, 2, 1);
+/// A heartbeat that has taken this much longer than the last was lost at first: TCP sends again after 200 ms.
+pub(crate) const LATENESS: Duration = scaled(TRIP, 3, 1);
 /// Time for a request to the store, however unlucky, and for acting on its answer.
 pub(crate) const EXCHANGE: Duration = scaled(TRIP, 6, 1);
 /// A delay of up to this much says nothing about a process or a network.

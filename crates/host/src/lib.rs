@@ -17,7 +17,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 
 pub use moment::Moment;
-pub use network::{Channel, DialError, Link, Network, Secret};
+pub use network::{Channel, DialError, Link, Network, Secret, machine_of};
 pub use task::Task;
 #[cfg(feature = "testing")]
 pub use testing::TokioHost;

@@ -69,6 +69,17 @@ pub trait Network: Send + Sync + 'static {
         self.dial(address, Channel::Control).await.map(drop)
     }
 
+    /// Whether the peer at `address` ran on this machine, and its process has ended. A refusal cannot show
+    /// that, since a firewall or a wrong address refuses too.
+    fn has_died(&self, _address: &str) -> bool {
+        false
+    }
+
     /// Waits for the next peer that dials `channel`. Cancelling it loses no connection.
     async fn accept(&self, channel: Channel) -> Link;
+}
+
+/// An address without its port.
+pub fn machine_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(machine, _)| machine)
 }

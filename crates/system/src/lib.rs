@@ -6,6 +6,7 @@ mod host;
 mod identity;
 mod listener;
 mod network;
+mod presence;
 
 pub use host::SystemHost;
 pub use network::TlsNetwork;

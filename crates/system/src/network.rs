@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 
 use async_trait::async_trait;
 use rustls::InvalidMessage::InvalidContentType;
-use tarn_host::{Channel, DialError, Link, Network, Secret};
+use tarn_host::{Channel, DialError, Link, Network, Secret, machine_of};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
 
 use crate::identity::{Identity, protocol, server_name};
+use crate::presence::Presence;
 use crate::{address, framing, listener};
 
 /// A mount's endpoint: TCP, with TLS that only holders of the volume's secret can complete.
@@ -22,6 +23,7 @@ pub struct TlsNetwork {
     control: Mutex<UnboundedReceiver<Link>>,
     bulk: Mutex<UnboundedReceiver<Link>>,
     listening: AbortHandle,
+    _presence: Presence,
 }
 
 impl TlsNetwork {
@@ -42,6 +44,7 @@ impl TlsNetwork {
         let socket = TcpListener::bind(listen.unwrap_or(address::all_interfaces(host))).await?;
         let advertised = advertise.unwrap_or_else(|| host.to_string());
         let address = address::with_port(&advertised, socket.local_addr()?.port());
+        let _presence = Presence::announce(&volume, &address)?;
 
         let (identity, trusted) = watch::channel(None);
         let ((to_control, control), (to_bulk, bulk)) = (unbounded_channel(), unbounded_channel());
@@ -51,7 +54,8 @@ impl TlsNetwork {
             listener::listen(socket, acceptor, [to_control, to_bulk]).await;
         });
         let (control, bulk) = (Mutex::new(control), Mutex::new(bulk));
-        Ok(Self { volume, address, identity, control, bulk, listening: listening.abort_handle() })
+        let listening = listening.abort_handle();
+        Ok(Self { volume, address, identity, control, bulk, listening, _presence })
     }
 
     async fn connect(&self, address: &str, channel: Channel) -> io::Result<Link> {
@@ -118,6 +122,11 @@ impl Network for TlsNetwork {
 
     async fn knock(&self, address: &str) -> Result<(), DialError> {
         open_socket(address).await.map(drop).map_err(dial_error)
+    }
+
+    fn has_died(&self, address: &str) -> bool {
+        machine_of(address) == machine_of(&self.address)
+            && Presence::is_missing(&self.volume, address)
     }
 
     async fn accept(&self, channel: Channel) -> Link {

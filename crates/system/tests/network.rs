@@ -91,6 +91,22 @@ async fn only_proof_of_absence_is_a_refusal() {
 }
 
 #[tokio::test]
+async fn a_refusal_from_a_wrong_address_is_no_death_but_the_end_of_its_endpoint_is() {
+    // The port stays taken, so that nothing else can listen there.
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let wrong = closed.local_addr().unwrap().to_string();
+    let bind = |advertise| TlsNetwork::bind("v".into(), "127.0.0.1:0".parse().ok(), advertise, "");
+    let (peer, observer) = (bind(Some(wrong.clone())).await.unwrap(), bind(None).await.unwrap());
+    assert_eq!(observer.knock(&wrong).await, Err(DialError::Refused));
+    assert!(!observer.has_died(&wrong));
+    assert!(bind(Some(wrong.clone())).await.is_err());
+    drop(peer);
+    assert!(observer.has_died(&wrong));
+    assert!(!observer.has_died("elsewhere:1"));
+}
+
+#[tokio::test]
 async fn idle_strangers_are_pushed_out_by_a_peer() {
     let (left, right) = (endpoint(1).await, endpoint(1).await);
     let mut strangers = Vec::new();

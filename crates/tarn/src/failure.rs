@@ -115,6 +115,7 @@ impl From<MountError> for Failure {
             MountError::StewardUnreachable(_) => {
                 "Mounts must reach each other. Check the firewall, and their --listen and --advertise."
             }
+            MountError::Full => "`tarn status` lists them. Unmount one first.",
             MountError::Stuck(_) => "`tarn status` lists its mounts, and `tarn fsck` shows whether it is damaged.",
         })
     }

@@ -99,17 +99,25 @@ impl Upkeep {
         Self { reader, destination, pins, unreadable: Arc::default() }
     }
 
-    /// Deletes `garbage` that the committed `head` lists, except for what a fork still needs. A
-    /// later compaction finds that again.
-    pub async fn delete(&self, head: &Head, garbage: Vec<ObjectId>) -> Result<(), UpkeepError> {
+    /// Deletes `garbage` that the committed `head` lists, except for what a fork still needs, which it
+    /// returns. A later compaction of this steward's finds that again.
+    pub async fn delete(
+        &self,
+        head: &Head,
+        mut garbage: Vec<ObjectId>,
+    ) -> Result<Vec<ObjectId>, UpkeepError> {
         let unpinned = self.pins.unpinned(head, garbage.clone()).await?;
-        if unpinned.len() < garbage.len() {
-            let unpinned = BTreeSet::from_iter(&unpinned);
-            let spared = garbage.iter().filter(|object| !unpinned.contains(object));
-            self.destination.abandoned.lock().extend(spared);
-        }
         let keys: Vec<_> = unpinned.iter().map(ObjectId::to_string).collect();
-        Ok(self.destination.store.delete(&keys).await?)
+        let unpinned = BTreeSet::from_iter(unpinned);
+        garbage.retain(|object| !unpinned.contains(object));
+        self.destination.abandoned.lock().extend(&garbage);
+        self.destination.store.delete(&keys).await?;
+        Ok(garbage)
+    }
+
+    /// How many times over enough has changed to pay for a compaction, once `crashed` more lanes have been sealed.
+    pub fn arrears(manifest: &Manifest, crashed: u64) -> u64 {
+        policy::arrears(manifest, crashed)
     }
 
     /// Whether enough has changed to pay for a compaction.

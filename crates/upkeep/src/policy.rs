@@ -38,6 +38,8 @@ const CHUNK_COST_BYTES: u64 = 4 << 10;
 const FREED_BYTES_MIN: u64 = 8 << 20;
 const NEW_PACKS_MIN: u64 = 64;
 const UPPER_RUNS_BYTES_MIN: u64 = 512 << 10;
+/// Nobody knows how much a mount that crashed has leaked. This many count as much as any of those thresholds.
+const SEALED_LANES_MAX: u64 = 32;
 
 /// How many of `runs` stay as they are when changes of `raw_bytes` are checkpointed in.
 ///
@@ -59,18 +61,23 @@ pub(crate) fn runs_to_keep(runs: &[Run], frozen_runs: usize, raw_bytes: u64) -> 
     kept
 }
 
+pub(crate) fn compaction_is_due(manifest: &Manifest) -> bool {
+    arrears(manifest, 0) > 0
+        || manifest.totals.sealed_lanes > 0
+        || manifest.totals.postponed_packs > 0
+}
+
 /// A compaction costs as much as the index is large, so each threshold grows with the volume.
-pub(crate) fn compaction_is_due(Manifest { runs, totals, .. }: &Manifest) -> bool {
+pub(crate) fn arrears(Manifest { runs, totals, .. }: &Manifest, crashed: u64) -> u64 {
     let mut sizes = levels(runs).map(|level| level.iter().map(stored_bytes).sum::<u64>());
     let (base_bytes, upper_bytes) = (sizes.next().unwrap_or(0), sizes.sum::<u64>());
     let packs_expected = totals.inodes / 1000 + totals.stored_bytes / PACK_BYTES / 4;
     // A compaction leaves at most 1.5 times the live bytes. A sixth of that is a further 0.3 or so.
-    totals.freed_bytes >= FREED_BYTES_MIN.max(totals.stored_bytes / 6)
-        || totals.new_packs >= NEW_PACKS_MIN + packs_expected
-        || upper_bytes >= UPPER_RUNS_BYTES_MIN.max(base_bytes / 2)
-        || levels(runs).count() > LEVELS_MAX
-        || totals.sealed_lanes > 0
-        || totals.postponed_packs > 0
+    (totals.freed_bytes / FREED_BYTES_MIN.max(totals.stored_bytes / 6))
+        .max(totals.new_packs / (NEW_PACKS_MIN + packs_expected))
+        .max(upper_bytes / UPPER_RUNS_BYTES_MIN.max(base_bytes / 2))
+        .max((levels(runs).count() / (LEVELS_MAX + 1)) as u64)
+        .max((totals.sealed_lanes + crashed) / SEALED_LANES_MAX)
 }
 
 /// What is live in one pack.

@@ -15,7 +15,7 @@ pub fn messages(seed: u64) -> impl Iterator<Item = Vec<u8>> {
     let mut random = Rng::with_seed(seed);
     iter::repeat_with(move || {
         // Long structures decode only if few of their numbers are wild.
-        let (mut numbers, wildness) = (vec![random.u64(..32)], random.u8(1..100));
+        let (mut numbers, wildness) = (vec![random.u64(..40)], random.u8(1..100));
         for _ in 0..random.usize(..NUMBERS_MAX) {
             let is_wild = random.u8(..) < wildness;
             numbers.push(if is_wild { wild(&mut random) } else { random.u64(..3) / 2 });

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 24] = [
+const COUNTED: [&str; 26] = [
+    "links keep stalling or breaking",
+    "answers another mount sooner",
     "as a ReadOnlyMount",
     "the volume is paused",
     "will read the lanes",

@@ -3,11 +3,13 @@
 mod absences;
 mod commits;
 mod fast_log;
+mod fitness;
 mod forks;
 mod handovers;
 mod holders;
 mod joins;
 mod limits;
+mod neglect;
 mod newcomers;
 mod operations;
 mod orphans;

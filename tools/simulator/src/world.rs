@@ -89,7 +89,7 @@ impl World {
     }
 
     /// Starts a process, at a new address unless one is given. The new ones differ only in their ports, so
-    /// that a newcomer takes a refusal for a crash, which is the riskier way to take over.
+    /// that a newcomer replaces a dead steward at once, which is the riskier way to take over.
     pub(crate) fn add_node(&self, role: Role, address: Option<String>) -> Arc<Node> {
         let mut nodes = self.nodes.lock();
         let id = nodes.len() + 1;

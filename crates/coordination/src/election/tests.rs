@@ -155,7 +155,7 @@ fn a_command_lets_the_steward_renew_a_head_that_an_outage_has_made_old() {
         let answer =
             Answer::Head { current: current.clone(), age: Some(2 * LEASE), identity: None };
         election.handle(&facts, Event::Answered { answer, pause: Duration::ZERO });
-        election.handle(&facts, Event::LinkEnded { was_refused: true });
+        election.handle(&facts, Event::LinkEnded { was_refused: true, has_died: true });
         let mut actions = std::iter::from_fn(|| election.poll_action());
         assert_eq!(actions.any(|action| matches!(action, Action::Claim { .. })), claims);
     }

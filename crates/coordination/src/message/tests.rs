@@ -13,7 +13,7 @@ use super::{Greeting, Message, PROTOCOL_VERSION, ToMount, ToSteward, split};
 
 fn fuzz<M: Message + Debug>() {
     let mut variants = BTreeSet::new();
-    for bytes in tarn_nonsense::messages(1).take(200_000) {
+    for bytes in tarn_nonsense::messages(1).take(250_000) {
         let Some(message) = M::decode(&bytes) else { continue };
         // A few bytes must not be able to claim a great deal of memory.
         let encoded = message.encode();
@@ -34,7 +34,7 @@ fn any_bytes_are_refused_or_are_a_message() {
 
 /// The longest message of each kind, of many at random.
 fn specimens<M: Message>() -> Vec<Vec<u8>> {
-    let messages = tarn_nonsense::messages(1).take(200_000).filter_map(|bytes| M::decode(&bytes));
+    let messages = tarn_nonsense::messages(1).take(250_000).filter_map(|bytes| M::decode(&bytes));
     let mut encoded: Vec<_> = messages.map(|message| message.encode().to_vec()).collect();
     encoded.sort_by_key(|bytes| (bytes[0], Reverse(bytes.len())));
     encoded.dedup_by_key(|bytes| bytes[0]);

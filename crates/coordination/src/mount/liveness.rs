@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use tarn_host::Moment;
+use tokio::time::timeout;
 
 use crate::election::Facts;
-use crate::message::{Heartbeat, Sender, ToSteward};
+use crate::message::{Heartbeat, Inbox, Receiver, Sender, ToMount, ToSteward};
 use crate::timing::{
     EXCHANGE, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE, LINGER, MOMENT,
     OPERATION_DEADLINE, PATIENCE, READ_LEASE, RESPITE,
@@ -47,6 +48,24 @@ struct Contact {
     heard_at: Moment,
     /// When the first heartbeat after `heard_at` was sent.
     unanswered_since: Option<Moment>,
+    inbox: Inbox,
+    /// Since when a message has been seen to wait there, with none taken in.
+    unread_since: Option<Moment>,
+    has_said_stuck: bool,
+}
+
+/// The steward's next message. A mount that is still `unwelcomed` shows meanwhile that it is waiting.
+pub(super) async fn next_message(
+    receiver: &mut Receiver,
+    unwelcomed: Option<&Sender>,
+) -> Option<ToMount> {
+    let Some(sender) = unwelcomed else { return receiver.next().await };
+    loop {
+        match timeout(HEARTBEAT, receiver.next()).await {
+            Ok(message) => return message,
+            Err(_) => sender.send(&ToSteward::AwaitingWelcome),
+        }
+    }
 }
 
 impl Liveness {
@@ -115,7 +134,16 @@ impl Liveness {
             answered_for,
             heard_at: now,
             unanswered_since: None,
+            inbox: Inbox::default(),
+            unread_since: None,
+            has_said_stuck: false,
         });
+    }
+
+    pub(super) fn watch_inbox(&mut self, inbox: Inbox) {
+        if let Some(contact) = &mut self.contact {
+            contact.inbox = inbox;
+        }
     }
 
     pub(super) fn disconnect(&mut self) {
@@ -125,7 +153,7 @@ impl Liveness {
     /// The steward has said something.
     pub(super) fn note_heard(&mut self, now: Moment) {
         if let Some(contact) = &mut self.contact {
-            (contact.heard_at, contact.unanswered_since) = (now, None);
+            (contact.heard_at, contact.unanswered_since, contact.unread_since) = (now, None, None);
         }
     }
 
@@ -177,12 +205,21 @@ impl Liveness {
         if let Some(contact) = &mut self.contact {
             contact.heartbeat = heartbeat;
             contact.unanswered_since.get_or_insert(now);
-            contact.sender.send(&ToSteward::Heartbeat(heartbeat));
+            contact.has_said_stuck = contact.is_stuck(now);
+            contact.sender.send(&match contact.has_said_stuck {
+                true => ToSteward::Stuck,
+                false => ToSteward::Heartbeat(heartbeat),
+            });
         }
     }
 
     /// Sends a heartbeat if one is due, and returns when to be called again.
     pub(super) fn beat_if_due(&mut self, now: Moment) -> Option<Moment> {
+        let contact = self.contact.as_mut()?;
+        if !contact.inbox.is_empty() {
+            contact.unread_since.get_or_insert(now);
+        }
+        let has_stuck_or_unstuck = contact.has_said_stuck != contact.is_stuck(now);
         let (next, interval) = (self.heartbeat(now), self.interval(now));
         let Contact { heartbeat: last, heard_at, unanswered_since, .. } = *self.contact.as_ref()?;
         // A steward that nobody hears must learn of that before it renews the head again.
@@ -190,7 +227,7 @@ impl Liveness {
         // A mount that is waiting for something finds out at once whether its steward is there.
         let is_uneasy =
             self.operations_waiting > 0 && now - heard_at >= MOMENT && unanswered_since.is_none();
-        if has_news || is_uneasy || now >= Moment(last.sent) + interval {
+        if has_news || has_stuck_or_unstuck || is_uneasy || now >= Moment(last.sent) + interval {
             self.beat(now);
         }
         let contact = self.contact.as_ref()?;
@@ -267,6 +304,7 @@ impl Liveness {
             revision: self.revision,
             is_mounting: self.is_mounting(),
             is_leaving: self.is_leaving,
+            is_stuck: self.contact.as_ref().is_some_and(|contact| contact.is_stuck(now)),
             in_use_since: self.is_in_use(now).then_some(self.in_use_since),
             heard_at: self.contact.as_ref().map(|contact| contact.heard_at),
             answered_at: self.answered_at,
@@ -286,6 +324,11 @@ impl Contact {
     /// which puts off its own replacement.
     fn hears_steward(&self, now: Moment) -> bool {
         let patience = if self.heartbeat.in_use { EXCHANGE } else { HICCUP };
-        self.unanswered_since.is_none_or(|since| now - since < patience)
+        self.unanswered_since.is_none_or(|since| now - since < patience) || !self.inbox.is_empty()
+    }
+
+    /// Whether the silence is this mount's own fault.
+    fn is_stuck(&self, now: Moment) -> bool {
+        self.unread_since.is_some_and(|since| now - since >= HICCUP)
     }
 }

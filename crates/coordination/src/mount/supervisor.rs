@@ -10,6 +10,7 @@ use tarn_host::{Channel, DialError, Link, Moment, Task};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use super::log_probe::LogProbe;
 use super::polling;
 use super::shared::{Shared, Signal};
 use crate::MountError;
@@ -28,6 +29,7 @@ struct Supervisor {
     request: Option<BoxFuture<'static, Answer>>,
     link: Option<(u64, Task)>,
     steward: Option<StewardHandle>,
+    log_probe: LogProbe,
     /// Mounts that have come to join a steward that may be about to start here.
     early: Vec<(Moment, Applicant)>,
 }
@@ -40,8 +42,8 @@ pub(super) async fn supervise(
 ) {
     let (setup, host) = (&shared.setup, shared.setup.host.clone());
     let election = Election::new(setup.network.address(), setup.may_store, host.now());
-    let (request, link, steward, early) = Default::default();
-    let mut supervisor = Supervisor { shared, election, request, link, steward, early };
+    let (request, link, steward, log_probe, early) = Default::default();
+    let mut supervisor = Supervisor { shared, election, request, link, steward, log_probe, early };
     supervisor.answered(Answer::Head { current: Box::new(first.0), age: first.1, identity: None });
     loop {
         supervisor.handle(Event::Tick);
@@ -103,7 +105,8 @@ impl Supervisor {
             epoch: state.epoch,
             read_lease_max: state.read_lease_max,
             is_cut_off_from_log: self.shared.setup.store.is_cut_off_from_log(),
-            is_log_swamped: self.shared.setup.store.is_log_swamped(),
+            is_log_swamped: self.shared.setup.store.is_log_swamped()
+                || self.log_probe.is_slow(state.now),
             is_errand: self.shared.setup.is_errand,
             is_served: state.is_served(),
             ..self.shared.liveness.lock().facts(state.now)
@@ -124,6 +127,9 @@ impl Supervisor {
         };
         match action {
             Action::ReadHead { patience } => {
+                if !facts.is_mounting {
+                    self.log_probe.renew(&setup);
+                }
                 let read = async move { found(head::read(&setup, precedence, patience).await) };
                 self.request = Some(read.boxed());
             }
@@ -167,7 +173,7 @@ impl Supervisor {
     }
 
     fn dial(&mut self, Whereabouts { epoch, address }: Whereabouts) {
-        self.start_link(epoch, async move |shared, link_number| {
+        self.start_link(epoch, address.clone(), async move |shared, link_number| {
             let dialled =
                 timeout(READ_LEASE, shared.setup.network.dial(&address, Channel::Control));
             let link =
@@ -206,7 +212,7 @@ impl Supervisor {
             .drain(..)
             .for_each(|(_, applicant)| steward.tell(steward::Event::Applied(applicant)));
         self.steward = Some(steward);
-        self.start_link(epoch, async move |shared, link_number| {
+        self.start_link(epoch, shared.setup.network.address(), async move |shared, link_number| {
             let (ours, theirs) = Link::pair();
             let Some((join, joining)) = shared.prepare_join(link_number, true, claim.writer).await
             else {
@@ -221,9 +227,13 @@ impl Supervisor {
         });
     }
 
-    /// Gives up any link, and runs `attend` as the new one, to the steward of `epoch`.
-    fn start_link<F>(&mut self, epoch: Epoch, attend: impl FnOnce(Arc<Shared>, u64) -> F)
-    where
+    /// Gives up any link, and runs `attend` as the new one, to the steward of `epoch` at `address`.
+    fn start_link<F>(
+        &mut self,
+        epoch: Epoch,
+        address: String,
+        attend: impl FnOnce(Arc<Shared>, u64) -> F,
+    ) where
         F: Future<Output = Result<(), DialError>> + Send + 'static,
     {
         let shared = self.shared.clone();
@@ -235,7 +245,8 @@ impl Supervisor {
         let attending = attend(shared.clone(), number);
         let task = Task::spawn(&self.shared.setup.host, async move {
             let was_refused = attending.await == Err(DialError::Refused);
-            shared.signal(Signal::Link(number, Event::LinkEnded { was_refused }));
+            let has_died = was_refused && shared.setup.network.has_died(&address);
+            shared.signal(Signal::Link(number, Event::LinkEnded { was_refused, has_died }));
         });
         self.link = Some((number, task));
     }

@@ -5,7 +5,7 @@ use tarn_host::Link;
 
 use super::job::{Applicant, Job};
 use super::outgoing::Outgoing;
-use super::peer::{Peer, PeerLink, Standing};
+use super::peer::{Demand, Peer, PeerLink, Standing};
 use super::{End, Steward};
 use crate::election::enrol;
 use crate::message::{Join, Message, ToMount, Watermark, Welcome};
@@ -32,6 +32,7 @@ impl Steward {
         }
         self.hear_witness(&mut applicant.join);
         let peer = writer.and_then(|writer| self.peers.get(writer));
+        peer.inspect(|peer| self.fitness.note_new_link(self.now, peer));
         match writer {
             _ if self.is_closing_volume() => self.lobby.push_back(applicant),
             None => self.lobby.push_back(applicant),
@@ -58,6 +59,7 @@ impl Steward {
             let taken = self.peers.iter().map(|peer| peer.record.seat);
             let Some(member) = enrol(self.next_writer, applicant.join.address.clone(), taken)
             else {
+                self.turn_newcomers_away();
                 break;
             };
             let writer = member.writer;
@@ -71,6 +73,18 @@ impl Steward {
             self.attach(writer, applicant)?;
         }
         Ok(())
+    }
+
+    /// Refuses those who wait for a seat, unless one may be about to come free.
+    fn turn_newcomers_away(&mut self) {
+        let is_staying = |peer: &Peer| {
+            matches!(peer.standing, Standing::Joined | Standing::Present)
+                && !peer.is_silent(self.now)
+        };
+        if self.retirement.is_none() && self.peers.iter().all(is_staying) {
+            self.turned_away_at = Some(self.now);
+            self.lobby.drain(..).for_each(|applicant| applicant.sender.send(&ToMount::Full));
+        }
     }
 
     pub(super) fn attach(
@@ -171,6 +185,7 @@ impl Steward {
         self.broadcast_roster();
         self.peers[writer].standing = Standing::Present;
         self.peers[writer].heard_at = self.now;
+        self.peers[writer].demands.remove(&Demand::SignOfLife);
         self.table.forget_recalls(self.peers[writer].record.seat);
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
         reports.into_iter().for_each(|report| self.peers[writer].defer(report));
@@ -182,6 +197,9 @@ impl Steward {
             for outgoing in self.peers.iter_mut().filter_map(|peer| peer.outgoing()) {
                 outgoing.flush();
             }
+        }
+        if self.fitness.is_unfit() {
+            self.peers[writer].send(&ToMount::Unfit);
         }
         if self.handover.has_successor() {
             self.peers[writer].send(&ToMount::HandingOver);

@@ -13,10 +13,13 @@ impl Steward {
     pub(super) fn wants_authority(&self) -> bool {
         self.recovery.is_some()
             || self.retirement.is_some()
+            || !self.lobby.is_empty()
+            || self.turned_away_at.is_some_and(|at| self.now - at < timing::LINGER)
             || self.peers.iter().any(|peer| {
                 peer.is_in_use()
                     || peer.standing == Standing::Joined
                     || peer.is_silent(self.now)
+                    || peer.is_stuck
                     || !peer.demands.is_empty()
                     || peer.is_out_of_touch()
             })
@@ -26,7 +29,7 @@ impl Steward {
         let interval = if self.wants_authority() { timing::RENEWAL } else { timing::IDLE_RENEWAL };
         if self.renewal.is_due(self.now, interval) && !self.is_closing_volume() && self.has_quorum()
         {
-            self.renewal.swap(self.next_head(), &mut self.actions);
+            self.renewal.swap(self.now, self.next_head(), &mut self.actions);
         }
     }
 
@@ -101,6 +104,7 @@ impl Steward {
             is_recovering: self.recovery.is_some(),
             is_first_successor: self.recovery.as_ref().is_some_and(|it| it.is_first_successor),
             holds_others_up: self.holds_others_up(),
+            has_bad_links: self.fitness.has_bad_links(),
         }
     }
 

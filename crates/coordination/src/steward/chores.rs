@@ -8,6 +8,7 @@ mod collection;
 mod compaction;
 mod context;
 mod garbage;
+mod neglect;
 mod requests;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ use self::collection::{Collections, Pass};
 use self::compaction::{Compaction, must_spare_orphans};
 pub(super) use self::context::Context;
 use self::garbage::{GarbageList, slots_except};
+use self::neglect::Neglect;
 use self::requests::Requests;
 use super::job::{Action, Finished};
 use super::ledger::Ledger;
@@ -28,6 +30,7 @@ use super::offers::Offers;
 use super::peer::Standing;
 use super::peers::Peers;
 use super::renewal::Renewal;
+use crate::election::Claim;
 use crate::lane::slots_beyond_seal;
 use crate::message::{Message, Testimony, ToMount, Watermark};
 use crate::timing;
@@ -43,6 +46,7 @@ pub(super) struct Chores {
     checked_at: Moment,
     checkpointing: Checkpointing,
     pub(super) compaction: Compaction,
+    neglect: Option<Neglect>,
     pub(super) collections: Collections,
     pub(super) requests: Requests,
     pub(super) garbage: GarbageList,
@@ -59,7 +63,7 @@ struct PendingRevision {
 
 impl Chores {
     /// `head` is the one with which the steward took over.
-    pub(super) fn new(now: Moment, head: &Head) -> Self {
+    pub(super) fn new(now: Moment, head: &Head, claim: Claim) -> Self {
         Self {
             manifest: head.manifest.clone(),
             stranded: head.stranded.clone(),
@@ -69,9 +73,10 @@ impl Chores {
             checked_at: Moment::default(),
             checkpointing: Checkpointing::new(now),
             compaction: Compaction::idle(now),
+            neglect: Neglect::of(now, head, claim.succession),
             collections: Collections::default(),
             requests: Requests::default(),
-            garbage: GarbageList::inherited(head),
+            garbage: GarbageList::inherited(head, claim.inherited_read_lease),
             has_failed: false,
         }
     }
@@ -97,6 +102,20 @@ impl Chores {
 
     pub(super) fn is_working(&self) -> bool {
         self.checkpointing.is_running() || self.compaction.is_running()
+    }
+
+    /// Whether a compaction is wanted now, so that the dead should not be waited for.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.collections.is_busy() || self.neglect.is_some()
+    }
+
+    /// Whether crash after crash has kept the volume from being compacted, and this session must do that first.
+    pub(super) fn is_overdue(&self, now: Moment, peers: &Peers) -> bool {
+        self.neglect.as_ref().is_some_and(|neglect| neglect.holds_writes(now, peers))
+    }
+
+    pub(super) fn holds_writes(&self, now: Moment, peers: &Peers) -> bool {
+        self.is_overdue(now, peers) && self.compaction_is_due(peers)
     }
 
     /// Whether a checkpoint or a compaction may start from the committed index.
@@ -132,6 +151,8 @@ impl Chores {
             return;
         }
         if let Some(compacted) = self.compaction.take_result(now) {
+            self.neglect = None;
+            self.garbage.retry_pinned(context.renewal.head().revision);
             return self.stage(compacted.apply(&self.manifest), 0, Vec::new(), context);
         }
         let compaction_is_due = self.compaction_is_due(context.peers);
@@ -154,7 +175,8 @@ impl Chores {
         }
         self.checked_at = now;
         // A steward that is leaving chooses its own moment, while it can still ask every mount.
-        let may_compact = self.compaction.has_rested(now) && context.retiring_since.is_none();
+        let has_rested = self.compaction.has_rested(now) || self.neglect.is_some();
+        let may_compact = has_rested && context.retiring_since.is_none();
         if !self.is_working() && may_compact && compaction_is_due {
             self.start_compaction(context);
         }
@@ -186,15 +208,15 @@ impl Chores {
             Finished::Survey(Ok(survey)) => self.compaction.surveyed(survey, context),
             Finished::Compaction(Ok(compacted)) => self.compaction.rewritten(compacted),
             Finished::Survey(Err(error)) | Finished::Compaction(Err(error)) => {
-                self.compaction = Compaction::idle(context.now);
+                (self.compaction, self.neglect) = (Compaction::idle(context.now), None);
                 self.abandon("compaction", &error, context.peers);
             }
         }
     }
 
-    pub(super) fn finish_deletion(&mut self, succeeded: bool, context: &mut Context) {
-        if succeeded || context.renewal.head().steward.is_none() {
-            return self.garbage.deleted();
+    pub(super) fn finish_deletion(&mut self, spared: Option<Vec<ObjectId>>, context: &mut Context) {
+        if spared.is_some() || context.renewal.head().steward.is_none() {
+            return self.garbage.deleted(spared.unwrap_or_default(), context.peers);
         }
         let is_awaited = self.collections.set_back(context.peers);
         let pause = if is_awaited { timing::RESPITE } else { timing::LEASE };
@@ -259,6 +281,7 @@ impl Chores {
         for record in done.map(|peer| peer.record.clone()).collect::<Vec<_>>() {
             let resumed_after = peers[record.writer].absence().and_then(|it| it.resumed_after);
             peers.remove(record.writer);
+            self.garbage.forget_pinned(record.writer);
             if let Some(last) = ledger.dismiss(record.writer, resumed_after) {
                 let message = ToMount::Dismissed(vec![last]).encode();
                 peers.iter_mut().for_each(|peer| peer.defer(message.clone()));

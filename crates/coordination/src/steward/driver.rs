@@ -106,6 +106,7 @@ impl Driver {
         Facts {
             now: host.now(),
             is_cut_off_from_log: store.is_cut_off_from_log(),
+            is_log_swamped: store.is_log_swamped(),
             commit_tempo: store.commit_tempo(),
         }
     }
@@ -122,7 +123,7 @@ impl Driver {
             Job::Knock { writer, address } => loop {
                 let outcome = match timeout(timing::RESPITE, setup.network.knock(&address)).await {
                     Ok(Ok(())) => Summoned::Reachable,
-                    Ok(Err(DialError::Refused)) => Summoned::Refused,
+                    Ok(Err(DialError::Refused)) => self.refusal(&address),
                     Ok(Err(DialError::Unreachable(_))) | Err(_) => {
                         sleep(timing::TRIP).await;
                         continue;
@@ -176,7 +177,7 @@ impl Driver {
             Job::Delete { head, objects } => {
                 let deleted = upkeep.delete(&head, objects).await;
                 let complain = |error: &_| tracing::warn!("cannot delete garbage: {error}");
-                Event::Deleted { succeeded: deleted.inspect_err(complain).is_ok() }
+                Event::Deleted(deleted.inspect_err(complain).ok())
             }
             Job::SaveHint { object, previous } => {
                 Event::HintSaved(self.reader.save_hint(object, previous).await)
@@ -190,11 +191,15 @@ impl Driver {
         let network = &self.setup.network;
         let (sender, mut receiver) = match network.dial(address, Channel::Control).await {
             Ok(link) => split(link),
-            Err(error) => return (error == DialError::Refused).then_some(Summoned::Refused),
+            Err(error) => return (error == DialError::Refused).then(|| self.refusal(address)),
         };
         let steward = Whereabouts { epoch: self.epoch, address: network.address() };
         sender.send(&Greeting::Summons { writer, steward });
         Some(if receiver.next().await? { Summoned::Coming } else { Summoned::Gone })
+    }
+
+    fn refusal(&self, address: &str) -> Summoned {
+        if self.setup.network.has_died(address) { Summoned::Died } else { Summoned::Refused }
     }
 
     fn lane(&self, writer: WriterId) -> Lane {

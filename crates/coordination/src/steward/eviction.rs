@@ -37,6 +37,7 @@ impl Steward {
             // If its process has been stopped for longer than a lease, it finds that out by itself.
             return (peer.is_long_silent, peer.job) = (false, None);
         }
+        peer.is_dead = matches!(outcome, Summoned::Died | Summoned::Gone);
         // A closed port is probably a dead mount, but may be a firewall that has cut us off.
         let is_gone = !matches!(outcome, Summoned::Coming);
         match (peer.standing, outcome) {
@@ -56,7 +57,9 @@ impl Steward {
                 peer.is_gone = true;
                 self.summon(writer, timing::HICCUP);
             }
-            (Standing::Absent, Summoned::Refused) if !peer.is_presumed_dead => peer.is_gone = true,
+            (Standing::Absent, Summoned::Refused | Summoned::Died) if !peer.is_presumed_dead => {
+                peer.is_gone = true
+            }
             (Standing::Absent, _) => {
                 peer.is_gone = true;
                 let is_old = self.succession == Succession::Abandonment;
@@ -85,6 +88,15 @@ impl Steward {
                     && (writer == silent || has_witness()) =>
             {
                 recovery.grace(writer == silent)
+            }
+            (Some(recovery), _) if !peer.accounted_for && recovery.relieved == Some(writer) => {
+                timing::HICCUP
+            }
+            // It has answered its summons, and so gets the time that a join takes on a sound link.
+            (Some(recovery), Succession::Silence(silent))
+                if !peer.accounted_for && writer == silent =>
+            {
+                (recovery.grace(true) + timing::HICCUP).min(timing::GRACE)
             }
             _ => timing::GRACE,
         } + self.renewal.slowness();

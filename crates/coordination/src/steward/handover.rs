@@ -136,11 +136,12 @@ pub(super) fn last_nomination(now: Moment, peers: &Peers) -> Option<Moment> {
 
 /// The mounts that could succeed the steward. The newest comes first, since it is the least
 /// likely to be the next to leave.
-fn candidates(now: Moment, peers: &Peers) -> impl Iterator<Item = &Peer> {
+pub(super) fn candidates(now: Moment, peers: &Peers) -> impl Iterator<Item = &Peer> {
     peers.iter().rev().filter(move |peer| {
         !peers.is_host(peer.record.writer)
             && peer.standing == Standing::Present
             && peer.may_store
             && !peer.is_silent(now)
+            && !peer.is_stuck
     })
 }

@@ -42,9 +42,8 @@ pub(crate) enum Event {
     /// The epoch in the head, if that could be read.
     Looked(Option<Epoch>),
     Chore(Finished),
-    Deleted {
-        succeeded: bool,
-    },
+    /// What a fork or a snapshot still needs of the garbage. `None` if the deletion failed.
+    Deleted(Option<Vec<ObjectId>>),
     HintSaved(Option<Place>),
 }
 
@@ -64,7 +63,10 @@ pub(crate) enum Summoned {
     Reachable,
     /// Another mount now listens at the writer's address.
     Gone,
+    /// Its port is closed, which may be a firewall's doing.
     Refused,
+    /// Its port is closed, and this machine knows that its process has ended.
+    Died,
 }
 
 /// What came of a pass over the index.

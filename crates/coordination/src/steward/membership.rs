@@ -25,11 +25,7 @@ impl Steward {
             peer.valid_until = self.inherited_read_lease;
             let is_predecessor =
                 matches!(succession, Succession::Silence(silent) if silent == writer);
-            peer.is_presumed_dead = is_predecessor
-                || matches!(
-                    succession,
-                    Succession::Crash | Succession::Desertion | Succession::Abandonment
-                );
+            peer.is_presumed_dead = is_predecessor || succession.is_by_a_newcomer();
             peer.is_long_silent = succession == Succession::Abandonment;
             peer.backlog.inheritance = Some(Inheritance::default());
             self.peers.insert(peer);
@@ -100,6 +96,7 @@ impl Steward {
         sealed.into_iter().try_for_each(|(writer, slots)| self.account_for(writer, slots))?;
         self.advance_recovery()?;
         self.advance_giving_up();
+        self.peers.question_the_stuck(self.now);
         self.holders.advance(&mut self.peers);
         let has_strays = self.now < self.strays_until;
         if std::mem::replace(&mut self.has_strays, has_strays) != has_strays {
@@ -123,11 +120,21 @@ impl Steward {
                 // its lane must not be sealed. Nor does a steward seal its own mount.
                 _ if !is_recorded || self.peers.is_host(writer) => {}
                 Standing::Absent if peer.job.is_none() => self.summon(writer, Duration::ZERO),
-                _ if peer.is_live() => self.evict_if_overdue(writer),
+                _ if peer.is_live() && !self.fitness.is_unfit() => self.evict_if_overdue(writer),
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// Whether a suspended writer that is in the way can be given up before this steward has waited out its lease.
+    ///
+    /// A closed port may be a firewall's, and is never enough by itself. But each steward counts the lease afresh, so
+    /// if all are short-lived, the dead would keep every seat and every orphan for ever.
+    pub(super) fn may_give_up_early(&self, peer: &Peer) -> bool {
+        let has_deserted = self.succession.is_by_a_newcomer() && peer.last_join == 0;
+        let is_at_a_limit = !self.lobby.is_empty() || self.chores.is_overdue(self.now, &self.peers);
+        peer.is_dead || (peer.is_gone && (peer.is_long_silent || (has_deserted && is_at_a_limit)))
     }
 
     pub(super) fn broadcast_roster(&mut self) {
@@ -142,6 +149,7 @@ impl Steward {
             accounted_for: true,
             last_join: peer.last_join,
             is_gone: peer.is_gone,
+            is_dead: peer.is_dead,
             is_long_silent: peer.is_long_silent,
             resumption: peer.resumption.take(),
             backlog: std::mem::take(&mut peer.backlog),

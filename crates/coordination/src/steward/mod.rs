@@ -8,7 +8,7 @@
 //!
 //! | Concern | The parts |
 //! | --- | --- |
-//! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
+//! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over, the [`holders`] of nameless files, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and the [`reports`] of what was read under them |
 //! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
@@ -25,6 +25,7 @@ mod chores;
 mod contention;
 mod driver;
 mod eviction;
+mod fitness;
 mod handover;
 mod holders;
 mod job;
@@ -58,13 +59,14 @@ use tarn_host::Moment;
 
 use self::chores::{Chores, Context};
 pub(crate) use self::driver::StewardHandle;
+use self::fitness::Fitness;
 use self::handover::Handover;
 use self::holders::Holders;
 use self::job::{Action, Actions};
 pub(crate) use self::job::{Applicant, Event};
 use self::ledger::{Gap, Ledger};
 use self::offers::Offers;
-use self::peer::{Peer, Standing};
+use self::peer::{Demand, Peer, Standing};
 use self::peers::Peers;
 use self::quorum_check::QuorumCheck;
 use self::recovery::Recovery;
@@ -78,6 +80,7 @@ use self::traffic::Traffic;
 use self::unknown_readers::UnknownReaders;
 use crate::election::{Claim, Succession};
 use crate::head::Versioned;
+use crate::message::ToSteward;
 use crate::previews::Previews;
 use crate::status::StatusReply;
 use crate::timing;
@@ -98,6 +101,7 @@ pub(crate) struct Term {
 struct Facts {
     now: Moment,
     is_cut_off_from_log: bool,
+    is_log_swamped: bool,
     /// How many times as often commits may be sent as to an ordinary bucket.
     commit_tempo: u32,
 }
@@ -120,6 +124,7 @@ enum End {
 struct Steward {
     now: Moment,
     is_cut_off_from_log: bool,
+    is_log_swamped: bool,
     commit_tempo: u32,
     actions: Actions,
     wakes_at: Moment,
@@ -128,6 +133,7 @@ struct Steward {
 
     renewal: Renewal,
     quorum_check: QuorumCheck,
+    fitness: Fitness,
     succession: Succession,
     /// Present until every lane of the last epoch is accounted for.
     recovery: Option<Recovery>,
@@ -146,6 +152,8 @@ struct Steward {
     peers: Peers,
     /// Newcomers that wait for a seat.
     lobby: VecDeque<Applicant>,
+    /// When a newcomer was last told that there is none.
+    turned_away_at: Option<Moment>,
     next_writer: WriterId,
     links_opened: u64,
     evictions: Evictions,
@@ -162,17 +170,20 @@ struct Steward {
 }
 
 impl Steward {
-    fn new(Facts { now, is_cut_off_from_log, commit_tempo }: Facts, term: Term, luck: u64) -> Self {
+    fn new(facts: Facts, term: Term, luck: u64) -> Self {
+        let Facts { now, is_cut_off_from_log, is_log_swamped, commit_tempo } = facts;
         let Term { current, sent, claim, shares_lane } = term;
         let has_inherited_strays = current.head.stray_read_lease;
         let mut steward = Self {
             now,
             is_cut_off_from_log,
+            is_log_swamped,
             commit_tempo,
             actions: Actions::default(),
             wakes_at: now,
             stalled_until: Moment::default(),
             quorum_check: QuorumCheck::default(),
+            fitness: Fitness::new(now, claim),
             succession: claim.succession,
             recovery: Some(Recovery::new(now, claim)),
             inherited_read_lease: claim.inherited_read_lease,
@@ -187,6 +198,7 @@ impl Steward {
             handover: Handover::new(claim, luck),
             peers: Peers::new(claim.writer),
             lobby: VecDeque::new(),
+            turned_away_at: None,
             next_writer: current.head.next_writer,
             links_opened: 0,
             evictions: Evictions::default(),
@@ -198,7 +210,7 @@ impl Steward {
             rounds: Rounds::default(),
             reports: Reports::new(current.head.epoch),
             traffic: Traffic::new(now, shares_lane),
-            chores: Chores::new(now, &current.head),
+            chores: Chores::new(now, &current.head, claim),
             renewal: Renewal::new(current, sent, now),
         };
         steward.begin_recovery();
@@ -210,6 +222,7 @@ impl Steward {
         Facts {
             now: self.now,
             is_cut_off_from_log: self.is_cut_off_from_log,
+            is_log_swamped: self.is_log_swamped,
             commit_tempo: self.commit_tempo,
         } = facts;
         if self.now - self.wakes_at > timing::HICCUP {
@@ -217,6 +230,9 @@ impl Steward {
             // mounts.
             self.renewal.woke(self.now);
             self.note_possible_poller();
+        }
+        if self.now - self.wakes_at > timing::TRIP {
+            self.fitness.note_distraction(self.now);
         }
         // The pause may have begun with the longest nap of `next_check`.
         if self.now - self.wakes_at + timing::HICCUP / 2 > timing::PATIENCE {
@@ -248,7 +264,7 @@ impl Steward {
             Event::Heard { writer, link, message } => {
                 if self.peers.get(writer).is_some_and(|peer| peer.is_on_link(link)) {
                     match message {
-                        Some(message) => self.handle_message(writer, message)?,
+                        Some(message) => self.hear(writer, message)?,
                         None => self.handle_disconnection(writer),
                     }
                 }
@@ -261,12 +277,32 @@ impl Steward {
             Event::Chore(finished) => {
                 self.with_chores(|chores, context| chores.finish(finished, context))
             }
-            Event::Deleted { succeeded } => {
-                self.with_chores(|chores, context| chores.finish_deletion(succeeded, context))
+            Event::Deleted(spared) => {
+                self.with_chores(|chores, context| chores.finish_deletion(spared, context))
             }
             Event::HintSaved(hint) => self.handle_hint_saved(hint),
         }
         Ok(())
+    }
+
+    /// Takes from `message` what it shows of its sender and its link, before acting on it.
+    fn hear(&mut self, writer: WriterId, message: ToSteward) -> Result<(), End> {
+        let peer = &mut self.peers[writer];
+        match message {
+            // Its sender may not be hearing this steward, so this is no support in a quorum check.
+            ToSteward::AwaitingWelcome => _ = peer.demands.remove(&Demand::SignOfLife),
+            ToSteward::Stuck => (peer.is_stuck, peer.heard_at) = (true, self.now),
+            ToSteward::Heartbeat(heartbeat) => {
+                peer.is_stuck = false;
+                self.fitness.note_heartbeat(self.now, peer, heartbeat);
+            }
+            ToSteward::Willing { took } => self.fitness.note_willing(self.now, writer, took),
+            _ => {}
+        }
+        match message {
+            ToSteward::AwaitingWelcome | ToSteward::Stuck => Ok(()),
+            message => self.handle_message(writer, message),
+        }
     }
 
     fn advance(&mut self) -> Result<(), End> {
@@ -278,6 +314,9 @@ impl Steward {
             return if is_over { Err(End::Retired) } else { Ok(()) };
         }
         self.advance_quorum_check();
+        if self.retirement.is_none() {
+            self.fitness.advance(self.now, &mut self.peers, &self.renewal, self.is_log_swamped);
+        }
         if !self.is_closing_volume() {
             self.advance_membership()?;
             if self.recovery.is_none() {
@@ -293,13 +332,19 @@ impl Steward {
             self.chores.garbage.advance(self.now, self.renewal.head(), &mut self.actions);
         }
         self.advance_retirement()?;
-        self.advance_renewal();
         // A steward that cannot reach the fast log gives way. A nominee accepts only if it can
         // reach the log itself, so if the log is down for everybody, the steward stays.
-        if (self.holds_others_up() || self.is_cut_off_from_log) && !self.handover.has_successor() {
+        let must_give_way =
+            self.fitness.is_unfit() || self.holds_others_up() || self.is_cut_off_from_log;
+        if must_give_way && !self.handover.has_successor() {
             self.give_way();
         } else if self.retirement.is_none() {
             handover::forget_candidacies(&mut self.peers);
+        }
+        // This comes last, since on a slow route a renewal is due as soon as the last has ended, and would
+        // leave no moment in which to name a successor.
+        if !self.handover.has_successor() {
+            self.advance_renewal();
         }
         Ok(())
     }

@@ -47,8 +47,12 @@ pub(super) struct Peer {
     pub(super) is_coming: bool,
     /// Whether a closed port is proof enough that it is gone.
     pub(super) is_presumed_dead: bool,
-    /// Whether its process is thought to have ended, so that nothing need be kept for it.
+    /// Whether its process is thought to have ended.
     pub(super) is_gone: bool,
+    /// Whether that is known, so that nothing need be kept for it. A closed port does not show it.
+    pub(super) is_dead: bool,
+    /// Whether it has said that it is not taking in the steward's messages.
+    pub(super) is_stuck: bool,
     /// Whether an earlier steward thought so. That frees its room under a quota, and nothing else.
     pub(super) is_said_gone: bool,
     /// Whether this steward found it in a head that had stood for longer than a lease, and has not reached
@@ -153,6 +157,8 @@ impl Peer {
             is_coming: false,
             is_presumed_dead: false,
             is_gone: false,
+            is_dead: false,
+            is_stuck: false,
             is_said_gone: false,
             is_long_silent: false,
             lapse: None,

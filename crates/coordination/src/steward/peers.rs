@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use tarn_format::{Seat, WriterId};
 use tarn_host::Moment;
 
-use super::peer::{Peer, Standing};
+use super::peer::{Demand, Peer, Standing};
 use crate::election::Succession;
 use crate::message::{Message, Roster, ToMount};
 use crate::timing;
@@ -89,8 +89,18 @@ impl Peers {
             peer.is_live()
                 && peer.may_store
                 && !peer.in_arrears
+                && !peer.is_stuck
                 && (peer.accounted_for || !is_predecessor)
         })
+    }
+
+    /// Once one stuck mount is holding something up, all the stuck get their grace together. Each would
+    /// otherwise be found out only when its turn came for the same lease.
+    pub(super) fn question_the_stuck(&mut self, now: Moment) {
+        if self.iter().any(|peer| peer.is_stuck && !peer.demands.is_empty()) {
+            let stuck = self.iter_mut().filter(|peer| peer.is_stuck);
+            stuck.for_each(|peer| peer.demand(Demand::SignOfLife, now));
+        }
     }
 
     pub(super) fn crashed(&self) -> Vec<WriterId> {

@@ -39,6 +39,8 @@ pub(super) struct Situation {
     pub(super) is_first_successor: bool,
     /// Whether the steward's own mount is stuck while others are waiting.
     pub(super) holds_others_up: bool,
+    /// As in [`super::fitness::Fitness`].
+    pub(super) has_bad_links: bool,
 }
 
 impl QuorumCheck {
@@ -146,7 +148,7 @@ impl Situation {
             // otherwise keep standing aside for each other.
             (true, _) => (rivals / 2).min(1),
         };
-        supporters >= needed && !self.holds_others_up
+        supporters >= needed && !self.holds_others_up && !self.has_bad_links
     }
 
     /// How long the steward must stand aside for another mount to notice.

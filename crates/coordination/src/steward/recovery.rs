@@ -21,6 +21,8 @@ pub(super) struct Recovery {
     silent_since: Moment,
     /// As in [`Claim`].
     pub(super) is_first_successor: bool,
+    /// As in [`Claim`]. Its links may be bad, so the others do not wait long for it to join.
+    pub(super) relieved: Option<WriterId>,
     /// When another mount last joined, or answered its summons.
     pub(super) last_answered_at: Option<Moment>,
     /// Whether a roll call has gone unanswered, so that this steward may have been the one cut off.
@@ -34,12 +36,13 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub(super) fn new(now: Moment, claim: Claim) -> Self {
-        let Claim { silent_since, is_first_successor, .. } = claim;
+        let Claim { silent_since, is_first_successor, relieved, .. } = claim;
         let (durable, offers, testimonies) = Default::default();
         Self {
             began: now,
             silent_since,
             is_first_successor,
+            relieved,
             last_answered_at: None,
             has_been_in_doubt: false,
             durable,

@@ -32,7 +32,8 @@ pub(super) struct Renewal {
     head_has_changed: bool,
     /// Whether anything is waiting for the next swap, which is then sent at once.
     is_wanted: bool,
-    in_flight: Option<Running>,
+    /// The swap that is out, and when it was sent.
+    in_flight: Option<(Running, Moment)>,
 }
 
 impl Renewal {
@@ -85,6 +86,10 @@ impl Renewal {
         self.in_flight.is_some()
     }
 
+    pub(super) fn swap_sent_at(&self) -> Option<Moment> {
+        self.in_flight.as_ref().map(|(_, sent)| *sent)
+    }
+
     pub(super) fn has_unrecorded_changes(&self) -> bool {
         self.head_has_changed
     }
@@ -107,9 +112,9 @@ impl Renewal {
         (self.is_wanted || now - self.renewed_at >= interval) && !self.is_in_flight()
     }
 
-    pub(super) fn swap(&mut self, next: Head, actions: &mut Actions) {
+    pub(super) fn swap(&mut self, now: Moment, next: Head, actions: &mut Actions) {
         let job = Job::Swap { version: self.committed.version.clone(), next: Box::new(next) };
-        self.in_flight = Some(actions.start(job));
+        self.in_flight = Some((actions.start(job), now));
         self.is_wanted = false;
         self.head_has_changed = false;
     }

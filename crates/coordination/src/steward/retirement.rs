@@ -105,13 +105,15 @@ impl Steward {
         Ok(())
     }
 
-    /// Hands over because the steward's own mount is stuck. If the steward merely stopped renewing,
+    /// Hands over because the steward is unfit, or its own mount is stuck. If the steward merely stopped renewing,
     /// the mount that took over might be stuck too.
     pub(super) fn give_way(&mut self) {
         match handover::willing(self.now, &self.peers) {
             Some(_) if self.renewal.is_in_flight() => {}
             Some(successor) => {
-                tracing::warn!("the steward stands aside, since its own mount is stuck");
+                if !self.fitness.is_unfit() {
+                    tracing::warn!("the steward stands aside, since its own mount is stuck");
+                }
                 self.name_successor(successor);
             }
             // Every candidate is asked at once, since the steward has stopped renewing the head and
@@ -199,10 +201,11 @@ impl Steward {
                 self.chores.set_hint(hint, &mut self.renewal);
             }
             self.retirement().is_closing = true;
+            self.peers.host.into_iter().for_each(|host| self.chores.garbage.forget_pinned(host));
             let testimony = self.last_testimony();
             let next = self.next_head();
             let closed = Head { steward: None, members, testimony, long_read_lease_ms: 0, ..next };
-            self.renewal.swap(closed, &mut self.actions);
+            self.renewal.swap(self.now, closed, &mut self.actions);
         }
         Ok(())
     }

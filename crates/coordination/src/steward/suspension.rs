@@ -50,14 +50,15 @@ impl Steward {
         }
         // A mount that is known to have crashed is given up early if it is in the way: of a
         // collection, of closing the volume, or of a newcomer that needs its seat.
-        let is_in_the_way = self.chores.collections.is_busy()
-            || self.retirement.is_some()
-            || !self.lobby.is_empty();
+        let is_in_the_way =
+            self.chores.is_urgent() || self.retirement.is_some() || !self.lobby.is_empty();
         // A mount cannot ask to resume while the store is down, which only a swap's absence shows.
         let lease_left = if peer.is_long_silent { Duration::ZERO } else { timing::LEASE };
         let is_overdue = self.renewal.waited(self.now, peer.heard_at) > lease_left + timing::GRACE
             && self.renewal.is_recent(self.now);
-        if is_overdue || (peer.is_gone && is_in_the_way && !self.peers.is_awaited(peer)) {
+        if is_overdue
+            || (self.may_give_up_early(peer) && is_in_the_way && !self.peers.is_awaited(peer))
+        {
             tracing::debug!(%writer, "a suspended mount has not come back");
             let peer = &mut self.peers[writer];
             (peer.standing, peer.missed) = (Standing::Ended, None);

@@ -57,6 +57,7 @@ impl Rig {
             silent_since: Moment::default(),
             failed_handovers: 0,
             is_first_successor: true,
+            relieved: None,
             writer: Some(HOST),
         };
         adjust(&mut head, &mut claim);
@@ -211,7 +212,7 @@ impl Rig {
 }
 
 fn facts(now: Moment) -> Facts {
-    Facts { now, is_cut_off_from_log: false, commit_tempo: 1 }
+    Facts { now, is_cut_off_from_log: false, is_log_swamped: false, commit_tempo: 1 }
 }
 
 #[test]

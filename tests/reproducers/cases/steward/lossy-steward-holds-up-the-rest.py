@@ -1,7 +1,4 @@
-"""A steward that loses some of its packets to and from the other mounts stays the steward, and holds up healthy mounts for more than 2.5 s.
-
-Probably enough heartbeats get through to keep it in office, while each lost message waits for TCP to send it again. It could hand over when most of its links are slow.
-"""
+"""A steward that loses a third of its packets to and from the other mounts hands over, and so holds them up only briefly."""
 import subprocess
 import time
 

@@ -1,7 +1,6 @@
-"""If a link is reset at the steward's end between a mount's join and its welcome, and the mount does not hear of it, that mount waits for 15 s.
+"""A mount soon dials again if its link is reset at the steward's end before its welcome, though it does not hear of that.
 
-It sends nothing until it is welcomed, so it finds out only at `WELCOME_DEADLINE`. It could send heartbeats meanwhile.
-Each round resets the link at another of the steward's first packets. Those before and after the welcome cost under 2 s.
+Each round resets the link at another of the steward's first packets.
 """
 import time
 

@@ -1,8 +1,4 @@
-"""A steward whose connections to the other mounts keep being reset stays the steward, and holds up healthy mounts for as long as that lasts. It can also lapse them.
-
-The mounts keep joining again, so it takes itself to be in touch, and suspends each one that is late (`evict_if_overdue`).
-It could hand over, or stand aside, when most of its links have broken several times within seconds.
-"""
+"""A steward whose connections to the other mounts keep being reset hands over, and so holds them up only briefly."""
 import subprocess
 import time
 

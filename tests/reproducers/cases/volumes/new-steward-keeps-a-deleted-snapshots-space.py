@@ -1,8 +1,5 @@
-"""A file is written, kept by a snapshot and removed. The steward then unmounts, and the snapshot is deleted. `tarn gc` succeeds and frees
-nothing for as long as the file's writer stays mounted, and `tarn fsck` reports no leak.
-
-Garbage that a pin protects leaves the head's list, and only that steward's memory says that it is garbage. To its successor, a pack of a
-live writer may be one that is yet to be committed. Such packs could stay in the pack table until they have been deleted.
+"""A file is written, kept by a snapshot and removed. The steward then unmounts, and the snapshot is deleted. `tarn gc` frees
+the file's space, though its writer is still mounted.
 """
 import os
 

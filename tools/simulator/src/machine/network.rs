@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::select;
 use parking_lot::Mutex;
-use tarn_host::{Channel, DialError, Link, Network, Secret};
+use tarn_host::{Channel, DialError, Link, Network, Secret, machine_of};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -61,6 +61,8 @@ pub enum CutKind {
     Refusing,
     /// The same, but it hears nothing, so its peers think it gone while it thinks all is well.
     HalfOpen,
+    /// Like `Refusing`, and each side takes the other for dead, as on two machines that advertise one host.
+    Misleading,
 }
 
 /// One process's endpoint.
@@ -104,7 +106,7 @@ impl Switch {
 
     pub(crate) fn cut(&self, cut: Cut) {
         self.state.lock().cuts.push(cut);
-        if matches!(cut.kind, CutKind::Refusing | CutKind::HalfOpen) {
+        if matches!(cut.kind, CutKind::Refusing | CutKind::HalfOpen | CutKind::Misleading) {
             self.break_connections(cut.process, 1.0);
         }
     }
@@ -129,12 +131,17 @@ impl Switch {
             CutKind::Mute => cut.process == from,
             CutKind::Both => cut.process == from || cut.process == to,
             CutKind::Partial => [from, to].contains(&cut.process) && (from + to) % 2 == 1,
-            CutKind::Laggy | CutKind::Refusing => false,
+            CutKind::Laggy | CutKind::Refusing | CutKind::Misleading => false,
         })
     }
 
     fn has_cut(&self, kind: CutKind, ends: [ProcessId; 2]) -> bool {
         self.state.lock().cuts.iter().any(|cut| cut.kind == kind && ends.contains(&cut.process))
+    }
+
+    /// Whether a living mount passes for a dead one. Safety must not rest on telling them apart.
+    fn misleads(&self, ends: [ProcessId; 2]) -> bool {
+        self.has_cut(CutKind::HalfOpen, ends) || self.has_cut(CutKind::Misleading, ends)
     }
 
     /// Takes as long as a packet does.
@@ -206,7 +213,7 @@ impl Port {
         let switch = &self.switch;
         let callee = switch.state.lock().ports[address].clone();
         let ends = [self.process.id, callee.process.id];
-        if switch.has_cut(CutKind::Refusing, ends) || switch.has_cut(CutKind::HalfOpen, ends) {
+        if switch.has_cut(CutKind::Refusing, ends) || switch.misleads(ends) {
             sleep(switch.dice.millis(0, switch.delay_max_ms)).await;
             return Err(DialError::Refused);
         }
@@ -249,6 +256,12 @@ impl Network for Port {
 
     async fn knock(&self, address: &str) -> Result<(), DialError> {
         self.reach(address, |_| true).await.map(drop)
+    }
+
+    fn has_died(&self, address: &str) -> bool {
+        let peer = self.switch.state.lock().ports[address].process.clone();
+        machine_of(address) == machine_of(&self.address)
+            && (peer.is_dead() || self.switch.misleads([self.process.id, peer.id]))
     }
 
     async fn accept(&self, channel: Channel) -> Link {

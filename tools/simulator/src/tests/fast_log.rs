@@ -132,9 +132,8 @@ fn a_read_does_not_wait_for_a_peer_that_is_cut_off_from_the_log_alone() {
     }
 }
 
-/// The successor has not used the log lately, and so finds out only in office that its route there is slow.
+/// The successor has not used the log lately, and so must try it to find out that its route there is slow.
 #[test]
-#[should_panic(expected = "the healthy mount waited")]
 fn a_successor_with_a_slow_route_to_the_log_holds_nobody_up_for_longer() {
     let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
     for seed in 0..40 {

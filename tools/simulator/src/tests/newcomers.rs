@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use futures::future::join;
-use tarn_format::Ino;
+use futures::future::{join, join_all};
+use tarn_format::{Ino, Seat};
+use tarn_fs::{Errno, MountError};
 use tokio::time::{Instant, sleep};
 
 use super::{assert_sound, make_file, mount};
@@ -55,6 +56,51 @@ fn a_newcomer_on_another_machine_replaces_a_steward_that_has_died_but_not_one_be
         });
         assert_sound(&outcome);
     }
+}
+
+#[test]
+fn a_newcomer_that_is_refused_by_a_living_steward_on_its_own_machine_fails_and_harms_nobody() {
+    for idles in 0..14 {
+        let outcome = simulate(&Plan::calm(), idles, async |world| {
+            let steward = mount(world).await;
+            make_file(&steward, "file").await;
+            sleep(Duration::from_secs(idles)).await;
+            let node = world.add_node(Role::Writer, None);
+            chronicle::record(node.process.id, Fact::Harmed);
+            world.switch.cut(Cut { process: node.process.id, kind: CutKind::Refusing });
+            let mounted = world.mount(&node).await.unwrap();
+            assert!(matches!(mounted, Err(MountError::StewardUnreachable(_))));
+            make_file(&steward, "another").await;
+        });
+        assert_sound(&outcome);
+        assert_eq!(outcome.mentions("is now the steward"), 1);
+    }
+}
+
+/// The volume is idle, so its head stands for longer than a newcomer that has asked to join will watch it.
+#[test]
+fn newcomers_beyond_the_last_seat_are_refused_at_once_and_depose_nobody() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let _steward = mount(world).await;
+        join_all((1..Seat::COUNT).map(|_| mount(world))).await;
+        sleep(Duration::from_secs(5)).await;
+        let began = Instant::now();
+        let surplus = (0..12).map(async |_| {
+            let node = world.add_node(Role::Writer, None);
+            chronicle::record(node.process.id, Fact::Harmed);
+            assert!(matches!(world.mount(&node).await, Some(Err(MountError::Full))));
+        });
+        join_all(surplus).await;
+        assert!(began.elapsed() < Duration::from_secs(1));
+
+        // This one has to wait until the seat of the mount that has died is free.
+        world.kill(&world.node(2).unwrap());
+        sleep(Duration::from_millis(100)).await;
+        make_file(&mount(world).await, "file").await;
+        sleep(Duration::from_secs(1)).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("is now the steward"), 1);
 }
 
 /// The newcomer may take over before the others do. It cannot tell for how long the head has stood, but they can.
@@ -160,29 +206,32 @@ fn a_newcomer_refuses_a_writer_that_was_cut_off_but_not_one_that_stalls_as_an_ou
     }
 }
 
-/// The newcomer sees just what it would if the writer had been cut off all along.
+/// The newcomer sees just what it would if the writer had been cut off all along. Its lease has gone
+/// unrenewed for 35 s, so it may be given up, and must then never report success.
 #[test]
-#[should_panic(expected = "the mount lapsed")]
-fn a_writer_that_is_briefly_cut_off_as_an_outage_ends_outlasts_a_newcomer() {
-    let mut synced = Ok(());
+fn a_writer_that_is_briefly_cut_off_as_an_outage_ends_lapses_and_says_so() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let writer = mount(world).await;
-        make_file(&writer, "file").await;
+        let ino = make_file(&writer, "file").await;
         chronicle::record(writer.process.id, Fact::Harmed);
         world.bucket.outages.lock().push((None, Outage::Silent));
         sleep(Duration::from_secs(35)).await;
         let cut = Cut { process: writer.process.id, kind: CutKind::Both };
         world.switch.cut(cut);
         *world.bucket.outages.lock() = vec![(Some(writer.process.id), Outage::Silent)];
-        make_file(&mount(world).await, "other").await;
+        let newcomer = mount(world).await;
+        make_file(&newcomer, "other").await;
         sleep(Duration::from_secs(5)).await;
         world.bucket.outages.lock().clear();
         world.switch.mend(cut);
-        synced = workload::sync(&writer).await;
-        sleep(Duration::from_secs(2)).await;
+        for _ in 0..3 {
+            assert_eq!(workload::sync(&writer).await, Err(Errno(libc::EIO)));
+            sleep(Duration::from_secs(2)).await;
+        }
+        assert!(writer.has_lapsed());
+        assert_eq!(newcomer.find(Call::Lookup((Ino::ROOT, "file".into()))).await, Ok(ino));
     });
     assert_sound(&outcome);
-    synced.expect("the mount lapsed");
 }
 
 #[test]

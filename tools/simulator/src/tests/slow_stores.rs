@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tarn_format::Ino;
-use tarn_fs::Timing;
+use tarn_fs::{Errno, Timing};
 use tokio::time::{Instant, sleep};
 
 use super::{assert_sound, make_file, mount};
@@ -197,7 +197,6 @@ fn a_slow_store_serves_a_steward_that_is_paused_now_and_then() {
 
 /// The other mount is idle, and so does not find out that it would do better.
 #[test]
-#[should_panic(expected = "the other mount waited")]
 fn a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer() {
     for seed in 0..40 {
         let waited = wait_for_steward_after(seed, async |world, steward| {
@@ -208,20 +207,28 @@ fn a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer() {
     }
 }
 
-/// Each request takes longer than the longest read lease.
+/// Each request takes longer than the longest read lease, which is as good as an outage.
 #[test]
-#[should_panic(expected = "a call failed")]
-fn a_store_that_takes_over_ten_seconds_still_serves_calls() {
-    let mut is_served = true;
-    simulate(&Plan::calm(), 0, async |world| {
+fn a_store_that_takes_over_ten_seconds_fails_calls_cleanly_until_it_recovers() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
         let client = mount(world).await;
         let ino = make_file(&client, "file").await;
         slow_down(world, &[&client]);
         world.bucket.service.lock().delay_max_ms = 24_000;
-        is_served = keep_looking(&client, ino, Duration::from_secs(90)).await;
+        let until = Instant::now() + Duration::from_secs(90);
+        while Instant::now() < until {
+            let began = Instant::now();
+            let answer = client.call(Call::Stat(ino)).await;
+            assert!(matches!(answer, Ok(_) | Err(Errno(libc::EIO))), "{answer:?}");
+            assert!(began.elapsed() < Timing::OPERATION_DEADLINE + Duration::from_secs(2));
+            sleep(Duration::from_millis(50)).await;
+        }
         speed_up(world);
+        sleep(Duration::from_secs(5)).await;
+        client.call(Call::SetMode(ino, 0o600)).await.unwrap();
+        workload::sync(&client).await.unwrap();
     });
-    assert!(is_served, "a call failed");
+    assert_sound(&outcome);
 }
 
 /// Nobody can reach the fast log, so no nominee accepts. The steward wants to give way too, and so asks them
@@ -250,9 +257,8 @@ fn a_steward_that_is_leaving_gives_up_on_its_nominees() {
     }
 }
 
-/// A newcomer sends nothing until its welcome, which waits for a swap of the head. The store becomes quick meanwhile.
+/// A newcomer's welcome waits for a swap of the head. The store becomes quick meanwhile.
 #[test]
-#[should_panic(expected = "the newcomer was suspended")]
 fn a_steward_that_is_leaving_spares_a_newcomer_that_it_has_kept_waiting() {
     let plan = Plan { network_delay_max_ms: 50, ..Plan::calm() };
     for seed in 0..400 {

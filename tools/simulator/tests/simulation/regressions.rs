@@ -276,7 +276,7 @@ fn a_steward_that_hears_but_is_not_heard_is_replaced_before_it_can_seal() {
 fn newcomers_that_refuse_each_other_take_over_only_once_each() {
     Scenario::new()
         .with(|plan| plan.mounts = 7)
-        .strike(20, All, Cut(CutKind::Refusing), 3000)
+        .strike(20, All, Cut(CutKind::Misleading), 3000)
         .never(&["this mount is now the steward epoch=20"])
         .reaches(&["suspending a mount: it is gone"]);
 }

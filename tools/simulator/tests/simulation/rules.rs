@@ -202,7 +202,7 @@ fn a_successor_waits_out_the_read_lease_that_its_predecessor_gave() {
     Scenario::new()
         .doing(&[Rewrite, Read, Stat, Stat])
         .with(|plan| (plan.mounts, plan.workload.rest_max_ms) = (2, 150))
-        .strike(1500, All, Cut(CutKind::Refusing), 4000)
+        .strike(1500, All, Cut(CutKind::Misleading), 4000)
         .strike(1500, Member, Kill, 0)
         .reaches(&["writes must wait", DEPOSED]);
 }

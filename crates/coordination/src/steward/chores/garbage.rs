@@ -9,12 +9,19 @@ use tarn_format::{Garbage, Head, ObjectId, WriterId};
 use tarn_host::Moment;
 
 use crate::steward::job::{Actions, Job, Running};
+use crate::steward::peers::Peers;
 use crate::timing;
+
+/// Bounds what pinned packs add to every head, at 32 GiB of full ones. More are freed once their writers have left.
+const PINNED_MAX: usize = 4096;
 
 pub(in crate::steward) struct GarbageList {
     lots: VecDeque<Lot>,
     /// The deletion in progress, and how many lots it covers.
     deleting: Option<(Running, usize)>,
+    /// Packs of listed writers that a fork or a snapshot still needs. The head goes on listing them, since a later
+    /// steward could not tell them from packs whose commit is on its way. It finds all else again, as leaks.
+    pinned: BTreeSet<ObjectId>,
 }
 
 struct Lot {
@@ -26,9 +33,12 @@ struct Lot {
 }
 
 impl GarbageList {
-    pub(super) fn inherited(head: &Head) -> Self {
-        let mut list = Self { lots: VecDeque::new(), deleting: None };
+    /// What the last steward listed has had its reprieve when that steward's read leases end, which is
+    /// when writes can begin. So even the briefest session that adds to the volume deletes it.
+    pub(super) fn inherited(head: &Head, due: Moment) -> Self {
+        let mut list = Self { lots: VecDeque::new(), deleting: None, pinned: BTreeSet::new() };
         list.add(head.revision, head.garbage.clone());
+        list.lots.iter_mut().for_each(|lot| lot.due = Some(due));
         list
     }
 
@@ -44,7 +54,19 @@ impl GarbageList {
             all.slots.extend_from_slice(&lot.garbage.slots);
             all.objects.extend_from_slice(&lot.garbage.objects);
         }
+        all.objects.extend(&self.pinned);
         all
+    }
+
+    /// Tries the pinned packs again, which the head has listed since `revision` or earlier.
+    pub(super) fn retry_pinned(&mut self, revision: u64) {
+        let objects = std::mem::take(&mut self.pinned).into_iter().collect();
+        self.add(revision, Garbage { slots: Vec::new(), objects });
+    }
+
+    /// To be called as `writer` leaves the head.
+    pub(in crate::steward) fn forget_pinned(&mut self, writer: WriterId) {
+        self.pinned.retain(|pack| writer_of(*pack) != Some(writer));
     }
 
     pub(in crate::steward) fn is_deleted_through(&self, revision: u64) -> bool {
@@ -67,16 +89,27 @@ impl GarbageList {
         }
     }
 
-    /// Ends the deletion in progress, and forgets its objects.
-    pub(super) fn deleted(&mut self) {
+    /// Ends the deletion in progress, which has `spared` some of its objects.
+    pub(super) fn deleted(&mut self, spared: Vec<ObjectId>, peers: &Peers) {
         let (_, count) = self.deleting.take().expect("a deletion was started");
         self.lots.drain(..count);
+        let is_listed =
+            |pack: &ObjectId| writer_of(*pack).is_some_and(|it| peers.get(it).is_some());
+        let room = PINNED_MAX - self.pinned.len();
+        self.pinned.extend(spared.into_iter().filter(is_listed).take(room));
     }
 
     /// Ends the deletion in progress, and keeps its objects for another.
     pub(super) fn retry_at(&mut self, at: Moment) {
         self.deleting = None;
         self.lots[0].due = Some(at);
+    }
+}
+
+fn writer_of(pack: ObjectId) -> Option<WriterId> {
+    match pack {
+        ObjectId::Pack { writer, .. } => Some(writer),
+        _ => None,
     }
 }
 

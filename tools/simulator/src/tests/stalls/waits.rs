@@ -163,9 +163,8 @@ fn others_wait(victims: &[usize], fault: Fault, seed: u64) -> (Duration, Outcome
     (outcome.longest_wait(|process| process <= 8 && !victims.contains(&(process - 1))), outcome)
 }
 
-/// Each of them in turn takes the steward's place, and is then found to be stuck.
+/// None of them may take the steward's place, or be found out only when its turn for the lease comes.
 #[test]
-#[should_panic(expected = "the healthy mount waited")]
 fn mounts_that_are_stuck_together_cost_one_wait() {
     let mut waited = Duration::ZERO;
     let outcome = simulate(&Plan::calm(), 0, async |world| {

@@ -1,0 +1,35 @@
+//! Telling a mount that has died on this machine from one whose address is wrong, or behind a firewall.
+//!
+//! Each mount holds a name among the kernel's abstract sockets, which no firewall filters, and which
+//! ends with its process however that ends.
+
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+
+/// Shows that the mount of `volume` which advertises some address is alive, until it is dropped.
+pub(crate) struct Presence(#[expect(dead_code, reason = "held to keep its name")] UnixDatagram);
+
+impl Presence {
+    pub(crate) fn announce(volume: &str, address: &str) -> io::Result<Self> {
+        let taken = |error: io::Error| match error.kind() {
+            kind @ io::ErrorKind::AddrInUse => {
+                io::Error::new(kind, format!("another mount of this volume advertises {address}"))
+            }
+            _ => error,
+        };
+        UnixDatagram::bind_addr(&name(volume, address)?).map(Self).map_err(taken)
+    }
+
+    /// False in any doubt.
+    pub(crate) fn is_missing(volume: &str, address: &str) -> bool {
+        let look = || UnixDatagram::unbound()?.connect_addr(&name(volume, address)?);
+        look().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+}
+
+/// A digest, since a name holds only 107 bytes.
+fn name(volume: &str, address: &str) -> io::Result<SocketAddr> {
+    let digest = blake3::hash(format!("{address} {volume}").as_bytes());
+    SocketAddr::from_abstract_name(format!("tarn/{digest}"))
+}
