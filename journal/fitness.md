@@ -4,7 +4,7 @@
 
 | The steward's fault | Others waited | Now |
 | --- | ---: | ---: |
-| 35% of its packets lost | 7 to 18 s | see below |
+| 35% of its packets lost | 7 to 18 s | 1.4 to 2.9 s |
 | One packet in ten resets its link | 22 to 31 s | under the case's 6 s; under 2.5 s in the simulator |
 | It alone finds the store slow, and then stalls (simulated) | 9.2 s | under 2.5 s |
 | A successor has a slow route to the fast log (simulated) | over 5 s | under 5 s |
@@ -34,6 +34,7 @@ With 35% loss and four mounts that append to one file, the longest append took, 
 | A quarter more mishaps than troubled links | 12 | 2 | 1 |
 | The same, and a roll call every 150 ms after a mishap | 18 | 4 | 4 |
 | Mishaps that do not overlap, links that leave a roll call unanswered, and a shorter wait for the old steward | 24 | 2 | 1 |
+| The same, and a shorter wait for a silent steward that has answered its summons | 24 | 0 | 0 |
 
 We guessed that more heartbeats would find the fault sooner. By themselves they did nothing: they queue behind the lost packet, and a stall showed only once it had ended. They help only as questions that go unanswered.
 And half of the wait came *after* the verdict. The successor gave the old steward 1.5 s to join, and a TLS handshake at that loss mostly takes longer. It now gets 0.5 s, and its read leases are counted from its last renewal and not from the handover.
