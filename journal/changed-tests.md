@@ -377,7 +377,7 @@ machine, every rename took 40.0 to 40.3 s. A real wait of 50 s would still fail 
 
 ## Holes, inode numbers, encryption, unseen callers and `tarn rejoin`
 
-We read every change to a test between a8b8603e and e7c7b8d5. We also ran the 31 reproducers that were deleted with unseen callers, under a daemon that may not trace its callers, to see which bugs can still arise.
+We read every change to a test between a8b8603e and e7c7b8d5, and those of 1fe05daa. We also ran the 31 reproducers that were deleted with unseen callers, under a daemon that may not trace its callers, to see which bugs can still arise.
 
 | Change | Verdict |
 | --- | --- |
@@ -399,3 +399,6 @@ We read every change to a test between a8b8603e and e7c7b8d5. We also ran the 31
 | `rejoin.rs` expects a clean descriptor to work again | **As strict as the new rule.** Its write must arrive, and the dirty one, its reader and the directory must still fail. |
 | After a rejoin, the checker and rule 77 judge only an old directory | **As strict as the new rule, by two routes.** A file's descriptor that wrongly worked is now caught only if it confirms something that is then missing, and by `rejoin-resumes-a-descriptor-that-lost-a-commit`. |
 | Two listed cases of lost locks became `untraced-callers-wait-for-a-lost-lock` | **The rule was changed, and nothing was fixed.** Both old cases still fail. The new one pins the refusal and the recovery. So under such a daemon, after a rejoin, one user's lost lock still stops every other user's changes. |
+| Two listed cases of directories that move out of reach became one, in which root without the right to search cannot mount | **Looser.** A daemon without root can still mount, and both old scenes fail under the shim that stands for it. They are listed again, as `rootless-moved-directory-has-two-holders` and `rootless-locked-directory-cannot-be-opened`. |
+| Two guards drop that right through the shim | **As strict.** The shim is enough to reach the faults above. |
+| The scenario `powerless` keeps `CAP_DAC_OVERRIDE` | **Looser, as the new rule forces.** No scenario now has a daemon that cannot search. |

@@ -14,3 +14,19 @@ Each is a pair of histories that give every process the same inputs. No disk has
 | `read-only-snapshot-deleted` | **Impossible.** | The mount cannot write and a snapshot has no steward, so the deleter sees the same with and without it, and must free the space. No wait is long enough for a mount of any length. The mount cannot hold the bytes either, since it need not have room for them. Once it can tell, it refuses: the run gave `EIO`, and no other bytes. |
 | `stalled-read-only-mount-loses-open-file` | **Impossible.** | The mount cannot write, had no steward to join, and sends nothing during the writer's whole life. So the writer and `tarn gc` see what they would without it, and must reclaim the file. It refuses once it can tell. The run gave `ESTALE`, where the documents had said `EIO`. |
 | `destroy-leaves-the-logs-anchor` | **Does not stand.** | No daemon can give the right answer in both histories. But it can tell that it is in one of them, and refuse. [The bug's entry](bugs/destroy-leaves-the-logs-anchor.md) has the rest. |
+
+## Outages, overlays and unseen callers
+
+The runs on ext4 were on Linux 7.3. The source that we read is of several earlier versions.
+
+| Case | Verdict | Evidence |
+| --- | --- | --- |
+| `overlay-hides-a-new-name` | **As on a disk.** | With the lower layer on ext4, the same calls left the name missing. The second lookup never reaches the layer, so no `open` or `stat` of Tarn's is stale, and it cannot tell. |
+| `unseen-read-mixes-two-commits` | **As on a disk.** | On ext4 the case's own calls gave 504 reads that were not whole, all of them short. With the writer overwriting in place, 53 of 208 mixed two writes. Each byte that Tarn gives was current during the call. The next piece of a read looks like a new read, which must show the later commit, so it cannot tell. |
+| `exec-enoexec-on-a-dead-mount` | **Impossible.** | `load_elf_binary` sets `-ENOEXEC` and returns it whenever `load_elf_phdrs` fails, whatever the read's error. Only cached attributes would spare that read a request, and those would outlive the daemon's lease. |
+| `sendfile-behind-a-waiting-fault-outwaits-deadline` | **Impossible.** | `filemap_update_page` sleeps on the page's lock and sends nothing. Only an answer to the fault's READ frees that. `filemap_fault` forgives an error on its first try alone, and then gives `SIGBUS`. Tarn is slow here, and not wrong. |
+| `unseen-waiting-fault-cannot-be-killed` | **Impossible.** | `request_wait_answer` sends one INTERRUPT for any signal, and once the request has been read it ends in `wait_event`. Failing the READ would be safe on a fault's first try. But a killed first try and a second try that meets a handled signal send the same requests from id 0, and the second would die of `SIGBUS`. |
+| `a_writer_that_is_briefly_cut_off_as_an_outage_ends_lapses_and_says_so`, in the simulator | **Impossible.** | A lone writer is cut off for 40 s, or the store is down for 35 s and the writer is then cut off for 5. A newcomer that mounts at 35 s finds the same objects with the same times, and the writer has met the same silence. The fourth promise needs the first to lapse, so the second does, with errors and no loss. |
+| `timeout-fails-a-call-queued-behind-it` | **Does not stand.** | The requests cannot tell a call that has waited for 39 s from one that has waited for 5. But a daemon that may trace could, by watching the file's holders during the outage. That may not be worth doing, but it is not impossible. |
+| `unlock-outwaits-deadline` | **Does not stand.** | It is a choice between two rules, and no limit. The unlock could return while the mount keeps the lock until the writes are stored, as it does after a `close`. On ext4 an unlock waits for no device. |
+| `a_store_that_takes_over_ten_seconds_fails_calls_cleanly_until_it_recovers`, in the simulator | **Neither, and still a limit of this design.** | A request that outlasts a call's 40 s cannot be served. One of 10 to 20 s could be, by reading the head for each call. Its test now asserts clean failures, and so passes, but the limit stays among the known issues. |

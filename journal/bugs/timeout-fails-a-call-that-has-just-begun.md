@@ -14,6 +14,8 @@
 **What is left.** A call on a descriptor, such as `fsync` (`fuse_fsync` in `fs/fuse/file.c`), takes the file's lock before it sends anything, and no request says when its call began. So one that has waited for 5 s looks like one that has waited for 40.
 Only watching every thread on the machine throughout an outage would tell them apart, and a worker has hundreds of mounts. Such a call fails early, and a thread that was at work as the outage began can too.
 
+`timeout-fails-a-call-queued-behind-it` [is still an open bug](../verdicts.md), since a daemon that watched its callers throughout an outage could tell when each began.
+
 **Test.** `timeout-fails-a-call-that-has-just-begun`. `timeout-fails-a-call-queued-behind-it` is expected to fail.
 
 **Attacked.** With a `stat`, a listing, a read, a `readlink` and a `mkdir` in subdirectories, all begun as another call timed out. Each waited for the last 10 s of the outage, and succeeded.

@@ -14,6 +14,8 @@
 Success would say that the next holder finds those writes, which may yet be lost, and failure leaves SQLite believing in a lock that is about to go. So the second case wins, since it protects data.
 An unlock with nothing to store could succeed early, but other mounts would find the lock held for a moment after the outage, although its unlock had returned. We have not traded a wait for that wrong answer.
 
+That is a choice and not a proof, so the case [is still an open bug](../verdicts.md).
+
 **Test.** `waiting-unlock-cannot-be-killed`. `unlock-outwaits-deadline` is expected to fail.
 
 **Attacked.** With `flock` and POSIX locks, with and without a child that shares the descriptor, and a waiter on another mount. The store was down, or refused only large PUTs, for 90 to 130 s.
