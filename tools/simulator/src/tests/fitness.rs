@@ -132,6 +132,7 @@ fn the_office_does_not_go_round_while_every_link_is_bad() {
 #[test]
 fn a_steward_hands_over_if_it_alone_finds_the_fast_log_slow() {
     let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    let mut verdicts = 0;
     for (seed, is_alone) in (0..SEEDS).flat_map(|seed| [(seed, true), (seed, false)]) {
         let outcome = simulate(&plan, seed, async |world| {
             let (steward, _other) = (mount(world).await, mount(world).await);
@@ -150,5 +151,8 @@ fn a_steward_hands_over_if_it_alone_finds_the_fast_log_slow() {
             "{}",
             outcome.transcript()
         );
+        verdicts += outcome.mentions("another mount sooner");
     }
+    // In the other runs its requests take so long that it counts as cut off from the log.
+    assert!(verdicts > 0);
 }
