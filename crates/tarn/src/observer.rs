@@ -18,7 +18,8 @@ use crate::failure::Failure;
 const MARKS_DEADLINE: Duration = Duration::from_secs(5);
 /// Less than a command waits for an answer.
 const REJOIN_DEADLINE: Duration = Duration::from_secs(8);
-const SIZES_DEADLINE: Duration = Duration::from_secs(10);
+/// Less than a command waits for an answer, or it would blame the daemon (`status-blames-the-daemon-for-an-outage`).
+const STORE_DEADLINE: Duration = Duration::from_secs(9);
 const WATCH_RETRY: Duration = Duration::from_secs(1);
 
 /// What can be asked. Every answer is a line of JSON.
@@ -75,7 +76,7 @@ pub(crate) struct Subject {
 
 /// The volume's sizes, or why they could not be counted.
 pub(crate) async fn sizes(store: &Store) -> Result<Sizes, String> {
-    match timeout(SIZES_DEADLINE, count_sizes(store)).await {
+    match timeout(STORE_DEADLINE, count_sizes(store)).await {
         Ok(counted) => counted.map_err(|error| error.to_string()),
         Err(_) => Err("it takes too long, so use `tarn fsck`".to_owned()),
     }
@@ -117,7 +118,10 @@ impl Observer {
         match question {
             Question::Status => {
                 let status: Result<VolumeStatus, String> =
-                    self.filesystem.status().await.map_err(|it| Failure::from(it).to_string());
+                    match timeout(STORE_DEADLINE, self.filesystem.status()).await {
+                        Ok(status) => status.map_err(|it| Failure::from(it).to_string()),
+                        Err(_) => Err(Failure::new("the store does not answer").to_string()),
+                    };
                 send(&mut client, [status]).await
             }
             Question::Sample => send(&mut client, [self.sample()]).await,
