@@ -4,11 +4,11 @@
 //! to, or may be lost, or this steward is about to go.
 
 use tarn_format::{LooseBatch, WriterId};
+use tarn_host::machine_of;
 
 use super::Steward;
 use super::offers::Dependencies;
 use super::peer::{Demand, Peer, Standing};
-use crate::election::machine_of;
 use crate::keeper::Keeper;
 use crate::message::{Keep, ToMount};
 use crate::timing;
@@ -73,8 +73,9 @@ impl Steward {
         let machine = machine_of(&host.record.address);
         let writers = || self.peers.others().filter(|peer| peer.is_live() && peer.may_store);
         let fittest = writers().filter(|it| it.standing == Standing::Present).min_by_key(|peer| {
-            let is_late =
-                peer.is_silent(self.now) || peer.demands.contains_key(&Demand::SignOfLife);
+            let is_late = peer.is_stuck
+                || peer.is_silent(self.now)
+                || peer.demands.contains_key(&Demand::SignOfLife);
             let is_deputy = self.deputy_link.is_some_and(|link| peer.is_on_link(link));
             (is_late, machine_of(&peer.record.address) == machine, !is_deputy)
         });
