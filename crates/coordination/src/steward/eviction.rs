@@ -147,7 +147,8 @@ impl Steward {
             true => Vacated::new(self.table.exclusive_keys_of(peer.record.seat), peer.is_in_use()),
             false => Vacated::of_everything(),
         };
-        vacated.is_spared &= peer.may_store && !peer.is_gone && !peer.is_long_silent;
+        // A closed port may be a firewall's, with the burst that it has cut off behind it.
+        vacated.is_spared &= peer.may_store && !peer.is_dead && !peer.is_long_silent;
         self.table.vacated.insert(peer.record.seat, vacated);
     }
 
