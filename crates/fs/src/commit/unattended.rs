@@ -11,7 +11,7 @@ impl Commits {
     /// Commits `ino`'s staged writes, unless they are part of a rewrite, whose own close is still to come. The caller
     /// sees to it that no `write()` call is half-way through.
     ///
-    /// It never waits for other mounts' kernels, and may be dropped, so the caller may hold the file's pages.
+    /// It never waits for other mounts' kernels, so the caller may hold the file's pages.
     pub async fn commit_unattended(&self, ino: Ino) -> Result<()> {
         let Some(file) = self.context.open.file(ino) else { return Ok(()) };
         let _turn = file.turn.lock().await;
