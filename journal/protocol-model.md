@@ -221,3 +221,30 @@ A test removes each of these 56 rules in turn, and requires this outcome.
 | A new steward that sealed anybody waits out the old read lease | Fresh | takeover | 11 |
 | Until then, the locks of those that it sealed still count | Fenced | takeover | 6 |
 | The head tells a successor that a sealed mount may still be valid | Fresh | strays | 13 |
+
+## The second copy
+
+[The second copy](second-copy.md) went into the model from its design, while the code was being written. The model gives each batch a number, which a voided
+batch shares with a later one, so that a resuming mount and its steward decide by numbers alone, as the code does. It found two things within minutes:
+
+- A call that gave up while its mount was suspended counted as returned. If the welcome was then lost, the next join offered that batch unchecked (14 steps).
+- A keeper must keep a copy even if another mount has already put that batch on offer. Otherwise the next copy goes on offer without depending on it (19 steps). The code already did.
+
+It also needed no check of the keys that a lost batch had only read, which was then taken out of the code.
+
+Three mounts with keepers did not finish at first. So most of these scenarios are *brisk*: stewards swap and checkpoint at once, read leases end with each seal,
+and nothing is deleted. Some also let only one mount take over. That leaves out a sealed mount that is still answering. Before the change, the search found that such a
+mount can show a batch that its maker has just voided, if both were sealed. It lapses as soon as it asks to resume, so that was taken for no fault.
+
+| scenario | mounts | writes | seals | takeovers | also | states |
+| --- | --- | --- | --- | --- | --- | ---: |
+| locks | 2 | 1 | 1 | 1 | a mount is given up; not brisk | 17,612 |
+| keeping | 2 | 2 | 1 | | keepers, bursts, a slow link that breaks | 1,162,218 |
+| deputy | 3 | 2 | 1 | 1 | keepers | 5,260,298 |
+| records | 3 | 1 | 1 | 2 | bursts, a newcomer, the volume is closed | 14,919,150 |
+| two-stalls | 3 | 1 | 2 | 1 | keepers, bursts, a mount is given up | 1,685,245 |
+| stale-copies | 3 | 1 | 2 | 1 | keepers, a slow link | 189,414 |
+| reused-numbers | 3 | 2 | 2 | 1 | | 3,920,820 |
+| looking-on | 2 | 2 | 1 | | bursts, a look at the store | 85,452 |
+
+There are 17 new rules, and the removal of each breaks a promise in 8 to 17 steps (`tools/model/tests/model.rs` says which, and where). The large scenarios were not searched again.
