@@ -212,15 +212,25 @@ fn a_lost_lock_is_not_mistaken_for_a_held_one() {
     newcomer.try_lock().unwrap();
 }
 
+/// A lone mount's rename has no second copy.
 #[test]
 fn an_fsync_does_not_vouch_for_a_lost_rename() {
     let _alone = alone();
     let testbed = Testbed::with_volume(TARN);
-    let (steward, zombie) = (testbed.mount(), testbed.mount_with(|it| it.arg("--rejoin")));
+    let zombie = testbed.mount_with(|it| it.arg("--rejoin"));
+    let before = testbed.vitals(&zombie)["writer"].as_u64();
     fs::write(zombie.join("draft"), "text").unwrap();
-    lapse(&testbed, &steward, &zombie, || fs::rename(zombie.join("draft"), zombie.join("final")));
+    fs::rename(zombie.join("draft"), zombie.join("final")).unwrap();
+    zombie.signal(Signal::STOP);
+    let newcomer = testbed.mount();
     // The mount may have stored the rename by itself before it was paused.
-    let synced = File::open(zombie.path()).unwrap().sync_all();
-    assert_eq!(synced.is_ok(), steward.join("final").exists());
+    let is_stored = newcomer.join("final").exists();
+    zombie.signal(Signal::CONT);
+    wait_until("the zombie is back", || {
+        let now = testbed.vitals(&zombie);
+        (is_stored || now["writer"].as_u64() > before) && now["is_served"] == true
+    });
+    assert_eq!(File::open(zombie.path()).unwrap().sync_all().is_ok(), is_stored);
+    assert_eq!(newcomer.join("final").exists(), is_stored);
     File::open(zombie.path()).unwrap().sync_all().unwrap();
 }

@@ -112,28 +112,20 @@ fn a_mount_whose_lock_was_given_away_gets_errors() {
     assert_eq!(other.run("cat log"), "theirs");
 }
 
-/// Each mount has been told that it alone made the lock file, so one of them must get an error.
+/// Two mounts must not each be told that they alone made the lock file.
 #[test]
-fn an_unsaved_change_that_conflicts_with_a_newer_one_gets_errors() {
-    // The victim stores its change by itself after a second, so it must be stopped before that.
-    let was_contested = (0..20).any(|_| {
-        let testbed = Testbed::with_volume(TARN);
-        let [other, victim] = testbed.mounts();
-        let before = "open('contested', 'w').close(); os.mkdir('lock')";
-        let after = "os.fsync(os.open('.', os.O_RDONLY))";
-        let program = Program::start(&testbed, &victim, before, after);
-        let mut was_contested = false;
-        suspend(&victim, &other, || {
-            was_contested = fs::create_dir(other.join("lock")).is_ok();
-            if was_contested {
-                fs::remove_dir(other.join("lock")).unwrap();
-            }
-        });
-        assert_eq!(program.finish(), if was_contested { "EIO" } else { "done" });
-        assert_eq!(victim.join("lock").exists(), !was_contested);
-        was_contested
+fn an_unsaved_change_of_a_stalled_mount_stands_in_the_way_of_a_newer_one() {
+    let testbed = Testbed::with_volume(TARN);
+    let [other, victim] = testbed.mounts();
+    let before = "open('contested', 'w').close(); os.mkdir('lock')";
+    let after = "os.fsync(os.open('.', os.O_RDONLY))";
+    let program = Program::start(&testbed, &victim, before, after);
+    suspend(&victim, &other, || {
+        let refusal = fs::create_dir(other.join("lock")).unwrap_err();
+        assert_eq!(refusal.kind(), std::io::ErrorKind::AlreadyExists);
     });
-    assert!(was_contested);
+    assert_eq!(program.finish(), "done");
+    assert!(victim.join("lock").exists());
 }
 
 #[test]

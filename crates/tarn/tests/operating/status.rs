@@ -54,7 +54,10 @@ fn a_sealed_writer_and_its_lapsed_mount_are_shown_with_reasons() {
     assert_eq!(after["mounts"][1]["address"], before["mounts"][1]["address"]);
     assert_eq!(after["mounts"][1]["lapse"], testbed.vitals(&zombie)["lapse"]);
     let text = succeed(testbed.tarn().arg("status").arg(steward.path()));
-    assert!(text.contains("LAPSED because it was stopped") && text.contains("\nSuspended "), "{text}");
+    assert!(
+        text.contains("LAPSED because it was stopped") && text.contains("\nSuspended "),
+        "{text}"
+    );
 }
 
 #[test]

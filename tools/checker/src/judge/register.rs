@@ -43,7 +43,7 @@ impl<'a> Register<'a> {
     /// The last-started change that the observer must see, or see overwritten.
     fn newest_owed_to(&self, observer: &Operation) -> Option<&'a Operation> {
         let newest = self.succeeded.newest_before(observer.start)?;
-        if self.timeline.is_disturbed(newest.start, observer.end) {
+        if self.timeline.may_have_lost(newest.start, observer.end) {
             self.saved.newest_before(observer.start)
         } else {
             Some(newest)
