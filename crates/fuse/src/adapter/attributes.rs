@@ -78,8 +78,6 @@ impl InodeAttributes {
         self.namespace.sightings.note_stat(thread);
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.catch_up_with_names(thread, node).await?;
-        } else {
-            self.filesystem.commits.await_late(self.nodes.ino(node)).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread).await;
@@ -130,7 +128,6 @@ impl InodeAttributes {
         // These can commit the file.
         if !is_empty && !is_own || is_truncation {
             self.cache.end_write_call(ino).await;
-            self.filesystem.commits.await_late_as_known(ino).await?;
         }
         if !is_empty && !is_own && !is_truncation {
             match changes.modified {
@@ -162,7 +159,6 @@ impl InodeAttributes {
             changes.cleared_mode = SET_USER | SET_GROUP;
         }
         if let Some(handle) = handle.filter(|_| is_truncation) {
-            self.files.get(handle)?.holders.lock().note_change(thread);
             let lost = self.set_id.drop_known_bits(check.caller, ino, drops_privileges).await?;
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }
