@@ -26,8 +26,6 @@ pub(crate) struct OpenFile {
     pub(crate) turn: tokio::sync::Mutex<()>,
     /// Counts from 1, and rises whenever the staged writes are committed or discarded.
     pub(crate) round: AtomicU64,
-    /// Rises with each pack that a commit finds stored.
-    pub(crate) packs_awaited: AtomicU64,
     /// How often the kernel has filled pages of the file.
     pub(crate) page_fills: AtomicU64,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
@@ -247,7 +245,6 @@ impl OpenFiles {
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),
-                packs_awaited: AtomicU64::new(0),
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
                 seen: Mutex::new(Seen::of(&stat.attributes)),

@@ -13,7 +13,7 @@ use super::job::{Job, Summoned};
 use super::peer::{Demand, Standing, Survey};
 use super::vacated::Vacated;
 use super::{End, Steward};
-use crate::election::{Succession, machine_of};
+use crate::election::Succession;
 use crate::lane::Slots;
 use crate::message::{Stored, ToMount};
 use crate::timing;
@@ -38,19 +38,12 @@ impl Steward {
             // If its process has been stopped for longer than a lease, it finds that out by itself.
             return (peer.is_long_silent, peer.job) = (false, None);
         }
+        // A mount that has joined this steward may only have missed its welcome, and not know its id.
+        let knows_its_id = peer.last_join == 0 || peer.standing == Standing::Suspended;
+        peer.is_dead |=
+            matches!((&outcome, knows_its_id), (Summoned::Died, _) | (Summoned::Gone, true));
         // A closed port is probably a dead mount, but may be a firewall that has cut us off.
         let is_gone = !matches!(outcome, Summoned::Coming);
-        // But whoever owns its machine has started another mount in its place, at its address or as this steward.
-        let here = self.renewal.head().steward.as_ref().map(|it| machine_of(&it.address));
-        let is_replaced = matches!(outcome, Summoned::Gone)
-            || (is_gone
-                && matches!(
-                    self.succession,
-                    Succession::Crash | Succession::Desertion | Succession::Abandonment
-                )
-                && here == Some(machine_of(&peer.record.address)));
-        // A mount that has joined this steward may only have missed its welcome.
-        peer.is_dead |= is_replaced && peer.last_join == 0;
         match (peer.standing, outcome) {
             (Standing::Suspended, _) if peer.is_gone != is_gone => {
                 peer.is_gone = is_gone;
@@ -68,7 +61,9 @@ impl Steward {
                 peer.is_gone = true;
                 self.summon(writer, timing::HICCUP);
             }
-            (Standing::Absent, Summoned::Refused) if !peer.is_presumed_dead => peer.is_gone = true,
+            (Standing::Absent, Summoned::Refused | Summoned::Died) if !peer.is_presumed_dead => {
+                peer.is_gone = true
+            }
             (Standing::Absent, _) => {
                 peer.is_gone = true;
                 let is_old = self.succession == Succession::Abandonment;
@@ -97,6 +92,15 @@ impl Steward {
                     && (writer == silent || has_witness()) =>
             {
                 recovery.grace(writer == silent)
+            }
+            (Some(recovery), _) if !peer.accounted_for && recovery.relieved == Some(writer) => {
+                timing::HICCUP
+            }
+            // It has answered its summons, and so gets the time that a join takes on a sound link.
+            (Some(recovery), Succession::Silence(silent))
+                if !peer.accounted_for && writer == silent =>
+            {
+                (recovery.grace(true) + timing::HICCUP).min(timing::GRACE)
             }
             _ => timing::GRACE,
         } + self.renewal.slowness();
