@@ -488,8 +488,9 @@ impl State {
                 _ if session.holdings.covers(&needed, mode) => needed.clone(),
                 Mode::Exclusive if fresh.contains(&needed.start) => {
                     tracing::debug!("asking for this mount's fresh inode numbers");
-                    // All are needed, since a grant may be kept from growing.
-                    return Claim { needed: fresh.clone(), wanted: fresh.clone(), mode };
+                    // They are only wanted. By its turn the request could need the token of a file that has been
+                    // made meanwhile, together with the attributes that its holder needs in order to commit.
+                    fresh.clone()
                 }
                 _ => session.holdings.wish(self.now, &needed, mode),
             };

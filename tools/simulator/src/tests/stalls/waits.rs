@@ -197,3 +197,17 @@ fn mounts_that_are_stuck_together_cost_one_wait() {
     assert_sound(&outcome);
     assert!(waited <= seconds(5), "the healthy mount waited for {waited:?}");
 }
+
+/// A mount's first creates each ask for its fresh inode numbers. The later request must not need the keys of the file
+/// that the earlier has made, or it would wait for that file's token, ahead of the holders' commits.
+#[test]
+fn the_first_creates_of_a_mount_do_not_deadlock_with_the_writers_of_a_new_file() {
+    for seed in 0..150 {
+        let mut plan = Plan { mounts: 8, aftermath: seconds(2), ..Plan::calm() };
+        (plan.hardware.preemption, plan.hardware.starvation) = (0.5, Duration::from_millis(100));
+        (plan.workload.names, plan.workload.depth, plan.workload.rest) = (1, 0.0, 0.0);
+        plan.workload.activities = vec![Activity::SetMode, Activity::Append, Activity::Stat];
+        let violations = run(&plan, seed).violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:#?}");
+    }
+}
