@@ -55,7 +55,8 @@ fn mounts_follow_whoever_wins_an_epoch_that_was_meant_for_another() {
             .strike(1000, victim, StoreCut(Outage::Failing), 10_000)
     };
     losing_store(Member).reaches(&["its mount is leaving"]);
-    losing_store(Bystander("its mount is leaving"))
+    losing_store(Bystander("its mount is leaving")).reaches(&["its mount is leaving"]);
+    losing_store(Bystander("naming a successor"))
         .reaches(&["its mount is leaving", "cannot read the head"]);
 }
 
