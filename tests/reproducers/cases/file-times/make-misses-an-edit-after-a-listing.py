@@ -1,6 +1,5 @@
-"""`make` misses an edit for good, if a mount with deferred closes builds, edits the source and stalls, and another lists the directory.
-
-The redo dates the new output afresh (`Meanwhile::redate`). The later edit keeps its time, and so looks older. A read of the old output does the same.
+"""`make` sees an edit, if a mount with deferred closes builds, edits the source and stalls, and another lists the directory
+or reads the old output.
 """
 import os
 import subprocess

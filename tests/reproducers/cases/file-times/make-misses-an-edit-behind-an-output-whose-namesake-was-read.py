@@ -1,7 +1,5 @@
 """A mount moves `build` aside, makes it again, saves an output there and stalls. Another reads the old output, and edits the source.
-`make` then takes the output for up to date, for good.
-
-The redo dates the output afresh, since its namesake has been read, and so moves it past the edit. Without that read, it holds.
+`make` must not then take the output for up to date.
 """
 import subprocess
 import threading

@@ -1,7 +1,4 @@
-"""A stalled mount lapses over an unsaved create if another removes over 100,000 other names meanwhile, and that directory is among those that lose most.
-
-The steward then stops listing that directory's names (`missed.rs`), and the redo takes any change in it for a conflict.
-"""
+"""A stalled mount does not lapse over an unsaved create if another removes over 100,000 other names meanwhile, many of them in that directory."""
 import os
 import shutil
 import time

@@ -1,8 +1,6 @@
-"""A mount that stalls just after making a lock shared, or giving up one of two on a file, lapses if another takes what it gave up.
+"""A mount that stalls just after making a lock shared, or giving up one of two on a file, does not lapse if another takes what it gave up.
 
-It had no unsaved change. Such a call does not wait for the store, so the other mount finds the old lock, and removes all of that
-writer's locks on the file (`add_requested`). A redo excuses that only if none is left (`unused`). It could take the others again,
-if no trace conflicts with them. The controls wait until the change of locks is stored.
+Such a call does not wait for the store. The controls wait until the change of locks is stored.
 """
 import fcntl
 import os

@@ -1,7 +1,6 @@
-"""Two programs hold an exclusive lock on one path, after a stalled mount has made its `rmdir` and `mkdir` again.
+"""Only one program holds an exclusive lock on a path, though a stalled mount's `rmdir` and `mkdir` of it were not yet stored.
 
-The first locked the directory during the stall. The kernel never tells the daemon of a lock on a directory, so the redo cannot respect it
-(journal/bugs/read-link-or-old-lock-lapses-stalled-mount.md).
+The first locks the directory during the stall. The kernel never tells the daemon of a lock on a directory.
 """
 import contextlib
 import fcntl

@@ -1,6 +1,6 @@
 """A mount that is back from a short cut does not replace an extended attribute that another has set and synced meanwhile.
 
-That holds even if it had set the attribute just after another mount's change to the file, so that its redo ignores the file's times.
+That holds even if it had set the attribute just after another mount's change to the file.
 """
 import os
 import threading

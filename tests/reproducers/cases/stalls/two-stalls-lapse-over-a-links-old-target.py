@@ -1,8 +1,5 @@
 """A mount with deferred closes makes a directory at the path of a link, and stalls twice before storing it. Another mount
-reads through the link in the first stall, and renames its target in the second. The first lapses, with no conflict.
-
-The redo follows the link with leases, so the names on the way become premises of the change. It could glimpse them.
-Without the rename, it holds.
+reads through the link in the first stall, and renames its target in the second. The first does not lapse.
 """
 import os
 import threading
