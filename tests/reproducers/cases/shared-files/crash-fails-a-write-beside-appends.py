@@ -1,7 +1,4 @@
-"""A close succeeds on a healthy mount though the steward was killed while its writes were uncommitted, and another mount had appended in their way.
-
-Nobody has read that line, so it moves.
-"""
+"""A close succeeds on a healthy mount though the steward was killed while its writes were uncommitted, and another mount had appended behind them."""
 import os
 
 

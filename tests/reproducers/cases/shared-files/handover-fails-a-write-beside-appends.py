@@ -1,6 +1,6 @@
 """A close succeeds on a healthy mount, and keeps both sides, even if the steward has unmounted while its writes were uncommitted.
 
-A job writes to the end of a log without O_APPEND, and another mount appends a line that nobody reads. The line moves behind the job's bytes, as it
+A job writes to the end of a log without O_APPEND, and another mount appends a line that nobody reads. The line lands behind the job's bytes, as it
 does with one steward throughout, which is the control.
 """
 import os

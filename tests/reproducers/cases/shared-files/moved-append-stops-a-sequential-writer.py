@@ -1,4 +1,4 @@
-"""A program that writes on from the start of a file, or from its own last write, is not refused because another mount's commit has moved later appends there.
+"""A program that writes on from the start of a file, or from its own last write, is not refused because another mount has since appended there.
 
 It did not take its offset from a size that those appends were part of. As on a local disk, it replaces them.
 Its mount has seen the size with the appends, or has been paused and seen only the size before them.

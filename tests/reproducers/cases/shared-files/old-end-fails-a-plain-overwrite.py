@@ -1,4 +1,4 @@
-"""A write at offset 0 succeeds if the file was empty at the `open`, though another mount has since moved an append, and whether or not its program has emptied the file again."""
+"""A write at offset 0 succeeds if the file was empty at the `open`, though another mount has since written and appended, and whether or not its program has emptied the file again."""
 import os
 
 

@@ -1,4 +1,4 @@
-"""A program that seeks to the end of a log and writes replaces no closed record that has moved there, even if its mount has committed an append to that log in between.
+"""A program that seeks to the end of a log and writes replaces no closed record beside another mount's earlier write, even if its mount has committed an append to that log in between.
 
 The control leaves that append out.
 """

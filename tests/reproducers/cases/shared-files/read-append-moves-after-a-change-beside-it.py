@@ -1,7 +1,4 @@
-"""A record that its own mount has read stays where it is, even if a `fallocate` had given it its offset before that read.
-
-The other mount's earlier write there is refused, as it is in the control.
-"""
+"""A record that its own mount has read stays where it is, even if a `fallocate` had given it its offset before that read."""
 import contextlib
 import os
 

@@ -1,4 +1,4 @@
-"""An overwrite succeeds at a size that a `stat` showed before a move of appends, if the file has been emptied and refilled since.
+"""An overwrite succeeds at a size that a `stat` showed amid other mounts' writes and appends, if the file has been emptied and refilled since.
 
 The control leaves the `stat` out.
 """

@@ -1,4 +1,4 @@
-"""A program that seeks to the end of a log and writes replaces no closed record that has moved there, even if the log's last bytes have been cut off in between, before the move or after it.
+"""A program that seeks to the end of a log and writes replaces no closed record beside another mount's earlier write, even if the log's last bytes have been cut off in between, before that write's close or after it.
 
 The control leaves the truncation out.
 """

@@ -1,4 +1,4 @@
-"""A file that is emptied keeps no record from before that call, even if another mount's commit has moved it behind an append of its own.
+"""A file that is emptied keeps no record from before that call, even if another mount then closes an earlier write and an append of its own.
 
 In the control the other mount only writes.
 """

@@ -1,4 +1,4 @@
-"""A write at the size that `lseek` has just given replaces no part of another mount's closed append, even if a third mount's close moves that between the two calls."""
+"""A write at the size that `lseek` has just given replaces no part of another mount's closed append, even if a third mount closes an earlier write between the two calls."""
 import contextlib
 import os
 

@@ -1,4 +1,4 @@
-"""A program that seeks to the end of a log and writes replaces no part of a closed record, which a third mount's close has moved there meanwhile.
+"""A program that seeks to the end of a log and writes replaces no part of a closed record, though a third mount closes an earlier write meanwhile.
 
 That holds even if the log grew once more before that close, if the size came from `stat` before the `open`, or if only the program's second write reaches the record.
 """

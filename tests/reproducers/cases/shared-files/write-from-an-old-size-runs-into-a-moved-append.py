@@ -1,4 +1,4 @@
-"""A program that seeks to the end of a log and writes twice replaces no part of a closed record, even if a third mount's close moves that between the two writes."""
+"""A program that seeks to the end of a log and writes twice replaces no part of a closed record, even if a third mount closes an earlier write between the two writes."""
 import contextlib
 import os
 
