@@ -11,3 +11,5 @@ stalled programs hold up no other file, and a file never has two such tasks. The
 A plain limit on tasks was rejected, since one user's stalled writes could take every place.
 
 **Test.** `many-open-files-swamp-a-resumed-mount`. With 60,000 files and two suspensions, the daemon grew from 341 MB to 3,056 before the fix.
+
+With 240,000 files and four pauses it now went from 1,304 MB to 1,339, and its longest call took 3.4 s, of which 3 were the pause (one run, on a busy machine).

@@ -22,3 +22,10 @@ That was not enough alone. The file was private to its writer, which therefore a
 **Attacked.** No old page was seen by a reader that had joined before the stall, nor after a write, close or truncation through a descriptor that was already open, whether the call was queued in the stall or came just after it.
 3,000 new seeds of the simulator passed, a third of them with a fast log. In stalls of 0.9 to 2.6 s, another mount's rewrite took 1.7 s if it began just as the steward woke, and usually under 1.8 s otherwise.
 But a writer that had dialled again while idle [could be held up twice](waking-steward-holds-up-a-writer-twice.md), for 2.9 s in all, which has been fixed.
+
+**Second fix.** The wait was skipped wherever it would have cost another writer a second delay, and those were the holes. So the cost has moved to the reader: a silent steward's head gives its pages no term until it has stood for 10 s,
+which no working steward allows. Its faults and `sendfile` wait until then, and its other calls do not. Whoever replaces a head that may have stood so long waits the pages out. That is a steward whose last swap was over 9 s ago, whatever
+the reason, a successor that has had no answer for over 3 s, and a newcomer. A prompt successor and a steward that wakes from a short stall wait for nothing, and the rules about other writers at work have gone.
+`stale-pages-beside-a-successor` holds.
+
+It costs 1.65 s for changes in place after an outage of over 9 s, and after a crashed volume is mounted. A successor that is paused for seconds between deciding to take over and its swap can still skip the wait.

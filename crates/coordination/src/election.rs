@@ -32,8 +32,8 @@ use crate::MountError;
 use crate::head::Versioned;
 use crate::message::Whereabouts;
 use crate::timing::{
-    COMPLAINT, EXCHANGE, GRACE, HEARTBEAT, LEASE, LINGER, PATIENCE, READ_LEASE, READ_LEASE_MAX,
-    RENEWAL, SLOW_REQUEST, TRIP, WELCOME_DEADLINE, drift_over,
+    COMPLAINT, DESERTION, EXCHANGE, GRACE, HEARTBEAT, IDLE_RENEWAL, LEASE, LINGER, PATIENCE,
+    READ_LEASE, READ_LEASE_MAX, RENEWAL, RESPITE, SLOW_REQUEST, TRIP, WELCOME_DEADLINE, drift_over,
 };
 
 /// One mount's part in choosing a steward.
@@ -185,8 +185,9 @@ pub(crate) enum Action {
     Disconnect,
     Suspend(WriterId),
     Expire(WriterId),
-    /// For a read-only mount: answer from the store alone, for as long as this head stands.
-    BeginPolling(Box<Head>),
+    /// For a read-only mount: answer from the store alone, for as long as this head stands. Only looks from that
+    /// moment on give the kernel's pages a term.
+    BeginPolling(Box<Head>, Moment),
     Fail(MountError),
 }
 
@@ -206,7 +207,7 @@ pub(crate) struct Claim {
     pub(crate) is_first_successor: bool,
     /// The claimant's id. A newcomer lists itself in the same swap, unless every seat is taken.
     pub(crate) writer: Option<WriterId>,
-    /// If the volume has just been paused: every file that it had then is older than this writer.
+    /// If the volume has just been paused or deserted: every file that it had then is older than this writer.
     pub(crate) first_new_writer: Option<WriterId>,
 }
 
@@ -357,7 +358,11 @@ impl Election {
         match (grounds, steward) {
             _ if !self.may_store && is_unattended => {
                 (self.link, self.next_read_at) = (None, now);
-                self.actions.push_back(Action::BeginPolling(Box::new(current.head)));
+                let wait = DESERTION.saturating_sub(watch.stood(now));
+                let is_silent =
+                    current.head.steward.is_some() && !watch.steward_gives_no_read_lease(facts);
+                let pages_from = if is_silent { now + wait } else { now };
+                self.actions.push_back(Action::BeginPolling(Box::new(current.head), pages_from));
             }
             (Some(succession), _) if self.may_store && !facts.is_cut_off_from_log => {
                 self.claim(facts, Box::new(current), watch.first_seen(), succession)
@@ -404,7 +409,11 @@ impl Election {
             _ => Box::new(Watch::new(facts.now)),
         };
         let head = &mut current.head;
-        let first_new_writer = head.steward.is_none().then_some(head.next_writer);
+        // A steward that answers has replaced the head within an idle renewal. The swap takes time too.
+        let may_be_deserted = head.steward.is_none()
+            || facts.identity.is_none()
+            || facts.now - facts.answered_at + IDLE_RENEWAL + RESPITE > DESERTION;
+        let first_new_writer = may_be_deserted.then_some(head.next_writer);
         let writer = facts.identity.map(|it| it.writer).or_else(|| {
             let taken = head.members.iter().map(|member| member.seat);
             head.members.push(enrol(head.next_writer, self.address.clone(), taken)?);

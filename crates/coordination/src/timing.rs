@@ -78,6 +78,9 @@ pub(crate) const IDLE_ABSTENTION: Duration =
 /// can count that only from their last heartbeat, so this allows for one.
 pub(crate) const POLLING_PATIENCE: Duration =
     READ_LEASE.saturating_add(FLUSH).saturating_add(IDLE_HEARTBEAT);
+/// How long a head that names a steward must have stood before a mount that polls lets its kernel have pages. Whoever
+/// replaces a head that may have stood so long waits those out, and after a usual crash nobody need.
+pub(crate) const DESERTION: Duration = IDLE_RENEWAL.saturating_add(scaled(RESPITE, 4, 1));
 /// A steward's own mount gets more grace than another, since replacing it stalls everybody.
 pub(crate) const HOST_GRACE: Duration = scaled(GRACE, 2, 1);
 /// How long a mount that a steward has accepted waits for its welcome before it dials again.

@@ -221,6 +221,11 @@ impl Filesystem {
         self.context.mount.is_between_read_leases()
     }
 
+    /// Whether the kernel must be given no page yet, though files can be read. That ends within seconds.
+    pub fn withholds_pages(&self) -> bool {
+        self.context.mount.withholds_pages()
+    }
+
     /// Has the read lease renewed for the next few seconds, as an operation does.
     pub fn keep_read_lease(&self) {
         self.context.mount.keep_read_lease();

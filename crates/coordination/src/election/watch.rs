@@ -191,6 +191,11 @@ impl Watch {
             && waited > FIRST_CONTACT
     }
 
+    /// For how long the head has stood, at least.
+    pub(super) fn stood(&self, now: Moment) -> Duration {
+        self.sighting.as_ref().map_or(Duration::ZERO, |it| (now - it.first_seen).max(it.age(now)))
+    }
+
     /// For a read-only mount that has grounds to take over but cannot: whether the head has stood
     /// for so long that every writer's read lease has run out, and every writer has stored the
     /// changes that it made under that lease.
@@ -199,9 +204,8 @@ impl Watch {
     /// a short pause has hidden no polling, however old the head was (`steward/reports.rs`).
     pub(super) fn nobody_took_over(&self, facts: &Facts) -> bool {
         let now = facts.now;
-        let stood = |seen: &Sighting| (now - seen.first_seen).max(seen.age(now));
         let read_lease = |seen: &Sighting| seen.current.head.long_read_lease().max(READ_LEASE);
-        self.sighting.as_ref().is_some_and(|seen| stood(seen) > read_lease(seen) + FLUSH)
+        self.sighting.as_ref().is_some_and(|seen| self.stood(now) > read_lease(seen) + FLUSH)
             && self.wanting_since(facts).is_none_or(|since| now - since > POLLING_PATIENCE)
     }
 

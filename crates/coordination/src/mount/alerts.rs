@@ -46,6 +46,11 @@ impl Mount {
         self.shared.liveness.lock().pages_term_end() - self.shared.setup.host.now()
     }
 
+    /// Whether this mount polls, and must give its kernel no page yet, since a new steward would not wait for it.
+    pub fn withholds_pages(&self) -> bool {
+        self.shared.state.read().polling.as_ref().is_some_and(|polling| !polling.gives_pages)
+    }
+
     /// Has the read lease renewed for the next few seconds, as an operation does.
     pub fn keep_read_lease(&self) {
         self.shared.note_use(self.shared.setup.host.now());

@@ -7,7 +7,8 @@
 //! soon as a look finds a different head.
 //!
 //! The kernel serves its pages without asking. So a look gives them the term of a read lease, which
-//! whoever resumes the volume waits out (`steward/unknown_readers.rs`).
+//! whoever resumes the volume waits out (`steward/unknown_readers.rs`). A prompt successor does not, so a silent
+//! steward's head gives no term until it has stood for long.
 
 use std::sync::Arc;
 
@@ -60,7 +61,7 @@ pub(super) fn answer_call(shared: &Shared) -> bool {
 }
 
 /// Answers from the store alone, for as long as `head` stands.
-pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head) {
+pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head, pages_from: Moment) {
     match head.steward {
         None => tracing::info!("the volume is paused, so every operation will read its head"),
         Some(_) => tracing::warn!(
@@ -71,17 +72,18 @@ pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head) {
     shared.handle_roster(state, Roster::default());
     let mut holdings = Holdings::default();
     holdings.add(Lease { range: Key::everything(), mode: Mode::Shared });
-    let looking = keep_polling(shared.clone(), head.clone(), state.link_number);
+    let looking = keep_polling(shared.clone(), head.clone(), state.link_number, pages_from);
     state.polling = Some(Polling {
         confirmed_by: Look::default(),
         awaited: state.next_look(),
+        gives_pages: false,
         holdings,
         nobody: Writer::new(WriterId::default(), Seat(0)),
         _looking: Task::spawn(&shared.setup.host, looking),
     });
 }
 
-async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64) {
+async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64, pages_from: Moment) {
     let (mut tails, mut shown, mut complaint) = (Tails::of(&head), None, String::new());
     loop {
         let look = next_wanted_look(&shared).await;
@@ -107,13 +109,13 @@ async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64) {
                 shared.disconnect(state);
                 return shared.tell_election(Event::Tick);
             }
-            polling.confirmed_by = look;
+            (polling.confirmed_by, polling.gives_pages) = (look, began >= pages_from);
             let count = tails.batches().count();
             if shown.replace(count) != Some(count) {
                 show(&shared, state, &head, &tails);
             }
             shared.liveness.lock().note_renewal(state.now);
-            if !shared.setup.store.is_head_fixed() {
+            if !shared.setup.store.is_head_fixed() && began >= pages_from {
                 shared.liveness.lock().note_look_term(term_end(began, state.now));
             }
             shared.progress.notify_waiters();

@@ -91,6 +91,8 @@ pub(super) struct Polling {
     pub(super) confirmed_by: Look,
     /// The latest look that an operation is waiting for.
     pub(super) awaited: Look,
+    /// Whether the kernel's pages may rest on the last look.
+    pub(super) gives_pages: bool,
     /// A transaction needs leases and a writer, so polling provides a shared lease on everything,
     /// and a placeholder writer.
     pub(super) holdings: Holdings,

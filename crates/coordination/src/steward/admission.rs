@@ -42,7 +42,6 @@ impl Steward {
                 Some(slot) => self.handle_resumption(writer, slot, applicant)?,
                 None if peer.is_some_and(Peer::is_live) => {
                     self.attach(writer, applicant)?;
-                    self.spare_a_busy_writer(writer);
                 }
                 None => applicant.sender.send(&ToMount::Suspended),
             },

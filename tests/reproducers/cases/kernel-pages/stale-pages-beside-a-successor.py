@@ -1,7 +1,4 @@
-"""A read-only mount that polls because its steward is silent shows a file's old bytes after a successor has rewritten it and closed it.
-
-The successor has never heard of it, and would hold the others up for too long if it waited for such mounts (journal/bugs/stale-pages-beside-a-silent-steward.md).
-"""
+"""A read-only mount that polls because its steward is silent shows no old bytes after a successor, which has never heard of it, has rewritten the file and closed it."""
 
 
 def run(rig):
