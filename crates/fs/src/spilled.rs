@@ -8,6 +8,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tarn_coordination::ChunkSource;
 use tarn_format::{ChunkId, ObjectId, Place};
+use tokio::sync::Notify;
 
 use crate::{Errno, Result};
 
@@ -32,6 +33,8 @@ pub(crate) struct Upload {
     /// Ends when its turn to be sent has come.
     pub(crate) started: Shared<BoxFuture<'static, ()>>,
     pub(crate) stored: Shared<BoxFuture<'static, Option<u64>>>,
+    /// Has a second copy sent, if the first is on its way.
+    pub(crate) resend: Arc<Notify>,
 }
 
 /// What the staged writes of all files hold.
@@ -39,7 +42,6 @@ pub(crate) struct Upload {
 pub(crate) struct MemoryUse {
     pub(crate) bytes: AtomicUsize,
     pub(crate) stretches: AtomicUsize,
-    pub(crate) filler_bytes: AtomicUsize,
     /// Bytes that have been spilled, and whose uploads have yet to start.
     pub(crate) waiting_bytes: AtomicUsize,
 }
@@ -49,7 +51,6 @@ pub(crate) struct MemoryShare {
     pub(crate) total: Arc<MemoryUse>,
     pub(crate) bytes: usize,
     pub(crate) stretches: usize,
-    pub(crate) filler_bytes: usize,
 }
 
 impl Spilled {
@@ -77,6 +78,5 @@ impl Drop for MemoryShare {
     fn drop(&mut self) {
         self.total.bytes.fetch_sub(self.bytes, Ordering::Relaxed);
         self.total.stretches.fetch_sub(self.stretches, Ordering::Relaxed);
-        self.total.filler_bytes.fetch_sub(self.filler_bytes, Ordering::Relaxed);
     }
 }

@@ -16,7 +16,6 @@ use super::liveness::Liveness;
 use super::losses::Loss;
 use super::revival::{EarlierLoss, Revivals};
 use super::session::Session;
-use super::shown::Reporting;
 use super::uses::Uses;
 use super::view::View;
 use super::writer::{Life, Writer};
@@ -58,7 +57,6 @@ pub(super) struct State {
     pub(super) life: Life,
     /// The inodes whose changes were lost in earlier lives.
     pub(super) lost_earlier: BTreeMap<Ino, EarlierLoss>,
-    pub(super) reporting: Reporting,
     pub(super) mount_failure: Option<MountError>,
     /// Whether this mount last became the steward while every seat was taken.
     pub(super) took_office_unseated: bool,
@@ -123,7 +121,6 @@ impl State {
             revivals: Revivals::Never,
             life: Life::default(),
             lost_earlier: BTreeMap::new(),
-            reporting: Reporting::default(),
             mount_failure: None,
             took_office_unseated: false,
             is_unmounting: false,
