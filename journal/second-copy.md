@@ -55,7 +55,7 @@ That one rule needs no exception for a death: a certain death only has the write
 | --- | --- |
 | The sentinel keeps the daemon's port, and answers whoever calls | It covers every case, but a mount with a fixed port could not be started again. |
 | **The sentinel calls every mount that its daemon knew** | Chosen. It needs the volume's secret, which the daemon leaves it in memory. |
-| **Another mount answers at the address, or the steward is on its machine and [sees that it has died](newcomers.md)** | Chosen too, or a lone mount's crash would keep its databases locked for 30 s. If that is ever wrong, the mount lapses. |
+| **Another mount answers at the address, or a newcomer takes over on its machine and [sees that it has died](newcomers.md)** | Chosen too, or a lone mount's crash would keep its databases locked for 30 s. If that is ever wrong, the mount lapses. |
 
 ## What it costs
 

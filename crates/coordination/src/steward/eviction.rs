@@ -38,10 +38,12 @@ impl Steward {
             // If its process has been stopped for longer than a lease, it finds that out by itself.
             return (peer.is_long_silent, peer.job) = (false, None);
         }
-        // A mount that has joined this steward may only have missed its welcome, and not know its id.
-        let knows_its_id = peer.last_join == 0 || peer.standing == Standing::Suspended;
-        peer.is_dead |=
-            matches!((&outcome, knows_its_id), (Summoned::Died, _) | (Summoned::Gone, true));
+        peer.seems_dead = matches!(outcome, Summoned::Died | Summoned::Gone);
+        // A mount that has joined this steward may only have missed its welcome, and not know its id. And any steward
+        // but a newcomer hears from a dead mount's sentinel, so it need not stake locks on what its machine seems to show.
+        peer.is_dead |= peer.last_join == 0
+            && (matches!(outcome, Summoned::Gone)
+                || (peer.seems_dead && self.succession.is_by_a_newcomer()));
         // A closed port is probably a dead mount, but may be a firewall that has cut us off.
         let is_gone = !matches!(outcome, Summoned::Coming);
         match (peer.standing, outcome) {

@@ -130,7 +130,8 @@ impl Steward {
     pub(super) fn may_give_up_early(&self, peer: &Peer) -> bool {
         let has_deserted = self.succession.is_by_a_newcomer() && peer.last_join == 0;
         let is_at_a_limit = !self.lobby.is_empty() || self.chores.is_overdue(self.now, &self.peers);
-        peer.is_gone && (peer.is_long_silent || (has_deserted && is_at_a_limit))
+        peer.seems_dead
+            || (peer.is_gone && (peer.is_long_silent || (has_deserted && is_at_a_limit)))
     }
 
     pub(super) fn broadcast_roster(&mut self) {
@@ -145,6 +146,7 @@ impl Steward {
             accounted_for: true,
             last_join: peer.last_join,
             is_gone: peer.is_gone,
+            seems_dead: peer.seems_dead,
             is_dead: peer.is_dead,
             is_long_silent: peer.is_long_silent,
             resumption: peer.resumption.take(),

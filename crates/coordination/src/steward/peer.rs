@@ -48,7 +48,9 @@ pub(super) struct Peer {
     pub(super) is_presumed_dead: bool,
     /// Whether its process is thought to have ended.
     pub(super) is_gone: bool,
-    /// Whether that is known, so that nothing need be kept for it. A closed port does not show it.
+    /// Whether there is more to show it than a closed port.
+    pub(super) seems_dead: bool,
+    /// Whether that is certain, or it has forfeited its id, so that its locks end at once.
     pub(super) is_dead: bool,
     /// Whether it has said that it is not taking in the steward's messages.
     pub(super) is_stuck: bool,
@@ -156,6 +158,7 @@ impl Peer {
             is_coming: false,
             is_presumed_dead: false,
             is_gone: false,
+            seems_dead: false,
             is_dead: false,
             is_stuck: false,
             is_said_gone: false,

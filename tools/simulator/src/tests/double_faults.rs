@@ -184,9 +184,7 @@ fn a_cut_of_twenty_seconds_fails_no_call_though_the_steward_has_vanished() {
     }
 }
 
-/// Its port is all that the steward has to go by.
 #[test]
-#[should_panic(expected = "the mount lapsed")]
 fn a_mount_that_a_firewall_rejects_for_ten_seconds_outlasts_a_collection() {
     let mut synced = Ok(());
     let outcome = simulate(&Plan::calm(), 0, async |world| {
