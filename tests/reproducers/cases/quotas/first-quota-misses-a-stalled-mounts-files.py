@@ -1,9 +1,4 @@
-"""A mount stalls with a closed file that it has yet to store, and the volume is given its first quota. The mount comes back and saves the file,
-which `df` and the quota then leave out until the next compaction.
-
-That change was made when there was no quota, and so has no tally. `tarn quota` waits only for a read lease before it has the volume counted.
-A compaction could be made due when a writer that was suspended at that count resumes.
-"""
+"""A mount stalls with a closed file that it has yet to store, and the volume is given its first quota. The mount carries on, and the quota counts that file."""
 import os
 import time
 
@@ -28,8 +23,8 @@ def run(rig):
     rig.resume("b")
     try:
         sync(b)
-    except OSError:  # On a busy machine, the stall can be long enough for a lapse.
-        return
+    except OSError:
+        rig.expect(False, "the mount lapsed, though its commit had a second copy")
     held = (a / "directory/file").stat().st_size
     time.sleep(2)
     space = os.statvfs(a)

@@ -5,7 +5,10 @@ So does one whose mapping was stored to. The control is a descriptor whose commi
 import fcntl
 import mmap
 import os
+import signal
 import time
+
+from held_logs import HeldLog
 
 
 def works(call, *arguments):
@@ -18,7 +21,9 @@ def works(call, *arguments):
 
 def run(rig):
     rig.start(latency="5")
-    b, a = rig.mount("b"), rig.mount("a", "--async-close")
+    log = HeldLog(rig)
+    # The steward's commit is lost with its deputy, which is the first to join it.
+    a, _, b = rig.mount("a", "--async-close", env=log.env), rig.mount("deputy"), rig.mount("b")
     for name in "lock", "lost", "mapped", "stored":
         (b / name).write_text("old")
     lock, lost, mapped, stored = (os.open(a / name, os.O_RDWR) for name in ("lock", "lost", "mapped", "stored"))
@@ -26,12 +31,14 @@ def run(rig):
     os.write(stored, b"new"), os.fsync(stored)
     pages = mmap.mmap(mapped, 0)
     pages[:] = b"new"
+    log.hold()
     os.write(lost, b"new"), os.close(os.dup(lost))
-    rig.pause("a")
-    fcntl.flock(os.open(b / "lock", os.O_RDONLY), fcntl.LOCK_EX)
-    assert (b / "lost").read_text() == "old", "the commit was stored before the pause"
-    time.sleep(33)
-    rig.resume("a")
+    with log.stall(a):
+        os.kill(rig.pids["deputy"], signal.SIGKILL)
+        back_at = time.monotonic() + 33
+        fcntl.flock(os.open(b / "lock", os.O_RDONLY), fcntl.LOCK_EX)
+        assert (b / "lost").read_text() == "old", "the commit was stored before the pause"
+        time.sleep(max(0, back_at - time.monotonic()))
     rig.tarn("rejoin", a, check=True)
     works(fcntl.flock, lock, fcntl.LOCK_UN)
     rig.expect(not works(os.fsync, os.open(a / "lost", os.O_RDONLY)), "no fsync has reported the loss")

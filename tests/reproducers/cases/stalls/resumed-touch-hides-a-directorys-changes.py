@@ -22,5 +22,5 @@ def run(rig):
     try:
         (a / "afterwards").write_text("")
     except OSError:
-        return
+        rig.expect(False, "one short pause lapsed the mount")
     rig.expect(times(b / "directory") > before, "the directory has a new file, and the times that it had before")

@@ -29,6 +29,6 @@ def run(rig):
     try:
         (a / "afterwards").write_text("")
     except OSError:
-        return
+        rig.expect(False, "one short pause lapsed the mount")
     os.fsync(os.open(b / "directory", os.O_RDONLY))
     rig.expect(times(steward / "directory") > before, "the directory has a new name that has been synced, and the times that it had before")

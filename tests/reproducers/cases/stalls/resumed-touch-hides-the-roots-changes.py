@@ -22,5 +22,5 @@ def run(rig):
     try:
         (a / "elsewhere/afterwards").write_text("")
     except OSError:
-        return
+        rig.expect(False, "one short pause lapsed the mount")
     rig.expect(times(b) > before, "the root has a new file, and the times that it had before")

@@ -2,8 +2,11 @@
 
 That holds even if it had set the attribute just after another mount's change to the file.
 """
+import contextlib
 import os
 import threading
+
+from held_logs import carries_on
 
 CARRIES = True
 
@@ -22,12 +25,12 @@ def run(rig):
     os.setxattr(stalled / "file", "user.owner", b"earlier", os.XATTR_CREATE)
     rig.cut("stalled")
     may_store.set()
-    try:
-        os.setxattr(other / "file", "user.owner", b"later", os.XATTR_CREATE)
-    except FileExistsError:
-        return print("the cut came too late")
+    with contextlib.suppress(FileExistsError):
+        os.setxattr(other / "file", "user.owner", b"second", os.XATTR_CREATE)
+        rig.expect(False, "both exclusive sets succeeded")
+    os.setxattr(other / "file", "user.owner", b"later")
     os.fsync(os.open(other / "file", os.O_RDONLY))
     rig.heal("stalled")
-    os.listdir(stalled)
+    rig.expect(carries_on(stalled), "the mount lapsed")
     value = os.getxattr(other / "file", "user.owner")
-    rig.expect(value == b"later", "both exclusive sets succeeded, and the earlier has replaced the later, synced one")
+    rig.expect(value == b"later", "the earlier value has replaced the later, synced one")
