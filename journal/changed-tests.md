@@ -402,3 +402,34 @@ We read every change to a test between a8b8603e and e7c7b8d5, and those of 1fe05
 | Two listed cases of directories that move out of reach became one, in which root without the right to search cannot mount | **Looser.** A daemon without root can still mount, and both old scenes fail under the shim that stands for it. They are listed again, as `rootless-moved-directory-has-two-holders` and `rootless-locked-directory-cannot-be-opened`. |
 | Two guards drop that right through the shim | **As strict.** The shim is enough to reach the faults above. |
 | The scenario `powerless` keeps `CAP_DAC_OVERRIDE` | **Looser, as the new rule forces.** No scenario now has a daemon that cannot search. |
+
+## The second copy, and the quota that only a commit frees
+
+Somebody who wrote neither read each change against the old test. Then the cases of stalls and file times, and those elsewhere that speak of a lapse, were run with their logs kept, to see
+whether each still reaches its lapse or its suspension. That found more than the reading did: a case that nobody had to touch can have stopped testing anything.
+
+| Change | Verdict |
+| --- | --- |
+| `close-eio-after-only-reading` was left alone | **Could not fail.** It is about closes on a mount that lapses, and its one pause no longer brings a lapse. The deputy is now killed too, and the lapse is asserted. |
+| `rejoin-resumes-a-descriptor-that-lost-a-commit` was left alone | **Broken**, since its commit was no longer lost. It has the same remedy, and its old assertions. |
+| `resumed-xattr-overwrites-a-synced-one` was left alone | **Could not fail.** It always took its early return. The second exclusive set must now be refused, the later value must stay, and the mount must carry on. |
+| Three `resumed-touch-hides-*` cases and `first-quota-misses-a-stalled-mounts-files` were left alone | **Looser than the new rule.** They passed on a lapse, which one pause may no longer cause. They now fail on one. |
+| `stall-in-a-close-moves-no-record`: a contested close must succeed | **As strict as the new rule, but a scene was lost.** A cut still voids such a commit. `cut-in-a-close-moves-no-record` has the old assertions, for a member and for the steward. |
+| Eight cases of late moves, swaps and removals became `stalled-change-is-never-late` | **Stricter.** The fault is the same, and no lapse is allowed. The parts that were dropped aimed at the list of lookups, which has gone. A walk through a lost change takes its key, and so lapses its maker. |
+| Three cases of a change of steward became one, and two of a second stall another | **As strict.** The faults are the same, and what was a precondition is now judged. |
+| Five cases of double faults became `two-stalls-lapse-without-conflict` | **As strict as the new rule, which is looser.** Where a mount carried on, it must now lapse loudly and confirm nothing. `two-stalls-lapse-over-a-reused-name`, which was listed, is among them: **it was not fixed, but is now allowed**. So is a lapse of both mounts where each carries the other's change, even if the maker is back first, which passed before. |
+| The same case allows a lapse of the maker that is back last | **Right.** We saw it fail: the lapsed deputy's next calls had really used the lost keys. |
+| `late-removal-takes-a-rejected-mounts-open`, `close-eio-for-a-change-that-was-only-carried`, `unsaved-lock-meets-a-passing-lock`, and four cases of times | **As strict as the new rule.** |
+| `backlog-slows-a-redo`, `create-behind-a-swap-outwaits-deadline` | **As strict.** The cut comes earlier, so that a call is still caught by it. The bounds are the same. |
+| The promise check excuses a lapse if the steward and another mount are struck together | **Looser than the rule.** It also excused a pause beside a steward that leaves in good order, which loses nothing. That is judged again. The rest follows promises 66 and 69. |
+| The promise check lets a lock wait for any stall that is near | **As strict as promise 54 for the holder, and looser for a bystander**, whose stall it cannot tell from the holder's. `lock-outlasts-a-stall-but-not-a-death` pins both bounds. |
+| Its other rules, and the checker's | **Stricter.** A returned change binds through a pause, and one short fault excuses no lapse. The checker's sabotage of `tarn batch` no longer applied, and does again. |
+| The simulator's judges record a change where it is made | **As strict.** An fsync no longer answers for a call that had not returned, which is the new rule. Locks lost their excuse. Three judges are new. |
+| About 35 tests of the redo became `copies.rs` and `double_faults.rs` | **Gone with their mechanism.** No test cut off a burst behind a closed port, and [that lapsed its mount](bugs/rejected-burst-lapses-without-conflict.md). |
+| `a_revived_mount_acknowledges_nothing_through_its_old_files` has faults of 36 s for 6 | **A changed timing, which the rule forces:** 6 s no longer lapses. A revival after a lost change is left to `rejoin.rs`. |
+| Four more scenes of the simulator have other evidence, or wait before they are judged | **As strict.** No judge is skipped. |
+| Three tests on real mounts, in `stalls.rs`, `rejoin.rs` and `status.rs` | **As strict as the new rule.** The first is stricter, since it no longer tries 20 times. |
+| Four cases of room that a truncation frees became `only-a-commit-frees-room`, and five of full volumes became one | **As strict as the new rule.** Every kind of call is kept, and both sides are asserted. |
+| `rewrite-finds-its-room-taken` lets a rival have the room after a shell's `>` | **Looser, as the rule is**, and as on a disk. Exactly one of the two must get it. |
+| `quota-follows-a-model` no longer syncs a truncation before a stall, and `promised-room-cannot-be-freed` lost its truncation | **Changed workloads, which the rule forces.** `stalled-rewrites-take-a-volume-over-its-quota` keeps the first scene. The second is now an exception to promise 101. |
+| The bounds in two cases of evaded quotas, and in `quotas.rs` | **Stricter.** |

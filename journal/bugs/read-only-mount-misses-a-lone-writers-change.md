@@ -11,3 +11,5 @@ it has read, as a newcomer's steward does. So nothing of [the second copy](../se
 | The writer waits for the store while such a reader is joined | One PUT for every change. A reader that arrives during the stall is still misled. |
 | The reader waits until the writer's lease has ended | All its reads stop for 30 s after every crash. |
 | The writer lapses if such a reader may have polled | Every pause of a lone mount could lapse it, to no reader's good. |
+
+Found by a review of the second copy.

@@ -6,3 +6,5 @@ read of that file on another mount lapsed the whole mount.
 
 Now the commit goes on as a task once it is in flight, so a suspension voids it and it runs again. It keeps the file's turn meanwhile, as an `fsync` in
 flight does. We checked that a write-back which waits for that turn does not keep a mapping's other pages from being taken away.
+
+Found by a review of the second copy.
