@@ -1,5 +1,6 @@
 """A stalled mount keeps its lock until its write lease ends. A killed daemon's is free well before that, even if it was the steward or alone."""
 import fcntl
+import os
 import time
 
 TIMEOUT = 150
@@ -30,13 +31,13 @@ def run(rig):
     other, locks = points.pop("other"), {}
     for name, point in points.items():
         (point / name).write_text("")
-        locks[name] = open(point / name)
+        locks[name] = os.open(point / name, os.O_RDONLY)
         fcntl.flock(locks[name], fcntl.LOCK_EX)
     rig.pause("paused")
     rig.expect(not is_freed_within(6, other / "paused"), "a stalled mount lost its lock")
     rig.resume("paused")
     (points["paused"] / "later").write_text("it has not lapsed")
-    locks["paused"].close()
+    os.close(locks["paused"])
     rig.expect(is_freed_within(10, other / "paused"), "a lock that was given up after a stall is still held")
     rig.umount("paused")
 
@@ -47,7 +48,7 @@ def run(rig):
 
     rig.tarn("create", "s3://b/lone", check=True)
     lone = rig.mount("lone", url="s3://b/lone")
-    locks["lone"] = open(lone / "lock", "w")
+    locks["lone"] = os.open(lone / "lock", os.O_WRONLY | os.O_CREAT)
     fcntl.flock(locks["lone"], fcntl.LOCK_EX)
     (lone / "stored").write_text("and the lock with it")
     rig.kill("lone")
