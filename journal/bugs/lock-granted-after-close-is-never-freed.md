@@ -29,3 +29,6 @@ The argument that no fix is possible was checked against the source of `fcntl_se
 
 **Since then.** A wait that cannot be inspected now fails with `EBADF` after any close by its process, and its lock is given back. We had held that this fails a correct program, one that closes a duplicate. But that close would
 end the lock if it came a moment later, so no program can rely on it. A FLUSH that overtakes its SETLKW is still missed.
+
+That went too far: on ext4 the wait succeeds if another thread merely opens and closes the file. The FLUSH names its handle, so only the close of the waiter's own open file
+counts now (`untraced-lock-wait-outlasts-another-close`). The close of a duplicate still gives `EBADF`, which ext4 does not.

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -26,8 +26,8 @@ pub(super) struct Owner {
     lockers: Mutex<BTreeMap<Handle, RangeSet<u64>>>,
     /// How many releases there have been. Each holds this mutex while it unlocks.
     pub(super) releases: tokio::sync::Mutex<u64>,
-    /// How often it has closed a descriptor of the file, if it is a process.
-    pub(super) closes: AtomicU64,
+    /// The handle of each of its waits, and whether it has closed a descriptor of that handle since.
+    waits: Mutex<Vec<(Handle, Weak<AtomicBool>)>>,
 }
 
 #[derive(Default)]
@@ -57,10 +57,12 @@ impl LockOwners {
         });
     }
 
-    /// Notes that the process which locks as `name` is closing a descriptor of `ino`.
-    pub(super) fn note_close(&self, ino: Ino, name: u64) {
-        if let Some(owner) = self.0.lock().get(&(ino, (name, false))).and_then(Weak::upgrade) {
-            owner.closes.fetch_add(1, Ordering::SeqCst);
+    /// Notes that the process which locks as `name` is closing a descriptor of `ino` that has `handle`.
+    pub(super) fn note_close(&self, ino: Ino, name: u64, handle: Handle) {
+        let owner = self.0.lock().get(&(ino, (name, false))).and_then(Weak::upgrade);
+        let Some(owner) = owner else { return };
+        for (_, is_closed) in owner.waits.lock().iter().filter(|(through, _)| *through == handle) {
+            is_closed.upgrade().inspect(|it| it.store(true, Ordering::SeqCst));
         }
     }
 
@@ -79,6 +81,14 @@ impl LockOwners {
 }
 
 impl Owner {
+    /// Returns a flag that is set if this owner closes a descriptor of `handle` from now on.
+    pub(super) fn watch_for_close(&self, handle: Handle) -> Arc<AtomicBool> {
+        let (is_closed, mut waits) = (Arc::default(), self.waits.lock());
+        waits.retain(|(_, other)| other.strong_count() > 0);
+        waits.push((handle, Arc::downgrade(&is_closed)));
+        is_closed
+    }
+
     /// Notes that `request` has been granted through `handle`.
     pub(super) fn note_lock(&self, request: LockRequest, handle: Handle) {
         self.lockers.lock().entry(handle).or_default().insert(stretch_of(request));

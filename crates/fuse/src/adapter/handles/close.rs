@@ -42,7 +42,7 @@ impl Handles {
         if committed.is_ok() || thread.will_hear_of_flush().await {
             file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
         }
-        let unlocked = self.locks.unlock_at_close(&file, lock_owner, thread).await;
+        let unlocked = self.locks.unlock_at_close((handle, &file), lock_owner, thread).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
             self.filesystem.handles.settle_later(handle)?;
