@@ -19,3 +19,6 @@ and `unprivileged-link-by-descriptor-stalls`.
 
 **Attacked.** Four or five processes set times, owners and extended attributes, and made links and directories, while another mount changed the mode or size and this one checked it at once: under an ordinary daemon, one in a container,
 one without `CAP_DAC_READ_SEARCH`, and one with both limits. No answer was stale. In a container, a `chown` of a directory still stalls it (`unseen-chown-of-a-directory-stalls-calls`), and `fsetxattr` beside links, new times and a watch failed once in each of two runs. Both did before.
+
+**Since then.** A directory's reply always has a stamp. If its change time has been shown already, it shows one a nanosecond later, which only `AT_STATX_DONT_SYNC` can reveal, until the next call. That ends the stall
+behind a `chown` (`untraced-chown-of-a-directory-stalls-calls`). The caller's next request would have been proof for a `chown` by path, but not for a loop of `fchown`.

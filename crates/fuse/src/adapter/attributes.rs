@@ -196,7 +196,10 @@ impl InodeAttributes {
         if may_run && self.nodes.take_closed_by(ino, thread) {
             self.filesystem.handles.settle_inode(ino).await?;
         }
-        let stat = self.tell_latest(node, &unsent, stat, mark).await;
+        let mut stat = self.tell_latest(node, &unsent, stat, mark).await;
+        if let Some(stamp) = self.nodes.copy(node, |copy| copy.stamp_for(&unsent)) {
+            stat.attributes.changed = stamp;
+        }
         self.cache.outlast_raising(ino).await;
         self.nodes.copy(node, |copy| copy.note_size_imposed());
         self.nodes.copy(node, |copy| copy.note_set());

@@ -6,6 +6,9 @@
 //! But such a reply brings a new change time, its *stamp*, and `statx` shows the kernel's copy without any lock.
 //! The stamp is proof as long as no other reply could have put it there, and is there to be seen as long as no
 //! other has replaced it. So **a reply that only repeats a stamped one is voided, and one with news waits for the proof.**
+//!
+//! If another reply has shown a directory's new change time first, the stamp is a nanosecond later. No `stat` shows that,
+//! since each has a reply of its own.
 
 use std::time::Duration;
 

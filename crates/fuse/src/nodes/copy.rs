@@ -38,6 +38,8 @@ pub(crate) struct KernelCopy {
     former: Former,
     /// The latest change time that any reply has shown.
     latest_change_time: Time,
+    /// The latest stamp, which can be a few nanoseconds after that.
+    latest_stamp: Time,
     changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
@@ -69,8 +71,8 @@ pub(crate) struct UnconditionalReply {
     has_rival: bool,
     /// The latest change time in any earlier reply, and the copy's size if that was known.
     before: (Time, Option<u64>),
-    /// What it shows, while its change time can prove that it has been taken (see `kernel_cache/stamps.rs`).
-    stamped: Option<Arc<Attributes>>,
+    /// Its stamp and its true attributes, while the stamp can prove that it has been taken (see `kernel_cache/stamps.rs`).
+    stamped: Option<Arc<(Time, Attributes)>>,
     makes_inode: bool,
     /// The threads whose calls have been made to start again, since they may have held `lock`.
     restarted: Vec<Thread>,
@@ -137,15 +139,26 @@ impl KernelCopy {
     /// Notes that the reply which holds `unsent` shows `attributes` for `node`, and so may have a stamp.
     ///
     /// One that changes a file's size has none, since the kernel goes on to cut off the pages beyond that.
+    /// A directory's always can, since its SETATTR's reply shows the stamp in place of the change time.
     pub(super) fn stamp(&mut self, Unsent(unsent): &Unsent, node: NodeId, attributes: &Attributes) {
         let [reply] = &mut self.unconditional_replies[..] else { return };
         let (change_time, size) = reply.before;
+        let stamp = attributes.changed.max(change_time.max(self.latest_stamp) + 1);
         let is_stamped = reply.unsent.as_ptr() == Arc::as_ptr(unsent)
             && reply.lock == node
             && !reply.has_rival
-            && attributes.changed > change_time
-            && (attributes.kind == Kind::Directory || size == Some(attributes.size));
-        reply.stamped = is_stamped.then(|| Arc::new(attributes.clone()));
+            && (attributes.kind == Kind::Directory
+                || stamp == attributes.changed && size == Some(attributes.size));
+        reply.stamped = is_stamped.then(|| Arc::new((stamp, attributes.clone())));
+        if is_stamped {
+            self.latest_stamp = stamp;
+        }
+    }
+
+    /// The change time that the reply which holds `unsent` must show, if it has a stamp.
+    pub(crate) fn stamp_for(&self, Unsent(unsent): &Unsent) -> Option<Time> {
+        let mut replies = self.unconditional_replies.iter();
+        Some(replies.find(|it| it.unsent.as_ptr() == Arc::as_ptr(unsent))?.stamped.as_ref()?.0)
     }
 
     /// Whether a reply has a stamp, or is being computed and may get one.
@@ -160,13 +173,13 @@ impl KernelCopy {
 
     pub(crate) fn stamp_of(&self, reply: &UnconditionalReply) -> Option<Time> {
         let reply = self.unconditional_replies.iter().find(|it| it.unsent.ptr_eq(&reply.unsent))?;
-        Some(reply.stamped.as_ref()?.changed)
+        Some(reply.stamped.as_ref()?.0)
     }
 
     /// Whether a stamped reply shows anything other than `attributes`.
     pub(crate) fn is_news_to_stamped(&self, attributes: &Attributes) -> bool {
         let mut shown = self.unconditional_replies.iter().filter_map(|it| it.stamped.as_deref());
-        shown.any(|shown| shown != attributes)
+        shown.any(|(_, shown)| shown != attributes)
     }
 
     pub(crate) fn give_up_stamp(&mut self) {

@@ -1,7 +1,6 @@
-"""Under a daemon that may not trace its callers, calls in a directory stall for 9 s if another mount changes its mode while this one is changing its owner.
+"""Under a daemon that may not trace its callers, calls in a directory do not stall if another mount changes its mode while this one is changing its owner.
 
-Cause: the daemon cannot see that the reply to the `chown` has been taken. That has no stamp if another call has seen the new owner first
-(crates/fuse/src/kernel_cache/stamps.rs), and the call that waits for the proof has the directory's lock.
+The reply to the `chown` needs a stamp even if another call has seen the new owner first (crates/fuse/src/kernel_cache/stamps.rs).
 """
 import os
 import threading
