@@ -38,4 +38,12 @@ copies the bytes into its pages before it asks, and a mapping went on showing th
 ## What the kernel does without asking
 
 It grants locks on directories by itself. And it reports success for a `rename` whose two names lead to one inode, before it checks anything. So
-an unseen caller's `rename` can return 0, having changed nothing, if another mount makes the very same rename between its two lookups.
+an unseen caller's `rename` returned 0, having changed nothing, if another mount made the very same rename between its two lookups. A loop met that within a second,
+and a program that claims a job by renaming it would have been its second winner.
+
+A rename's lookup is the same request as a reader's, but the rename holds the directory's lock. So a file that unseen callers have had under another name is shown only once a lookup
+of our own has got that lock. Otherwise the call gets `ESTALE`, and the kernel starts it again (`namespace/unseen_renames.rs`). Refusing once for each move, with no look at the lock, would let a reader use the refusal up.
+Our first version took a file that had moved back meanwhile for one with two hard links.
+
+The price is that a reader can meet two refusals. While another mount renamed a file to and fro without a pause, two readers had no error in 7,360 tries. With a third thread trying
+to rename it too, 12 of 1,360 reads gave `ESTALE`.

@@ -7,6 +7,7 @@ mod guards;
 mod moves;
 mod parents;
 mod rivals;
+mod unseen_renames;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -107,6 +108,10 @@ impl Namespace {
         // The next lookup must come to us, since the main node may be free to move by then.
         if self.nodes.is_stand_in(entry.node) {
             return Ok(Found(entry, None));
+        }
+        if thread.is_unseen() && entry.stat.attributes.kind != Kind::Directory {
+            let refused = Box::pin(self.refuse_unseen_rename(thread, dentry, &entry.stat));
+            refused.await.inspect_err(|_| self.nodes.forget(entry.node, 1))?;
         }
         if entry.stat.attributes.kind == Kind::Symlink {
             // The kernel keeps a link's target, so this is all that shows that the link is followed.

@@ -12,6 +12,7 @@ mod open_files;
 mod pages;
 mod receipts;
 mod replies;
+mod shown;
 mod staleness;
 mod twins;
 mod unlinked;
@@ -89,6 +90,7 @@ struct Node {
     /// Where the kernel last found a file. It is kept only by a daemon that cannot open one by its node id.
     /// For a directory, it is the last dentry that it has lost.
     last_name: Option<Box<Dentry>>,
+    shown_to_unseen: Option<Box<shown::Shown>>,
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,

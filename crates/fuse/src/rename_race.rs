@@ -9,7 +9,7 @@
 //! lookup fails with ESTALE and the kernel restarts the call. The kernel restarts a call only once,
 //! so a caller that is known to be in a rename is shown a decoy node instead.
 //!
-//! An unseen caller has no sightings, since it may not rename.
+//! An unseen caller has no sightings. Its rename must only fail, which `namespace/unseen_renames.rs` sees to.
 
 mod trails;
 
