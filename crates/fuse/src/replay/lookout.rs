@@ -132,27 +132,22 @@ impl Lookout {
         let numbers = device.split(':').filter_map(|number| number.parse::<u32>().ok());
         let device = format!(" sdev:{:x} ", numbers.fold(0, |major, minor| major << 20 | minor));
         let searching = Arc::new(Searching { device, threads: Semaphore::new(THREADS_MAX) });
-        let (known, now) = (Thread::births().collect(), Instant::now());
+        let (known, now) = (HashSet::from_iter(Thread::births()), Instant::now());
+        let sweeps = Sweeps::new(now, known.len());
         let (users, watches, adrift) = Default::default();
         let [looked_at, rests_until] = [now; 2];
-        Self {
-            callers,
-            searching,
-            known,
-            users,
-            watches,
-            adrift,
-            sweeps: Sweeps::new(now),
-            looked_at,
-            rests_until,
-        }
+        Self { callers, searching, known, users, watches, adrift, sweeps, looked_at, rests_until }
     }
 
     /// Whether there could be a watch that the last look did not find.
     pub(super) fn has_suspects(&self) -> bool {
+        self.sweeps.is_owed() || self.has_leads()
+    }
+
+    /// The same, without the watches that only a sweep could find.
+    fn has_leads(&self) -> bool {
         !self.callers.threads.is_empty()
             || !self.adrift.is_empty()
-            || self.sweeps.is_owed()
             || self.users.values().any(User::is_suspect)
     }
 
@@ -173,7 +168,7 @@ impl Lookout {
 
     /// Call this before another mount's change is kept for the watches that are yet to be found.
     pub(super) fn note_change(&mut self) {
-        self.sweeps.note_change(self.has_suspects());
+        self.sweeps.note_change(self.has_leads());
     }
 
     /// No watch that is yet to be found can have missed a change from before this moment.
@@ -197,7 +192,9 @@ impl Lookout {
             self.known.clear();
             self.adrift.values_mut().for_each(|swept_at| _ = swept_at.get_or_insert(began));
         }
-        let mut cost = self.gather_suspects().await;
+        // Until a sweep is due, a mount that nobody uses or watches has no reason to list the processes.
+        let is_idle = !is_sweep && !self.has_leads() && self.users.is_empty();
+        let mut cost = if is_idle { Duration::ZERO } else { self.gather_suspects().await };
         if is_sweep {
             self.sweeps.add_to_toll(Toll { cost: std::mem::take(&mut cost), ..Toll::default() });
         }
@@ -339,5 +336,34 @@ impl User {
         let has_changed = !Arc::ptr_eq(&self.watches, &watches);
         self.watches = watches;
         since.filter(|_| has_changed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_alone_do_not_keep_sweeps_going() {
+        let mut lookout = Lookout::new(Box::leak(Box::new(Callers::new())), "0:1");
+        let later = || {
+            std::thread::sleep(Duration::from_millis(1));
+            Instant::now()
+        };
+        lookout.sweeps = Sweeps::new(later(), 0);
+        lookout.sweeps.note_change(true);
+        assert!(lookout.sweeps.begin_if_due(later(), false));
+        let during = later();
+        lookout.note_change();
+        lookout.sweeps.end_if_searched(during);
+        assert!(!lookout.has_suspects());
+    }
+
+    #[test]
+    fn the_first_sweep_of_a_crowded_machine_is_put_off() {
+        let now = Instant::now();
+        let mut sweeps = Sweeps::new(now, 5000);
+        assert!(!sweeps.begin_if_due(now + Duration::from_secs(60), true));
+        assert!(sweeps.begin_if_due(now + Duration::from_secs(120), true));
     }
 }

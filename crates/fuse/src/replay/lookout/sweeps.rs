@@ -12,6 +12,8 @@ use super::search::REST_FACTOR;
 
 /// A sweep adds to every user's search, and a busy mount always owes one.
 const INTERVAL_MIN: Duration = Duration::from_secs(2);
+/// About what a sweep costs for each process. The first is paid for in advance, or every new mount would read them all.
+const PROCESS_COST: Duration = Duration::from_micros(200);
 /// How long a change is kept for a descriptor in a socket. Some programs keep descriptors there for good.
 const SOCKET_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -34,9 +36,10 @@ pub(super) struct Toll {
 }
 
 impl Sweeps {
-    pub(super) fn new(now: Instant) -> Self {
+    pub(super) fn new(now: Instant, processes: usize) -> Self {
         let (called_at, owed, under_way, toll) = Default::default();
-        Self { called_at, owed, under_way, toll, rests_until: now }
+        let rests_until = now + PROCESS_COST * processes as u32 * REST_FACTOR;
+        Self { called_at, owed, under_way, toll, rests_until }
     }
 
     pub(super) fn is_owed(&self) -> bool {
@@ -51,9 +54,9 @@ impl Sweeps {
         self.called_at = Some(now);
     }
 
-    /// `has_suspects` says whether there are callers that no look has noted yet.
-    pub(super) fn note_change(&mut self, has_suspects: bool) {
-        if has_suspects || self.called_at.is_some() {
+    /// `has_leads` says whether there are callers that no look has noted yet.
+    pub(super) fn note_change(&mut self, has_leads: bool) {
+        if has_leads || self.called_at.is_some() {
             let now = Instant::now();
             self.owed = Some((self.owed_since().unwrap_or(now), now));
         }
