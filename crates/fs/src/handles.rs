@@ -288,6 +288,12 @@ impl Handles {
         self.context.open.report_loss(&open).and(lapse.map_err(Errno::from))
     }
 
+    /// Waits until all that has been committed is durable, as the fsync of a directory does.
+    pub async fn sync_committed(&self) -> Result<()> {
+        self.context.mount.flush().await?;
+        Ok(self.context.mount.confirm_lease().await?)
+    }
+
     /// Commits as [`Commits::commit`] does, without waiting for the store, and ends the handle.
     pub async fn release(&self, handle: Handle) {
         self.try_release(handle, false).await;

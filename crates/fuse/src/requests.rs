@@ -236,6 +236,7 @@ impl Dispatcher {
                 let sync = adapter.writes.sync(Handle(request.take()?), thread);
                 self.answer_for_open_file(id, Operation::Fsync, sync)
             }
+            FUSE_SYNCFS => self.answer(id, Operation::Fsync, adapter.handles.sync_all()),
             FUSE_RELEASE => self.acknowledge(adapter.handles.release(Handle(request.take()?))),
 
             // Open directories.

@@ -26,6 +26,7 @@ const REQUIRED: u64 =
 /// Features that are used if the kernel offers them. `FUSE_ASYNC_DIO` is left out, since with it
 /// the kernel sends the pieces of one write in parallel, and even after the call has returned.
 const WANTED: u64 = FUSE_DIRECT_IO_ALLOW_MMAP
+    | FUSE_HAS_SYNCFS
     | (FUSE_ASYNC_READ
         | FUSE_BIG_WRITES
         | FUSE_MAX_PAGES
@@ -34,6 +35,8 @@ const WANTED: u64 = FUSE_DIRECT_IO_ALLOW_MMAP
         | FUSE_PARALLEL_DIROPS
         | FUSE_HANDLE_KILLPRIV_V2
         | FUSE_CACHE_SYMLINKS) as u64;
+/// Has `sync` and `syncfs` passed on. It comes with protocol 7.47, which is newer than `fuse_abi`.
+const FUSE_HAS_SYNCFS: u64 = 1 << 43;
 
 /// How many background requests the kernel may have open. Read-ahead and releases share this
 /// allowance, and a cold read uses up one of them for as long as its GET takes.
