@@ -1,6 +1,7 @@
 //! A mount's life: attached to a directory, serving a filesystem, stopped.
 
 mod connection;
+mod loop_device;
 mod place;
 
 use std::fs::File;
