@@ -1,7 +1,6 @@
 //! A mount's life: attached to a directory, serving a filesystem, stopped.
 
 mod connection;
-mod loop_device;
 mod place;
 
 use std::fs::File;

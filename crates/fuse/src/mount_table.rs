@@ -263,9 +263,7 @@ impl MountEntry {
         let [_, _, device, _, directory, .., kind, source, options] = fields[..] else {
             return None;
         };
-        if kind.strip_prefix(b"fuse.").or(kind.strip_prefix(b"fuseblk."))
-            != Some(SUBTYPE.as_bytes())
-        {
+        if kind.strip_prefix(b"fuse.") != Some(SUBTYPE.as_bytes()) {
             return None;
         }
         let mut options = str::from_utf8(options).ok()?.split(',');
@@ -340,8 +338,7 @@ fn unescape(field: &[u8]) -> OsString {
 
 /// The file that aborts this connection when written to, and never any later one.
 pub(crate) fn abort_switch(entry: &MountEntry) -> io::Result<OwnedFd> {
-    let numbers = entry.device.split(':').filter_map(|number| number.parse::<u32>().ok());
-    let path = format!("{}/abort", numbers.fold(0, |major, minor| major << 20 | minor));
+    let path = format!("{}/abort", entry.device.trim_start_matches("0:"));
     if let Ok(file) = File::options().write(true).open(format!("/sys/fs/fuse/connections/{path}")) {
         return Ok(file.into());
     }

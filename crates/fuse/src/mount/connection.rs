@@ -66,12 +66,6 @@ fn mount_directly(
     let mut flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
     flags.set(MountFlags::RDONLY, options.read_only);
     let data = std::ffi::CString::new(data)?;
-    // A trial (journal/syncfs.md): the kernel passes `syncfs` on for the mount of a block device.
-    if std::env::var_os("TARN_FUSEBLK").is_some() {
-        let (path, _until_mounted) = super::loop_device::attach()?;
-        mount(path, directory, format!("fuseblk.{SUBTYPE}"), flags, &*data)?;
-        return Ok(device);
-    }
     mount(&options.source, directory, format!("fuse.{SUBTYPE}"), flags, &*data)?;
     Ok(device)
 }

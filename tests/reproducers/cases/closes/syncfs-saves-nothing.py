@@ -1,7 +1,6 @@
 """`syncfs` and `sync` return without saving what has been written to a file that is still open. A crash then loses it.
 
-Cause: the kernel passes them on only for virtiofs and for a mount of a block device.
-Fix: ask for `FUSE_HAS_SYNCFS`, once a kernel offers it (journal/bugs/syncfs-saves-nothing.md).
+Cause: the kernel passes them on only if it offers `FUSE_HAS_SYNCFS`, which Linux 7.3 does not, or for a mount of a block device (journal/syncfs.md).
 """
 import ctypes
 import os

@@ -1,0 +1,47 @@
+# `sync` and `syncfs`: ask for them, but do not pose as a disk
+
+## The problem
+
+`syncfs` returned 0 and saved nothing of a file that was still open (`syncfs-saves-nothing`). `fuse_sync_fs` returns at once unless the connection's `sync_fs` is set. The kernel sets it for virtiofs,
+for `fuseblk`, and from protocol 7.47 on for a daemon that has `CAP_SYS_ADMIN` and asks with `FUSE_HAS_SYNCFS`. Linux 7.3 speaks 7.46.
+
+## The trial
+
+Commit 68cf024c mounts as `fuseblk` on a loop device over 4 KiB of memory, and has the script (`tests/reproducers/fuseblk_trial.py`). We ran it twice on Linux 7.3, on a busy machine, with a store of 20 to 80 ms.
+
+| | `fuse` | `fuseblk` |
+| --- | --- | --- |
+| Files that outlive a kill after `syncfs`: 602 open, one mapped, one with a deferred close | 0 of 604 | 604 of 604 |
+| That `syncfs` takes | under 1 ms | 54 and 70 ms |
+| `tarn mount`, median of seven | 154 and 107 ms | 139 and 126 ms |
+| `syncfs` while the daemon is paused for 2 s | under 1 ms | 2.0 s |
+| `umount -l` while it is paused for 2 s | 4 and 1 ms | 2.0 s |
+| The mount table shows | `fuse.tarn`, the volume's URL | `fuseblk.tarn`, `/dev/loop0` |
+| `st_dev` | 0:76 | 7:0 |
+
+With stores that a quota had refused, `syncfs` gave `EDQUOT`, and the file's own `fsync` still failed afterwards. We ran neither an outage nor 1,000 loop devices.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| `fuseblk` for root | It works, and mounts as quickly. Rejected for the reasons below. |
+| Keep one page dirty, and save everything when it is written back | `sync_inodes_sb` no longer waits for FUSE (`SB_I_NO_DATA_INTEGRITY`): in the first column a dirty page held nothing up. `syncfs` would return before the saving. |
+| Store every `write` before it returns | Right everywhere, at a round trip to the store for each call. Not built. |
+| **Answer SYNCFS, and ask for `FUSE_HAS_SYNCFS`** | Chosen. It changes nothing on today's kernels. |
+
+- **A lazy unmount waits for a paused daemon.** `fuseblk` sends DESTROY and waits for the answer, in whichever process lets go of the mount last. That can be a container's exit. Detaching is how a stuck mount is cleared away.
+- **The mount table changes.** `findmnt -t fuse.tarn` is documented and would list nothing. The volume's URL would be gone from `df` and `findmnt`, and from `MountEntry`, which the commands read.
+- **It would be right only in places.** It needs `/dev/loop-control`, a node for each loop device and root in the first user namespace. A pod with only `/dev/fuse` and a mount without root have none of that.
+  They would either be refused, or keep the bug behind a fallback, so that a program tested on a host loses data in a pod.
+
+Both ways make a machine's `sync` wait for a paused daemon, as it does for a stalled disk or NFS server. That is the price of its saving anything. A running daemon gives a stalled `write` 40 s, so no user can hold `sync` up for good.
+A `sync` also commits a rewrite that is half done, as on a disk.
+
+## What is tested
+
+The handler has run only under the trial. No kernel here offers the flag, so its number comes from the kernel's patch. On a kernel that has it, `syncfs-saves-nothing` should hold.
+
+## What we guessed wrong
+
+We expected the loop device to slow mounting down, and the machine's `sync` to decide the matter. The first did not show, and the flag shares the second. We had overlooked the unmount.
