@@ -6,7 +6,7 @@ pub(crate) mod rename;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Hearing, Life, Stake, Transaction, Use};
+use tarn_coordination::{Life, Stake, Transaction, Use};
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Usage};
 
 use self::remade::Remade;
@@ -45,7 +45,7 @@ pub struct Made {
     /// The file.
     pub stat: Stat,
     pub(crate) slot: Slot,
-    pub(crate) moment: (Life, Hearing),
+    pub(crate) life: Life,
     pub(crate) stake: Stake,
 }
 
@@ -216,10 +216,10 @@ impl Names {
     ) -> Result<Made> {
         let slot = self.context.open.take_slot()?;
         let made = self.make_and(caller, parent, name, node, |transaction, stat| {
-            let moment = (transaction.life(), transaction.hearing());
-            Ok((stat, moment, transaction.confirm_with_stake()?))
+            let life = transaction.life();
+            Ok((stat, life, transaction.confirm_with_stake()?))
         });
-        made.await.map(|(stat, moment, stake)| Made { stat, slot, moment, stake })
+        made.await.map(|(stat, life, stake)| Made { stat, slot, life, stake })
     }
 
     async fn make_and<T>(

@@ -135,6 +135,10 @@ impl InodeAttributes {
             match changes.modified {
                 // Stores are dated by their write-back, which would undo this.
                 Some(SetTime::To(_)) => self.cache.write_back(ino).await?,
+                // If that grants anything, it commits even a rewrite.
+                _ if changes.mode.is_some() || changes.uid.or(changes.gid).is_some() => {
+                    self.cache.write_back(ino).await?
+                }
                 _ => self.cache.write_back_unless_emptied(ino).await?,
             }
         }

@@ -1,6 +1,7 @@
 """Other mounts see a rewritten file go from old to new, whoever changes its mode, times or extended attributes meanwhile.
 
 Another program's change, as by `chmod -R` or `touch`, publishes no part of the rewrite. Nor does the writer's own publish an empty file.
+The exception is a mode that grants something, which the old bytes must never get.
 """
 import os
 import subprocess
@@ -16,7 +17,7 @@ def run(rig):
     for name, change in CHANGES.items():
         for who, first in ("the writer", b""), ("another program", b""), ("another program", b"first half, "):
             path, there = a / name, b / name
-            path.write_bytes(b"old")
+            path.write_bytes(b"old"), path.chmod(0o644)
             # It starts before the open, since its `exec` would close a duplicate.
             other = subprocess.Popen([sys.executable, "-c", f"import os; path = input(); path and {change}"], stdin=subprocess.PIPE, text=True)
             file = os.open(path, os.O_WRONLY | os.O_TRUNC)
@@ -25,7 +26,7 @@ def run(rig):
                 eval(change)
             other.communicate("\n" if who == "the writer" else f"{path}\n")
             seen = there.read_bytes()
-            rig.expect(seen == b"old", f"after {name} by {who}, another mount reads {seen}")
+            rig.expect(seen == (first if name == "set-uid" else b"old"), f"after {name} by {who}, another mount reads {seen}")
             if name == "time":
                 os.close(file)
                 rig.expect(there.stat().st_mtime == 7, "the commit has replaced a time that was set after its writes")

@@ -1,0 +1,166 @@
+//! Giving up the tokens that other mounts are waiting for.
+//!
+//! That takes an ordinary commit, between two `write()` calls. The durations here only trade the waiting mount's
+//! time against the holder's convenience (`journal/write-token.md`).
+
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use tarn_coordination::{Right, Timing, Token};
+use tarn_format::Ino;
+use tarn_host::Moment;
+use tokio::time::sleep;
+
+use crate::commit::Commits;
+use crate::context::Context;
+use crate::open::OpenFile;
+
+/// How long a rewrite may go on, so that no mount sees it half done.
+const GRACE: Duration = Duration::from_secs(1);
+/// How long any other writer may. Two that changed places at every write would both crawl.
+const TURN: Duration = Duration::from_millis(100);
+/// A writer that has staged nothing for this long has ended its turn.
+const LULL: Duration = Duration::from_millis(10);
+const POLL: Duration = Duration::from_millis(2);
+/// A holder whose commit has come no nearer for this long gives the token up without one.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Before that it sends its packs again, since the store would take longer than that over one lost reply.
+const RESEND_AFTER: Duration = Duration::from_secs(2);
+/// One that is merely slow gives it up too, before the waiting call would fail.
+const DEADLINE: Duration = Timing::LEASE;
+
+/// Runs a commit of a file at a moment when no `write()` call on it is half-way through.
+pub type BetweenCalls =
+    Box<dyn for<'a> Fn(Ino, BoxFuture<'a, ()>) -> BoxFuture<'a, ()> + Send + Sync>;
+
+pub(crate) struct Handovers {
+    pub(crate) context: Arc<Context>,
+    pub(crate) commits: Arc<Commits>,
+    /// Without it, each write is a whole call.
+    pub(crate) between_calls: OnceLock<BetweenCalls>,
+}
+
+impl Handovers {
+    /// Answers every recall from now on. A file that cannot be committed holds up no other.
+    pub(crate) fn serve(self: Arc<Self>) -> impl Future<Output = ()> {
+        let mut recalled = self.context.mount.recalled_tokens();
+        async move {
+            let recalled = stream::poll_fn(|context| recalled.poll_recv(context));
+            recalled.for_each_concurrent(None, |token| self.hand_over(token)).await
+        }
+    }
+
+    /// The token is given up as this returns, if not before.
+    async fn hand_over(&self, token: Token) {
+        let Some(file) = self.context.open.file(token.ino()) else { return };
+        let (host, began) = (&self.context.host, self.context.host.now());
+        while token.is_held() && host.now() - began < self.time_allowed(&file, token.right(), began)
+        {
+            sleep(POLL).await;
+        }
+        if token.right() == Right::Privacy || !token.is_held() {
+            return;
+        }
+        let mut commit = pin!(self.commit_after_outage(&file, &token));
+        tokio::select! {
+            biased;
+            () = &mut commit => return,
+            () = self.outlast_progress(&file) => token.give_up(),
+        }
+        tracing::warn!("inode {} cannot be committed in time, and has lost its token", file.ino);
+        commit.await
+    }
+
+    /// How long after its recall, which came at `began`, the holder may keep a token, going by what it is doing now.
+    fn time_allowed(&self, file: &OpenFile, right: Right, began: Moment) -> Duration {
+        let (host, is_busy) = (&self.context.host, file.turn.try_lock().is_err());
+        if right == Right::Privacy {
+            // The close that follows an `fstat` is about to arrive, or its commit is under way.
+            let shown_at = file.staged.lock().times_fixed_at().filter(|at| *at <= began);
+            let is_closing = shown_at.is_some_and(|at| is_busy || host.now() - at < TURN);
+            return if is_closing { GRACE } else { Duration::ZERO };
+        }
+        let written = file.staged.lock().written_at();
+        let is_recent = |at| host.wall_clock_ns().abs_diff(at) < LULL.as_nanos();
+        if right == Right::Change && file.is_being_rewritten() {
+            GRACE
+        } else if is_busy || written.is_some_and(is_recent) {
+            TURN
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// An outage stops the waiting mount too, so the token is kept through it. The file's own writes go on meanwhile.
+    async fn commit_after_outage(&self, file: &OpenFile, token: &Token) {
+        while while_held(token, self.context.mount.outlast_outage()).await.is_some() {
+            let commit = self.commit(file, token).boxed();
+            match self.between_calls.get() {
+                Some(between_calls) => between_calls(file.ino, commit).await,
+                None => commit.await,
+            }
+        }
+    }
+
+    /// Gives the token up, unless an outage has failed the commit.
+    async fn commit(&self, file: &OpenFile, token: &Token) {
+        let _turn = file.turn.lock().await;
+        // Once the token has gone there is no reason to commit, nor to hold up the file's writes.
+        let Some(uploaded) = while_held(token, self.commits.upload(file)).await else { return };
+        let mut outcome = uploaded.map(drop);
+        if outcome.is_ok() && token.is_held() {
+            *file.rewriter.lock() = None;
+            outcome = self.commits.commit_in_turn(file).await;
+        }
+        // After a failure the writes are still staged or recorded as lost, and their close reports it.
+        if outcome.is_ok() || !self.context.mount.is_out_of_reach() {
+            token.give_up();
+        }
+    }
+
+    /// Returns once the file's commit has stopped coming nearer, for a reason of this mount's own. A long call or
+    /// a large file is only taking its time, and whatever else has the file's turn waits for the steward, as the other mount would.
+    async fn outlast_progress(&self, file: &OpenFile) {
+        let uploads = || {
+            let uploads = &file.staged.lock().uploads;
+            (
+                uploads.len(),
+                uploads.iter().filter(|it| it.stored.clone().now_or_never().is_none()).count(),
+            )
+        };
+        let (mut last, mut waited, mut stalled) = (uploads(), Duration::ZERO, Duration::ZERO);
+        // Steps are counted and not time, so that a pause of the daemon is not taken for a failure to commit.
+        while stalled < PATIENCE && waited < DEADLINE {
+            self.context.mount.keep_read_lease();
+            sleep(TURN).await;
+            let (mount, has_moved) =
+                (&self.context.mount, std::mem::replace(&mut last, uploads()) != last);
+            let awaits_store = last.1 > 0 || mount.is_out_of_reach();
+            let awaits_call = file.turn.try_lock().is_ok();
+            let is_working = !mount.read_lease_left().is_zero();
+            let is_stalled = is_working && !has_moved && (awaits_store || awaits_call);
+            stalled = if is_stalled { stalled + TURN } else { Duration::ZERO };
+            if stalled == RESEND_AFTER {
+                file.staged.lock().uploads.iter().for_each(|it| it.resend.notify_waiters());
+            }
+            waited += if is_working { TURN } else { Duration::ZERO };
+        }
+    }
+}
+
+/// Drops `work` if the token goes first.
+async fn while_held<T>(token: &Token, work: impl Future<Output = T>) -> Option<T> {
+    let gone = async {
+        while token.is_held() {
+            sleep(TURN).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = gone => None,
+        outcome = work => Some(outcome),
+    }
+}
