@@ -127,3 +127,16 @@ any other call first, or only closed its copy, left a deaf watch. And changes we
 
 Other mounts' changes are kept until a sweep has ended, and for 15 s while any socket holds descriptors, since nothing shows what those watch. That replaces the look at first requests and the tracking of
 recipients and their heirs. What is left: a process that receives a watch and makes a request before the next sweep is taken to have added it, and misses the changes in between.
+
+We then measured that on a machine with 5,000 more processes, of ten descriptors each, where a sweep costs about 1.5 s. Another mount made 20 changes a second. These are milliseconds of the daemon's processor time,
+in one run each on a busy machine, for the first 15 s and the next 200 s.
+
+| The mount is | As first built | Now |
+| --- | --- | --- |
+| never used | 40, 430 | 40, 410 |
+| used once | 1,840, 4,420 | 70, 2,490 |
+| used ten times a second | 2,160, 6,630 | 350, 6,520 |
+
+The rest held sweeps to about 1% of a core, but the first came before any rest, so 100 new mounts would have spent minutes at once. It now waits as if one had just been made. And a change that came during a sweep
+made another one owed, with no caller at all, so a mount that was used once never stopped. It now stops, and lists no processes while it waits. What still grows with both mounts and processes is
+older: a mount that is in use reads each new process once, at about 0.3 ms.
