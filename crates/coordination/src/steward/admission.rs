@@ -115,6 +115,7 @@ impl Steward {
             may_store: join.may_store,
             valid_until: peer.valid_until,
             in_arrears: peer.recalled_at().is_some(),
+            is_long_in_arrears: peer.in_arrears && peer.recalled_at().is_some(),
             missed: (peer.missed.take())
                 .filter(|missed| join.suspended_at.is_some_and(|slot| missed.goes_back_to(slot))),
             backlog: std::mem::take(&mut peer.backlog),

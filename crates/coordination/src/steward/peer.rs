@@ -41,6 +41,8 @@ pub(super) struct Peer {
     /// join restarts its grace, so a mount that can dial but not answer would otherwise never run
     /// out of time.
     pub(super) in_arrears: bool,
+    /// Whether it has done so twice running. It is then no longer believed that it is yielding.
+    pub(super) is_long_in_arrears: bool,
     /// Whether it has answered a summons, and has yet to join.
     pub(super) is_coming: bool,
     /// Whether a closed port is proof enough that it is gone.
@@ -151,6 +153,7 @@ impl Peer {
             valid_until: Moment::default(),
             demands: BTreeMap::new(),
             in_arrears: false,
+            is_long_in_arrears: false,
             is_coming: false,
             is_presumed_dead: false,
             is_gone: false,

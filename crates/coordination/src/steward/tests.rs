@@ -77,17 +77,17 @@ impl Rig {
     }
 
     fn join(&mut self, writer: WriterId) {
-        self.join_with_keys(writer, true);
+        self.join_with_leases(writer, Vec::new());
     }
 
-    fn join_with_keys(&mut self, writer: WriterId, may_store: bool) {
-        let (segments, leases, offers, progress, lapse, suspended_at) = Default::default();
+    fn join_with_leases(&mut self, writer: WriterId, leases: Vec<lease::Lease>) {
+        let (segments, offers, progress, lapse, suspended_at) = Default::default();
         let join = Join {
             writer: Some(writer),
             address: writer.to_string(),
             epoch: Epoch(2),
             number: self.steward.links_opened + 1,
-            may_store,
+            may_store: true,
             heartbeat: self.heartbeat(),
             segments,
             leases,
@@ -309,4 +309,28 @@ fn a_mount_whose_welcome_is_put_off_is_asked_for_its_leases_afterwards() {
     assert_eq!(rig.steward.peers[LATE].standing, Standing::Joined);
     rig.run(GRACE);
     assert!(rig.messages(LATE).iter().any(|message| matches!(message, ToMount::Recall { .. })));
+}
+
+#[test]
+fn a_yielding_mount_outlasts_one_broken_link_but_cannot_keep_a_token_by_joining_again() {
+    let mut rig = Rig::with_silent_holder();
+    rig.silent.clear();
+    rig.ask_for_everything(PROMPT);
+    for joins in 0..3 {
+        let mut recalls = Vec::new();
+        for _ in 0..20 {
+            recalls.extend(rig.messages(LATE).into_iter().filter_map(|message| match message {
+                ToMount::Recall { recall, .. } => Some(recall),
+                _ => None,
+            }));
+            let yielding = recalls.iter().map(|&recall| ToSteward::Yielding { recall });
+            rig.handle(yielding.map(|message| rig.said(LATE, message)).collect());
+            rig.run(2 * TRIP);
+        }
+        assert_eq!(rig.sealed_at.contains_key(&LATE), joins == 2, "after {joins} joins");
+        if joins < 2 {
+            let kept = lease::Lease { range: Key::everything(), mode: Mode::Exclusive };
+            rig.join_with_leases(LATE, vec![kept]);
+        }
+    }
 }
