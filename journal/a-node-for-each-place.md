@@ -29,3 +29,13 @@ would become two pipes. So the guard against rename races stays for files.
 A second bug went with it. The reply to a `mkdir` was tracked as one that the kernel might take late. For a caller in
 another namespace, only the parent's lock changing hands proved that it had, and a rename that held this lock stalled for
 eight seconds and failed. No other reply can name a new directory's node before that one is taken, so it needs no tracking.
+
+## Three deletions that we tried
+
+Each cures open cases by taking a mechanism away, and each trades them for something worse. They are a line or two each, and were run once.
+
+| Taken away | Then holds | But |
+| --- | --- | --- |
+| `ESTALE` for a call that cannot be inspected, in `follow_parent` | `untraced-fstat-fails-in-a-moved-directory` | `..` led to the old parent, with no error, after 1 of 30 moves. It never did otherwise. |
+| The guard that `claim` makes | `left-behind-program-is-refused-a-free-lock` | A lock has two holders (`last-guard-leaves-a-lock-two-holders`). |
+| A lookup's wait for the main node, `bring_main_node` | `getcwd-during-a-lookup-shows-a-made-up-name`, `rename-onto-a-moved-parent-gives-eisdir` | Paths and watches stay behind (`moved-directory-keeps-its-place`). |

@@ -7,7 +7,7 @@ for `fuseblk`, and from protocol 7.47 on for a daemon that has `CAP_SYS_ADMIN` a
 
 ## The trial
 
-Commit 68cf024c mounts as `fuseblk` on a loop device over 4 KiB of memory, and has the script (`tests/reproducers/fuseblk_trial.py`). We ran it twice on Linux 7.3, on a busy machine, with a store of 20 to 80 ms.
+Commit 68cf024c mounts as `fuseblk` on a loop device over 4 KiB of memory, and has the script (`tests/reproducers/fuseblk_trial.py`). The figures are from two runs on Linux 7.3, on a busy machine, with a store of 20 to 80 ms.
 
 | | `fuse` | `fuseblk` |
 | --- | --- | --- |
