@@ -75,7 +75,10 @@ impl InodeAttributes {
             // `execve` would turn a failure into ENOEXEC, which is untrue of the file.
             Box::pin(self.cache.outlast_silence_for(thread)).await?;
         }
-        self.nodes.copy(node, |copy| copy.note_request(thread));
+        let created = self.nodes.copy(node, |copy| {
+            copy.note_request(thread);
+            copy.take_created(thread)
+        });
         self.namespace.sightings.note_stat(thread);
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.namespace.give_way_to_moves(thread).await;
@@ -83,6 +86,11 @@ impl InodeAttributes {
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread);
+        if let (Err(_), Some(created)) = (&stat, created) {
+            // A failure would leave an empty file. A file's maker needs no permission, so the kernel can discard this.
+            self.notifier.void_replies(node);
+            return Ok(created);
+        }
         let mut stat = stat?;
         self.cache.keep_stamp(thread, node, &stat);
         if self.nodes.may_be_dirty(stat.ino) {

@@ -14,6 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use tarn_format::{Attributes, Kind, Time};
+use tarn_fs::Stat;
 
 use super::former::{Former, Protection};
 use super::former_sizes::FormerSizes;
@@ -47,6 +48,8 @@ pub(crate) struct KernelCopy {
     writing_to: Option<u64>,
     /// The unconditional replies that the kernel is not yet known to have taken.
     unconditional_replies: Vec<UnconditionalReply>,
+    /// What a CREATE showed its caller, whose `open` has yet to ask again for the kernel's check of permissions.
+    created: Option<Box<(Thread, Stat)>>,
     /// A moment at which the last listing had this directory's lock.
     listed_at: Option<Instant>,
     /// Held by the request that is bringing the copy up to date.
@@ -327,6 +330,15 @@ impl KernelCopy {
         for reply in &mut self.unconditional_replies {
             reply.makes_inode |= reply.unsent.as_ptr() == Arc::as_ptr(unsent);
         }
+    }
+
+    pub(crate) fn note_created(&mut self, thread: Thread, stat: &Stat) {
+        self.created = Some(Box::new((thread, stat.clone())));
+    }
+
+    /// What `thread` was shown, if its GETATTR is the last step of the `open` that made the file.
+    pub(crate) fn take_created(&mut self, thread: Thread) -> Option<Stat> {
+        self.created.take_if(|created| created.0 == thread).map(|created| created.1)
     }
 
     pub(crate) fn owner(&self) -> Option<u32> {
