@@ -119,6 +119,7 @@ impl Steward {
             may_store: join.may_store,
             valid_until: peer.valid_until,
             in_arrears: peer.recalled_at().is_some(),
+            is_long_in_arrears: peer.in_arrears && peer.recalled_at().is_some(),
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;

@@ -75,13 +75,21 @@ impl InodeAttributes {
             // `execve` would turn a failure into ENOEXEC, which is untrue of the file.
             Box::pin(self.cache.outlast_silence_for(thread)).await?;
         }
-        self.nodes.copy(node, |copy| copy.note_request(thread));
+        let created = self.nodes.copy(node, |copy| {
+            copy.note_request(thread);
+            copy.take_created(thread)
+        });
         self.namespace.sightings.note_stat(thread);
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.catch_up_with_names(thread, node).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread);
+        if let (Err(_), Some(created)) = (&stat, created) {
+            // A failure would leave an empty file. A file's maker needs no permission, so the kernel can discard this.
+            self.notifier.void_replies(node);
+            return Ok(created);
+        }
         let mut stat = stat?;
         self.cache.keep_stamp(thread, node, &stat);
         if self.nodes.may_be_dirty(stat.ino) {
@@ -199,7 +207,10 @@ impl InodeAttributes {
         if may_run && self.nodes.take_closed_by(ino, thread) {
             self.filesystem.handles.settle_inode(ino).await?;
         }
-        let stat = self.tell_latest(node, &unsent, stat, mark).await;
+        let mut stat = self.tell_latest(node, &unsent, stat, mark).await;
+        if let Some(stamp) = self.nodes.copy(node, |copy| copy.stamp_for(&unsent)) {
+            stat.attributes.changed = stamp;
+        }
         self.cache.outlast_raising(ino).await;
         self.nodes.copy(node, |copy| copy.note_size_imposed());
         self.nodes.copy(node, |copy| copy.note_set());
