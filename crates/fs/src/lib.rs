@@ -55,6 +55,7 @@ use tarn_coordination::Mount;
 pub use tarn_coordination::{
     Alert, Alerts, Began, Call, CallerId, Executor, Feed, Leases, MountError, MountState, Mounted,
     Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted,
+    unless_left_in_flight,
 };
 use tarn_format::Totals;
 use tarn_host::Task;

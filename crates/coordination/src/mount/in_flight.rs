@@ -6,8 +6,8 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::future::poll_fn;
-use std::pin::pin;
+use std::future::{poll_fn, ready};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -24,7 +24,7 @@ use crate::message::ToSteward;
 use crate::timing::MOMENT;
 
 tokio::task_local! {
-    /// How many changes the work of an [`unless_interrupted`] has in flight.
+    /// How many changes the work of a [`race`] has in flight.
     static FLIGHTS: Cell<u32>;
 }
 
@@ -87,13 +87,38 @@ pub async fn unless_interrupted<T>(
     work: impl Future<Output = T>,
     interrupt: impl Future,
 ) -> Option<T> {
-    let (mut work, mut interrupt) = (pin!(work), pin!(interrupt));
-    let race = poll_fn(|context| match work.as_mut().poll(context) {
+    FLIGHTS.scope(Cell::new(0), race(pin!(work), interrupt, false)).await
+}
+
+/// Runs `work`, but stops waiting for it if `interrupt` ends while it has a change in flight. That change is left to
+/// get its second copy or be voided. If it were dropped it could not be voided, and its loss could lapse the mount.
+pub async fn unless_left_in_flight<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+    interrupt: impl Future,
+) -> Option<T> {
+    let mut work = Box::pin(work);
+    let raced = async { (race(work.as_mut(), interrupt, true).await, FLIGHTS.with(Cell::get)) };
+    let (outcome, flights) = FLIGHTS.scope(Cell::new(0), raced).await;
+    if outcome.is_none() {
+        let rest = async move { race(work.as_mut(), ready(()), false).await };
+        tokio::spawn(FLIGHTS.scope(Cell::new(flights), rest));
+    }
+    outcome
+}
+
+/// Heeds `interrupt` only while `work` has a change in flight, or only while it has none.
+async fn race<T>(
+    mut work: Pin<&mut impl Future<Output = T>>,
+    interrupt: impl Future,
+    in_flight: bool,
+) -> Option<T> {
+    let mut interrupt = pin!(interrupt);
+    poll_fn(|context| match work.as_mut().poll(context) {
         Poll::Ready(value) => Poll::Ready(Some(value)),
-        Poll::Pending if FLIGHTS.with(Cell::get) > 0 => Poll::Pending,
+        Poll::Pending if (FLIGHTS.with(Cell::get) > 0) != in_flight => Poll::Pending,
         Poll::Pending => interrupt.as_mut().poll(context).map(|_| None),
-    });
-    FLIGHTS.scope(Cell::new(0), race).await
+    })
+    .await
 }
 
 impl Shared {

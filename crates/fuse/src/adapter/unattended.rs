@@ -3,7 +3,7 @@
 //! The last unmapping of a file that has been closed sends only a RELEASE, as does the close of one of io_uring's
 //! direct descriptors. The kernel does not wait for that. So such a change is committed before its own request is answered.
 
-use tarn_fs::{Handle, unless_interrupted};
+use tarn_fs::{Handle, unless_left_in_flight};
 
 use super::logs::Logs;
 use super::open_files::OpenFile;
@@ -74,21 +74,13 @@ impl Unattended {
         }
         // A call that is under way may be waiting for these very pages.
         let _turn = file.write_calls.unless_in_call().await?;
-        let lease_ends = move || async move {
+        let lease_ends = async {
             while let Some(left) = filesystem.read_lease_left().checked_sub(REVOCATION_TIME) {
                 tokio::time::sleep(left).await;
             }
         };
-        let commit = filesystem.commits.commit_unattended(file.ino);
-        let mut commit = Box::pin(unless_interrupted(commit, lease_ends()));
-        tokio::select! {
-            biased;
-            committed = &mut commit => committed?.ok(),
-            () = lease_ends() => {
-                // If it were dropped in flight it could not be voided, and a read on another mount would lapse this one.
-                tokio::spawn(commit);
-                None
-            }
-        }
+        unless_left_in_flight(filesystem.commits.commit_unattended(file.ino), lease_ends)
+            .await?
+            .ok()
     }
 }
