@@ -106,10 +106,13 @@ impl Inodes {
         handle: Option<Handle>,
         mut changes: AttributeChanges,
     ) -> Result<Stat> {
+        let mut truncated = None;
         if let Some(size) = changes.size {
             match handle {
                 Some(handle) => self.writes.truncate(handle, size).await?,
-                None => self.truncate_by_name(ino, size, changes.cleared_mode).await?,
+                None => {
+                    truncated = Some(self.truncate_by_name(ino, size, changes.cleared_mode).await?)
+                }
             }
             // The truncation brings its own time, which must not be published ahead of it.
             changes.modified.take_if(|time| matches!(time, SetTime::Now));
@@ -160,9 +163,12 @@ impl Inodes {
             }
             (stat, !staged.is_empty())
         };
-        match self.context.change_then(change, outlast_writes).await? {
-            (stat, true) => Ok(self.stat(ino).await.unwrap_or(stat)),
-            (stat, false) => Ok(stat),
+        let only_truncates = AttributeChanges { size: None, cleared_mode: 0, ..changes }.is_empty();
+        match self.context.change_then(change, outlast_writes).await {
+            Ok((stat, true)) => Ok(self.stat(ino).await.unwrap_or(stat)),
+            Ok((stat, false)) => Ok(stat),
+            // The truncation has been made, though the wait for its second copy may have used up the deadline.
+            Err(error) => truncated.filter(|_| only_truncates && error.0 == libc::EIO).ok_or(error),
         }
     }
 
@@ -182,8 +188,10 @@ impl Inodes {
         Ok(changes.grants(&old) || goes_with(author) && !changes.only_restricts(&old))
     }
 
-    async fn truncate_by_name(&self, ino: Ino, size: u64, cleared_mode: u16) -> Result<()> {
-        let (handle, _) = self.handles.open(ino, OpenMode { write: true, truncate: false }).await?;
+    /// Gives the file's earlier attributes, with the new size.
+    async fn truncate_by_name(&self, ino: Ino, size: u64, cleared_mode: u16) -> Result<Stat> {
+        let (handle, mut stat) =
+            self.handles.open(ino, OpenMode { write: true, truncate: false }).await?;
         let file = self.context.open.handle(handle)?.file.clone();
         let truncated = async {
             // By itself, a truncation that fails can be taken back.
@@ -198,7 +206,8 @@ impl Inodes {
             self.commits.take_back(handle).await;
         }
         self.handles.remove(handle).await;
-        truncated
+        stat.attributes.size = size;
+        truncated.map(|()| stat)
     }
 }
 
