@@ -88,7 +88,8 @@ fn check_zombies(case: &Case, verdict: &mut Verdict) {
             Some(first) => *first,
         };
         if must_fail && !case.timeline.has_lapsed_since(began, fsync) {
-            let is_excused = case.timeline.is_disturbed(fsync.start, fsync.end);
+            let is_excused = case.timeline.is_disturbed(fsync.start, fsync.end)
+                || case.timeline.was_paused_in_company(fsync);
             let has_failed = matches!(fsync.outcome, Outcome::Failed(_));
             verdict.check(&[Promise::Undisturbed], is_excused || !has_failed, || {
                 format!("a long pause cost a mount that was not writing\n{fsync}")

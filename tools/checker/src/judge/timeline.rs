@@ -158,6 +158,11 @@ impl<'a> Timeline<'a> {
         })
     }
 
+    /// Whether the operation's mount has had a long pause together with another, whose lost change it may have carried.
+    pub(super) fn was_paused_in_company(&self, operation: &Operation) -> bool {
+        self.lapsing_pauses().any(|it| it.nodes.len() > 1 && self.struck_before(it, operation))
+    }
+
     /// The outage that was in force when the operation started.
     pub(super) fn outage_at_start(&self, operation: &Operation) -> Option<&Fault> {
         self.of_kind(FaultKind::Outage)

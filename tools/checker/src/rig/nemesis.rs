@@ -252,7 +252,11 @@ impl Nemesis<'_> {
     ) -> Result<()> {
         let (label, nodes) = (format!("{strike:?}"), victims.iter().map(|it| it.index()).collect());
         let is_stall = matches!(kind, FaultKind::Pause | FaultKind::Cut | FaultKind::StoreCut);
-        let kind = if is_stall && self.are_apart { FaultKind::Stall } else { kind };
+        // A change is lost if its maker and its keeper both stop, and one of those is always the steward.
+        let strikes_both =
+            matches!(strike, Strike::Pause(Target::MostWithSteward | Target::All, ..));
+        let kind =
+            if is_stall && self.are_apart && !strikes_both { FaultKind::Stall } else { kind };
         let began = now();
         switch(true)?;
         let in_force = now();
