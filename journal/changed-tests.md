@@ -433,3 +433,6 @@ whether each still reaches its lapse or its suspension. That found more than the
 | `rewrite-finds-its-room-taken` lets a rival have the room after a shell's `>` | **Looser, as the rule is**, and as on a disk. Exactly one of the two must get it. |
 | `quota-follows-a-model` no longer syncs a truncation before a stall, and `promised-room-cannot-be-freed` lost its truncation | **Changed workloads, which the rule forces.** `stalled-rewrites-take-a-volume-over-its-quota` keeps the first scene. The second is now an exception to promise 101. |
 | The bounds in two cases of evaded quotas, and in `quotas.rs` | **Stricter.** |
+| In `long-stalls`, a pause of the steward with others became an ordinary pause, after 4 of 12 mounts had lapsed | **Looser, and by more than the rule.** The lapses are those of a maker and its keeper, which the rule allows, but a pause of all mounts cost only time before. And a pause excuses every later error of its victims, so each stall that was dealt after it went unjudged. It now excuses only a mount that failed at that pause. |
+| In `long-pauses`, a mount that was not writing may lapse after a long pause of several | **Looser, as promise 69 now is.** It may have carried a lost change. Alone, it is still judged. |
+| `redone-commit-fails-no-healthy-writer`: the stalled close must succeed | **As strict as the new rule, but a scene was lost**, in which the commit runs again. `cut-in-a-close-moves-no-record` has that too. |

@@ -1,7 +1,7 @@
 """A record that a read has shown keeps its offset when a mount that was cut off in the middle of a close is back.
 
 That close's commit is void, and runs again. If the record was appended before its write, the close succeeds. If it has taken that
-write's place during the cut, the close fails, for that file alone.
+write's place during the cut, the close fails, for that file alone. Nor does it cost anything to a mount that has written there and not yet closed.
 """
 import os
 import subprocess
@@ -20,7 +20,7 @@ def append(path):
         log.write(RECORD)
 
 
-def cut(rig, scene, is_steward, is_contested):
+def cut(rig, scene, is_steward, is_contested, is_staged=False):
     rig.url = f"s3://b/{scene}"
     rig.tarn("create", rig.url, check=True)
     first, second, reader = (rig.mount(f"{scene}-{name}") for name in "abc")
@@ -38,11 +38,16 @@ def cut(rig, scene, is_steward, is_contested):
     cutter.stdin.write(CUT), cutter.stdout.readline()
     closing = ThreadPoolExecutor().submit(succeeds, os.close, file)
     os.stat(appender / "log")  # This waits until the writer is suspended.
-    if is_contested:
+    if is_staged:
+        healthy = os.open(appender / "log", os.O_WRONLY)
+        os.write(healthy, RECORD)
+    elif is_contested:
         append(appender / "log")
-    shown = (reader / "log").read_bytes()
+    shown = ((appender if is_staged else reader) / "log").read_bytes()
     cutter.communicate(b"\n")
-    is_saved, final = closing.result(), (reader / "log").read_bytes()
+    is_saved = closing.result()
+    rig.expect(not is_staged or succeeds(os.close, healthy), f"{scene}: the healthy mount's close failed")
+    final = (reader / "log").read_bytes()
     rig.expect(is_saved != is_contested, f"{scene}: the close {'succeeded' if is_saved else 'failed'}")
     rig.expect(final == (RECORD if is_contested else LINE.upper() + RECORD), f"{scene}: the log is {final}")
     rig.expect(shown.index(RECORD) == final.index(RECORD), f"{scene}: a read showed {shown}, and the log then became {final}")
@@ -54,3 +59,4 @@ def run(rig):
     for role in "member", "steward":
         cut(rig, role, role == "steward", is_contested=False)
         cut(rig, f"contested-{role}", role == "steward", is_contested=True)
+        cut(rig, f"staged-{role}", role == "steward", is_contested=True, is_staged=True)

@@ -285,6 +285,19 @@ fn a_stall_without_conflicts_excuses_no_error() {
 }
 
 #[test]
+fn a_pause_that_a_mount_has_come_through_excuses_no_later_stall() {
+    assert_breaks(&[Undisturbed], |story, wrong| {
+        story.fault(FaultKind::Pause, 0, 20);
+        if !wrong {
+            story.failed(0, "f", OVERWRITE);
+        }
+        story.seconds += 20;
+        story.fault(FaultKind::Stall, 0, 20);
+        story.failed(0, "f", OVERWRITE);
+    });
+}
+
+#[test]
 fn a_short_pause_of_one_mount_undoes_nothing_that_has_returned() {
     assert_breaks(&[Visible], |story, wrong| {
         let old = story.done(0, "f", REPLACE);

@@ -1,7 +1,11 @@
 //! What the recorded faults excuse, and what they put to the test.
 
+use std::collections::HashMap;
+
 use super::Promise;
-use crate::history::{Action, Fault, FaultKind, History, Operation, SECOND, SURVEYOR, Time};
+use crate::history::{
+    Action, Fault, FaultKind, History, Operation, Outcome, SECOND, SURVEYOR, SessionId, Time,
+};
 
 /// A 40 s pause, less the error in measuring one.
 const LAPSING_PAUSE: Time = 39 * SECOND;
@@ -13,17 +17,25 @@ const SHORT_PAUSE: Time = 28 * SECOND;
 const SURVIVABLE_OUTAGE: Time = 11 * SECOND;
 /// How long a mount may take to resume after a pause.
 const RESUMING: Time = 3 * SECOND;
+/// A busy mount that a pause has lapsed has begun a call that fails by this long afterwards.
+const LAPSE_SHOWING: Time = 10 * SECOND;
 
 pub(super) struct Timeline<'a> {
     history: &'a History,
     /// All but the nuisances.
     faults: Vec<&'a Fault>,
+    /// When each of a mount's failed operations began and ended.
+    failures: HashMap<SessionId, Vec<(Time, Time)>>,
 }
 
 impl<'a> Timeline<'a> {
     pub(super) fn new(history: &'a History) -> Self {
         let faults = history.faults.iter().filter(|fault| fault.kind != FaultKind::Nuisance);
-        Self { history, faults: faults.collect() }
+        let mut failures = HashMap::<_, Vec<_>>::new();
+        for it in history.operations.iter().filter(|it| matches!(it.outcome, Outcome::Failed(_))) {
+            failures.entry(it.id.session()).or_default().push((it.start, it.end));
+        }
+        Self { history, faults: faults.collect(), failures }
     }
 
     /// Whether any fault touches this interval.
@@ -83,6 +95,10 @@ impl<'a> Timeline<'a> {
                 {
                     false
                 }
+                // Where mounts work apart, one that has come through this is judged on the stalls that follow.
+                FaultKind::Pause if self.of_kind(FaultKind::Stall).next().is_some() => {
+                    self.struck_before(fault, failed) && self.has_failed_at(fault, failed)
+                }
                 // However long it is, it costs no mount anything once it is over.
                 FaultKind::Outage | FaultKind::HeadOutage => {
                     fault.touches(failed.start, failed.end)
@@ -90,6 +106,12 @@ impl<'a> Timeline<'a> {
                 _ => self.struck_before(fault, failed),
             }
         })
+    }
+
+    /// Whether the operation's mount failed a call during `pause`, or just after it.
+    fn has_failed_at(&self, pause: &Fault, operation: &Operation) -> bool {
+        let mut failures = self.failures.get(&operation.id.session()).into_iter().flatten();
+        failures.any(|(start, end)| pause.began <= *end && *start <= pause.ended + LAPSE_SHOWING)
     }
 
     /// Whether the operation's own daemon may have been paused for long, at some time from `since` to its end.
