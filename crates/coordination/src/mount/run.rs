@@ -67,7 +67,7 @@ pub(super) struct Pin<'a> {
 impl Mount {
     /// Runs `operation` atomically with respect to every mount. It may be run several times, with
     /// the state locked; only the last run counts. If it changes anything, it returns once that has a second copy.
-    /// If it fails for want of one, or is dropped while it waits for one, the change takes effect all the same.
+    /// If it runs out of time or is dropped while it waits for one, the change takes effect all the same.
     pub async fn transact<T, E: From<Unavailable>>(
         &self,
         operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
