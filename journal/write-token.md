@@ -54,6 +54,8 @@ A rewrite that another mount has waited a second for is committed half done. And
 
 - **That the holder's five seconds could be counted by the clock.** An outage of ten seconds then took the token from a healthy holder, whose close failed. They now count only while it has a read lease, no pack
   lands, and its commit is not waiting for the steward. That also spares a `write` of 2 GiB, which cannot be committed until it ends. And the store takes 6 s to resend a pack whose reply is lost, so a holder resends after 2 s.
+- **That a long call shows its progress by its packs.** A `cp` from a cold file on a slow link made none for 5 s, lost its token with no fault, and failed. Any piece now counts, though a `write` whose buffer stalls for 5 s still loses it. A commit cuts a `copy_file_range` short
+  and does not wait for it (`slow-call-costs-a-healthy-writer-its-token`). To have the copy look for a recall between its pieces failed in one run of three, since one read can take the 5 s.
 - **That a commit which is made again after a stall needed no token.** It landed beneath a healthy mount's staged writes, and failed them (`redone-commit-fails-no-healthy-writer`).
 - **That a mount with no read lease could not ask for a token.** It wrote without one after 6.4 s of any outage, and then conflicted with the holder. Leases move without the store, so it now asks whenever the steward answers
   (`outage-fails-no-writer-of-a-contested-file`).

@@ -135,11 +135,14 @@ impl Handovers {
         // Steps are counted and not time, so that a pause of the daemon is not taken for a failure to commit.
         while stalled < PATIENCE && waited < DEADLINE {
             self.context.mount.keep_read_lease();
+            let written_at = file.staged.lock().written_at();
             sleep(TURN).await;
             let (mount, has_moved) =
                 (&self.context.mount, std::mem::replace(&mut last, uploads()) != last);
             let awaits_store = last.1 > 0 || mount.is_out_of_reach();
-            let awaits_call = file.turn.try_lock().is_ok();
+            // A call whose pieces keep coming is only slow, as when its buffer maps a cold file.
+            let awaits_call =
+                file.turn.try_lock().is_ok() && file.staged.lock().written_at() == written_at;
             let is_working = !mount.read_lease_left().is_zero();
             let is_stalled = is_working && !has_moved && (awaits_store || awaits_call);
             stalled = if is_stalled { stalled + TURN } else { Duration::ZERO };

@@ -29,6 +29,8 @@ pub(crate) struct Piece {
     pub(crate) intent: Intent,
     /// Its call may have been an append, for all that the kernel's size shows.
     pub(crate) may_append: bool,
+    /// It is part of a `copy_file_range`, whose callers expect short counts. So a commit cuts that, and does not wait for it.
+    pub(crate) is_copied: bool,
     pub(super) sequel: Sequel,
     /// The kernel will say when its call has returned.
     pub(super) is_watched: bool,
@@ -61,6 +63,7 @@ impl Piece {
             is_direct,
             intent,
             may_append: false,
+            is_copied: false,
             sequel,
             is_watched: false,
         }
@@ -162,8 +165,8 @@ impl Piece {
     /// Whether nothing shows that it belongs to another call than `earlier`.
     pub(crate) fn may_continue(&self, earlier: &Self) -> bool {
         let calls = self.intent.call.zip(earlier.intent.call);
-        (self.writer.thread, self.handle, self.start)
-            == (earlier.writer.thread, earlier.handle, earlier.end)
+        (self.writer.thread, self.handle, self.is_copied, self.start)
+            == (earlier.writer.thread, earlier.handle, earlier.is_copied, earlier.end)
             && calls.is_none_or(|(ours, theirs)| ours == theirs)
     }
 

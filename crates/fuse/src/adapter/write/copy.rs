@@ -26,6 +26,8 @@ impl Writes {
         }
         file.holders.lock().note_change(caller.thread);
         let drops_privileges = !caller.has_everywhere(CapabilitySet::FSETID);
+        // Earlier calls are over, so no commit need wait for the kernel's lock while we wait for the source.
+        drop(file.write_calls.while_locked().await);
         let mut copied = 0;
         // All the pieces come from one commit, as those of a `read` do.
         let layout = match length > PIECE_BYTES {

@@ -50,6 +50,7 @@ impl Writes {
         let needs_sync = file.access.is_direct && has_flag(libc::O_DSYNC);
         let bytes = offset..offset + write.data.len() as u64;
         let mut piece = Piece::new(write.caller, handle, bytes.clone(), file.access.is_direct);
+        piece.is_copied = write.is_copied;
 
         let last = file.write_calls.last_piece().await;
         let earlier = last.filter(|last| piece.may_continue(last) && !last.is_surely_last());
