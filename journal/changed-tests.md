@@ -402,3 +402,27 @@ We read every change to a test between a8b8603e and e7c7b8d5, and those of 1fe05
 | Two listed cases of directories that move out of reach became one, in which root without the right to search cannot mount | **Looser.** A daemon without root can still mount, and both old scenes fail under the shim that stands for it. They are listed again, as `rootless-moved-directory-has-two-holders` and `rootless-locked-directory-cannot-be-opened`. |
 | Two guards drop that right through the shim | **As strict.** The shim is enough to reach the faults above. |
 | The scenario `powerless` keeps `CAP_DAC_OVERRIDE` | **Looser, as the new rule forces.** No scenario now has a daemon that cannot search. |
+
+## The write token, and commits that no close follows
+
+We compared the code of every reproducer with a8b8603e's, and read the changes to the Rust tests, the simulator, the checker and the promise check. Each change that concerns file data had been declared.
+
+| Change | Verdict |
+| --- | --- |
+| The 16 cases that need a caller's call to be inspected, `io-uring-direct-close-is-overtaken` and `exit-frees-a-lock-before-unattributed-changes` | **Their code is unchanged, and all hold.** |
+| `late-commit-behind-a-write-is-overtaken` was taken off the list | **Its bug is still there, for dirty pages.** The case's stores are now committed before the long write begins. The same scene with dirty pages fails, and is listed as `unmapping-amid-a-write-commits-late`. |
+| `mapping-shows-refused-writes` gets its conflict from a stall | **It no longer reached its moment.** The stall took the page away, and filling it found the conflict. The other mount now commits only after that fill. Both versions still hold without the alert to a loss, since that commit drops the page too. So this case no longer guards that alert. |
+| Four more cases of lost stores get theirs from a stall | **As strict.** Each asserts that there was a conflict. |
+| Seven cases of moved appends became `writes-and-appends-land-in-call-order`, and eight more became three | **Stricter.** Every scene is kept, with exact bytes and no errors suppressed. |
+| `scattered-stores-keep-both-sides` | **As strict as the new rule.** The old seeds are exact. The six new ones let a byte be either side's only where both have changed it. |
+| `rewrite-count-wraps`, `rewrite-drops-untraced-append`, `stores-in-an-outage-keep-other-bytes`, `killed-write-puts-back-bytes-between-stores`, `scattered-changes-over-deleted-fragments-stall-a-mount`, `posix/turns.rs`, `posix/shared_files.rs`, the simulator's `commits.rs` | **As strict as the new rule.** One exact answer each, and the same limits. |
+| `two-stalls-fail-a-write-beside-appends` requires the failure that it used to report | **The rule was changed, and nothing was fixed.** |
+| `untraced-rewrites-fail-each-other` allows one `EINTR` | **Looser.** It is for an untraced rewrite that was over a second slow, whose requests are those of an append that would otherwise be lost. A refusal is the lesser harm, and it is among the known issues. |
+| Three cases in which a mode that grants access now commits | **Looser, as `attributes-overtake-an-unfinished-rewrite` forces.** The assertions about privileges are unchanged. Promise 23 did not say so, and now does. |
+| Two scenes of `posix/limits.rs` are gone | **Gone with their refusals.** Reproducers check the bytes of those calls. |
+| Five cases of late commits leave their pages dirty, or free the uploads sooner | **As strict as the new rule**, with the same waits. Three others that were listed now hold because their stores are committed before the fault comes, which is the fix. |
+| The two cases of exits | **As strict as the new rule**, and one has a further control. |
+| The simulator's reference | **Stricter on bytes**, since it is now a local disk's, and no read is excused as unsettled. It lets a write that has lost its token cover a later hole, which only `changes-that-lost-their-token-are-checked` forbids. |
+| Its judge of tokens excuses a write that waited for 6.4 s | **Slightly looser than the rule**, which also needs the steward to have been silent. Such a write's bytes are still judged. |
+| The checker lets contested rewrites interleave | **As strict as the new rule.** They must overlap, meet at the ends of calls, and have taken a second if they used `O_TRUNC`. |
+| The promise check excuses half a rewrite | **Looser than the rule in two ways, and narrowed.** After a slow rewrite it accepted any answer, even an absent file or another's bytes. And any rival excused an early commit, though no second had passed. |

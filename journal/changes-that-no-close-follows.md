@@ -43,3 +43,7 @@ It publishes more than before: a program that closes a lock file in the middle o
 ## What is left
 
 A mount that is cut off can commit nothing, and `munmap` can report no error (`unannounced-late-commit-is-overtaken`).
+
+Two gaps are open bugs. A write-back in the middle of a `write` is answered uncommitted (`unmapping-amid-a-write-commits-late`). It carries no process id, so one that `munmap` awaits looks like one that the `write` awaits,
+and any wait for the call would be paid for each page that the call has laundered. And a direct descriptor's lone truncation is left to the RELEASE (`io-uring-direct-truncation-commits-late`). To commit at every
+`O_TRUNC` through a ring would show other mounts each of Node.js's saves empty.

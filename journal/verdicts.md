@@ -30,3 +30,30 @@ The runs on ext4 were on Linux 7.3. The source that we read is of several earlie
 | `timeout-fails-a-call-queued-behind-it` | **Does not stand.** | The requests cannot tell a call that has waited for 39 s from one that has waited for 5. But a daemon that may trace could, by watching the file's holders during the outage. That may not be worth doing, but it is not impossible. |
 | `unlock-outwaits-deadline` | **Does not stand.** | It is a choice between two rules, and no limit. The unlock could return while the mount keeps the lock until the writes are stored, as it does after a `close`. On ext4 an unlock waits for no device. |
 | `a_store_that_takes_over_ten_seconds_fails_calls_cleanly_until_it_recovers`, in the simulator | **Neither, and still a limit of this design.** | A request that outlasts a call's 40 s cannot be served. One of 10 to 20 s could be, by reading the head for each call. Its test now asserts clean failures, and so passes, but the limit stays among the known issues. |
+
+## Whole calls, rewrites and the kernel's pages
+
+We ran each case's own code with one ext4 directory in place of its mounts, on Linux 7.3, and read the source of Linux 6.12.124. Where only a choice of Tarn's makes a case fail, the verdict does not stand,
+even if the other choice has a bug of its own.
+
+| Case | Verdict | Evidence |
+| --- | --- | --- |
+| `killed-batch-of-unequal-aio-appends-is-torn` | **As on a disk.** | ext4 was left with 71,303,168 bytes after appends of 64 and 128 MiB. No mount crashes, and Tarn cannot tell which call a piece is of. |
+| `killed-untraced-write-is-torn` | **As on a disk.** | ext4 was left with 4 MiB of a write of 128. A call of 4 MiB that returned sends the same requests, so Tarn cannot tell. |
+| `killed-write-beside-more-stores-than-a-savepoint-holds` | **As on a disk.** | Its proposer saw ext4 tear it. In our seven runs ext4 held, and the one that we looked into had finished the write before the kill. Without the wait for the write-back, the kill came in time and left 417,333,248 bytes of 512 MiB unwritten. Tarn knows when it gives the savepoint up, but could refuse only by losing another program's stores. |
+| `read-across-a-compaction-mixes-two-commits` | **As on a disk.** | On ext4 too, one read began with `old` and ended with `new`. Tarn can tell, but an error in a later piece reaches the program as a short count, which it takes for the file's end. |
+| `small-io-uring-read-mixes-two-commits` | **As on a disk.** | Beside a loop of overwrites, the 37th read on ext4 gave 36 old bytes and 164 new ones. The second request looks like a new call. |
+| `readers-unlock-publishes-half-a-rewrite`, `own-users-reader-publishes-an-emptied-file`, `writers-widening-chmod-publishes-half-a-rewrite`, `close-beside-page-faults-publishes-half-a-rewrite` | **As on a disk.** | All four fail on ext4, as do their controls. Only whole calls that have returned are shown, and the old bytes went by the program's own `O_TRUNC`. |
+| `same-stores-mix-with-other-mounts-write` | **Impossible.** | `fuse_page_mkwrite` sends nothing. Stores of `mmmm` before the other mount's write and of two of its bytes after it send the same requests, and no outcome is right for both. To drop the page as the token moves would pass this script, but a fill that waits for the token [hangs that drop](write-token.md#the-options), and one that does not brings the race back. |
+| `unused-writable-close-fails-for-refused-page` | **Impossible.** | `fuse_file_mmap` sends nothing, and `__fuse_write_file_get` takes the first mapped handle. A second descriptor that had stored would look the same, and must be told. Tarn refuses. |
+| `unannounced-late-commit-is-overtaken` | **Impossible.** | `fuse_vma_close` returns nothing, and the mount can never commit. It does wait until its read lease ends. It cannot wait longer, since `invalidate_inode_pages2_range` stops at a page under write-back, and `next_uptodate_folio` maps the rest again with no request. Other programs would then read old bytes. |
+| `long-cut-kills-mapper-of-a-removed-file` | **Impossible.** | The others cannot tell that mount from a dead one, whose removed files they must reclaim. This script's three bytes could be kept, but a mount need not have room for what it maps, and the removal may come during the cut. A fault can only fail with `SIGBUS`. |
+| `old-end-on-a-cut-off-mount` | **Impossible.** | `FIONREAD` and `filemap_splice_read` answer from `i_size`. A larger size would make the second ask and the first wrong, in every cut. |
+| `sendfile-zeros-in-last-page` | **Impossible.** | `filemap_splice_read` reads the size again after it has taken the page, and `fuse_notify_store` raises the size before it fills one. |
+| `stale-pages-without-a-sentinel` | **Impossible.** | A mapped page is read without entering the kernel, and no process of Tarn's is running. |
+| `spoilt-buffer-takes-a-write-back` | **Does not stand.** | ext4 holds it. Tarn knows that it is in doubt, and chooses to take the call back, for the sake of `write-ended-by-exec-is-torn`. |
+| `direct-read-into-mapping-lost`, `switched-append-shows-the-wrong-record` | **Do not stand.** | The first would hold if its handle were not direct, and the second if its handle were. |
+| `untraced-direct-close-is-overtaken` | **Does not stand.** | The daemon can see that one of io_uring's workers is writing, and could be slow for all of those. |
+| `statx-dont-sync-is-stale` | **Does not stand.** | The case has no fault, and a mode could be pushed to other kernels as a size and an owner are. It may rather be no bug, since statx(2) promises only what is cached. But that is neither verdict. |
+| `untraced-failed-close-is-committed-much-later` | **Does not stand.** | A disk loses the old bytes at the open. Here other mounts read them for a minute after the failed close, and then they go, which no disk does. Tarn also knows that a `write` of that rewrite has failed. |
+| `syncfs-saves-nothing` | **Does not stand**, as its proposer says. | Root could prevent it with `fuseblk`, [at a price](syncfs.md). |

@@ -1,10 +1,13 @@
 """A mapping that outlives its descriptor, so that no close follows its stores."""
 import ctypes
+import mmap
+import os
 import threading
+import time
 
 from lock_files import start
 
-SIZE = 8 << 20
+SIZE, MAP_FIXED = 8 << 20, 0x10
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
 # Each lives until the case ends, so that its exit unmaps nothing.
@@ -56,3 +59,30 @@ def hold_uploads(rig):
         return forward()
 
     return rig.proxy(hook), go
+
+
+def unmap_amid_a_write(rig, is_written_back):
+    """Expects that another mount reads the stores after an unmapping that comes while a `write` to their file is half-way through."""
+    rig.start()
+    ready = 1 << 20
+    b, a = rig.mount("b"), rig.mount("a")
+    unmaps = {}
+    for name in "control", "written":
+        (a / name).write_bytes(b"o" * SIZE)
+        unmaps[name] = store(a / name, is_written_back)
+    rig.tarn("create", "s3://b/slow", check=True)
+    page = rig.mount("slow", url="s3://b/slow") / "page"
+    page.write_bytes(bytes(4096))
+    buffer = libc.mmap(None, ready + 4096, mmap.PROT_READ, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+    libc.mmap(ctypes.c_void_p(buffer + ready), 4096, mmap.PROT_READ, mmap.MAP_PRIVATE | MAP_FIXED, os.open(page, os.O_RDONLY), 0)
+    rig.pause("slow")
+    for name, unmap in unmaps.items():
+        log = os.open(a / name, os.O_WRONLY | os.O_APPEND)
+        if name == "written":
+            threading.Thread(target=libc.write, args=[log, ctypes.c_void_p(buffer), ready + 4096], daemon=True).start()
+            time.sleep(0.5)
+        unmap()
+        is_fresh = first_byte(b / name) == b"n"
+        assert name != "control" or is_fresh, "the control failed"
+        rig.expect(is_fresh, "another mount read the old bytes after the unmapping")
+    rig.resume("slow")

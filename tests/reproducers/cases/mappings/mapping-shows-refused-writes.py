@@ -3,7 +3,7 @@ import mmap
 import os
 import time
 
-from lost_tokens import append_during_stall
+from lost_tokens import stalled
 
 
 def run(rig):
@@ -17,9 +17,11 @@ def run(rig):
     os.write(writer, b"refused")
     os.pwrite(writer, b"over", 20_000)
     assert view[:] == b"refused.."
-    append_during_stall(rig, "b", os.open(a / "file", os.O_WRONLY | os.O_APPEND))
-    # The stall has taken the page away. Filling it again may be what finds the conflict.
-    assert view[:] in (b"refused..", b"first....")
+    other = os.open(a / "file", os.O_WRONLY)
+    # This write takes the token, and conflicts once it is committed. The stall takes the page away, so it is filled again before that.
+    with stalled(rig, "b"):
+        os.pwrite(other, b"a", 20_000)
+    assert view[:] == b"refused.."
     try:
         os.close(writer)
     except OSError:
