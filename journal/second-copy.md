@@ -63,3 +63,10 @@ That one rule needs no exception for a death: a certain death only has the write
 - Each transaction is a batch, so a key that is changed many times is stored many times until the next checkpoint.
 - Two faults within a second of a change, in its maker and its keeper, can lapse a mount that the redo often saved.
 - Whoever wants a vanished machine's lock waits for 30 s.
+- Bulk work misses its limit of 1.3 times. At a round trip of 0.5 ms, two runs of `tarn-bench bulk` took 1.5 to 2.8 times as long for `tar` and 1.5 to 2.3 for `rm -rf`
+  as the median of a8b8603e, which has no write token either. The profile is flat: mostly wake-ups, with a tenth or less in the socket.
+
+## What is left
+
+A mount lapses as soon as the maker of a batch that it carried is suspended without it, though that maker may yet come back and store it. So a freeze of
+all mounts for 20 s lapsed 2 of 12 in one run of the checker. To wait for the maker would save most, but two mounts that carry each other's batches would wait for ever, and the model has not tried it.
