@@ -455,4 +455,6 @@ We compared the code of every reproducer with a8b8603e's, and read the changes t
 | The simulator's reference | **Stricter on bytes**, since it is now a local disk's, and no read is excused as unsettled. It lets a write that has lost its token cover a later hole, which only `changes-that-lost-their-token-are-checked` forbids. |
 | Its judge of tokens excuses a write that waited for 6.4 s | **Slightly looser than the rule**, which also needs the steward to have been silent. Such a write's bytes are still judged. |
 | The checker lets contested rewrites interleave | **As strict as the new rule.** They must overlap, meet at the ends of calls, and have taken a second if they used `O_TRUNC`. |
+| `redone-commit-fails-no-healthy-writer` expects a stalled append beneath the later write | **Stricter.** That is the order of the calls, and the stalled close must now succeed too. |
+| `hostile/bytes.rs` expects two seeks to go by whole blocks | **As strict as the new rule.** Both answers are still exact. Its holes of one byte no longer show, but every byte is still read. |
 | The promise check excuses half a rewrite | **Looser than the rule in two ways, and narrowed.** After a slow rewrite it accepted any answer, even an absent file or another's bytes. And any rival excused an early commit, though no second had passed. |

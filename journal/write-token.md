@@ -77,3 +77,12 @@ of extents in steps, which count for nothing until the commit names that generat
 A quick rewrite now never finds another mount's bytes in its way, so the rare slow one can be asked to try again, with `EINTR`, and nothing is lost.
 
 **A mode that grants access** now commits even an empty rewrite. Other mounts see the empty file, as they would on a local disk, and never the old bytes under the new mode.
+
+## Attacked
+
+Three mounts ran shells' appends, `dd` with `O_SYNC`, `cp`, gold, mappings, SQLite and git on shared files, for 45 s a run. Six of eight runs had pauses, cuts and outages, and one of those a kill. No confirmed byte was lost and no call torn.
+Three of the six left out the programs that lock, since those lapse a stalled mount. No look, lock, rename or collection on another mount committed a rewrite, nor did 70 s of rest or a new steward cost it its token.
+A commit of 263,000 fragments in steps was whole or absent after kills and stalls.
+
+It found the slow copy above, and a cost. Two mounts that store to every page of one closed file of 16 MiB took about 20 s, where a8b8603e took 3, in one run each on a busy machine. We suppose that each page which the kernel
+launders is a commit. At 96 MiB they also lost stores, by the older limit of `large-mapping-loses-stores-beside-a-write`, which a8b8603e did not meet in that run.
