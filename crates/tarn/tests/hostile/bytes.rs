@@ -32,7 +32,7 @@ pub(crate) fn a_file_in_fragments(attacker: &Attacker) {
     let mut bytes = vec![0; count as usize * 2 - 1];
     elsewhere.read_exact_at(&mut bytes, 0).unwrap();
     assert!(bytes.chunks(2).all(|pair| b"x\0".starts_with(pair)));
-    assert_eq!(seek(&elsewhere, SeekFrom::Hole(0)), Ok(1));
+    assert_eq!(seek(&elsewhere, SeekFrom::Hole(0)), Ok(bytes.len() as u64));
     let copy = open(&attacker.there, "copy").unwrap();
     attempt(copy_file_range(&elsewhere, Some(&mut 0), &copy, None, bytes.len()));
 
@@ -83,7 +83,7 @@ pub(crate) fn sizes_and_offsets_at_the_limit(attacker: &Attacker) {
             let (elsewhere, mut end) =
                 (open(&attacker.there, format!("sizes/{name}")).unwrap(), [0; 3]);
             assert_eq!((pread(&elsewhere, &mut end, size - 3), &end), (Ok(3), b"end"));
-            assert_eq!(seek(&elsewhere, SeekFrom::Data(0)), Ok(size - 3));
+            assert_eq!(seek(&elsewhere, SeekFrom::Data(0)), Ok((size - 3) / 4096 * 4096));
             assert_eq!(seek(&elsewhere, SeekFrom::Hole(size - 1)), Ok(size));
             // Reading in order brings on read-ahead, which must stop at the end.
             for step in (1..=8).rev() {
