@@ -54,6 +54,8 @@ A rewrite that another mount has waited a second for is committed half done. And
 
 - **That the holder's five seconds could be counted by the clock.** An outage of ten seconds then took the token from a healthy holder, whose close failed. They now count only while it has a read lease, no pack
   lands, and its commit is not waiting for the steward. That also spares a `write` of 2 GiB, which cannot be committed until it ends. And the store takes 6 s to resend a pack whose reply is lost, so a holder resends after 2 s.
+- **That a long call shows its progress by its packs.** A `cp` from a cold file on a slow link made none for 5 s, lost its token with no fault, and failed. Any piece now counts, though a `write` whose buffer stalls for 5 s still loses it. A commit cuts a `copy_file_range` short
+  and does not wait for it (`slow-call-costs-a-healthy-writer-its-token`). To have the copy look for a recall between its pieces failed in one run of three, since one read can take the 5 s.
 - **That a commit which is made again after a stall needed no token.** It landed beneath a healthy mount's staged writes, and failed them (`redone-commit-fails-no-healthy-writer`).
 - **That a mount with no read lease could not ask for a token.** It wrote without one after 6.4 s of any outage, and then conflicted with the holder. Leases move without the store, so it now asks whenever the steward answers
   (`outage-fails-no-writer-of-a-contested-file`).
@@ -75,3 +77,12 @@ of extents in steps, which count for nothing until the commit names that generat
 A quick rewrite now never finds another mount's bytes in its way, so the rare slow one can be asked to try again, with `EINTR`, and nothing is lost.
 
 **A mode that grants access** now commits even an empty rewrite. Other mounts see the empty file, as they would on a local disk, and never the old bytes under the new mode.
+
+## Attacked
+
+Three mounts ran shells' appends, `dd` with `O_SYNC`, `cp`, gold, mappings, SQLite and git on shared files, for 45 s a run. Six of eight runs had pauses, cuts and outages, and one of those a kill. No confirmed byte was lost and no call torn.
+Three of the six left out the programs that lock, since those lapse a stalled mount. No look, lock, rename or collection on another mount committed a rewrite, nor did 70 s of rest or a new steward cost it its token.
+A commit of 263,000 fragments in steps was whole or absent after kills and stalls.
+
+It found the slow copy above, and a cost. Two mounts that store to every page of one closed file of 16 MiB took about 20 s, where a8b8603e took 3, in one run each on a busy machine. We suppose that each page which the kernel
+launders is a commit. At 96 MiB they also lost stores, by the older limit of `large-mapping-loses-stores-beside-a-write`, which a8b8603e did not meet in that run.
