@@ -57,4 +57,5 @@ pub use meter::Timings;
 pub use mount::{Mount, MountOptions, Place, Serving};
 pub use mount_lock::MountLock;
 pub use mount_table::{MountEntry, Unmount, mount_points, resolve};
+pub use nodes::keep_twins_in;
 pub use sentinel::serve_if_sentinel;

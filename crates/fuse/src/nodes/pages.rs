@@ -31,7 +31,6 @@ impl Nodes {
     /// least `size`. Returns whether they *overreach*: a call on this mount that extends the file
     /// could make the kernel replace some of them with zeros.
     pub(crate) fn note_pages_read(&self, ino: Ino, start: u64, bytes: &[u8], size: u64) -> bool {
-        self.twins(ino, |twins| twins.note_read(start, bytes, size));
         let beyond = bytes.get(size.saturating_sub(start) as usize..).unwrap_or_default();
         beyond.iter().any(|byte| *byte != 0)
             && self.with(ino, |node| {

@@ -4,39 +4,34 @@
 //! since the page was read. So a copy is kept of each page that could be stored to, and only the
 //! bytes that differ from that *twin* count as stores.
 //!
-//! Where there is no room for a copy, the twin is a hash. The file itself then serves as the copy if
-//! it still has that hash. If it has not, the stores cannot be told from what they would destroy.
+//! The first twins are kept in memory, and the rest in the [`Scratch`] file. A page for whose twin
+//! neither has room is not given to the kernel.
 //!
-//! The kernel does not say when it lets go of a page. So before the room for hashes runs out, it is made to drop
+//! The kernel does not say when it lets go of a page. So when the twins are crowded, it is made to drop
 //! them all, and their twins are forgotten.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
-use std::ops::Range;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
-use foldhash::quality::RandomState;
 use rustix::param::page_size;
+use tarn_fs::{Errno, Result};
 
-/// A page is copied while all the mount's copies take less than this.
-const COPIES_BYTES_MAX: usize = 64 << 20;
-/// After that it is hashed, until the hashes take this much.
-const HASHES_BYTES_MAX: usize = 32 << 20;
-/// From here on they are crowded. The rest is for the 512 MiB of pages that may be read while room is made.
-const CROWDED_BYTES: usize = 24 << 20;
-/// A file's last page and its first few twins are copied up to this, so that one large mapping does
-/// not leave the others without.
-const RESERVE_BYTES_MAX: usize = 128 << 20;
-const FEW_TWINS: usize = 256;
-/// About what a twin takes besides its bytes.
-const OVERHEAD_BYTES: usize = 64;
+use super::scratch::{Scratch, Slot};
+
+/// Twins go to the scratch file once they take this much memory.
+const MEMORY_BYTES_USUAL: usize = 64 << 20;
+/// If it cannot take them they stay in memory, and from here on room must be made.
+const MEMORY_BYTES_SHORT: usize = 128 << 20;
+/// The rest is for the pages that are read meanwhile.
+const MEMORY_BYTES_MAX: usize = 256 << 20;
+/// The twins of this many bytes of pages are crowded. It bounds the scratch file, and the memory that lists them.
+const CROWDED_BYTES: usize = 1536 << 20;
 
 /// A process serves one mount.
-static COPIES_BYTES: AtomicUsize = AtomicUsize::new(0);
-static HASHES_BYTES: AtomicUsize = AtomicUsize::new(0);
+static MEMORY_BYTES: AtomicUsize = AtomicUsize::new(0);
+static COUNT: AtomicUsize = AtomicUsize::new(0);
 static COHORT: AtomicU32 = AtomicU32::new(0);
-static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
 /// A file's twins, by where their pages begin.
 #[derive(Default)]
@@ -47,24 +42,29 @@ pub(crate) struct Twins(BTreeMap<u64, Twin>);
 pub(crate) struct Cohort(u32);
 
 struct Twin {
-    likeness: Likeness,
+    kept: Kept,
     /// From here on the page may have lain beyond the kernel's size when it was read. The kernel
     /// fills that part with zeros when it pleases, so a zero there is no store.
     beyond_size: usize,
-    /// Whether the file may have ended in the page, where other mounts append.
-    is_last: bool,
     cohort: Cohort,
 }
 
-/// Of a page without the zeros at its end.
-enum Likeness {
-    Copy(Box<[u8]>),
-    Hash(u64),
+/// A page without the zeros at its end.
+enum Kept {
+    InMemory(Box<[u8]>),
+    InScratch(Slot),
+    /// The scratch file did not give it back.
+    Lost,
 }
 
 impl Twins {
     pub(crate) fn are_crowded() -> bool {
-        HASHES_BYTES.load(Ordering::Relaxed) > CROWDED_BYTES
+        COUNT.load(Ordering::Relaxed) > CROWDED_BYTES / page_size() || Self::are_short_of_memory()
+    }
+
+    /// Whether pages will soon be refused, unless room is made.
+    pub(crate) fn are_short_of_memory() -> bool {
+        MEMORY_BYTES.load(Ordering::Relaxed) > MEMORY_BYTES_SHORT
     }
 
     /// Returns the cohort of the pages that have been read so far, and begins the next.
@@ -74,81 +74,60 @@ impl Twins {
 
     /// Notes that the kernel has dropped the file's pages since `cohort` ended.
     pub(crate) fn forget(&mut self, cohort: Cohort) {
-        self.0.retain(|_, twin| twin.cohort > cohort);
+        let forgotten = self.0.extract_if(.., |_, twin| twin.cohort <= cohort).count();
+        COUNT.fetch_sub(forgotten, Ordering::Relaxed);
     }
 
     /// Notes that the kernel is given `bytes` for the pages from `start`, and that its size is at
-    /// least `size`.
-    pub(crate) fn note_read(&mut self, start: u64, bytes: &[u8], size: u64) {
+    /// least `size`. After an error it must not be given them.
+    pub(crate) fn note_read(&mut self, start: u64, bytes: &[u8], size: u64) -> Result<()> {
         for (start, page) in pages(start, bytes) {
             let beyond_size = size.saturating_sub(start).min(page_size() as u64) as usize;
-            self.0.remove(&start);
+            let kept = Kept::new(page, MEMORY_BYTES_MAX).ok_or(Errno(libc::EIO))?;
             let cohort = Cohort(COHORT.load(Ordering::SeqCst));
-            self.add(start, page, beyond_size, page.len().min(beyond_size) < page_size(), cohort);
+            if self.0.insert(start, Twin { kept, beyond_size, cohort }).is_none() {
+                COUNT.fetch_add(1, Ordering::Relaxed);
+            }
         }
+        Ok(())
     }
 
     /// Notes that the stores in `bytes`, which the kernel has written back from `start`, are staged.
     pub(crate) fn note_written_back(&mut self, start: u64, bytes: &[u8]) {
         for (start, page) in pages(start, bytes) {
-            let Some(old) = self.0.remove(&start) else { continue };
+            let Some(twin) = self.0.get_mut(&start) else { continue };
             // The kernel writes back only what is within its size.
-            let whole = [page, old.likeness.bytes().get(page.len()..).unwrap_or_default()].concat();
-            let (beyond_size, is_last) = (old.beyond_size.max(page.len()), old.is_last);
-            let cohort = old.cohort;
-            drop(old);
-            self.add(start, &whole, beyond_size, is_last, cohort);
+            let with_rest = |old: Cow<'_, [u8]>| {
+                Cow::from([page, old.get(page.len()..).unwrap_or_default()].concat())
+            };
+            let whole = match page.len() == page_size() {
+                true => Some(page.into()),
+                false => twin.kept.bytes().map(with_rest),
+            };
+            twin.beyond_size = twin.beyond_size.max(page.len());
+            // This frees its room first. The kernel has the page already, so no limit can refuse it.
+            twin.kept = Kept::Lost;
+            twin.kept = whole.and_then(|whole| Kept::new(&whole, usize::MAX)).unwrap_or(Kept::Lost);
         }
-    }
-
-    /// Whether [`Self::find_stores`] needs the file's own bytes in `range`.
-    pub(crate) fn has_hashes(&self, range: Range<u64>) -> bool {
-        self.0.range(range).any(|(_, twin)| matches!(twin.likeness, Likeness::Hash(_)))
     }
 
     /// Decides, for each of the `bytes` that the kernel writes back from `start`, whether it
     /// `is_stored`. The verdicts on a page that has no twin stay as they are, and those that are false
-    /// mark what this mount is changing. `current` is what the file has from `start`.
+    /// mark what this mount is changing.
     ///
-    /// Returns false if the stores to some page cannot be told, and so are all left out.
+    /// Returns false if some page's twin cannot be read, so that its stores are all left out.
     #[must_use]
-    pub(crate) fn find_stores(
-        &self,
-        start: u64,
-        bytes: &[u8],
-        current: Option<&[u8]>,
-        is_stored: &mut [bool],
-    ) -> bool {
+    pub(crate) fn find_stores(&self, start: u64, bytes: &[u8], is_stored: &mut [bool]) -> bool {
         let mut has_all = true;
-        let mut current = current.map(|current| current.chunks(page_size()));
         for ((start, page), is_stored) in pages(start, bytes).zip(is_stored.chunks_mut(page_size()))
         {
-            let current = current.as_mut().map(|pages| pages.next().unwrap_or_default());
-            let (is_cut_off, current) =
-                (current.is_some_and(<[u8]>::is_empty), current.map(trimmed));
             let Some(twin) = self.0.get(&start) else { continue };
-            let old = match (&twin.likeness, current) {
-                (Likeness::Copy(old), _) => old,
-                (Likeness::Hash(hash), Some(current)) if HASHER.hash_one(current) == *hash => {
-                    current
-                }
-                // Either nothing has been stored, or the file has the same already.
-                (Likeness::Hash(hash), _)
-                    if HASHER.hash_one(trimmed(page)) == *hash
-                        || current == Some(trimmed(page)) =>
-                {
-                    page
-                }
-                // A page that is cut short has been truncated.
-                (Likeness::Hash(_), Some(_))
-                    if page.len() == page_size() && !is_cut_off && !is_stored.contains(&false) =>
-                {
-                    is_stored.fill(false);
-                    has_all = false;
-                    continue;
-                }
-                (Likeness::Hash(_), _) => continue,
+            let Some(old) = twin.kept.bytes() else {
+                is_stored.fill(false);
+                has_all = false;
+                continue;
             };
+            let old = &*old;
             for (at, (byte, is_stored)) in page.iter().zip(is_stored).enumerate() {
                 *is_stored = *byte != old.get(at).copied().unwrap_or(0)
                     && (*byte != 0 || at < twin.beyond_size);
@@ -156,39 +135,43 @@ impl Twins {
         }
         has_all
     }
-
-    /// Adds the best twin that there is room for, if there is any.
-    fn add(&mut self, start: u64, page: &[u8], beyond_size: usize, is_last: bool, cohort: Cohort) {
-        let (page, is_reserved) = (trimmed(page), is_last || self.0.len() < FEW_TWINS);
-        let takes = |total: &AtomicUsize, bytes: usize, room: usize| {
-            let take = |used| Some(used + bytes + OVERHEAD_BYTES).filter(|used| *used <= room);
-            total.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
-        };
-        let room = if is_reserved { RESERVE_BYTES_MAX } else { COPIES_BYTES_MAX };
-        let likeness = if takes(&COPIES_BYTES, page.len(), room) {
-            Likeness::Copy(page.into())
-        } else if takes(&HASHES_BYTES, 0, HASHES_BYTES_MAX) {
-            Likeness::Hash(HASHER.hash_one(page))
-        } else {
-            return;
-        };
-        self.0.insert(start, Twin { likeness, beyond_size, is_last, cohort });
-    }
 }
 
-impl Likeness {
-    fn bytes(&self) -> &[u8] {
-        if let Self::Copy(bytes) = self { bytes } else { &[] }
-    }
-}
-
-impl Drop for Twin {
+impl Drop for Twins {
     fn drop(&mut self) {
-        let total = match self.likeness {
-            Likeness::Copy(_) => &COPIES_BYTES,
-            Likeness::Hash(_) => &HASHES_BYTES,
+        COUNT.fetch_sub(self.0.len(), Ordering::Relaxed);
+    }
+}
+
+impl Kept {
+    /// `None` if the scratch file cannot take `page`, and memory would have over `memory_bytes_max`.
+    fn new(page: &[u8], memory_bytes_max: usize) -> Option<Self> {
+        let page = trimmed(page);
+        let in_memory = |room: usize| {
+            let take =
+                |used| Some(used + page.len()).filter(|used| *used <= room || page.is_empty());
+            let taken = MEMORY_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take);
+            taken.ok().map(|_| Self::InMemory(page.into()))
         };
-        total.fetch_sub(self.likeness.bytes().len() + OVERHEAD_BYTES, Ordering::Relaxed);
+        in_memory(MEMORY_BYTES_USUAL)
+            .or_else(|| Scratch::of_mount()?.put(page).map(Self::InScratch))
+            .or_else(|| in_memory(memory_bytes_max))
+    }
+
+    fn bytes(&self) -> Option<Cow<'_, [u8]>> {
+        match self {
+            Self::InMemory(bytes) => Some(Cow::Borrowed(bytes)),
+            Self::InScratch(slot) => slot.read().ok().map(Cow::Owned),
+            Self::Lost => None,
+        }
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        if let Self::InMemory(bytes) = self {
+            MEMORY_BYTES.fetch_sub(bytes.len(), Ordering::Relaxed);
+        }
     }
 }
 
@@ -206,7 +189,7 @@ mod tests {
 
     fn stores(twins: &Twins, page: &[u8]) -> Vec<usize> {
         let mut is_stored = vec![true; page.len()];
-        assert!(twins.find_stores(0, page, None, &mut is_stored));
+        assert!(twins.find_stores(0, page, &mut is_stored));
         (0..page.len()).filter(|at| is_stored[*at]).collect()
     }
 
@@ -214,36 +197,29 @@ mod tests {
     fn a_store_is_what_differs_from_the_page_as_it_was_last_read_or_written_back() {
         let mut twins = Twins::default();
         assert_eq!(stores(&twins, b"ab"), [0, 1]);
-        twins.note_read(0, b"abc", 3);
+        twins.note_read(0, b"abc", 3).unwrap();
         assert_eq!(stores(&twins, b"a\0c\0e"), [1, 4]);
         twins.note_written_back(0, b"a\0c\0e");
         assert_eq!(stores(&twins, b"abc\0\0"), [1, 4]);
     }
 
     #[test]
-    fn a_hashed_page_that_the_file_no_longer_has_loses_only_its_own_stores() {
+    fn a_page_whose_twin_cannot_be_read_loses_only_its_own_stores_and_says_so() {
         let (size, mut twins) = (page_size(), Twins::default());
-        let mut current = vec![b'.'; 2 * size];
-        for (start, page) in pages(0, &current) {
-            HASHES_BYTES.fetch_add(OVERHEAD_BYTES, Ordering::Relaxed);
-            let likeness = Likeness::Hash(HASHER.hash_one(page));
-            twins.0.insert(
-                start,
-                Twin { likeness, beyond_size: size, is_last: false, cohort: Cohort(0) },
-            );
-        }
-        let (mut bytes, mut is_stored) = (current.clone(), vec![true; 2 * size]);
-        (bytes[0], bytes[size], current[1]) = (b'm', b'm', b'w');
-        assert!(!twins.find_stores(0, &bytes, Some(&current), &mut is_stored));
+        let (mut bytes, mut is_stored) = (vec![b'.'; 2 * size], vec![true; 2 * size]);
+        twins.note_read(0, &bytes, 2 * size as u64).unwrap();
+        let forgetful = std::fs::File::options().read(true).write(true).open("/dev/null").unwrap();
+        let slot = Box::leak(Box::new(Scratch::new(forgetful))).put(&bytes[..size]).unwrap();
+        twins.0.get_mut(&0).unwrap().kept = Kept::InScratch(slot);
+        (bytes[0], bytes[size]) = (b'm', b'm');
+        assert!(!twins.find_stores(0, &bytes, &mut is_stored));
         assert!((0..2 * size).filter(|at| is_stored[*at]).eq([size]));
-        // Beyond the end of the file there is nothing to destroy.
-        assert!(twins.find_stores(0, &bytes, Some(&[]), &mut vec![true; 2 * size]));
     }
 
     #[test]
     fn zeros_beyond_the_kernels_size_are_no_stores_until_it_has_shown_a_larger_one() {
         let mut twins = Twins::default();
-        twins.note_read(0, b"abcd", 2);
+        twins.note_read(0, b"abcd", 2).unwrap();
         assert_eq!(stores(&twins, b"a\0\0x"), [1, 3]);
         twins.note_written_back(0, b"abc");
         assert_eq!(stores(&twins, b"ab\0\0"), [2]);

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytesize::ByteSize;
-use rustix::fs::Mode;
+use rustix::fs::{Mode, fchmod};
 use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
 use sd_notify::NotifyState;
@@ -238,6 +238,13 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         }
         _ => None,
     };
+    if let Some((path, _)) = disk_cache.as_ref().filter(|_| !read_only) {
+        let private = |file| fchmod(&file, Mode::RUSR | Mode::WUSR).map(|()| file);
+        match tempfile::tempfile_in(path).and_then(|file| Ok(private(file)?)) {
+            Ok(file) => tarn_fuse::keep_twins_in(file),
+            Err(error) => tracing::warn!(%error, "no scratch file, so large mappings will be slow"),
+        }
+    }
     let pid_file = args.pid_file.as_ref().map(|path| outside(&directory, path)).transpose()?;
     let pid_file = pid_file.map(PidFile::at).transpose()?;
     let metrics = match args.metrics_listen {

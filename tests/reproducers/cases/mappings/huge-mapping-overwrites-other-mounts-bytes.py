@@ -1,6 +1,6 @@
 """A store to a page never puts back what another mount has written to the rest of it, even after 2.5 GiB of the mapping have been read.
 
-The store is kept too, unless `msync` fails.
+The store is kept too.
 """
 import mmap
 import os
@@ -21,10 +21,6 @@ def run(rig):
     at = SIZE - MIB
     pages[at] = ord("m")
     os.pwrite(there, b"w", at + 1), os.fsync(there)
-    try:
-        pages.flush()
-        wanted = [b"mw"]
-    except OSError:
-        wanted = [b"mw", b"\0w"]
+    pages.flush()
     found = os.pread(there, 2, at)
-    rig.expect(found in wanted, f"the file has {found}")
+    rig.expect(found == b"mw", f"the file has {found}")

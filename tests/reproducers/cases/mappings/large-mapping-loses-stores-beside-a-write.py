@@ -1,7 +1,6 @@
-"""With no fault, a store far into a mapping of over 64 MiB is lost if another mount writes other bytes of its page before it is written back.
+"""A store far into a mapping of over 64 MiB is kept, though another mount writes other bytes of its page before it is written back.
 
-`msync` says so, but the last unmapping of a closed file cannot. The control is a page near the start.
-Cause: beyond that much a twin is only a hash, so the store cannot be told from the rest of a page that has changed (crates/fuse/src/nodes/twins.rs).
+The control is a page near the start.
 """
 import mmap
 import os

@@ -1,5 +1,5 @@
-"""A mapping that is too large for the daemon to keep a copy of every page does not replace a byte that another mount has written and synced. Its stores are saved
-if the other mount has left their page alone. Otherwise they are saved, or their loss is reported.
+"""A mapping that is too large for the daemon to keep every page's twin in memory does not replace a byte that another mount has written and synced.
+Its stores are saved too.
 """
 import mmap
 import os
@@ -20,9 +20,6 @@ def run(rig):
     assert pages.find(b"w", 0) == -1
     pages[LATE] = ord("m")
     os.pwrite(there, b"w", LATE + 1), os.fsync(there)
-    try:
-        pages.flush()
-        rig.expect(os.pread(there, 1, LATE) == b"m", "the store is lost, and msync succeeded")
-    except OSError:
-        pass
+    pages.flush()
+    rig.expect(os.pread(there, 1, LATE) == b"m", "the store is lost, and msync succeeded")
     rig.expect(os.pread(there, 1, LATE + 1) == b"w", "the page has replaced another mount's write")

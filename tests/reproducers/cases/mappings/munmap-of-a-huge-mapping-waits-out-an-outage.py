@@ -1,6 +1,6 @@
-"""While the store does not answer, munmap waits for it if a page that has been stored to was read after 64 MiB of others.
+"""While the store does not answer, munmap waits for it if 96 MiB of pages have been stored to.
 
-Cause: that page's twin is only a hash, so its stores can be told only by reading the file (journal/bugs/scattered-stores-outnumber-a-commit.md).
+Likely cause: staging that much waits for its uploads to have their turn (crates/fs/src/spill.rs, and journal/twins-on-disk.md).
 """
 import ctypes
 import os

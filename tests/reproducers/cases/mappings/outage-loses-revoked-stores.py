@@ -1,5 +1,5 @@
 """Stores through a mapping outlive an outage that is longer than any call waits, though the kernel is made to write them back in it.
-Nor do they replace another mount's bytes in a page whose twin is only a hash.
+Nor do they replace another mount's bytes in a page whose twin is in the scratch file.
 
 The pause keeps the daemon from getting them while it still has its read lease, as a larger mapping or a busy machine would.
 """
@@ -35,7 +35,7 @@ def run(rig):
         rig.expect(False, f"msync failed after the outage: {error.strerror}")
     lost = (a / "small").read_bytes().count(b".")
     rig.expect(lost == 0, f"{lost} stores are lost")
-    # This one's store cannot be told from the rest of its page, so it may be refused.
+    # This one's store is staged without the write token, after another mount's commit, so it may be refused.
     with contextlib.suppress(OSError):
         large.flush()
     rig.expect(b"other" in (a / "large").read_bytes(), "the other mount's bytes are gone")

@@ -1,4 +1,4 @@
-"""A daemon that gets SIGTERM in an outage ends in time, though a program keeps storing to pages whose twins are only hashes."""
+"""A daemon that gets SIGTERM in an outage ends in time, though a program keeps storing to pages whose twins are not in memory."""
 import mmap
 import os
 import signal

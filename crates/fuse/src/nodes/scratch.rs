@@ -1,0 +1,107 @@
+//! A local file with no name, in which twins are kept when memory has no room for them.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::{Once, OnceLock};
+
+use parking_lot::Mutex;
+use rustix::param::page_size;
+
+/// A process serves one mount.
+static SCRATCH: OnceLock<Scratch> = OnceLock::new();
+
+pub(super) struct Scratch {
+    file: File,
+    places: Mutex<Places>,
+}
+
+/// The file's pages, by number.
+#[derive(Default)]
+struct Places {
+    count: usize,
+    free: Vec<usize>,
+}
+
+/// Up to a page of bytes in the file. Its place is free again when it is dropped.
+pub(super) struct Slot {
+    scratch: &'static Scratch,
+    place: usize,
+    length: usize,
+}
+
+/// Gives this process's mount an empty, private `file` outside itself, for its copies of mapped pages.
+/// Without one, large mappings are slow. Only the first call counts.
+pub fn keep_twins_in(file: File) {
+    SCRATCH.get_or_init(|| Scratch::new(file));
+}
+
+impl Scratch {
+    pub(super) fn new(file: File) -> Self {
+        Self { file, places: Mutex::default() }
+    }
+
+    pub(super) fn of_mount() -> Option<&'static Self> {
+        SCRATCH.get()
+    }
+
+    /// `None` if the file cannot take `page`, as when its disk is full.
+    pub(super) fn put(&'static self, page: &[u8]) -> Option<Slot> {
+        static WARNING: Once = Once::new();
+        let mut places = self.places.lock();
+        let place = places.free.pop().unwrap_or(places.count);
+        places.count = places.count.max(place + 1);
+        drop(places);
+        let slot = Slot { scratch: self, place, length: page.len() };
+        let written = self.file.write_all_at(page, slot.offset()).inspect_err(|error| {
+            WARNING.call_once(|| {
+                tracing::warn!(%error, "the cache's disk takes no more, so large mappings are slow");
+            });
+        });
+        written.ok().map(|()| slot)
+    }
+}
+
+impl Slot {
+    pub(super) fn read(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.length];
+        self.scratch.file.read_exact_at(&mut bytes, self.offset())?;
+        Ok(bytes)
+    }
+
+    fn offset(&self) -> u64 {
+        self.place as u64 * page_size() as u64
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let mut places = self.scratch.places.lock();
+        places.free.push(self.place);
+        if places.free.len() == places.count {
+            *places = Places::default();
+            // This only gives the disk its room back.
+            let _ = self.scratch.file.set_len(0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    #[test]
+    fn places_are_used_again_and_the_file_is_emptied_with_its_last_slot() {
+        let file = memfd_create("scratch", MemfdFlags::CLOEXEC).unwrap().into();
+        let scratch = &*Box::leak(Box::new(Scratch::new(file)));
+        let (first, second) = (scratch.put(b"first").unwrap(), scratch.put(b"second").unwrap());
+        drop(first);
+        let third = scratch.put(b"3rd").unwrap();
+        assert_eq!((third.place, third.read().unwrap()), (0, b"3rd".to_vec()));
+        assert_eq!(second.read().unwrap(), b"second");
+        drop((second, third));
+        assert_eq!(scratch.file.metadata().unwrap().len(), 0);
+    }
+}
