@@ -461,3 +461,4 @@ We compared the code of every reproducer with a8b8603e's, and read the changes t
 | `redone-commit-fails-no-healthy-writer` expects a stalled append beneath the later write | **Stricter.** That is the order of the calls, and the stalled close must now succeed too. |
 | `hostile/bytes.rs` expects two seeks to go by whole blocks | **As strict as the new rule.** Both answers are still exact. Its holes of one byte no longer show, but every byte is still read. |
 | The promise check excuses half a rewrite | **Looser than the rule in two ways, and narrowed.** After a slow rewrite it accepted any answer, even an absent file or another's bytes. And any rival excused an early commit, though no second had passed. |
+| `outage-fails-a-truncation-that-it-has-made` failed, and the code was changed to fit it | **The test's rule had changed, and [the change gave a lock two holders](bugs/long-cut-gives-a-lock-two-holders.md).** It is undone. The reviewer restated the case: with its keeper away too a call may give `EIO` and take effect, and with another mount away it has the old assertion. |

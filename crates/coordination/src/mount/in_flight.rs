@@ -147,13 +147,7 @@ impl Shared {
             return outcome;
         }
         let _waiting = self.waiting();
-        self.wait(check).await.unwrap_or_else(|error| {
-            // A change that its call gives up on must stand, so to report a failure would mislead.
-            self.with_state(|state| match state.writer.as_ref() {
-                Some(writer) if !writer.is_suspended => landing.end(state),
-                _ => Err(error),
-            })
-        })
+        self.wait(check).await?
     }
 
     fn turn_to_store(self: &Arc<Self>, state: &mut State) {
