@@ -54,11 +54,13 @@ PROFILES = {
              "last:killed_sqlite:kill last:killed_sqlite:pause last:killed_sqlite:cut quota:pause quota:cut quota:pause quota:cut",
     "wires": "fray:steward:10:resets fray:shared:10:resets fray:apart+beside:10:resets fray:steward:10:loss fray:beside:10:loss fray:steward:10:large fray:apart:10:large "
              "fray:steward:8:deaf fray:beside:8:mute fray:steward:8:pair stutter:steward:12 stutter:apart+beside:12 stutter:all:12 restart:3 restart:1&kill:steward",
+    "keepers": "kill:shared kill:apart kill:steward kill:steward pause:apart:4 pause:steward:4 pause:reader:5 cut:reader:5:both cut:shared:5:peers cut:shared:5:store "
+               "cut:shared:5:both cut:apart:5:both cut:beside:5:both cut:steward:5:both pause:shared+apart:36 pause:steward:36 handover",
     "races": "clients handover rest:30",
     "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients "
                  "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause last:killed_sqlite:kill quota:pause",
 }
-AIMED = ("aimed", "rough", "self-test")
+AIMED, KEEPERS = ("aimed", "rough", "self-test"), ("keepers", "self-test")
 REWRITER = """
 import errno, os, sys
 path, how = sys.argv[1:]
@@ -76,10 +78,21 @@ except OSError as error:
 """
 
 
+def outer_pid(inner, namespace):
+    """The number here of the process that has the number `inner` in a pid namespace."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (process / "ns/pid").samefile(namespace) and re.search(rf"^NSpid:.*\s{inner}$", (process / "status").read_text(), re.M):
+                return int(process.name)
+    raise LookupError(f"no process {inner} in {namespace}")
+
+
 class Node:
     def __init__(self, number, role, flags):
         self.number, self.name, self.role, self.flags = number, f"m{number}", role, flags
         self.life, self.lives, self.clients, self.is_steward, self.lapsed_at, self.revivals = None, 0, None, False, None, 0
+        self.is_contained = False  # its daemon cannot see its programs
+        self.is_rejoined = False  # after a lapse it gets `tarn rejoin`, and not a new mount
 
 
 class Run:
@@ -90,6 +103,8 @@ class Run:
         roles = (ROLES + ["shared"] * options.mounts)[:options.mounts]
         flagged = {"flags": len(roles), "self-test": 1}.get(options.profile, 0)
         self.nodes = [Node(n, role, FLAGS[n % len(FLAGS)] if n < flagged and role not in ("quiet", "reader") else []) for n, role in enumerate(roles)]
+        for node in self.nodes if options.profile in KEEPERS else ():
+            node.is_contained, node.is_rejoined = node.role == "reader" and options.profile == "keepers", not node.flags and (options.profile == "keepers" or node.number == 1)
         self.guest = Node(len(roles), "shared", [])  # mounted only for a scene, or as an outage ends
         self.racers = [node for node in self.nodes if node.role == "shared"][:client.RACERS]
 
@@ -201,6 +216,12 @@ class Run:
         if self.options.profile in AIMED:
             programs |= dict(reside=8, date=15, relink=8) | (dict(roam=1, stamp=2) if node in self.racers else {}) | (dict(shuffle=20) if node.role in ("apart", "beside") else {})
             programs |= {"overwrite-bulk": 1.5, "overwrite-page": 4} if node.number == 1 else dict(gulp=4, stare=20)
+        if self.options.profile in KEEPERS and node.role != "reader":
+            programs |= dict(serve=5) | (dict(burst=5) if node.number != 1 else {})
+        if node.is_contained:
+            programs = {name: rate for name, rate in programs.items() if name != "listen-inotify"} | dict(trespass=10, stare=20)
+        if self.options.profile == "keepers" and node.number == 1:
+            programs["overwrite-page"] = 4
         if self.options.profile == "lapses":
             programs |= dict(execute=30) | (dict(lock=30) if node in self.racers else {})
         return programs
@@ -216,14 +237,18 @@ class Run:
         for attempt in range(8):
             start = self.now()
             try:
-                point = self.rig.mount(node.name, "--metrics-listen", "0.0.0.0:9400", "--cache-size", "60MB", *node.flags)
+                prefix = self.rig.container() if node.is_contained else ()
+                point = self.rig.mount(node.name, "--metrics-listen", "0.0.0.0:9400", "--cache-size", "60MB", *node.flags, prefix=prefix)
+                if prefix:
+                    self.rig.pids[node.name] = outer_pid(self.rig.pids[node.name], prefix[-1].removeprefix("--pid="))
                 break
             except RuntimeError as error:
                 self.event("unmountable", node=node.number, start=start, said=str(error))
         else:
             raise RuntimeError(f"{node.name} cannot be mounted")
         node.lapsed_at, node.revivals, node.lives, life = None, 0, node.lives + 1, next(self.numbers)
-        self.event("mounted", life=life, node=node.number, role=node.role, flags=node.flags, cache=choice, start=start, programs=list(self.programs(node)))
+        self.event("mounted", life=life, node=node.number, role=node.role, flags=node.flags, cache=choice, start=start, programs=list(self.programs(node)),
+                   is_contained=node.is_contained, is_rejoined=node.is_rejoined)
         if prepare:
             prepare(point)
         self.board[node.number * client.COLUMNS + client.STOP] = 0
@@ -268,7 +293,7 @@ class Run:
                         if figures["revivals_total"] > node.revivals:
                             node.revivals = figures["revivals_total"]
                             self.event("lapsed", life=life)
-                    elif figures["lapsed"] and node.lapsed_at is None:
+                    elif figures["lapsed"] and node.lapsed_at is None and figures["revivals_total"] >= node.revivals:
                         node.lapsed_at = self.now()
                         self.event("lapsed", life=life)
 
@@ -290,12 +315,22 @@ class Run:
                 self.stop_clients(node)
             else:
                 time.sleep(max(0, node.lapsed_at + 6 - self.now()))
+                if node.is_rejoined and self.rejoin(node):
+                    return
                 self.unmount(node)
             self.start(node)
         time.sleep(5)
         while unwell := [node for node in self.nodes if node.lapsed_at is not None or not self.rig.alive(node.name)]:
             self.each(mend, unwell)
             time.sleep(2)
+
+    def rejoin(self, node):
+        start = self.now()
+        done = self.rig.tarn("rejoin", self.home / node.name)
+        self.event("rejoined", life=node.life, start=start, status=done.returncode, said=done.stderr[-300:])
+        node.revivals += 1  # so that figures from before it do not pass for another lapse
+        node.lapsed_at = None
+        return not done.returncode
 
     # Faults.
 
