@@ -3,7 +3,7 @@
 //! The last unmapping of a file that has been closed sends only a RELEASE, as does the close of one of io_uring's
 //! direct descriptors. The kernel does not wait for that. So such a change is committed before its own request is answered.
 
-use tarn_fs::Handle;
+use tarn_fs::{Handle, unless_left_in_flight};
 
 use super::logs::Logs;
 use super::open_files::OpenFile;
@@ -79,10 +79,8 @@ impl Unattended {
                 tokio::time::sleep(left).await;
             }
         };
-        tokio::select! {
-            biased;
-            committed = filesystem.commits.commit_unattended(file.ino) => committed.ok(),
-            () = lease_ends => None,
-        }
+        unless_left_in_flight(filesystem.commits.commit_unattended(file.ino), lease_ends)
+            .await?
+            .ok()
     }
 }
