@@ -433,6 +433,9 @@ whether each still reaches its lapse or its suspension. That found more than the
 | `rewrite-finds-its-room-taken` lets a rival have the room after a shell's `>` | **Looser, as the rule is**, and as on a disk. Exactly one of the two must get it. |
 | `quota-follows-a-model` no longer syncs a truncation before a stall, and `promised-room-cannot-be-freed` lost its truncation | **Changed workloads, which the rule forces.** `stalled-rewrites-take-a-volume-over-its-quota` keeps the first scene. The second is now an exception to promise 101. |
 | The bounds in two cases of evaded quotas, and in `quotas.rs` | **Stricter.** |
+| In `long-stalls`, a pause of the steward with others became an ordinary pause, after 4 of 12 mounts had lapsed | **Looser, and by more than the rule.** The lapses are those of a maker and its keeper, which the rule allows, but a pause of all mounts cost only time before. And a pause excuses every later error of its victims, so each stall that was dealt after it went unjudged. It now excuses only a mount that failed at that pause. |
+| In `long-pauses`, a mount that was not writing may lapse after a long pause of several | **Looser, as promise 69 now is.** It may have carried a lost change. Alone, it is still judged. |
+| `redone-commit-fails-no-healthy-writer`: the stalled close must succeed | **As strict as the new rule, but a scene was lost**, in which the commit runs again. `cut-in-a-close-moves-no-record` has that too. |
 ## The write token, and commits that no close follows
 
 We compared the code of every reproducer with a8b8603e's, and read the changes to the Rust tests, the simulator, the checker and the promise check. Each change that concerns file data had been declared.
@@ -455,4 +458,6 @@ We compared the code of every reproducer with a8b8603e's, and read the changes t
 | The simulator's reference | **Stricter on bytes**, since it is now a local disk's, and no read is excused as unsettled. It lets a write that has lost its token cover a later hole, which only `changes-that-lost-their-token-are-checked` forbids. |
 | Its judge of tokens excuses a write that waited for 6.4 s | **Slightly looser than the rule**, which also needs the steward to have been silent. Such a write's bytes are still judged. |
 | The checker lets contested rewrites interleave | **As strict as the new rule.** They must overlap, meet at the ends of calls, and have taken a second if they used `O_TRUNC`. |
+| `redone-commit-fails-no-healthy-writer` expects a stalled append beneath the later write | **Stricter.** That is the order of the calls, and the stalled close must now succeed too. |
+| `hostile/bytes.rs` expects two seeks to go by whole blocks | **As strict as the new rule.** Both answers are still exact. Its holes of one byte no longer show, but every byte is still read. |
 | The promise check excuses half a rewrite | **Looser than the rule in two ways, and narrowed.** After a slow rewrite it accepted any answer, even an absent file or another's bytes. And any rival excused an early commit, though no second had passed. |
