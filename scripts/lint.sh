@@ -11,7 +11,7 @@ cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
 # written_in EXTENSION INTERPRETER: the files of that language, but for the older ones that unlinted.txt names.
 written_in() {
-    { git ls-files --cached --others --exclude-standard "*.$1" && git grep -lE --untracked "^#!/.*$2\$" -- ':!*.*'; } |
+    { git ls-files --cached --others --exclude-standard "*.$1" && git grep -lE --untracked "^#!/.*$2\$" -- ':(exclude,glob)**/*.*'; } |
         grep -vxFf scripts/unlinted.txt
 }
 
