@@ -462,3 +462,11 @@ We compared the code of every reproducer with a8b8603e's, and read the changes t
 | `hostile/bytes.rs` expects two seeks to go by whole blocks | **As strict as the new rule.** Both answers are still exact. Its holes of one byte no longer show, but every byte is still read. |
 | The promise check excuses half a rewrite | **Looser than the rule in two ways, and narrowed.** After a slow rewrite it accepted any answer, even an absent file or another's bytes. And any rival excused an early commit, though no second had passed. |
 | `outage-fails-a-truncation-that-it-has-made` failed, and the code was changed to fit it | **The test's rule had changed, and [the change gave a lock two holders](bugs/long-cut-gives-a-lock-two-holders.md).** It is undone. The reviewer restated the case: with its keeper away too a call may give `EIO` and take effect, and with another mount away it has the old assertion. |
+
+## Twins in a scratch file
+
+| Change | Verdict |
+| --- | --- |
+| `large-mapping-overwrites-other-mounts-bytes` and `huge-mapping-overwrites-other-mounts-bytes` no longer allow `msync` to fail | **Stricter.** |
+| The unit test of a hashed page is now one of a twin that cannot be read | **Its mechanism has gone.** Not compared line by line. |
+| `outage-loses-revoked-stores` is unchanged | **Its excuse now covers another cause**, staging without the token. That is the open case `outage-refuses-stores-beside-a-commit`. |

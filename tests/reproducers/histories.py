@@ -237,7 +237,7 @@ def in_own_process(work, *arguments):
             try:
                 finding.write(work(*arguments) or ""), finding.flush()
                 os._exit(0)
-            except BaseException:
+            except BaseException:  # noqa: BLE001
                 traceback.print_exc()
                 os._exit(1)
         status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])

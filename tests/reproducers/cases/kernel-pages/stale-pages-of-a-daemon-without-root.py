@@ -22,5 +22,5 @@ def run(rig):
     with open(file, "r+b") as other:
         other.write(b"new")
     rig.expect(look(1) != b"old", "a mapping gave the old bytes after another mount's close")
-    stat = subprocess.run(["timeout", "-s", "KILL", "20", *enter, "stat", rig.home / "b/file"], capture_output=True, text=True)
+    stat = subprocess.run(["timeout", "-s", "KILL", "20", *enter, "stat", rig.home / "b/file"], capture_output=True, text=True, check=False)
     rig.expect(stat.returncode == 1, "a call on the dead mount did not fail")

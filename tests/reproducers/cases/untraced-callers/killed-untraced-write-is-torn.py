@@ -5,7 +5,8 @@ that no `write` call is torn. The same goes for a killed write that was queued w
 Cause: only the calling thread shows how long a call is. Without it, a call of 8 MiB that is killed after two sends just the requests of
 a call of 2 MiB that returns, and whose program is then killed. The second must be kept (journal/bugs/killed-write-is-torn.md).
 """
-import os, time
+import os
+import time
 
 SIZE = 128 << 20
 

@@ -1,0 +1,31 @@
+"""A store that is written back in an outage is lost, with EIO from `msync`, if another mount has since committed other bytes of its page.
+
+Cause: a mount that is out of touch stages the page without the write token, and it is then checked and not merged (journal/twins-on-disk.md).
+The pause keeps the daemon from getting the store while it still has its read lease.
+"""
+import mmap
+import os
+import time
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    (a / "file").write_bytes(b"." * 8192)
+    pages = mmap.mmap(os.open(b / "file", os.O_RDWR), 0)
+    pages[0] = ord("x")
+    rig.pause("b")
+    with open(a / "file", "r+b") as other:
+        os.pwrite(other.fileno(), b"other", 100)
+    rig.control(down=True)
+    time.sleep(2)
+    rig.resume("b")
+    time.sleep(46)
+    rig.control(down=False)
+    try:
+        pages.flush()
+    except OSError as error:
+        rig.expect(False, f"msync failed after the outage: {error.strerror}")
+    found = (a / "file").read_bytes()
+    rig.expect(found.startswith(b"x"), "the store is lost")
+    assert b"other" in found, "the other mount's bytes are gone"
