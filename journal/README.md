@@ -63,7 +63,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Who commits what no close will follow?](changes-that-no-close-follows.md) | The request that brings it, before it is answered. |
 | [And what does it answer without asking?](telling-the-kernel.md) | `sendfile` and mappings, so a close waits until it has been told. |
 | [What if the daemon cannot reach an inode, or start a thread?](reaching-inodes.md) | It goes the way that its caller went, waits, or fails the call. |
-| [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. |
+| [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. The merge that it describes has been replaced by [the write token](write-token.md). |
 | [Should the daemon check permissions?](who-checks-permissions.md) | No: it would halve the requests, but could not be as strict as the kernel. |
 | [Can the kernel cache the names of directories after all?](cached-names.md) | Yes, behind the request for their parent's attributes. |
 | [Should a `chmod` ever wait for the store?](chmod-after-close.md) | Only the one with which a linker finishes a program. |
@@ -98,10 +98,10 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How is a quota counted when nobody asks before writing?](quotas.md) | Each seat tallies its own changes, in the batch that makes them. |
 | [How are a hostile user's trees copied in and out?](export-and-import.md) | Through descriptors, and a file gets its name only once it is whole. |
 | [What stops one user from ruining a volume?](limits.md) | Limits at the call, work in pages, and reading back whatever is written. |
-| [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. |
+| [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. **Replaced** by the next. |
 | [How can the others go on without a stalled mount, and not without its changes?](second-copy.md) | A second mount has each change before it returns, and locks outlast a stall. This replaced the redo. |
 | [How soon can the others go on, and what else made them wait?](going-on-in-time.md) | A read lease of 1.6 s, and one wait for all who fall silent with the steward. |
-| [Can a lapsed mount write again?](rejoining.md) | If asked to, and never through an old descriptor. |
+| [Can a lapsed mount write again?](rejoining.md) | If asked to, and through an old descriptor only if that has lost nothing. |
 
 ## How we know
 
@@ -112,6 +112,7 @@ Before any code, we read [what other systems did](prior-art.md).
 - [One file for each bug](bugs) that a hunt round the protocol found, or an attack on its fix, and [what the fixes cost](cost-of-the-fixes.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
+- [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
 - [The verdicts](verdicts.md) on the cases that no daemon can mend.
 - [A second look](changed-tests.md) at every test that was changed after it failed.
 - [The renaming](renaming.md) of private words to the field's terms, with a table that translates the older entries.
