@@ -63,8 +63,69 @@ That one rule needs no exception for a death: a certain death only has the write
 - Each transaction is a batch, so a key that is changed many times is stored many times until the next checkpoint.
 - Two faults within a second of a change, in its maker and its keeper, can lapse a mount that the redo often saved.
 - Whoever wants a vanished machine's lock waits for 30 s.
-- Bulk work misses its limit of 1.3 times. At a round trip of 0.5 ms, two runs of `tarn-bench bulk` took 1.5 to 2.8 times as long for `tar` and 1.5 to 2.3 for `rm -rf`
-  as the median of a8b8603e, which has no write token either. The profile is flat: mostly wake-ups, with a tenth or less in the socket.
+
+**All three conditions on speed are missed:** those on the main job, on bulk work and on the busy workspace.
+
+The builds took turns on an otherwise idle virtual machine of 32 cores, under Linux 6.18, and every answer was right. Each cell is the median and the range.
+The relay adds to the round trip that is asked for: at 0.3 ms, `ping` measured 0.5. a0ce6e50 has [the write token](write-token.md) and every other change since a8b8603e too, so the ratios are not the second copy's alone.
+
+    cargo build --release -p tarn -p tarn-bench && target/release/tarn-bench bulk --prepare
+    both="--target baseline,tarn --baseline $OLD"   # the path of the other build
+    target/release/tarn-bench resume --resumes 3 --cold-only $both
+    scripts/bench-hosts.sh --hosts 5 --round-trip 0.3 resume --mounts 5 --resumes 8 --cold-only $both
+    scripts/bench-hosts.sh --hosts 3 --round-trip 0.3 bulk --runs 4 $both
+    scripts/bench-hosts.sh --round-trip 0.3 busy --size small --seconds 15 --load 4 $both
+
+The main job and the bulk work ran side by side, in four groups of eight cores. The hypervisor withheld 2% of the time, unevenly, which widens the ranges of both builds.
+
+### The main job
+
+| Cold rounds | Runs | Whole wait, s: a8b8603e | a0ce6e50 | Ratio | PUTs: a8b8603e | a0ce6e50 | Daemons' processor, s: a8b8603e | a0ce6e50 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 mount | 3 | 26.3 (25.8 to 26.3) | 26.4 (26.2 to 26.7) | 1.00 | 4,557 (4,515 to 4,579) | 4,512 (4,486 to 4,567) | 10.4 (10.1 to 10.7) | 10.8 (10.4 to 11.0) |
+| 5 mounts | 3 | 28.2 (24.4 to 29.2) | 28.1 (25.1 to 30.4) | 1.00 | 4,506 (4,490 to 4,534) | 4,449 (4,411 to 4,541) | 18.7 (13.4 to 19.9) | 18.7 (14.1 to 21.2) |
+| 25 mounts | 3 | 25.5 (25.5 to 25.8) | 27.1 (26.6 to 27.5) | 1.06 | 4,049 (4,048 to 4,072) | 4,009 (3,998 to 4,060) | 22.8 (22.6 to 23.0) | 26.7 (26.5 to 26.8) |
+| 5 hosts, at 0.3 ms | 8 | 25.7 (24.1 to 29.1) | 27.6 (26.5 to 31.5) | **1.07** | 4,542 (4,374 to 4,677) | 4,431 (4,331 to 4,506) | 14.8 (12.3 to 18.6) | 16.7 (13.8 to 22.2) |
+
+The last row's limit is 1.03. In each of its eight pairs the new build took 1.04 to 1.12 times as long. Nearly all of that is in the unpack, which went from 16.9 to 18.6 s, or 3 to 4 ms more for each file.
+Its changes come too far apart to be a burst, so each waits. The row of 5 mounts is too noisy to show a cost of that size: its pairs gave 1.03, 1.04 and 1.00.
+
+### Bulk work in a batch
+
+| Four runs at 0.3 ms, s | On the steward's mount: a8b8603e | a0ce6e50 | Ratio | On another: a8b8603e | a0ce6e50 | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| `git clone` | 7.7 (6.5 to 8.0) | 9.9 (9.2 to 10.4) | 1.28 | 9.8 (5.8 to 14.0) | 17.3 (11.6 to 23.9) | **1.8** |
+| `tar x` | 5.7 (5.7 to 6.1) | 12.5 (10.9 to 13.5) | **2.2** | 7.1 (5.1 to 9.5) | 14.0 (9.7 to 17.8) | **2.0** |
+| `npm ci` | 15.3 (14.2 to 15.7) | 15.8 (15.2 to 16.4) | 1.03 | 20.1 (13.5 to 27.1) | 19.5 (16.7 to 22.8) | 0.97 |
+| `rm -rf` | 6.8 (5.9 to 7.8) | 11.6 (10.7 to 12.7) | **1.7** | 7.2 (5.4 to 8.7) | 13.4 (11.3 to 15.7) | **1.9** |
+
+The limit is 1.3. `npm ci` on another mount took 1.2 times as long in the two quiet pairs. Two earlier runs of 6a674fda, with the whole machine, gave 1.2 to 2.5 for the clone, 1.5 to 2.8 for `tar` and 1.5 to 2.3 for the removal.
+
+### The two designs
+
+Three runs each, on a mount that is not the steward's, with `tar x` left out. The three round trips ran side by side, on ten cores each. *Waiting* is dcae66c0, and *bursts* is 3cca1c10.
+
+| Round trip, ms: asked for (measured) | `git clone`, s: waiting | bursts | `npm ci`, s: waiting | bursts | `rm -rf`, s: waiting | bursts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1 (0.25 to 0.33) | 20.5 (20.4 to 25.0) | 9.9 (9.0 to 12.6) | 18.1 (17.0 to 20.6) | 17.7 (17.3 to 21.5) | 15.5 (14.7 to 17.5) | 6.7 (6.6 to 7.9) |
+| 0.3 (0.49 to 0.57) | 24.0 (23.8 to 28.1) | 10.5 (9.5 to 13.2) | 18.9 (17.2 to 21.1) | 17.1 (17.0 to 21.8) | 19.8 (17.2 to 20.3) | 7.1 (6.9 to 8.2) |
+| 1 (1.13 to 1.17) | 37.0 (36.2 to 40.4) | 10.7 (9.7 to 13.5) | 20.5 (18.7 to 21.2) | 18.4 (18.2 to 22.5) | 31.5 (29.7 to 33.1) | 7.3 (7.0 to 8.8) |
+
+So bursts stay: they make a clone or a removal 2.1 to 4.3 times quicker. With them the round trip hardly matters, so what bulk work still loses is work for each change, and not waiting.
+Its profile is flat: mostly wake-ups, with a tenth or less in the socket. With no `tar x` there is less to remove, so these removals cannot be compared with those above.
+
+### The busy workspace
+
+At four times its load, on 25 hosts at 0.3 ms that share the whole machine with their relays and the store. Each cell lists every run.
+
+| | a8b8603e | a0ce6e50 |
+| --- | --- | --- |
+| Every operation: median, ms | 4,833; 24; 14 | 5,400; 5,697; 4,813 |
+| p99, s | 13.0; 2.8; 1.6 | 11.1; 11.3; 9.6 |
+| Those due in the last tenth: median, ms | 5,771; 10; 12 | 8,199; 8,367; 6,670 |
+| Time that the hypervisor withheld, % | 21; 6; 6 | 10; 11; 7 |
+
+**It kept up in none of three runs, and a8b8603e in two.** That load is near a8b8603e's limit here too, so 25 machines would be a fairer test. It was not run, and the highest load at which the new build keeps up is not known.
 
 ## What is left
 

@@ -35,17 +35,21 @@ The rates here are from a prototype, in single runs on four cores of a busy mach
 
 ## What it costs
 
-`tarn-bench micro shared-log shared-file`, three alternating runs on 32 cores with a load average of 58 from other work. Each cell is the median and the range.
+`tarn-bench micro shared-log shared-file --target baseline,tarn --baseline OLD-BUILD`: three alternating runs on an otherwise idle virtual machine of 32 cores, whose hypervisor withheld 2 to 7% of the time.
+A cold mount checked every byte. Each cell is the median and the range. a0ce6e50 has the second copy too.
 
-| | Token | Merge |
+| | Token (a0ce6e50) | Merge (a8b8603e) |
 | --- | --- | --- |
-| 25 mounts on one log, appends/s | 299,600 (276,200 to 324,400) | 309,800 (229,000 to 376,500) |
-| Two mounts in one file, writes of 4 KiB/s | 9,930 (9,870 to 10,690) | 34,250 (32,300 to 36,160) |
-| The longest of those, ms | 259 (258 to 271) | 29 (20 to 48) |
-| Writes of 1 MiB/s | 169 (120 to 185) | 500 (408 to 607) |
-| The longest of those, ms | 368 (361 to 429) | 274 (115 to 280) |
+| 25 mounts on one log, appends/s | 135,700 (131,300 to 152,700) | 145,300 (111,200 to 146,500) |
+| Two mounts in one file, writes of 4 KiB/s | 9,020 (8,930 to 9,180) | 25,650 (25,590 to 25,700) |
+| The longest of those, ms | 265 (259 to 270) | 4.1 (2.7 to 4.3) |
+| Writes of 1 MiB/s | 114 (106 to 126) | 618 (572 to 641) |
+| The longest of those, ms | 375 (372 to 379) | 31 (29 to 35) |
 
-**Two writers of one large file lose two thirds of their rate.** Only one writes at a time, and neither does while its packs are on their way. Longer turns would win some of that back, and lengthen every wait.
+The log keeps 0.93 of its rate, against a limit of nine tenths, but the ranges are wider than that margin. Two earlier runs of 6a674fda gave 126,300 and 166,700, against 142,400 to 168,700.
+The main job was timed only [with the second copy](second-copy.md#the-main-job). On one mount, which makes no copies, it takes 26.4 s (26.2 to 26.7) against 26.3 (25.8 to 26.3). What the token alone costs it on several is not known.
+
+**Two writers of one large file lose two thirds of their rate, and four fifths with large writes.** Only one writes at a time, and neither does while its packs are on their way. Longer turns would win some of that back, and lengthen every wait.
 A new file's maker has the lease already, so for one writer the token is an entry in a map.
 
 A rewrite that another mount has waited a second for is committed half done. And a stalled mount's write that another has since covered fails, where it used to replace synced bytes.
