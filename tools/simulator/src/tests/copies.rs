@@ -316,6 +316,33 @@ fn a_call_in_flight_takes_effect_once() {
     assert!(voided >= 8, "{voided}");
 }
 
+/// A mount that hears from nobody cannot tell an outage from a cut, during which another takes the same name or lock.
+#[test]
+fn a_call_that_runs_out_of_time_in_flight_is_no_second_winner() {
+    for (victim, race) in (0..2).flat_map(|victim| (0..4).map(move |race| (victim, race))) {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let clients = mounts(world, 3).await;
+            let (victim, other) = (&clients[victim], &clients[2]);
+            let ino = make_file(victim, "job").await;
+            let make = |name| Call::Make(root(name), Kind::Directory);
+            let (call, undo) = match race {
+                0 => (make("lock"), Call::RemoveDirectory(root("lock"))),
+                1 => (rename("job", "taken"), rename("taken", "job")),
+                2 => (Call::Link(ino, root("lock")), Call::Unlink(root("lock"))),
+                _ => (Call::Lock(ino, 1), Call::Unlock(ino, 1)),
+            };
+            // This brings the leases.
+            victim.call(call.clone()).await.unwrap();
+            victim.call(undo).await.unwrap();
+            workload::sync(victim).await.unwrap();
+            world.isolate(victim);
+            let (own, rival) = join(victim.call(call.clone()), other.call(call.clone())).await;
+            assert_eq!((own.map(drop), rival.map(drop)), (Err(EIO), Ok(())), "{call:?}");
+        });
+        assert_sound(&outcome);
+    }
+}
+
 /// Everybody else has left, so the lost change has only the store to go to.
 #[test]
 fn a_lost_change_that_has_come_back_outlasts_an_outage_of_the_store() {
