@@ -176,3 +176,29 @@ fn a_contested_file_loses_nothing_confirmed_under_random_faults() {
     }
     assert!(refusals > 5, "{refusals}");
 }
+
+/// A known issue. The steward takes it for a mount that can dial but not answer, and suspends it.
+#[test]
+#[should_panic(expected = "the rewrite was refused")]
+fn a_rewrite_keeps_its_recalled_token_though_its_link_breaks_twice() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let [_, writer, rival] = &super::mounts(world, 3).await[..] else { unreachable!() };
+        let ino = make_file(writer, "file").await;
+        let rewrite = vec![Edit::Truncate(0), Edit::Write(0, Data("new".into()))];
+        let rewrite = writer.edit(ino, rewrite, sleep(Duration::from_secs(3)), Finish::Sync);
+        let append = async {
+            sleep(Duration::from_millis(20)).await;
+            rival.edit(ino, vec![Edit::Append(Data("x".into()))], async {}, Finish::Sync).await
+        };
+        let resets = async {
+            for _ in 0..2 {
+                sleep(Duration::from_millis(100)).await;
+                world.switch.break_connections(writer.process.id, 1.0);
+            }
+        };
+        let ((rewritten, appended), ()) = join(join(rewrite, append), resets).await;
+        appended.unwrap();
+        rewritten.expect("the rewrite was refused");
+    });
+    assert_sound(&outcome);
+}

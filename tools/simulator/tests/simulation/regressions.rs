@@ -391,3 +391,14 @@ fn a_mount_that_hears_no_steward_is_slow_to_depose_the_next() {
         (160..220).filter(|seed| !run(&plan, *seed).violations.is_empty()).collect();
     assert_eq!(failed, [0; 0]);
 }
+
+/// A known issue. The only mount that can take over recovers at the pace of its own store.
+#[test]
+#[should_panic(expected = "an unharmed mount stalled")]
+fn a_read_only_mount_does_not_wait_for_a_successor_whose_store_crawls() {
+    Scenario::new()
+        .with(|plan| (plan.mounts, plan.read_only_mounts, plan.fast_log) = (2, 1, Some(Side::Any)))
+        .strike(1000, Member, StoreCut(Outage::Crawling), 45_000)
+        .strike(1300, Steward, Kill, 45_000)
+        .reaches(&[]);
+}
