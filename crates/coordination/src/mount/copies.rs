@@ -61,24 +61,14 @@ impl State {
     }
 
     /// Closes `batch`, whose one change was made under `leases`, and sends its copy. Returns it if its call must wait.
-    pub(super) fn copy_change(
-        &mut self,
-        batch: BatchId,
-        leases: Vec<Lease>,
-        has_one_winner: bool,
-    ) -> Option<Flight> {
+    pub(super) fn copy_change(&mut self, batch: BatchId, leases: Vec<Lease>) -> Option<Flight> {
         self.close_open_batch();
         let is_answered = self.session.as_ref()?.copies.lag(self.now) < BURST_LEAD;
         if self.bursts.count(self.now) && is_answered && self.send_copies(Urge::Routine) {
             return None;
         }
         let writer = self.writer.as_mut()?;
-        let flight = Flight {
-            batch,
-            ticket: writer.outbox.last_own_ticket,
-            began: self.now,
-            has_one_winner,
-        };
+        let flight = Flight { batch, ticket: writer.outbox.last_own_ticket, began: self.now };
         if writer.outbox.closed().next_back().is_some_and(|last| last.bytes > OFFER_BYTES_MAX) {
             // It is worth a PUT of its own, and a close must not wait for the two transfers in turn.
             writer.outbox.close_within(self.now, Duration::ZERO);

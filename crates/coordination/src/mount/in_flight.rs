@@ -11,7 +11,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
 
-use tarn_format::{BatchId, Key, KeyRange, Part};
+use tarn_format::{BatchId, KeyRange};
 use tarn_host::Moment;
 use tokio::time::timeout;
 
@@ -47,8 +47,6 @@ pub(super) struct Flight {
     pub(super) batch: BatchId,
     pub(super) ticket: u64,
     pub(super) began: Moment,
-    /// As in [`has_one_winner`].
-    pub(super) has_one_winner: bool,
 }
 
 /// Ends a call in flight, even if its future is dropped.
@@ -81,11 +79,6 @@ impl InFlight {
         self.calls.retain(|_, call| call.sequence <= sequence);
         self.ended += 1;
     }
-}
-
-/// Whether a change to `key` can tell its caller that nobody else has taken a name or a lock.
-pub(super) fn has_one_winner(key: &Key) -> bool {
-    matches!(key.part(), Some(Part::Entry(_) | Part::Xattr(_) | Part::Locks))
 }
 
 /// Runs `work` until `interrupt` ends, but does not drop it while it has a change in flight, which would then take effect
@@ -155,12 +148,9 @@ impl Shared {
         }
         let _waiting = self.waiting();
         self.wait(check).await.unwrap_or_else(|error| {
-            // A change that its call gives up on must stand, so to report a failure would mislead. But this mount may have
-            // been suspended without hearing of it, and another may long since have won the same race.
+            // A change that its call gives up on must stand, so to report a failure would mislead.
             self.with_state(|state| match state.writer.as_ref() {
-                Some(writer) if !writer.is_suspended && !flight.has_one_winner => {
-                    landing.end(state)
-                }
+                Some(writer) if !writer.is_suspended => landing.end(state),
                 _ => Err(error),
             })
         })
@@ -193,7 +183,7 @@ impl State {
 
 impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
     fn end(&mut self, state: &mut State) -> Result<Option<U>, Unavailable> {
-        let Flight { batch, ticket, began, .. } = self.flight;
+        let Flight { batch, ticket, began } = self.flight;
         let value = self.value.take().expect("a call ends once");
         let writer = state.writer.as_mut().filter(|writer| writer.id == batch.writer);
         let writer = writer.ok_or(Unavailable::Lapsed)?;

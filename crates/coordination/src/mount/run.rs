@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::holdings::Tenure;
-use super::in_flight::{Flight, has_one_winner};
+use super::in_flight::Flight;
 use super::polling;
 use super::session::Request;
 use super::shared::{Mount, Shared};
@@ -360,10 +360,8 @@ impl Shared {
         writer.inodes_created += effects.inodes_created;
         writer.changed_files.extend(effects.changed_file);
         writer.given_away.extend(effects.given_away);
-        let has_one_winner = record.changes.keys().any(has_one_winner);
         writer.outbox.append(state.now, record);
-        let flight =
-            if is_lone { None } else { state.copy_change(batch, effects.leases, has_one_winner) };
+        let flight = if is_lone { None } else { state.copy_change(batch, effects.leases) };
         let outbox = &mut state.writer.as_mut()?.outbox;
         if flight.is_none() {
             outbox.promised = batch.sequence;
