@@ -402,3 +402,13 @@ fn a_read_only_mount_does_not_wait_for_a_successor_whose_store_crawls() {
         .strike(1300, Steward, Kill, 45_000)
         .reaches(&[]);
 }
+
+/// A known issue. Its port is closed, and it advertises the steward's host but cannot be found there.
+#[test]
+#[should_panic(expected = "one short fault has cost")]
+fn a_mount_that_passes_for_dead_outlasts_a_collection() {
+    Scenario::new()
+        .doing(&[Create, Rewrite, Unlink, Collect])
+        .strike(1000, Member, Cut(CutKind::HalfOpen), 10_000)
+        .reaches(&[]);
+}
