@@ -131,3 +131,33 @@ At four times its load, on 25 hosts at 0.3 ms that share the whole machine with 
 
 A mount lapses as soon as the maker of a batch that it carried is suspended without it, though that maker may yet come back and store it. So a freeze of
 all mounts for 20 s lapsed 2 of 12 in one run of the checker. To wait for the maker would save most, but two mounts that carry each other's batches would wait for ever, and the model has not tried it.
+
+## The checks
+
+Somebody who wrote none of this ran these at ead46306, on one machine with a load average of 70 to 320.
+
+**The simulator** ran 36,000 plain seeds (from 815000000), 30,000 with a fast log (from 816000000) and 45,000 contested (from 817000000): 221 million calls.
+The last 48,000 or so ran at e47196f5. Seven failed, none by a loss of confirmed data or a wrong read. All are among the known issues.
+
+| Seeds | What happened |
+| --- | --- |
+| 815015235; contested 817007848 and 817030434 | A token's holder was suspended because its link broke twice during a recall, so its rewrite is refused. The steward should count the time since the recall, and not the joins. |
+| 815010942, 815019959 | A mount that passed for dead, as on two machines that advertise one host, was given up at once for a collection, and lapsed. |
+| Fast log 816006197 | A read-only mount waited 16 s for the only successor, whose store was crawling. |
+| Fast log 816002682 | An unmount ran out of its 10 s: 5.8 s to take over on a crawling store, and the rest in a wait for mounts that had lost power. It has no test, since no other run of its plan was seen to fail. |
+
+The contested seeds 7360601, 7362171, 7362574, 7362627 and 7362934, which failed on an earlier build, pass. That does not explain the last two's wrong reads, since a seed means something else on each build.
+
+**The history checker** ran with seed 580272, and with the narrower excuses of 924c8aaf.
+
+| Result | Scenarios |
+| --- | --- |
+| Passed | `long-stalls`, `long-pauses`, `powerless`, `rejoins`, `long-outage`, `majorities`, `lapses`, `lost-batches`, `untraced`, `async-close`, `slow-logs`, `crowds`, `linkers`, `moved-names`, `fast-log-lapses` |
+| **Failed:** a `sendfile` sent zeros beside its own mount's synchronous append, through a descriptor that was switched to `O_APPEND`. That is a known issue. | `lost-logs` |
+| **Failed:** a file that was being rewritten read as empty on other mounts | `races`, `one-way-cuts`, `watched-crowds` |
+
+In each of the four empty spells that we traced, another thread of the rewriter was making an update under an `fcntl` lock, which it ends by a close. Since 2bbb5e6f any such close commits its process's other files, where only an exit's did.
+`closing-a-lock-file-publishes-half-a-rewrite` shows it at once, and holds at a8b8603e. A living process's close should leave an emptied file alone.
+
+**A call that ran out of time in flight** could [be a second winner](bugs/long-cut-gives-a-lock-two-holders.md). We also tried failing only the calls that change a name, a lock or an extended attribute. That passed the simulator's scripted tests and the old
+`outage-fails-a-truncation-that-it-has-made`, but one rule for all calls is simpler. We agree with that case's restatement: a mount that hears from nobody cannot know whether its change will stand, and the old assertion remains where it can.
