@@ -157,7 +157,7 @@ The contested seeds 7360601, 7362171, 7362574, 7362627 and 7362934, which failed
 | **Failed:** a file that was being rewritten read as empty on other mounts | `races`, `one-way-cuts`, `watched-crowds` |
 
 In each of the four empty spells that we traced, another thread of the rewriter was making an update under an `fcntl` lock, which it ends by a close. Since 2bbb5e6f any such close commits its process's other files, where only an exit's did.
-`closing-a-lock-file-publishes-half-a-rewrite` shows it at once, and holds at a8b8603e. A living process's close should leave an emptied file alone.
+`closing-a-lock-file-publishes-half-a-rewrite` shows it at once, and holds at a8b8603e. A living process's close now leaves an emptied file alone.
 
 **A call that ran out of time in flight** could [be a second winner](bugs/long-cut-gives-a-lock-two-holders.md). We also tried failing only the calls that change a name, a lock or an extended attribute. That passed the simulator's scripted tests and the old
 `outage-fails-a-truncation-that-it-has-made`, but one rule for all calls is simpler. We agree with that case's restatement: a mount that hears from nobody cannot know whether its change will stand, and the old assertion remains where it can.
