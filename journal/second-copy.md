@@ -136,8 +136,8 @@ all mounts for 20 s lapsed 2 of 12 in one run of the checker. To wait for the ma
 
 Somebody who wrote none of this ran these at ead46306, on one machine with a load average of 70 to 320.
 
-**The simulator** ran 36,000 plain seeds (from 815000000), 30,000 with a fast log (from 816000000) and 45,000 contested (from 817000000): 221 million calls.
-The last 48,000 or so ran at e47196f5. Seven failed, none by a loss of confirmed data or a wrong read. All are among the known issues.
+**The simulator** ran 37,000 plain seeds (from 815000000), 31,000 with a fast log (from 816000000) and 46,000 contested (from 817000000): 227 million calls.
+The last 51,000 or so ran at e47196f5. Seven failed, none by a loss of confirmed data or a wrong read. All are among the known issues.
 
 | Seeds | What happened |
 | --- | --- |
@@ -152,12 +152,13 @@ The contested seeds 7360601, 7362171, 7362574, 7362627 and 7362934, which failed
 
 | Result | Scenarios |
 | --- | --- |
-| Passed | `long-stalls`, `long-pauses`, `powerless`, `rejoins`, `long-outage`, `majorities`, `lapses`, `lost-batches`, `untraced`, `async-close`, `slow-logs`, `crowds`, `linkers`, `moved-names`, `fast-log-lapses` |
+| Passed | `long-stalls`, `long-pauses`, `powerless`, `rejoins`, `long-outage`, `majorities`, `lapses`, `lost-batches`, `untraced`, `async-close`, `slow-logs`, `crowds`, `linkers`, `moved-names`, `fast-log-lapses`, `read-only`, `long-handovers` |
 | **Failed:** a `sendfile` sent zeros beside its own mount's synchronous append, through a descriptor that was switched to `O_APPEND`. That is a known issue. | `lost-logs` |
 | **Failed:** a file that was being rewritten read as empty on other mounts | `races`, `one-way-cuts`, `watched-crowds` |
 
-In each of the four empty spells that we traced, another thread of the rewriter was making an update under an `fcntl` lock, which it ends by a close. Since 2bbb5e6f any such close commits its process's other files, where only an exit's did.
-`closing-a-lock-file-publishes-half-a-rewrite` shows it at once, and holds at a8b8603e. A living process's close should leave an emptied file alone.
+The other scenarios outside the short set were not run. In each of the four empty spells that we traced, another thread of the rewriter was making an update under an `fcntl` lock, which it ends by a close. Since 2bbb5e6f any such close commits its process's other files, where only an exit's did.
+`closing-a-lock-file-publishes-half-a-rewrite` shows it at once, and holds at a8b8603e. In 7c3a7a25 a living process's close leaves an emptied file alone, and `races` passed once with the same seed.
+But `exit-frees-a-lock-before-its-data` now requires that such a close hand a rewrite over, and failed, so that trial was not adopted. One of the two cases has to give way.
 
 **A call that ran out of time in flight** could [be a second winner](bugs/long-cut-gives-a-lock-two-holders.md). We also tried failing only the calls that change a name, a lock or an extended attribute. That passed the simulator's scripted tests and the old
 `outage-fails-a-truncation-that-it-has-made`, but one rule for all calls is simpler. We agree with that case's restatement: a mount that hears from nobody cannot know whether its change will stand, and the old assertion remains where it can.
