@@ -137,13 +137,13 @@ all mounts for 20 s lapsed 2 of 12 in one run of the checker. To wait for the ma
 Somebody who wrote none of this ran these at ead46306, on one machine with a load average of 70 to 320.
 
 **The simulator** ran 37,000 plain seeds (from 815000000), 31,000 with a fast log (from 816000000) and 46,000 contested (from 817000000): 227 million calls.
-The last 51,000 or so ran at e47196f5. Seven failed, none by a loss of confirmed data or a wrong read. All are among the known issues.
+The last 51,000 or so ran at e47196f5. Eight failed, none by a loss of confirmed data or a wrong read. All are among the known issues.
 
 | Seeds | What happened |
 | --- | --- |
 | 815015235; contested 817007848 and 817030434 | A token's holder was suspended because its link broke twice during a recall, so its rewrite is refused. The steward should count the time since the recall, and not the joins. |
 | 815010942, 815019959 | A mount that passed for dead, as on two machines that advertise one host, was given up at once for a collection, and lapsed. |
-| Fast log 816006197 | A read-only mount waited 16 s for the only successor, whose store was crawling. |
+| Fast log 816006197 and 816030386 | A read-only mount waited 15 or 16 s for the only writer, whose store was crawling. That writer was taking over in the first, and suspending that mount in the second. |
 | Fast log 816002682 | An unmount ran out of its 10 s: 5.8 s to take over on a crawling store, and the rest in a wait for mounts that had lost power. It has no test, since no other run of its plan was seen to fail. |
 
 The contested seeds 7360601, 7362171, 7362574, 7362627 and 7362934, which failed on an earlier build, pass. That does not explain the last two's wrong reads, since a seed means something else on each build.
