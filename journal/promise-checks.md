@@ -470,6 +470,15 @@ That is the price that [`deliberate-overwrite-of-an-append-fails`](bugs/delibera
 - The 191 generic tests of xfstests that pass at ae38934 also pass at d77f543, 8bb95c55, 3f50d1d8, 0c457dc2 and b3f5f688. Test 306 needs its remount to allow devices, on every build.
 - `containers` and `contained-logs` can still fail, by `unseen-writes-at-the-end-fail`.
 
+## Outside suites at ead46306
+
+After the write token and the second copy, on a release build without link-time optimisation, at a load average of 100 to 300. Nothing failed.
+
+- The 191 generic tests of xfstests pass, on a store with no latency. As before, 306's remount allows devices. 366 now skips itself on a8b8603e too, since no alignment for direct I/O is reported; it passes with that precondition removed.
+- All six suites of `scripts/conformance.sh` and `scripts/test-container.sh` pass, with that build in place of the debug one. So do `scripts/demo.sh`, and `upgrade.py` and `upgrade_forks.py` from a8b8603e.
+- The write-back of mapped pages changed meanwhile, so 31 of the 191 that map files or run fsx were run again at 5d7abbe2, and pass. Four of them needed a second start, since the time allowed for their batch ran out.
+  Nothing else was repeated there, not even the long 074, 127, 521, 522 and 616.
+
 ## Rules that changed
 
 Each was reviewed by somebody who had not written it.
