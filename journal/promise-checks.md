@@ -488,3 +488,53 @@ A second person found the next change as strict, though few truncations exercise
 - **13, again.** A mode that grants nothing no longer commits a file that has been emptied ([why](bugs/writers-chmod-publishes-half-a-rewrite.md)). No promise says that `fchmod` commits, and 23 forbids
   half a rewrite, so the rule was wrong. For that one case it now forbids the state that it used to require. Every other `fchmod` must still commit.
 - **76 and 77 are unchanged.** After a rejoin, a process that holds a lost lock gets `EIO` for every change. The programs close their files at the first error, so the rule needed no new excuse.
+
+## Runs with the write token and the second copy
+
+Release builds, each run once, with nothing allowed. Up to six ran at once, at a load average of 70 to 830, but the check itself never lagged. **No run lost confirmed data or gave a wrong answer.**
+The first four were judged before [the rules were tightened](#what-the-second-copy-changed-in-the-check), and `mixed` again afterwards, with the same verdict.
+
+| Commit | Profile | Seed | Operations | Broken at the root |
+| --- | --- | --- | ---: | --- |
+| 7a0421aa | `mixed` | 410106 | 370,752 | 67: four unlocks, a mapped file's `fsync` and a `stat` |
+| | `overlaps` | 731595 | 218,534 | 67: two closes and an `fsync` |
+| | `load` | 849809 | 435,619 | 7: 1,965 changes, but 242 fsyncs a second |
+| | `wires` | 679250 | 156,372 | none |
+| | `keepers` | 351540 | 509,375 | 64, by a mistake of the new program |
+| | `flags` | 44677 | 255,868 | 67: one unlock |
+| | `last-calls` | 41103 | 193,881 | none |
+| | `lapses` | 564725 | 72,432 | none |
+| | `fast-log` | 438879 | 255,555 | none |
+| | `aimed` | 79571 | 158,638 | none |
+| 3cca1c10 | `rough` | 849073 | 274,576 | none |
+| | `relay`, 30 faults | 531842 | 54,497 calls | none |
+| ddf287a0 | `keepers` | 450287 | 417,094 | none |
+| | `races` | 494093 | 65,921 | none |
+| | `overlaps` | 807951 | 208,367 | 64: one `fsync`; 67: two unlocks and a store to a mapping |
+| | `wires` | 401119 | 154,202 | none |
+| | `wires`, with a seed that failed before the second copy | 5 | 163,757 | 64: one close; 65: 38 calls |
+| | `wires`, only its stuttering pauses, for 4 minutes | 662081 | 157,018 | none |
+FINAL
+
+The scripts in `aside/` hold at ddf287a0, but for `small.py`, which asserted the old rule for descriptors after a rejoin. With a descriptor that has lost a write, it holds at 5d7abbe2.
+
+- **67, for unlocks and mappings,** is in the known issues.
+- **67, for the other calls,** is `wait-for-a-stall-lengthens-the-deadline`, which a8b8603e has too. Each wait has its own 40 s until one has run out. The closes had first waited for a paused mount, and took 42 s.
+  The `stat` had waited for 9 s for the daemon's own call on a file that had grown, and was then started again with `ESTALE`, so it took 49 s.
+- **64 and 65 in `wires`** are `second-unfit-steward-stays`. The steward's links began to be reset 26 s after it had relieved another, and it stood aside at exactly 30 s. Meanwhile it suspended four healthy mounts,
+  and the others waited for 5.4 s. One lost a file's token, and its close failed over another mount's bytes.
+- **64 in `overlaps`** is as `semantics.md` says. In an outage of 40 s two mounts wrote the same bytes with no token, and one's commit failed. The first `fsync` through a new descriptor then reported that loss again.
+  The judge allows for that after a stall, but not after an outage, and has not been changed.
+- **7** came as four runs started together. Each program waits for its `fsync`, which took 140 ms. Run alone with no faults, in turn, a8b8603e made 335 and 362 a second, and 3cca1c10 made 328 and 331.
+- **64 in `keepers`.** The unseen program tried to link a name that another mount was replacing, and got `ENOENT` three times, each during such a rename. It now links a name that stays.
+
+Two faults together now cost more than they did. Pausing the steward and one other mount for 5 s lapsed a mount in `mixed`, and both in `fast-log`, though one of those only read.
+
+### What the second copy changed in the check
+
+- **A lapse needs a burst or two faults.** A contending mount was excused any lapse if it lost its peers and the store, or met any second trouble. The judge now works out from each program's calls whether it was in a burst.
+  A mount that writes only its own files gets the same excuse, if something may have listed them.
+- **A returned change outlives one kill or lapse** (129). It used to bind only once it had had time to be stored.
+- **`keepers`** adds bursts, `tarn rejoin` with a log that stays open, and a reader that its daemon cannot see.
+
+The self-test has six more doctors. On its history of seed 169381, at 3cca1c10, one was missed, since its loss was now filed under 129 alone, and two found no place. With those mended, all 75 are caught.
