@@ -500,7 +500,7 @@ A second person found the next change as strict, though few truncations exercise
 
 ## Runs with the write token and the second copy
 
-Release builds, each run once, with nothing allowed. Up to six ran at once, at a load average of 70 to 830, but the check itself never lagged. **No run lost confirmed data or gave a wrong answer.**
+Release builds, each run once, with nothing allowed. Up to six ran at once, at a load average of 20 to 830, but the check itself never lagged. **One run showed a file half rewritten.** No other gave a wrong answer, and no crash lost confirmed data.
 The first four were judged before [the rules were tightened](#what-the-second-copy-changed-in-the-check), and `mixed` again afterwards, with the same verdict.
 
 | Commit | Profile | Seed | Operations | Broken at the root |
@@ -523,10 +523,15 @@ The first four were judged before [the rules were tightened](#what-the-second-co
 | | `wires` | 401119 | 154,202 | none |
 | | `wires`, with a seed that failed before the second copy | 5 | 163,757 | 64: one close; 65: 38 calls |
 | | `wires`, only its stuttering pauses, for 4 minutes | 662081 | 157,018 | none |
-FINAL
+| 5d7abbe2 | `short` | 981507 | 161,050 | **23: five reads** |
+| | `overlaps` | 971920 | 193,015 | none |
+| | `load` | 498959 | 449,194 | 7: 1,946 changes, but 212 fsyncs a second |
 
 The scripts in `aside/` hold at ddf287a0, but for `small.py`, which asserted the old rule for descriptors after a rejoin. With a descriptor that has lost a write, it holds at 5d7abbe2.
 
+- **23** is `rewrite-that-is-slow-to-begin-is-cut-short`. Three mounts rewrote one file at once, and no fault was at work. One's `open` took 162 ms, and its truncation was committed within 23 ms of that.
+  So one read found the file empty, and others found its 17 bytes over another's 727, until the next rewrite. Random rewrites did not show it again, with warm mounts or new ones, and nor did a cold index.
+  Holding the `open` up between its token and its look at the file does.
 - **67, for unlocks and mappings,** is in the known issues.
 - **67, for the other calls,** is `wait-for-a-stall-lengthens-the-deadline`, which a8b8603e has too. Each wait has its own 40 s until one has run out. The closes had first waited for a paused mount, and took 42 s.
   The `stat` had waited for 9 s for the daemon's own call on a file that had grown, and was then started again with `ESTALE`, so it took 49 s.
@@ -534,7 +539,7 @@ The scripts in `aside/` hold at ddf287a0, but for `small.py`, which asserted the
   and the others waited for 5.4 s. One lost a file's token, and its close failed over another mount's bytes.
 - **64 in `overlaps`** is as `semantics.md` says. In an outage of 40 s two mounts wrote the same bytes with no token, and one's commit failed. The first `fsync` through a new descriptor then reported that loss again.
   The judge allows for that after a stall, but not after an outage, and has not been changed.
-- **7** came as four runs started together. Each program waits for its `fsync`, which took 140 ms. Run alone with no faults, in turn, a8b8603e made 335 and 362 a second, and 3cca1c10 made 328 and 331.
+- **7** came both times as four runs started together. Each program waits for its `fsync`, which took 140 and 160 ms. With no faults and at most two other runs beside them, in turn, a8b8603e made 335 and 362 a second, and 3cca1c10 made 328 and 331.
 - **64 in `keepers`.** The unseen program tried to link a name that another mount was replacing, and got `ENOENT` three times, each during such a rename. It now links a name that stays.
 
 Two faults together now cost more than they did. Pausing the steward and one other mount for 5 s lapsed a mount in `mixed`, and both in `fast-log`, though one of those only read.
