@@ -85,7 +85,9 @@ impl Handovers {
         }
         let written = file.staged.lock().written_at();
         let is_recent = |at| host.wall_clock_ns().abs_diff(at) < LULL.as_nanos();
-        if right == Right::Change && file.is_being_rewritten() {
+        // A first change that has yet to be staged may be the truncation that begins a rewrite.
+        let is_beginning = is_busy && written.is_none();
+        if right == Right::Change && (is_beginning || file.is_being_rewritten()) {
             GRACE
         } else if is_busy || written.is_some_and(is_recent) {
             TURN
