@@ -471,3 +471,12 @@ We compared the code of every reproducer with a8b8603e's, and read the changes t
 | The unit test of a hashed page is now one of a twin that cannot be read | **Its mechanism has gone.** Not compared line by line. |
 | `outage-loses-revoked-stores` is unchanged | **Its excuse now covers another cause**, staging without the token. That is the open case `outage-refuses-stores-beside-a-commit`. |
 | Beside rewrites, the checker's `fcntl` counter unlocks before its close | **It fits the new rule and no judge is looser, but the load is narrower.** It avoids what failed `races`, `one-way-cuts` and `watched-crowds`, which a8b8603e does not do and which is open as `closing-a-lock-file-publishes-half-a-rewrite`. So their passing says nothing of that. The other loads still end the lock by a close. Undo it if that case is mended. |
+
+## The promise check after the second copy
+
+These were judged from their descriptions, and the first from its diff too.
+
+| Change | Verdict |
+| --- | --- |
+| `aside/small.py` gives its old descriptor a write that the lapse loses | **As strict as the new rule**, by which a descriptor that has lost nothing works again. |
+| A lapse needs a burst or two faults, and a returned change binds through one kill | **Stricter**, but for a mount that writes only its own files, which may now lapse after a cut in a burst, as the documents say. |

@@ -531,7 +531,7 @@ The scripts in `aside/` hold at ddf287a0, but for `small.py`, which asserted the
 
 - **23** is `rewrite-that-is-slow-to-begin-is-cut-short`. Three mounts rewrote one file at once, and no fault was at work. One's `open` took 162 ms, and its truncation was committed within 23 ms of that.
   So one read found the file empty, and others found its 17 bytes over another's 727, until the next rewrite. Random rewrites did not show it again, with warm mounts or new ones, and nor did a cold index.
-  Holding the `open` up between its token and its look at the file does.
+  Holding the `open` up between its token and its look at the file does. 256ace25 has a fix of three lines, with which the case holds. It is not in the tree, since nothing else has been run on it.
 - **67, for unlocks and mappings,** is in the known issues.
 - **67, for the other calls,** is `wait-for-a-stall-lengthens-the-deadline`, which a8b8603e has too. Each wait has its own 40 s until one has run out. The closes had first waited for a paused mount, and took 42 s.
   The `stat` had waited for 9 s for the daemon's own call on a file that had grown, and was then started again with `ESTALE`, so it took 49 s.
