@@ -524,6 +524,7 @@ The first four were judged before [the rules were tightened](#what-the-second-co
 | | `wires`, with a seed that failed before the second copy | 5 | 163,757 | 64: one close; 65: 38 calls |
 | | `wires`, only its stuttering pauses, for 4 minutes | 662081 | 157,018 | none |
 | 5d7abbe2 | `short` | 981507 | 161,050 | **23: five reads** |
+| | `mixed` | 957302 | 381,258 | 67: two unlocks and a store to a mapping |
 | | `overlaps` | 971920 | 193,015 | none |
 | | `load` | 498959 | 449,194 | 7: 1,946 changes, but 212 fsyncs a second |
 
