@@ -20,6 +20,6 @@ Nor do the process's counts of written bytes or `IN_MODIFY` tell them apart, sin
 **Cost.** One more file in `/proc` is read for each piece but a call's last. A program with threads that is killed while its buffer cannot be paged
 in now leaves part of its call, unless [the page comes soon after](killed-write-outlives-its-thread.md).
 
-**Test.** `many-failed-buffers-take-a-write-back` and `stuck-buffers-slow-other-writes`. `spoilt-buffer-takes-a-write-back` shows what is left.
+**Test.** `many-failed-buffers-take-a-write-back` and `stuck-buffers-slow-other-writes`. More [proved possible after all](spoilt-buffer-takes-a-write-back.md).
 
 **Attacked.** With 30 programs, with buffers that stalled after 1 or 3 MiB or in the middle of a piece or were not aligned, and with programs that then exited or killed themselves, every file had what its call had returned.

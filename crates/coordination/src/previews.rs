@@ -21,7 +21,7 @@ pub(crate) struct News {
     /// The files whose bytes have changed, and that other mounts may have open (see
     /// `mount/alerts.rs`).
     pub(crate) files: Vec<Ino>,
-    /// The same for the inodes that have a new owner or group.
+    /// The same for the inodes that have a new owner, group or mode.
     pub(crate) given_away: Vec<Ino>,
 }
 

@@ -133,8 +133,8 @@ impl Inodes {
                 transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
             }
             inode::store(transaction, ino, &new);
-            if (new.uid, new.gid) != (old.uid, old.gid) {
-                transaction.change_owner(ino);
+            if (new.uid, new.gid, new.mode) != (old.uid, old.gid, old.mode) {
+                transaction.change_protection(ino);
             }
             Ok(new)
         };

@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::revocation::REVOCATION_TIME;
 use crate::dentry::NodeId;
 use crate::device::Errand;
+use crate::missing_requests::MissingRequests;
 use crate::nodes::{Nodes, Protection, ReplyMark, UnconditionalReply};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
@@ -54,6 +55,7 @@ pub(crate) struct KernelCache {
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: OwnCalls,
     pub(crate) sentinel: Sentinel,
+    pub(crate) missing_requests: MissingRequests,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
     stopping: SetOnce<()>,
@@ -69,8 +71,18 @@ impl KernelCache {
         sentinel: Sentinel,
     ) -> Self {
         let nodes = Nodes::new(!notifier.can_prune());
-        let (revocations, stopping, withdrawal) = Default::default();
-        Self { filesystem, nodes, notifier, own_calls, sentinel, revocations, stopping, withdrawal }
+        let (missing_requests, revocations, stopping, withdrawal) = Default::default();
+        Self {
+            filesystem,
+            nodes,
+            notifier,
+            own_calls,
+            sentinel,
+            missing_requests,
+            revocations,
+            stopping,
+            withdrawal,
+        }
     }
 
     /// Returns an inode's attributes. After this returns, the kernel uses no older attributes and

@@ -16,6 +16,7 @@
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |
+//! | `missing_requests` | It would end a killed `write()` just as it ends one that returns a short count. |
 //! | `references` | It would go on using an unlinked inode that nobody has opened, after that was reclaimed. |
 //! | `replay` | It would raise no inotify events for other mounts' changes. |
 //!
@@ -32,6 +33,7 @@ mod ioctls;
 mod kernel_cache;
 mod lost_locks;
 mod meter;
+mod missing_requests;
 mod mount;
 mod mount_lock;
 mod mount_table;

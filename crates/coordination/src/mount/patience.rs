@@ -1,9 +1,9 @@
 //! When a wait is given up.
 //!
 //! No wait lasts longer than [`OPERATION_DEADLINE`]. But one call can wait several times, and for other
-//! calls that are waiting. So once some wait has run out, which shows that there is an outage, a call
-//! that is as old as that deadline waits no more. Age alone would not do, since a call may spend any
-//! time on an upload or on a lock.
+//! calls that are waiting. So a call that is as old as that deadline waits no more once an outage is plain:
+//! some wait has run out, or its own has lasted longer than any stall. Age alone would not do, since a call
+//! may spend any time on an upload or on a lock.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::shared::{Mount, Shared};
 use super::state::State;
 use crate::Unavailable;
-use crate::timing::{MOMENT, OPERATION_DEADLINE, RESPITE};
+use crate::timing::{LEASE, MOMENT, OPERATION_DEADLINE, RESPITE};
 
 tokio::task_local! {
     static BEGAN: Cell<Began>;
@@ -135,7 +135,8 @@ impl Shared {
         let (mut waited, mut waiting) = (Duration::ZERO, None);
         loop {
             // Even a call that is overdue gets what a working mount needs to serve it.
-            let is_hopeless = self.is_overdue() && !self.with_state(|state| state.has_read_lease());
+            let is_hopeless =
+                self.is_overdue(waited) && !self.with_state(|state| state.has_read_lease());
             let step = if is_hopeless { MOMENT } else { RESPITE };
             if let Ok(outcome) = timeout(step, &mut work).await {
                 return Ok(outcome);
@@ -145,17 +146,19 @@ impl Shared {
             // fail at once.
             let has_hope = self.with_state(|state| gives_hope(state));
             waited = if has_hope { Duration::ZERO } else { waited + step };
-            if waited >= OPERATION_DEADLINE || self.is_overdue() {
+            if waited >= OPERATION_DEADLINE || self.is_overdue(waited) {
                 self.note_giving_up();
                 return Err(Unavailable::Unreachable);
             }
         }
     }
 
-    fn is_overdue(&self) -> bool {
+    /// Whether the running call is out of time, given how long its present wait has lasted.
+    fn is_overdue(&self, waited: Duration) -> bool {
         let Some(began) = Began::current() else { return false };
         let now = self.setup.host.now();
-        now - began.moment() >= OPERATION_DEADLINE && self.liveness.lock().is_outage_proven(now)
+        now - began.moment() >= OPERATION_DEADLINE
+            && (waited > LEASE || self.liveness.lock().is_outage_proven(now))
     }
 }
 

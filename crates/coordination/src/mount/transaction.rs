@@ -231,8 +231,8 @@ impl Transaction<'_> {
         self.holdings.is_private(file)
     }
 
-    /// Notes that this changes the owner or the group of `ino`, of which other mounts are alerted.
-    pub fn change_owner(&mut self, ino: Ino) {
+    /// Notes that this changes the owner, the group or the mode of `ino`, of which other mounts are alerted.
+    pub fn change_protection(&mut self, ino: Ino) {
         self.effects.given_away = Some(ino).filter(|_| !self.holdings.is_unshared(ino));
     }
 

@@ -27,7 +27,7 @@ pub(super) struct Writer {
     pub(super) previews: Previews,
     /// The files that the gathered batches change, and that were not private.
     pub(super) changed_files: Vec<Ino>,
-    /// The inodes whose owners they change, and that other mounts may have open.
+    /// The inodes whose owners or modes they change, and that other mounts may have open.
     pub(super) given_away: Vec<Ino>,
     /// The news that not every mount has had, each with the first batch that it is about.
     pub(super) unannounced: VecDeque<(u64, News)>,

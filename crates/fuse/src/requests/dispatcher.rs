@@ -77,6 +77,7 @@ impl Dispatcher {
     /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
     pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer> {
         let (id, is_release) = (request.id(), request.is_release());
+        self.adapter.cache.missing_requests.note_arrival(id);
         if let Err(refusal) = self.admit(&request) {
             return Some(Answer(id, Err(refusal)));
         }

@@ -7,7 +7,7 @@ use tarn_fs::Handle;
 
 use super::Proof;
 use super::intent::{Intent, Source};
-use super::unfinished::{Status, Unfinished};
+use super::unfinished::{Outlook, Status, Unfinished};
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::threads::Process;
@@ -87,7 +87,7 @@ impl Piece {
         if let Some(Sequel::More(call)) = earlier.map(|it| it.sequel) {
             self.sequel = match call.rest.saturating_sub(length) {
                 0 => Sequel::at_end_of(call.source),
-                rest => Sequel::More(Unfinished { rest, could_go_on: false, ..call }),
+                rest => Sequel::More(Unfinished { rest, outlook: Outlook::Unknown, ..call }),
             };
             return None;
         }
@@ -120,7 +120,7 @@ impl Piece {
                     source,
                     total,
                     rest,
-                    could_go_on: false,
+                    outlook: Outlook::Unknown,
                 })
             }
         };

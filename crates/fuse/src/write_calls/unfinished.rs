@@ -13,10 +13,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::intent::Source;
 use crate::kernel_cache::KernelCache;
+use crate::missing_requests::RequestMark;
 use crate::requests::WRITE_BYTES_MAX;
 use crate::threads::{SystemCall, Thread};
 
@@ -28,6 +29,8 @@ const SIGKILL_PENDING: u64 = 1 << (libc::SIGKILL - 1);
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_MAX: usize = 500;
+/// How many looks a missing request is given to turn up, since another thread may be reading it.
+const ARRIVAL_LOOKS: usize = 20;
 /// How long the end of a call waits for a look that is still paging its buffer in.
 const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -55,8 +58,17 @@ pub(crate) struct Unfinished {
     pub(super) total: u64,
     /// How many bytes are still to come.
     pub(super) rest: u64,
-    /// The first of those were seen to be at a good address, as the last piece was answered.
-    pub(super) could_go_on: bool,
+    pub(super) outlook: Outlook,
+}
+
+/// What was seen of a call as its last piece was answered.
+#[derive(Clone, Copy)]
+pub(super) enum Outlook {
+    Unknown,
+    /// Its next bytes were at a good address.
+    CouldGoOn(RequestMark),
+    /// Its thread had been killed, and so could never learn a count.
+    Killed,
 }
 
 /// What has become of a thread.
@@ -108,9 +120,28 @@ impl Unfinished {
         Some(next?.is_some())
     }
 
-    /// The bytes of the next piece. `writer` must be waiting for our reply.
+    /// The call as it stands once it [can go on](Self::can_go_on). `writer` must be waiting for our reply.
+    pub(super) fn before_reply_to(self, writer: Thread) -> Self {
+        let outlook = match writer.is_being_killed() {
+            true => Outlook::Killed,
+            false => Outlook::CouldGoOn(self.cache.missing_requests.mark()),
+        };
+        Self { outlook, ..self }
+    }
+
+    /// The bytes of the next piece. `writer` must be waiting for our reply. Like the kernel, this waits for
+    /// a slow page until `writer` is killed.
     pub(super) async fn fetch(self, writer: Thread) -> Option<Vec<u8>> {
         debug_assert!(!self.source.has_twins, "only a call that is certain is fetched");
+        let (tell, was_read) = oneshot::channel();
+        let report = move |was_read| _ = tell.send(was_read);
+        if let Some(bytes) = self.read_next(writer, WRITE_BYTES_MAX, report).await {
+            return bytes;
+        }
+        tokio::select! {
+            was_read = was_read => was_read.ok().filter(|it| *it)?,
+            () = writer.killed() => return None,
+        };
         self.read_next(writer, WRITE_BYTES_MAX, drop).await?
     }
 
@@ -161,20 +192,37 @@ impl Unfinished {
             // An `exec` can begin during the look, and then blocks it.
             None => (self.fate_in_exec(writer) != Some(Fate::Gone)).then_some(false),
         };
-        if let Some(is_killed) = verdict {
-            return is_killed;
-        }
-        // The thread can no longer tell. But no thread is killed without the rest of its program,
-        // and nothing else stops a call that could go on. A look blocks if the process is in `exec`.
-        (self.could_go_on || late_look.is_some())
+        let mark = match (verdict, self.outlook) {
+            (Some(is_killed), _) => return is_killed,
+            (None, Outlook::Killed) => return true,
+            (None, Outlook::CouldGoOn(mark)) => Some(mark),
+            (None, Outlook::Unknown) => None,
+        };
+        // The thread can no longer tell. But no thread is killed without the rest of its program.
+        // A look blocks if the process is in `exec`.
+        (mark.is_some() || late_look.is_some())
             && !is_broken_off
             && Thread::look_apart_for(self.user, move || Some(self.fate_of(self.leader))).await
                 != Some(Fate::Alive)
             && match late_look {
                 // It keeps the program's memory, and so can outlive the program.
                 Some(look) => matches!(timeout(LATE_LOOK_PATIENCE, look.is_good).await, Ok(Ok(()))),
-                None => true,
+                None => self.may_have_queued_more(mark).await,
             }
+    }
+
+    /// A killed thread still queues its next piece, which the kernel then withdraws. One whose buffer
+    /// has gone bad since our look returns a short count, and queues nothing. Nor does a killed one whose next page
+    /// has never been touched, and in that doubt the call is kept.
+    async fn may_have_queued_more(self, since: Option<RequestMark>) -> bool {
+        let Some(mark) = since else { return false };
+        for _ in 0..ARRIVAL_LOOKS {
+            if !self.cache.missing_requests.any_since(mark) {
+                return false;
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+        true
     }
 
     /// The fate of the first thread, if its process is seen to be in `exec`. The rest of what it shows may be locked.

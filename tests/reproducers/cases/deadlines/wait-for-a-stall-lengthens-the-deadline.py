@@ -1,8 +1,4 @@
-"""An fsync that has waited for a stalled mount, and then meets an outage, fails after more than 40 s in all.
-
-Each wait has its own 40 s until some wait on the mount has run out, since a call's age alone does not show an outage (coordination/src/mount/patience.rs).
-A call could add up the time that it has spent in such waits instead.
-"""
+"""An fsync that has waited for a stalled mount, and then meets an outage, fails after 40 s in all."""
 import os
 import threading
 import time

@@ -1,7 +1,4 @@
-"""statx with AT_STATX_DONT_SYNC on a descriptor shows the mode from before another mount's chmod and fsync.
-
-The flag has the kernel answer from its own copy, with no request, however old that is (journal/bugs/statx-dont-sync-is-stale.md).
-"""
+"""statx with AT_STATX_DONT_SYNC on an open file shows the size and the mode that another mount has synced, though the kernel answers it from its own copy."""
 import ctypes
 import os
 import struct

@@ -1,8 +1,4 @@
-"""A large write gives a short count if its daemon cannot inspect it, and it runs past the size that its kernel knew, into what another mount has written and not yet closed.
-
-Cause: each later piece begins at the size that the one before has left in the kernel, as a new call with RWF_APPEND would, and is refused like one.
-Possible fix: tell the two apart by the kernel's lock on the file, which a call holds from its first piece to its last.
-"""
+"""A large write that its daemon cannot inspect returns its full count, though it runs past the size that its kernel knew, into what another mount has written."""
 import os
 
 SIZE = 3 << 20

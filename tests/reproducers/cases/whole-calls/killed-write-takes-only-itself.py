@@ -1,6 +1,6 @@
 """However a program dies inside a large write, that call leaves nothing, and all that had been written before it stays.
 
-The call may overwrite the program's own uncommitted bytes, append, have several buffers, or go through the kernel's pages. Its thread
+The call may overwrite the program's own uncommitted bytes, append, have several buffers, be fetched by the daemon, or go through the kernel's pages. Its thread
 may be killed by a signal or by another thread's `exit`. But a call that stops at a bad address returns a short count, and is kept.
 """
 import subprocess
@@ -28,7 +28,9 @@ static void *call(void *unused) {
 }
 int main(int count, char **words) {
     how = words[3];
-    file = open(words[1], O_WRONLY | (strstr(how, "append") ? O_APPEND : 0) | (strstr(how, "pages") ? O_DSYNC : 0));
+    file = open(words[1], O_WRONLY | (strstr(how, "append") ? O_APPEND : 0) | (strstr(how, "pages") ? O_DSYNC | O_DIRECT : 0) | (strstr(how, "fetched") ? O_DSYNC : 0));
+    /* A synchronous descriptor that has had O_DIRECT writes through the pages. */
+    if (strstr(how, "pages") && fcntl(file, F_SETFL, 0)) return 1;
     if (write(file, "earlier", 7) != 7 || lseek(file, 2, SEEK_SET) != 2) return 1;
     /* Only the first half of the buffer is in memory. */
     buffer = mmap(0, 4 * MIB, PROT_READ, MAP_PRIVATE, open(words[2], O_RDONLY), 0);
@@ -51,7 +53,7 @@ def run(rig):
     a, b = rig.mount("a"), rig.mount("b")
     rig.tarn("create", "s3://b/other", check=True)
     slow = rig.mount("slow", url="s3://b/other")
-    for how in "plain", "append", "vector", "pages", "thread", "thread exit", "bad", "bad exit", "bad thread exit":
+    for how in "plain", "append", "vector", "pages", "fetched", "thread", "thread exit", "bad", "bad exit", "bad thread exit":
         (slow / how).write_bytes(b"n" * 4 * MIB)
         (a / how).write_bytes(b"0123456789")
         child = subprocess.Popen([writer, a / how, slow / how, how], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
@@ -64,7 +66,7 @@ def run(rig):
         else:
             rig.pause("slow")
             child.stdin.write(b"\n")
-            while not is_awaiting_a_page(child.pid):
+            while not is_awaiting_a_page(rig.pids["a"] if how == "fetched" else child.pid):
                 time.sleep(0.01)
             expected = b"0123456789earlier" if how == "append" else b"earlier789"
         child.stdin.write(b"\n") if "exit" in how else child.terminate()

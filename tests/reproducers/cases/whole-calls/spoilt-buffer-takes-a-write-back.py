@@ -1,8 +1,4 @@
-"""A `write` that returned a short count is taken back, if another thread spoilt its buffer just after the daemon had looked at it, and its thread and its program then end.
-
-Cause: once the thread is gone, nothing tells such a call from a killed one.
-Fix: none that does not tear the killed calls of programs with threads (journal/bugs/many-failed-buffers-take-a-write-back.md).
-"""
+"""A `write` that returned a short count is kept, though another thread spoilt its buffer just after the daemon had looked at it, and its thread and its program then end."""
 import subprocess
 
 WRITER = r"""

@@ -98,13 +98,41 @@ impl Writes {
     /// If the file has grown beyond that, the kernel is given the true size. EINTR then asks the program
     /// to try again, and this time an append comes at another offset than a plain write.
     pub(super) async fn dispel_doubt(&self, thread: Thread, ino: Ino, offset: u64) -> Errno {
-        let refresh = self.cache.catch_up(ino.into(), Some(thread));
-        match timeout(REFRESH_PATIENCE, refresh).await {
-            Ok(Ok(stat)) if stat.attributes.size > offset => {
-                self.nodes.copy(ino, |copy| copy.note_writers_excluded());
-                Errno(libc::EINTR)
-            }
-            _ => Errno(libc::EIO),
+        Errno(if self.show_size_beyond(thread, ino, offset).await {
+            libc::EINTR
+        } else {
+            libc::EIO
+        })
+    }
+
+    /// Whether the next piece of a plain call, which cannot be inspected, would pass for a new call with `RWF_APPEND`.
+    pub(super) fn would_doubt_sequel(&self, file: &OpenFile, piece: Piece) -> bool {
+        let end = piece.bytes().end;
+        piece.intent.placement == Placement::Unknown
+            && !piece.may_append
+            && !piece.is_surely_last()
+            && self.nodes.copy(file.ino, |copy| copy.may_have_ended_at(end, file.opened_after))
+    }
+
+    /// Keeps a piece at `offset` from being refused for the bytes that another mount has stored there. If this
+    /// fails, its call returns a short count.
+    pub(super) async fn forestall_doubt(&self, thread: Thread, ino: Ino, offset: u64) {
+        if !self.cache.is_silent()
+            && let Ok(Ok(stat)) = timeout(REFRESH_PATIENCE, self.filesystem.inodes.stat(ino)).await
+            && stat.attributes.size > offset
+        {
+            self.show_size_beyond(thread, ino, offset).await;
         }
+    }
+
+    /// Gives the kernel the file's size while `writer` has the file's lock. Returns whether that is beyond
+    /// `offset`, where no later append can then begin.
+    async fn show_size_beyond(&self, writer: Thread, ino: Ino, offset: u64) -> bool {
+        let refresh = timeout(REFRESH_PATIENCE, self.cache.catch_up(ino.into(), Some(writer)));
+        let is_beyond = matches!(refresh.await, Ok(Ok(stat)) if stat.attributes.size > offset);
+        if is_beyond {
+            self.nodes.copy(ino, |copy| copy.note_writers_excluded());
+        }
+        is_beyond
     }
 }
