@@ -11,10 +11,12 @@ scratch=$(mktemp -d)
 trap 'rm -rf --one-file-system "$scratch"' EXIT
 root=$scratch/root
 
-mmdebstrap --quiet --variant=apt --include=systemd-sysv,udev,fuse3,linux-image-cloud-amd64 \
+mmdebstrap --quiet --variant=apt --include=systemd-sysv,udev,fuse3,ca-certificates,linux-image-cloud-amd64 \
     bookworm "$root"
 install -D --strip target/debug/tarn "$root/tarn/target/release/tarn"
-cp -r packaging scripts/boot/guest.sh "$root/tarn"
+package=$(packaging/deb.sh target/debug/tarn)
+mv "$package" "$root/tarn/target"
+cp scripts/boot/guest.sh "$root/tarn"
 sed -n '/^## Installing/,/^```$/p' docs/operations.md | sed '1,/^```sh/d;$d' >"$root/tarn/install.sh"
 cp scripts/boot/*.service "$root/etc/systemd/system"
 systemctl --quiet --root "$root" enable store.service guest.service
