@@ -14,7 +14,7 @@ These results are of **5a015242**. Only tests and documents have changed since. 
 | [The promise check](promise-checks.md#runs-at-5a015242), by somebody who wrote none of the fixes | All 12 profiles, with fresh seeds: 2.9 million operations, which exercised 87 of the 122 promises. Scripts tried 28 more. | **Two promises are broken.** In outages, unlocks and one `symlink` waited for over 40 s. A steward with a faulty network held the others up for as much as 8 s. |
 | [The history checker](promise-checks.md#all-55-scenarios-at-5a015242) | All 55 scenarios, with seed 471906: 12.9 million operations. | 54 passed. **`races` failed**, since one `sendfile` on a healthy mount gave `EINTR` after 4 s. `containers` and `untraced-logs` fail with some other seeds. |
 | [The simulator](promise-checks.md#the-simulator-at-5a015242) | 100,000 fresh seeds, and 20,000 with a fast log: 257 million calls. | **Two failed:** a needless suspension, and a write that was refused with `EIO`. |
-| [Outside suites](../docs/reliability.md#outside-suites-and-real-programs) | All six, and the 191 generic tests of xfstests that passed before the fixes. | All passed. |
+| [Outside suites](../tests/README.md#outside-suites-and-real-programs) | All six, and the 191 generic tests of xfstests that passed before the fixes. | All passed. |
 | [An upgrade](../tests/reproducers/upgrade.py) | Volumes that ae38934 wrote, unmounted and crashed. | They read and write right, and each build refuses to mount beside the other. |
 
 Each of those failures is among the known issues. The runs on separate machines, on other stores and of `scripts/test-long.sh` have not been repeated.
@@ -42,7 +42,7 @@ Somebody who wrote none of the code checked Tarn against these documents, with r
 | Operations | 10,998,939 | 674,449 | 18,169,191 | 2,625,251 |
 | Changes among them | 3,424,386 | 180,178 | 5,306,883 | 1,513,313 |
 | fsyncs among them | 756,465 | 34,818 | 1,454,160 | 200,013 |
-| Calls that failed, each with [an excuse](../docs/reliability.md#what-is-checked) | 85,766 | 9,269 | 157,745 | 14,205 |
+| Calls that failed, each with [an excuse](../tools/checker/README.md#what-is-checked) | 85,766 | 9,269 | 157,745 | 14,205 |
 | Mounts, counting each remount | 845 | 25 | 1,119 | 115 |
 | **Checks** | | | | |
 | 1. Confirmed data survives crashes | 2,991,004 | 182,634 | 4,230,437 | 800,587 |

@@ -139,7 +139,7 @@ seed 305955, which its author ran. All passed. The figures below are of dd02e84.
 | Operations | 20,329,606 | 2,142,864 |
 | Changes among them | 5,187,286 | 1,180,084 |
 | fsyncs among them | 1,515,787 | 145,386 |
-| Calls that failed, each with [an excuse](../docs/reliability.md#what-is-checked) | 135,578 | 15,358 |
+| Calls that failed, each with [an excuse](../tools/checker/README.md#what-is-checked) | 135,578 | 15,358 |
 | Mounts, counting each remount | 1,083 | 93 |
 | **Checks, of which none found a violation** | | |
 | 1. Confirmed data survives crashes | 4,436,213 | 687,444 |
@@ -311,7 +311,7 @@ client and the kernel's caching have all been changed since.
 | Operations | 16,213,255 | 1,474,549 | |
 | Changes among them | 4,496,719 | 798,763 | |
 | fsyncs among them | 1,224,565 | 120,962 | |
-| Calls that failed, all but one with [an excuse](../docs/reliability.md#what-is-checked) | 155,777 | 14,511 | |
+| Calls that failed, all but one with [an excuse](../tools/checker/README.md#what-is-checked) | 155,777 | 14,511 | |
 | Mounts, counting each remount | 960 | 117 | |
 | **Checks** | | | **Verdict** |
 | 1. Confirmed data survives crashes | 3,612,568 | 489,569 | kept |
@@ -334,7 +334,7 @@ client and the kernel's caching have all been changed since.
 
 A listing counts as one check for each name that it could have shown.
 
-**On one machine**, all 40 [scenarios](../docs/reliability.md#scenarios) took 19 minutes on 22 cores, with some other work beside
+**On one machine**, all 40 [scenarios](../tools/checker/README.md#scenarios) took 19 minutes on 22 cores, with some other work beside
 them. `full-load` averaged **2,803 changes and 353 fsyncs a second** on 25 mounts for 13 minutes, faults
 included; its median second had 3,158 and 425. In all there were 250 kills of a mount, not counting
 those that end a run or replace a lapsed one, 95 pauses, 83 cuts, 21 outages, 61 spells of a flaky,

@@ -28,7 +28,7 @@ and for about a tenth of the other. The waits below include that.
 | Operations | 1,357,715 | 1,267,536 | 2,625,251 |
 | Changes among them | 778,494 | 734,819 | 1,513,313 |
 | fsyncs among them | 108,883 | 91,130 | 200,013 |
-| Calls that failed, each with [an excuse](../docs/reliability.md#what-is-checked) | 226 | 13,979 | 14,205 |
+| Calls that failed, each with [an excuse](../tools/checker/README.md#what-is-checked) | 226 | 13,979 | 14,205 |
 | Mounts, counting each remount | 27 | 88 | 115 |
 | **Checks, of which none found a violation** | | | |
 | 1. Confirmed data survives crashes | 366,246 | 434,341 | 800,587 |

@@ -4,7 +4,7 @@ The starting design had been model-checked in parts, never together, and what we
 from it just where the parts meet. Leases move before their batches are durable, the steward's lane
 stores other mounts' batches, one batch can be in several lanes, and a clean leave places no seal.
 So the question was how to get all of that into one model that can still be searched to the end.
-[docs/reliability.md](../docs/reliability.md#the-model) says what it checks, and [the searches and their sizes](#the-searches) are below.
+[docs/reliability.md](../tools/model/README.md) says what it checks, and [the searches and their sizes](#the-searches) are below.
 
 ## What reading the code for it found
 

@@ -9,7 +9,7 @@ use crate::history::{Fault, History, Operation, Outcome, SECOND, SURVEYOR};
 
 const EXAMPLES_KEPT: usize = 8;
 
-/// The first five are Tarn's five promises. docs/reliability.md spells out each.
+/// The first five are Tarn's five promises. The README spells out each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) enum Promise {
     Durable,
