@@ -23,3 +23,5 @@ and we know of no program that makes this switch.
 But it gives a short count to every large `O_SYNC` write under a daemon that may not trace, where `whole_writes.rs` demands a full one.
 
 **Test.** `switched-append-shows-the-wrong-record`. `untraced-switched-append-shows-the-wrong-record` is expected to fail.
+
+The first takes 76 s, where it took 3. Two mounts' direct, synchronous appends beside a busy `sendfile` take 0.37 s each. They did so before too, with `O_APPEND` given at the open, and we have not traced that.

@@ -67,6 +67,8 @@ pub(super) enum Outlook {
     Unknown,
     /// Its next bytes were at a good address.
     CouldGoOn(RequestMark),
+    /// The same, but they may be on the shared page of zeros, which a killed thread cannot pin.
+    Zeros,
     /// Its thread had been killed, and so could never learn a count.
     Killed,
 }
@@ -102,9 +104,9 @@ impl Unfinished {
         self.cache.filesystem.writes.release_savepoint(self.ino);
     }
 
-    /// Whether the bytes that come next can be read, if that can be seen. If they cannot, the call is kept.
+    /// The bytes that come next, if a look can be made in time. If they cannot be read, the call is kept.
     /// `writer` must be waiting for our reply.
-    pub(super) async fn can_go_on(self, writer: Thread) -> Option<bool> {
+    pub(super) async fn peek(self, writer: Thread) -> Option<Option<Vec<u8>>> {
         // The kernel gives up a whole page's worth if it copies them through its cache. A look that waits
         // for a page keeps the call even if we have given up on it by then.
         let runtime = tokio::runtime::Handle::current();
@@ -117,13 +119,14 @@ impl Unfinished {
         if next.is_none() {
             LATE_LOOKS.lock().insert(self.ino, LateLook { rest: self.rest, is_good });
         }
-        Some(next?.is_some())
+        next
     }
 
-    /// The call as it stands once it [can go on](Self::can_go_on). `writer` must be waiting for our reply.
-    pub(super) fn before_reply_to(self, writer: Thread) -> Self {
+    /// The call as it stands once its `next` bytes have been read. `writer` must be waiting for our reply.
+    pub(super) fn before_reply_to(self, writer: Thread, next: &[u8]) -> Self {
         let outlook = match writer.is_being_killed() {
             true => Outlook::Killed,
+            false if next.iter().all(|byte| *byte == 0) => Outlook::Zeros,
             false => Outlook::CouldGoOn(self.cache.missing_requests.mark()),
         };
         Self { outlook, ..self }
@@ -192,30 +195,27 @@ impl Unfinished {
             // An `exec` can begin during the look, and then blocks it.
             None => (self.fate_in_exec(writer) != Some(Fate::Gone)).then_some(false),
         };
-        let mark = match (verdict, self.outlook) {
-            (Some(is_killed), _) => return is_killed,
-            (None, Outlook::Killed) => return true,
-            (None, Outlook::CouldGoOn(mark)) => Some(mark),
-            (None, Outlook::Unknown) => None,
-        };
+        if let Some(is_killed) = verdict.or(matches!(self.outlook, Outlook::Killed).then_some(true))
+        {
+            return is_killed;
+        }
         // The thread can no longer tell. But no thread is killed without the rest of its program.
         // A look blocks if the process is in `exec`.
-        (mark.is_some() || late_look.is_some())
+        (!matches!(self.outlook, Outlook::Unknown) || late_look.is_some())
             && !is_broken_off
             && Thread::look_apart_for(self.user, move || Some(self.fate_of(self.leader))).await
                 != Some(Fate::Alive)
             && match late_look {
                 // It keeps the program's memory, and so can outlive the program.
                 Some(look) => matches!(timeout(LATE_LOOK_PATIENCE, look.is_good).await, Ok(Ok(()))),
-                None => self.may_have_queued_more(mark).await,
+                None => self.requests_allow_a_kill().await,
             }
     }
 
-    /// A killed thread still queues its next piece, which the kernel then withdraws. One whose buffer
-    /// has gone bad since our look returns a short count, and queues nothing. Nor does a killed one whose next page
-    /// has never been touched, and in that doubt the call is kept.
-    async fn may_have_queued_more(self, since: Option<RequestMark>) -> bool {
-        let Some(mark) = since else { return false };
+    /// A killed thread still queues its next piece if it can pin it, and the kernel then withdraws that.
+    /// One whose buffer has gone bad since our look queues nothing, and returns a short count.
+    async fn requests_allow_a_kill(self) -> bool {
+        let Outlook::CouldGoOn(mark) = self.outlook else { return true };
         for _ in 0..ARRIVAL_LOOKS {
             if !self.cache.missing_requests.any_since(mark) {
                 return false;
