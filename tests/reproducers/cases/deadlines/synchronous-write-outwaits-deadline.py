@@ -1,6 +1,6 @@
 """On a mount that is cut off, a write with `O_SYNC` waits for no more than 40 s.
 
-It goes through the page cache, so the kernel first asks for `security.capability`, and ignores the error that it gets after 40 s. The WRITE must share that deadline.
+If it goes through the page cache, the kernel first asks for `security.capability`, and ignores the error that it gets after 40 s. The WRITE must share that deadline.
 """
 import subprocess
 import sys
