@@ -49,6 +49,12 @@ impl Seat {
     pub const COUNT: u8 = 128;
 }
 
+impl From<Ino> for u64 {
+    fn from(Ino(number): Ino) -> Self {
+        number
+    }
+}
+
 impl Ino {
     /// The root directory.
     pub const ROOT: Self = Self(1);

@@ -19,6 +19,12 @@ impl From<Unavailable> for Errno {
     }
 }
 
+impl From<std::io::Error> for Errno {
+    fn from(error: std::io::Error) -> Self {
+        Self(error.raw_os_error().unwrap_or(libc::EIO))
+    }
+}
+
 impl From<Incomplete> for Errno {
     /// No program sees this one: the transaction is run again, or fails for its own reason.
     fn from(_: Incomplete) -> Self {

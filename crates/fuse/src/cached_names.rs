@@ -25,7 +25,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result};
 use tokio::time::sleep;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, Rights};
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
 use crate::nodes::{CachedName, NAME_LIFE, Nodes, Receipts, Unsent};

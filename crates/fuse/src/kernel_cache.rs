@@ -23,7 +23,6 @@ use tarn_fs::{Errno, Filesystem, Result, Stat};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::revocation::REVOCATION_TIME;
 use crate::dentry::NodeId;
 use crate::device::Errand;
 use crate::nodes::{Nodes, Protection, ReplyMark, UnconditionalReply};
@@ -31,6 +30,7 @@ use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
 use crate::sentinel::Sentinel;
 use crate::threads::{Shares, Thread};
+pub(crate) use tarn_linux::sentinel::REVOCATION_TIME;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const PASSING_PATIENCE: Duration = Duration::from_millis(50);
@@ -52,7 +52,7 @@ pub(crate) struct KernelCache {
     pub(crate) filesystem: Arc<Filesystem>,
     pub(crate) nodes: Nodes,
     pub(crate) notifier: Arc<Notifier>,
-    pub(crate) own_calls: OwnCalls,
+    pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
@@ -65,7 +65,7 @@ impl KernelCache {
     pub(crate) fn new(
         filesystem: Arc<Filesystem>,
         notifier: Arc<Notifier>,
-        own_calls: OwnCalls,
+        own_calls: Arc<OwnCalls>,
         sentinel: Sentinel,
     ) -> Self {
         let nodes = Nodes::new(!notifier.can_prune());

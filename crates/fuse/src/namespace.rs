@@ -48,7 +48,7 @@ pub(crate) struct Namespace {
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     notifier: &'static Arc<Notifier>,
-    own_calls: &'static OwnCalls,
+    own_calls: &'static Arc<OwnCalls>,
     pub(crate) sightings: Sightings,
     pub(crate) cached_names: CachedNames,
     moves: Moves,

@@ -26,7 +26,7 @@ use tarn_fs::{
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use crate::adapter::bits_lost;
-use crate::caller::Caller;
+use crate::caller::{Caller, Rights};
 use crate::dentry::NodeId;
 use crate::nodes::{Nodes, Protection};
 

@@ -59,7 +59,7 @@ pub(crate) async fn bytes_asked(
     if is_only_piece {
         return None;
     }
-    let call = thread.look_apart(move || thread.reading(ino)).await?;
+    let call = thread.look_apart(move || thread.reading(ino.0)).await?;
     let asked = call.buffers.iter().map(|it| it.end - it.start).fold(0, u64::saturating_add);
     Some(call.offset..call.offset.saturating_add(asked))
 }

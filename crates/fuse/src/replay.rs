@@ -40,7 +40,7 @@ pub(crate) struct Replay {
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     notifier: &'static Arc<Notifier>,
-    own_calls: &'static OwnCalls,
+    own_calls: &'static Arc<OwnCalls>,
     namespace: &'static Namespace,
     callers: Callers,
     /// The id of the replaying thread, or 0 while there is none.

@@ -2,13 +2,14 @@
 
 mod arguments;
 mod dispatcher;
-mod intake;
+mod heading;
 mod queues;
 mod rejoined;
 mod replayed;
 mod replies;
-mod request;
 mod unseen;
+
+use std::io;
 
 use bytes::Bytes;
 use fuse_abi::linux::fuse_opcode::*;
@@ -16,12 +17,12 @@ use fuse_abi::linux::*;
 use futures::TryFutureExt;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, NewNode, Result};
+use tarn_linux::request::Request;
 
 use self::arguments::*;
 pub(crate) use self::dispatcher::Dispatcher;
+use self::heading::Heading;
 use self::replies::{Page, Reply};
-use self::request::Heading;
-pub(crate) use self::request::{REQUEST_BYTES_MAX, Request, WRITE_BYTES_MAX};
 use crate::adapter::{Locking, Read, Write};
 use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
@@ -32,14 +33,14 @@ impl Dispatcher {
     /// Returns the reply, if there is one to send now.
     fn decode_and_start(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
         let (adapter, id, node, caller) =
-            (&self.adapter, request.heading(), request.node(), request.caller());
+            (&self.adapter, Heading::of(&request), request.node(), request.caller());
         // A file's node id is its inode number. Only a directory can have a node with another id.
         let (file, thread) = (Ino(node.0), caller.thread);
         if adapter.replay.is_made_by(thread) && request.is_part_of_call() {
             return self.start_replayed(request);
         }
         let is_own = || adapter.cache.own_calls.node_of(thread).is_some();
-        match request.kind()? {
+        match request.kind().map_err(io::Error::from)? {
             // It stands for no directory that a program could mean, and `chmod ..` sends no GETATTR first.
             kind if node == LIMBO && kind != FUSE_FORGET && !is_own() => Err(Errno(libc::ESTALE)),
             // A program whose write has been refused must not go on to remove or replace its old copy.

@@ -73,7 +73,7 @@ impl Watch {
             let mut renewal = pin!(filesystem.next_renewal());
             let left = filesystem.read_lease_left();
             if left > REVOCATION_TIME {
-                cache.sentinel.follow_read_lease(filesystem);
+                cache.sentinel.follow_read_lease(|| filesystem.read_lease_left());
                 // The sentinel hears of each renewal well before it would act.
                 sleep((left - REVOCATION_TIME).min(REVOCATION_TIME)).await;
                 continue;

@@ -25,7 +25,7 @@ pub(crate) struct InodeAttributes {
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     notifier: &'static Arc<Notifier>,
-    own_calls: &'static OwnCalls,
+    own_calls: &'static Arc<OwnCalls>,
     namespace: &'static Namespace,
     replay: &'static Replay,
     files: &'static OpenFiles,

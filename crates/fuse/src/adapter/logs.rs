@@ -3,6 +3,7 @@
 //! A program keeps its log open for as long as it runs. Without this, `tail -f` on another mount
 //! would show nothing of it, and a crash would lose all of it.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ const COMMITS_MAX: usize = 256;
 /// The handles that have appended, each with the time at which its commit is due.
 pub(super) struct Logs {
     filesystem: &'static Filesystem,
-    own_calls: &'static OwnCalls,
+    own_calls: &'static Arc<OwnCalls>,
     files: &'static OpenFiles,
     queue: mpsc::UnboundedSender<(Instant, Handle)>,
     due: Mutex<mpsc::UnboundedReceiver<(Instant, Handle)>>,

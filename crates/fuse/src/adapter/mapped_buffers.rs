@@ -101,9 +101,9 @@ impl MappedBuffers {
     ) -> Option<Vec<Store>> {
         let mut mappings =
             reader.shared_mappings(self.cache.own_calls.device()).unwrap_or_default();
-        mappings.retain(|mapping| self.may_be_buffer(mapping.ino));
+        mappings.retain(|mapping| self.may_be_buffer(Ino(mapping.ino)));
         if !mappings.is_empty() {
-            return Some(stores(&reader.reading(source)?, &mappings, read));
+            return Some(stores(&reader.reading(source.0)?, &mappings, read));
         }
         let incarnation = reader.incarnation()?;
         let mut known = self.known.lock();
@@ -132,7 +132,7 @@ fn stores(call: &Reading, mappings: &[Mapping], read: Range<u64>) -> Vec<Store> 
                 let bytes = (from - read.start) as usize..(to - read.start) as usize;
                 stores.push(Store {
                     bytes,
-                    ino: *ino,
+                    ino: Ino(*ino),
                     offset: offset + (address - addresses.start),
                 });
             }
@@ -151,11 +151,8 @@ mod tests {
         let call = Reading { offset: 1000, buffers: vec![100..200, 5000..5300] };
         let mapping =
             |addresses, is_writable, ino| Mapping { addresses, is_writable, ino, offset: 7 };
-        let mappings = [
-            mapping(0..180, true, Ino(1)),
-            mapping(180..200, false, Ino(2)),
-            mapping(5100..9000, true, Ino(3)),
-        ];
+        let mappings =
+            [mapping(0..180, true, 1), mapping(180..200, false, 2), mapping(5100..9000, true, 3)];
         let found = stores(&call, &mappings, 1050..1250).into_iter();
         let found: Vec<_> = found.map(|store| (store.bytes, store.ino, store.offset)).collect();
         assert_eq!(found, [(0..30, Ino(1), 157), (150..200, Ino(3), 7)]);

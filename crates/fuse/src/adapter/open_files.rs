@@ -66,13 +66,13 @@ impl OpenFile {
 }
 
 pub(super) struct OpenFiles {
-    own_calls: &'static OwnCalls,
+    own_calls: &'static Arc<OwnCalls>,
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     is_stopping: AtomicBool,
 }
 
 impl OpenFiles {
-    pub(super) fn new(own_calls: &'static OwnCalls) -> Self {
+    pub(super) fn new(own_calls: &'static Arc<OwnCalls>) -> Self {
         Self { own_calls, files: Mutex::default(), is_stopping: AtomicBool::new(false) }
     }
 

@@ -5,7 +5,7 @@ use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{AttributeChanges, Author, Errno, Filesystem, Result, Trusted};
 
 use super::open_files::OpenFiles;
-use crate::caller::Caller;
+use crate::caller::{Caller, Rights};
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
 use crate::permissions::{GROUP_EXECUTES, SET_GROUP, SET_USER};

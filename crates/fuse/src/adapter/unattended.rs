@@ -31,7 +31,7 @@ pub(super) async fn has_no_descriptor(file: &OpenFile, writer: Thread) -> bool {
     if closing == Closing::InDoubt {
         let ino = file.ino;
         let lacks_one = writer.waiting_call().await.is_some_and(|call| call.is_queued_io())
-            && writer.look_apart(move || writer.can_write_to(ino)).await == Some(false);
+            && writer.look_apart(move || writer.can_write_to(ino.0)).await == Some(false);
         closing = if lacks_one { Closing::Unexpected } else { Closing::Expected };
         *file.closing.lock() = closing;
     }

@@ -12,6 +12,7 @@ use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result, Timing};
+use tarn_linux::sentinel::REVOCATION_TIME;
 use tokio::sync::oneshot::Receiver;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -19,9 +20,6 @@ use tokio::time::{sleep, timeout};
 use super::{KernelCache, LOOK_INTERVAL};
 use crate::threads::Thread;
 
-/// How long before the end of a read lease the pages go. Dirty ones are written back first, which needs
-/// that lease.
-pub(crate) const REVOCATION_TIME: Duration = Duration::from_millis(200);
 const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 /// A request that waits for the store can hold a page for longer, and must not hold up the saving of changes.
 const WITHDRAWAL_PATIENCE: Duration = Timing::READ_LEASE;

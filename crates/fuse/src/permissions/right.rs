@@ -6,7 +6,7 @@ use rustix::thread::CapabilitySet;
 use tarn_format::{Attributes, Kind};
 use tarn_fs::Errno;
 
-use crate::caller::{Caller, READ, SEARCH, WRITE};
+use crate::caller::{Caller, READ, Rights, SEARCH, WRITE};
 use crate::nodes::Protection;
 
 pub(crate) const SET_USER: u16 = libc::S_ISUID as u16;

@@ -1,25 +1,22 @@
 //! Runs a request's work on the thread that read it, or else as a task, and times it.
 
 use std::fs::File;
-use std::io::{self, IoSlice, Write};
-use std::os::fd::OwnedFd;
+use std::io;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use crossbeam_queue::SegQueue;
 use fuse_abi::linux::fuse_opcode;
-use fuse_abi::linux::fuse_out_header;
 use futures::{FutureExt, TryFutureExt};
-use rustix::event::{EventfdFlags, eventfd};
 use tarn_format::Ino;
 use tarn_fs::{Call, CallerId, Errno, Result, Timing};
-use tokio::runtime::{EnterGuard, Handle};
-use zerocopy::IntoBytes;
+use tarn_linux::channel::{Answer, Channel};
+use tarn_linux::readers::Server;
+use tokio::runtime::Handle;
 
 use super::Request;
-use super::intake::Intake;
+use super::heading::Heading;
 use super::queues::{Queues, give_way_to};
 use super::replies::Reply;
-use super::request::Heading;
 use crate::adapter::Adapter;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
@@ -31,54 +28,42 @@ pub(crate) struct Dispatcher {
     pub(crate) adapter: Adapter,
     pub(crate) meter: Meter,
     pub(super) mount: MountEntry,
-    /// The connection to the kernel.
-    pub(crate) device: File,
-    pub(crate) intake: Intake,
-    /// The answers to requests that had to wait. A reader thread sends them, because the kernel can
-    /// block the thread that sends a reply, and the runtime's few threads must stay free to renew
-    /// the mount's leases.
-    late_answers: SegQueue<Answer>,
-    /// An event descriptor that counts those answers.
-    pub(crate) late_count: OwnedFd,
+    pub(crate) channel: Channel<Reply>,
     queues: Queues,
     /// The changes that are under way, by the ids of their requests. None may outlast both a lost lock and a rejoin.
     calls: Sharded<u64, Call>,
     pub(super) runtime: Handle,
 }
 
-/// A reply that is ready to be sent, with the id of its request.
-pub(crate) struct Answer(pub(super) u64, pub(super) Result<Reply>);
+impl Server for &'static Dispatcher {
+    type Reply = Reply;
+
+    fn channel(&self) -> &Channel<Reply> {
+        &self.channel
+    }
+
+    fn serve(self: &Arc<Self>, request: Request<'_>) -> Option<Answer<Reply>> {
+        self.dispatch(request)
+    }
+}
+
+fn answer_to(id: u64, outcome: Result<Reply>) -> Answer<Reply> {
+    Answer { id, outcome: outcome.map_err(|Errno(number)| number) }
+}
 
 impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
     pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File) -> io::Result<Self> {
-        let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
-        let (meter, intake, late_answers, queues) = Default::default();
-        let (late_count, runtime) = (eventfd(0, flags)?, Handle::current());
-        Ok(Self {
-            adapter,
-            meter,
-            mount,
-            device,
-            intake,
-            late_answers,
-            late_count,
-            queues,
-            calls: sharded(),
-            runtime,
-        })
-    }
-
-    /// A thread must hold this while it dispatches.
-    pub(crate) fn enter(&self) -> EnterGuard<'_> {
-        self.runtime.enter()
+        let (meter, queues) = Default::default();
+        let (channel, runtime) = (Channel::new(device)?, Handle::current());
+        Ok(Self { adapter, meter, mount, channel, queues, calls: sharded(), runtime })
     }
 
     /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
-    pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer> {
+    pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer<Reply>> {
         let (id, is_release) = (request.id(), request.is_release());
         if let Err(refusal) = self.admit(&request) {
-            return Some(Answer(id, Err(refusal)));
+            return Some(answer_to(id, Err(refusal)));
         }
         let is_change = request.is_change();
         if is_change || request.is_close() || request.kind() == Ok(fuse_opcode::FUSE_FSYNC) {
@@ -93,45 +78,23 @@ impl Dispatcher {
         }
         let outcome = self.decode_and_start(request).transpose();
         if is_release {
-            self.intake.note_release_begun();
+            self.channel.note_release_begun();
         }
         if is_change && outcome.is_some() {
             self.calls.remove(&id);
         }
-        outcome.map(|outcome| Answer(id, outcome))
+        outcome.map(|outcome| answer_to(id, outcome))
     }
 
     /// Waits until the locks on `ino` whose files have been closed so far have been given up.
     pub(crate) async fn finish_releases(&self, ino: Ino) {
-        self.intake.drain(&self.device).await;
+        self.channel.drain().await;
         self.adapter.locks.await_releases(ino).await;
     }
 
-    pub(super) fn answer_late(&self, answer: Answer) {
-        self.calls.remove(&answer.0);
-        self.late_answers.push(answer);
-        rustix::io::write(&self.late_count, &1_u64.to_ne_bytes())
-            .expect("the count is far from full");
-    }
-
-    pub(crate) fn take_late_answer(&self) -> Option<Answer> {
-        rustix::io::read(&self.late_count, &mut [0; 8]).ok()?;
-        self.late_answers.pop()
-    }
-
-    pub(crate) fn send(&self, Answer(unique, outcome): Answer) {
-        let (error, body) = match &outcome {
-            Ok(reply) => (0, reply.bytes()),
-            Err(Errno(errno)) => (-errno, &[][..]),
-        };
-        let len = (size_of::<fuse_out_header>() + body.len()) as u32;
-        let header = fuse_out_header { len, error, unique };
-        match (&self.device).write_vectored(&[header.as_bytes(), body].map(IoSlice::new)) {
-            // Its caller has been killed, or the connection has ended.
-            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENODEV)) => {}
-            Err(error) => tracing::error!(%error, "the kernel refused a reply"),
-            Ok(_) => {}
-        }
+    pub(super) fn answer_late(&self, id: u64, outcome: Result<Reply>) {
+        self.calls.remove(&id);
+        self.channel.answer_late(answer_to(id, outcome));
     }
 
     /// Runs `work` on this thread for as long as it need not wait, which is usually to its end. Handing
@@ -148,7 +111,7 @@ impl Dispatcher {
         let arrival = filesystem.begin_waiting();
         // A write-back that fails loses its stores, so it is not hurried.
         let began = heading.is_part_of_call.then(|| self.queues.start_of(heading, arrival, nodes));
-        let work = CallerId::from(heading.thread).run(work);
+        let work = CallerId(heading.thread.0).run(work);
         let mut work = Box::pin(match began {
             Some(began) => began.run(work).left_future(),
             None => work.right_future(),
@@ -176,7 +139,7 @@ impl Dispatcher {
                     self.queues.note_failure(Heading { node, ..heading }, arrival, false);
                 }
             }
-            self.answer_late(Answer(heading.id, outcome));
+            self.answer_late(heading.id, outcome);
         });
         Ok(None)
     }

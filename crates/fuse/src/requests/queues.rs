@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tarn_fs::{Began, Timing};
 use tokio::time::sleep;
 
-use super::request::Heading;
+use super::heading::Heading;
 use crate::nodes::Nodes;
 use crate::threads::Thread;
 

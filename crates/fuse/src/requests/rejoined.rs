@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use fuse_abi::linux::fuse_opcode::*;
 use tarn_format::Ino;
 
-use super::dispatcher::Answer;
 use super::{Dispatcher, Request};
 use crate::kernel_cache::KernelCache;
 use crate::lost_locks;
@@ -25,7 +24,7 @@ impl Dispatcher {
         let file = file_used_by(request).filter(|ino| rejoining.has_lapsed_handle(*ino));
         // The open of a newer descriptor has been vetted, and its writes need not be.
         let is_vetted = request.begins_change()
-            || request.written_file().is_some_and(|ino| rejoining.was_open_at_lapse(ino));
+            || request.written_file().is_some_and(|node| rejoining.was_open_at_lapse(Ino(node.0)));
         let lost = if is_vetted { filesystem.locks.lost() } else { BTreeSet::new() };
         if lost.is_empty() && file.is_none() {
             return false;
@@ -47,7 +46,7 @@ impl Dispatcher {
             let request = Request::parse(&bytes).expect("it has been parsed before");
             if let Some(outcome) = vetted.and_then(|()| self.decode_and_start(request)).transpose()
             {
-                self.answer_late(Answer(id, outcome));
+                self.answer_late(id, outcome);
             }
         });
         true
@@ -58,5 +57,5 @@ impl Dispatcher {
 fn file_used_by(request: &Request<'_>) -> Option<Ino> {
     let kind = request.kind();
     let names_file = matches!(kind, Ok(FUSE_OPEN | FUSE_SETATTR | FUSE_FLUSH | FUSE_FSYNC));
-    request.written_file().or(names_file.then_some(Ino(request.node().0)))
+    request.written_file().or(names_file.then_some(request.node())).map(|node| Ino(node.0))
 }

@@ -1,9 +1,12 @@
 //! The requests of the thread that replays other mounts' changes. None of them changes anything.
 
+use std::io;
+
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::*;
 use tarn_fs::{AttributeChanges, Errno, RenameMode, Result};
 
+use super::heading::Heading;
 use super::replies::Reply;
 use super::{Dispatcher, Request};
 use crate::dentry::{Dentry, NodeId};
@@ -13,8 +16,8 @@ use crate::replay::Phantom;
 impl Dispatcher {
     pub(super) fn start_replayed(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
         let (adapter, id, node, caller) =
-            (&self.adapter, request.heading(), request.node(), request.caller());
-        let reply = match (request.kind()?, Phantom::of(node)) {
+            (&self.adapter, Heading::of(&request), request.node(), request.caller());
+        let reply = match (request.kind().map_err(io::Error::from)?, Phantom::of(node)) {
             (FUSE_LOOKUP, _) => {
                 let work = adapter.replay.lookup(caller.thread, request.take_dentry()?);
                 return self.answer(id, Operation::Lookup, work);

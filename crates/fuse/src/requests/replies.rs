@@ -72,8 +72,10 @@ impl Reply {
         let (entry, opened) = (entry_out(file.stat.ino.into(), &file.stat), open_out(&file));
         Self { _unsent: Some(unsent), ..Self::of(&*[entry.as_bytes(), opened.as_bytes()].concat()) }
     }
+}
 
-    pub(super) fn bytes(&self) -> &[u8] {
+impl AsRef<[u8]> for Reply {
+    fn as_ref(&self) -> &[u8] {
         match &self.body {
             Body::Structure(bytes) => bytes,
             Body::Data(bytes) => bytes,

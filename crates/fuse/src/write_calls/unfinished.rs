@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
+use tarn_linux::request::WRITE_BYTES_MAX;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::intent::Source;
 use crate::kernel_cache::KernelCache;
-use crate::requests::WRITE_BYTES_MAX;
 use crate::threads::{SystemCall, Thread};
 
 /// Flags of a thread in `/proc`, and a bit in its set of pending signals.

@@ -63,7 +63,7 @@ impl Handles {
     pub(crate) async fn release(&'static self, handle: Handle) {
         let Some(file) = self.files.remove(handle) else { return };
         self.nodes.note_unmapped(file.ino, handle);
-        self.cache.sentinel.release(handle);
+        self.cache.sentinel.release(handle.0);
         self.locks.unlock_at_release(&file, handle).await;
         match file.access.writes {
             true if self.try_release(&file, handle).await => {}

@@ -1,0 +1,82 @@
+//! What is kept of a request until it is answered.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use fuse_abi::linux::{
+    FUSE_READ_LOCKOWNER, fuse_copy_file_range_in, fuse_getxattr_in, fuse_opcode, fuse_read_in,
+};
+use rustix::io::Result;
+use tarn_fs::CAPABILITIES;
+use tarn_linux::request::Request;
+use zerocopy::FromBytes;
+
+use crate::dentry::NodeId;
+use crate::threads::Thread;
+
+#[derive(Clone, Copy)]
+pub(super) struct Heading {
+    /// The number that its reply must carry.
+    pub(super) id: u64,
+    pub(super) kind: Result<fuse_opcode>,
+    pub(super) node: NodeId,
+    pub(super) thread: Thread,
+    /// The offset, if it is a READ.
+    pub(super) read_from: Option<u64>,
+    /// The file, if it is a LINK, or the new directory, if it is a RENAME.
+    pub(super) second_node: Option<NodeId>,
+    /// The directories that it moves, replaces or removes. These are known only once its names have been decoded.
+    pub(super) directories: [Option<NodeId>; 2],
+    /// The target, if it is a COPY_FILE_RANGE, whose `node` is the source.
+    pub(super) copied_to: Option<NodeId>,
+    pub(super) is_part_of_call: bool,
+    /// It reads into the kernel's pages, and not into its caller's buffer.
+    pub(super) fills_pages: bool,
+    /// It asks for a file's capabilities, as the kernel does before it changes the file.
+    pub(super) seeks_capabilities: bool,
+    /// A hash of the name, if it is a LOOKUP.
+    pub(super) looked_up: Option<u64>,
+}
+
+impl Heading {
+    /// Call this before taking any argument.
+    pub(super) fn of(request: &Request<'_>) -> Self {
+        let (id, kind, node, thread) =
+            (request.id(), request.kind(), request.node(), request.caller().thread);
+        let read = request.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
+        let read_from = read.as_ref().map(|read| read.offset);
+        let fills_pages = read.is_some_and(|read| read.read_flags & FUSE_READ_LOCKOWNER == 0);
+        let second_node =
+            [fuse_opcode::FUSE_LINK, fuse_opcode::FUSE_RENAME, fuse_opcode::FUSE_RENAME2]
+                .into_iter()
+                .find_map(|kind| request.peek(kind).map(NodeId));
+        let copy = request.peek::<fuse_copy_file_range_in>(fuse_opcode::FUSE_COPY_FILE_RANGE);
+        let copied_to = copy.map(|copy| NodeId(copy.nodeid_out));
+        let looked_up = (kind == Ok(fuse_opcode::FUSE_LOOKUP))
+            .then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(request.arguments()));
+        let seeks_capabilities = kind == Ok(fuse_opcode::FUSE_GETXATTR)
+            && fuse_getxattr_in::read_from_prefix(request.arguments())
+                .is_ok_and(|(_, name)| name.strip_suffix(b"\0") == Some(CAPABILITIES));
+        let is_part_of_call = request.is_part_of_call();
+        Self {
+            id,
+            kind,
+            node,
+            thread,
+            read_from,
+            second_node,
+            directories: [None; 2],
+            copied_to,
+            is_part_of_call,
+            fills_pages,
+            seeks_capabilities,
+            looked_up,
+        }
+    }
+
+    /// Whether it makes, moves or removes a name, and so holds a directory's lock exclusively.
+    pub(super) fn changes_names(self) -> bool {
+        use fuse_opcode::*;
+        matches!(self.kind, Ok(FUSE_CREATE | FUSE_MKNOD | FUSE_MKDIR | FUSE_SYMLINK | FUSE_LINK))
+            || matches!(self.kind, Ok(FUSE_UNLINK | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2))
+    }
+}

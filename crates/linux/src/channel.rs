@@ -1,0 +1,83 @@
+//! The descriptor through which requests come and replies go.
+
+use std::fs::File;
+use std::io::{self, IoSlice, Write};
+use std::os::fd::OwnedFd;
+
+use crossbeam_queue::SegQueue;
+use fuse_abi::linux::fuse_out_header;
+use rustix::event::{EventfdFlags, eventfd};
+use zerocopy::IntoBytes;
+
+use crate::intake::Intake;
+
+/// A connection to the kernel. A `Reply` is dropped only once it has been sent.
+pub struct Channel<Reply> {
+    pub(crate) device: File,
+    pub(crate) intake: Intake,
+    /// The answers to requests that had to wait. A reader thread sends them, because the kernel can
+    /// block the thread that sends a reply, and the runtime's few threads must stay free to renew
+    /// the mount's leases.
+    late_answers: SegQueue<Answer<Reply>>,
+    /// An event descriptor that counts those answers.
+    pub(crate) late_count: OwnedFd,
+}
+
+/// A reply that is ready to be sent.
+pub struct Answer<Reply> {
+    /// The id of its request.
+    pub id: u64,
+    /// What follows the header, or else an `errno`.
+    pub outcome: Result<Reply, i32>,
+}
+
+impl<Reply: AsRef<[u8]>> Channel<Reply> {
+    /// Takes a connection whose first request has been answered.
+    pub fn new(device: File) -> io::Result<Self> {
+        let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
+        let (intake, late_answers) = Default::default();
+        Ok(Self { device, intake, late_answers, late_count: eventfd(0, flags)? })
+    }
+
+    /// The server must call this once for each RELEASE.
+    pub fn note_release_begun(&self) {
+        self.intake.note_release_begun();
+    }
+
+    /// Waits until the releases that the kernel has queued so far have been begun.
+    pub async fn drain(&self) {
+        self.intake.drain(&self.device).await;
+    }
+
+    /// Waits until the releases that were queued ahead of a request that has been read have been begun.
+    pub async fn catch_up(&self) {
+        self.intake.catch_up().await;
+    }
+
+    /// Leaves `answer` for a reader thread to send.
+    pub fn answer_late(&self, answer: Answer<Reply>) {
+        self.late_answers.push(answer);
+        rustix::io::write(&self.late_count, &1_u64.to_ne_bytes())
+            .expect("the count is far from full");
+    }
+
+    pub(crate) fn take_late_answer(&self) -> Option<Answer<Reply>> {
+        rustix::io::read(&self.late_count, &mut [0; 8]).ok()?;
+        self.late_answers.pop()
+    }
+
+    pub(crate) fn send(&self, Answer { id: unique, outcome }: Answer<Reply>) {
+        let (error, body) = match &outcome {
+            Ok(reply) => (0, reply.as_ref()),
+            Err(errno) => (-errno, &[][..]),
+        };
+        let len = (size_of::<fuse_out_header>() + body.len()) as u32;
+        let header = fuse_out_header { len, error, unique };
+        match (&self.device).write_vectored(&[header.as_bytes(), body].map(IoSlice::new)) {
+            // Its caller has been killed, or the connection has ended.
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENODEV)) => {}
+            Err(error) => tracing::error!(%error, "the kernel refused a reply"),
+            Ok(_) => {}
+        }
+    }
+}

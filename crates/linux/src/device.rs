@@ -1,0 +1,146 @@
+//! Descriptors of the connection to the kernel, and threads that must not keep them open.
+//!
+//! When the daemon is killed, the kernel closes its descriptors. Closing one fails the requests
+//! that were read through it, and closing the last ends the connection. But a thread that is stuck
+//! inside the kernel cannot be killed, and it keeps the whole table of descriptors open. If that
+//! thread is waiting for one of those very requests, the mount hangs for ever. So a thread that may
+//! get stuck is given a table of its own, from which it removes the connection.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
+    fsopen,
+};
+use tokio::sync::Semaphore;
+use tokio::sync::oneshot::{self, Receiver};
+use tokio::time::sleep;
+
+const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// How many threads may work on one kind of [`Errand`] at once.
+const THREADS_MAX: usize = 512;
+
+/// What a thread is started for. Callers decide how many are needed and for how long, so each kind
+/// has a limit. The limits are separate, since a thread of one kind may wait for one of another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Errand {
+    /// Waiting for the kernel's lock on a file, which a writer may keep for as long as it likes.
+    Lock,
+    /// A call that needs no lock.
+    Call,
+    /// A call that needs an inode's lock.
+    LockingCall,
+    /// The same for a file that is open, whose lock a stalled writer may have.
+    LockingOpenFile,
+    /// The same for any inode, if no request needs that call.
+    Precaution,
+    /// The same for one that has had no other thread, and soon gives up.
+    Attempt,
+    /// A series of calls from the root.
+    ManyCalls,
+    /// A notification that needs no directory's lock.
+    Notification,
+    /// A notification that needs a directory's lock.
+    LockingNotification,
+    /// A notification that raises a file's size, which a request that holds a page may wait for.
+    Raising,
+}
+
+impl Errand {
+    /// The name of its threads, and the places that are free for them.
+    fn threads(self) -> (&'static str, &'static Semaphore) {
+        static PLACES: [Semaphore; 10] = [const { Semaphore::const_new(THREADS_MAX) }; 10];
+        let name = match self {
+            Self::Lock
+            | Self::Call
+            | Self::LockingCall
+            | Self::LockingOpenFile
+            | Self::Precaution
+            | Self::Attempt => "own-call",
+            Self::ManyCalls => "own-calls",
+            Self::Notification | Self::LockingNotification | Self::Raising => "notification",
+        };
+        (name, &PLACES[self as usize])
+    }
+
+    /// Whether all its threads are taken.
+    pub fn is_crowded(self) -> bool {
+        self.threads().1.available_permits() == 0
+    }
+}
+
+/// Opens a second descriptor of the same connection, which unlike a `dup` closes independently of
+/// the first.
+pub fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
+    let (clone, number) =
+        (File::options().read(true).write(true).open("/dev/fuse")?, device.as_raw_fd());
+    // SAFETY: it reads one 32-bit number.
+    match unsafe { libc::ioctl(clone.as_raw_fd(), FUSE_DEV_IOC_CLONE as _, &raw const number) } {
+        0 => Ok(clone.into()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// A thread's own copies of the connection's descriptors. The thread must drop them before it makes
+/// any call that may wait for a request.
+pub struct Copies<const N: usize>([RawFd; N]);
+
+/// Starts `work` on a new thread with its own table of descriptors, once its errand's limit allows
+/// and the machine can spare a thread. The receiver gives an error if `work` returns `None`.
+pub async fn apart<T: Send + 'static, const N: usize>(
+    devices: [RawFd; N],
+    errand: Errand,
+    work: impl FnOnce(Copies<N>) -> Option<T> + Send + 'static,
+) -> Receiver<T> {
+    // Yielding moves the caller from a reader thread to the runtime. A thread that a follower
+    // started would inherit the follower's low priority.
+    tokio::task::yield_now().await;
+    let (name, places) = errand.threads();
+    let place = places.acquire().await;
+    let (end, ended) = oneshot::channel();
+    let job = Arc::new(Mutex::new(Some(move || {
+        // SAFETY: it closes nothing, and only gives this thread a table of descriptors of its own.
+        unsafe { close_apart(u32::MAX) };
+        work(Copies(devices)).map(|outcome| end.send(outcome));
+        drop(place);
+    })));
+    loop {
+        let job = job.clone();
+        let run = move || job.lock().take().map(|job| job());
+        match thread::Builder::new().name(name.into()).spawn(run) {
+            Ok(_) => return ended,
+            Err(_) => sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
+impl<const N: usize> Copies<N> {
+    /// Mounts the connection a second time, outside the directory tree, and returns that mount's
+    /// root. Only root may do this.
+    pub fn mount_again(&self) -> Option<OwnedFd> {
+        let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC).ok()?;
+        fsconfig_set_string(&context, "fd", self.0[0].to_string()).ok()?;
+        fsconfig_create(&context).ok()?;
+        fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty()).ok()
+    }
+}
+
+impl<const N: usize> Drop for Copies<N> {
+    fn drop(&mut self) {
+        // SAFETY: nothing else on this thread uses them.
+        self.0.into_iter().for_each(|device| unsafe { close_apart(device as u32) });
+    }
+}
+
+/// Closes a descriptor for this thread alone.
+unsafe fn close_apart(number: u32) {
+    // SAFETY: the caller guarantees that nothing on this thread uses the descriptor.
+    unsafe { libc::syscall(libc::SYS_close_range, number, number, libc::CLOSE_RANGE_UNSHARE) };
+}

@@ -1,0 +1,26 @@
+//! What speaks to Linux: the FUSE connection, the table of mounts and `/proc`. It knows nothing of volumes.
+//!
+//! | module | its one idea |
+//! | --- | --- |
+//! | [`mount`], [`mount_table`], [`mount_lock`] | Making, finding and removing mounts. |
+//! | [`channel`], [`request`], [`readers`] | Taking the kernel's requests to a [`readers::Server`], and sending its replies. |
+//! | [`caller`], [`threads`] | What `/proc` shows of whoever made a request. |
+//! | [`notifier`], [`own_calls`] | Acting on the kernel: by notifications, and by system calls on our own mount. |
+//! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
+//! | [`sentinel`] | A process that drops the kernel's pages once the daemon has been stopped or killed. |
+
+pub mod caller;
+pub mod channel;
+pub mod dentry;
+pub mod device;
+mod intake;
+pub mod mount;
+pub mod mount_lock;
+pub mod mount_table;
+pub mod notifier;
+pub mod own_calls;
+pub mod readers;
+pub mod request;
+pub mod sentinel;
+pub mod sharded;
+pub mod threads;

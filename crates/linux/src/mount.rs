@@ -1,0 +1,87 @@
+//! Attaching a FUSE connection to a directory, and taking it away again.
+
+mod connection;
+mod place;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use self::connection::MountOptions;
+pub use self::place::Place;
+use crate::mount_lock::MountLock;
+use crate::mount_table::{MountEntry, Unmount};
+use crate::notifier::Notifier;
+use crate::sentinel::Sentinel;
+
+/// A mount's place in the tree, which it leaves when this is dropped.
+pub struct Attachment {
+    /// How the kernel lists the mount.
+    pub entry: MountEntry,
+    id: Option<Vec<u8>>,
+    /// The way to its kernel's caches.
+    pub notifier: Arc<Notifier>,
+    /// Taken when it is about to leave.
+    lock: Option<MountLock>,
+}
+
+impl Attachment {
+    /// Mounts on `directory`, whose [`MountLock`] the caller holds. It also returns the connection.
+    pub fn new(directory: &Path, options: &MountOptions) -> io::Result<(Self, File)> {
+        let device = connection::open(directory, options)?;
+        let entry = MountEntry::at(directory)?
+            .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
+        let notifier =
+            Notifier::new(device.as_fd()).inspect_err(|_| _ = entry.unmount(Unmount::Detach))?;
+        let attachment = Self { id: entry.id(), entry, notifier: Arc::new(notifier), lock: None };
+        connection::negotiate(&device)?;
+        Ok((attachment, device))
+    }
+
+    /// Starts the mount's sentinel. Call this on the main thread, before any request is read.
+    pub fn post_sentinel(&self, options: &MountOptions) -> io::Result<Sentinel> {
+        let sentinel = Sentinel::new(!options.is_snapshot)?;
+        if let Err(error) = sentinel.post(&self.entry, self.notifier.device()) {
+            tracing::warn!(
+                %error,
+                "there is no sentinel, so if this daemon is paused or killed, mappings may show old bytes \
+                 and its mount may need `tarn umount`"
+            );
+        }
+        Ok(sentinel)
+    }
+
+    /// Where it is.
+    pub fn place(&self) -> Place {
+        Place { entry: self.entry.clone(), notifier: self.notifier.clone() }
+    }
+
+    /// Takes the lock of the directory on which the mount is now.
+    pub fn lock(&mut self) {
+        if self.lock.is_none() && self.notifier.is_connected() {
+            if let Some(entry) = self.id.as_ref().and_then(|id| self.entry.followed(id)) {
+                self.entry = entry;
+            }
+            self.lock = Some(MountLock::take_if_prompt(&self.entry.directory));
+        }
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.lock();
+        // Our mount may have been detached already, and another may be in its place. Once our
+        // connection has ended, that other mount can even have our device number.
+        let detached = match MountEntry::at(&self.entry.directory) {
+            Ok(Some(uppermost)) if uppermost == self.entry && self.notifier.is_connected() => {
+                self.entry.unmount(Unmount::Detach)
+            }
+            outcome => outcome.map(drop),
+        };
+        if let Err(error) = detached {
+            tracing::error!(%error, "cannot unmount");
+        }
+    }
+}

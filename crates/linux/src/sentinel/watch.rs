@@ -1,0 +1,113 @@
+//! The sentinel's process. Its standard input is the connection, and its standard output the abort file, if there is one.
+
+use std::fs::File;
+use std::mem::offset_of;
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::time::Duration;
+use std::{env, io, mem, process, ptr, thread};
+
+use libc::{SIGCONT, SIGHUP, SIGINT, SIGTERM, c_int};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+
+use super::refusal::refuse_requests_during;
+use super::sweep::{HoldUps, Sweep};
+use super::{NAME, list};
+
+const END_LOOK_INTERVAL: Duration = Duration::from_millis(5);
+const END_LOOKS: u32 = 1000;
+
+/// Returns at once, unless a daemon has started this process as its sentinel. A program that mounts
+/// must call this first. Once that daemon has gone, `execute` is given its [will](super::Sentinel::will).
+pub fn serve_if_sentinel(execute: fn(File)) {
+    if env::args_os().next().is_none_or(|name| name != NAME) {
+        return;
+    }
+    let mut numbers = env::args().skip(1).map_while(|number| number.parse().ok());
+    let daemon = numbers.next().and_then(Pid::from_raw);
+    // SAFETY: the daemon has passed these descriptors on for us alone.
+    let mut files = numbers.map(|number| unsafe { File::from_raw_fd(number) });
+    let (Some(daemon), Some(timer), Some(will), list) =
+        (daemon, files.next(), files.next(), files.next())
+    else {
+        process::exit(2)
+    };
+    // Whoever kills every `tarn` by name means the daemons.
+    let _ = rustix::thread::set_name(c"sentinel");
+    let sweep = |hold_ups| {
+        let nodes = list.as_ref().and_then(|list| list::read(list).ok());
+        Sweep::begin(nodes.unwrap_or_default(), hold_ups)
+    };
+    if watch(daemon, &timer, || drop(sweep(HoldUps::GoRound))).is_err() {
+        process::exit(1);
+    }
+    // The kernel takes no notification after the abort. But that frees the pages for those that have begun.
+    let last = sweep(HoldUps::Wait);
+    let _ = rustix::io::write(io::stdout(), b"1");
+    refuse_requests_during(&last);
+    last.finish();
+    // The signal says only that one of its threads has ended.
+    for _ in 0..END_LOOKS {
+        if getppid() != Some(daemon) {
+            execute(will);
+            break;
+        }
+        thread::sleep(END_LOOK_INTERVAL);
+    }
+    process::exit(0);
+}
+
+/// Has the end of the parent's thread send SIGCONT, and blocks that and the signals that ask for an orderly end.
+/// No other signal would wake a sentinel that has been stopped, and that keeps the connection open.
+pub(super) fn listen_for_death() -> io::Result<()> {
+    let blocked = set_of(&[SIGHUP, SIGINT, SIGTERM, SIGCONT]);
+    // SAFETY: it reads one whole set.
+    unsafe { libc::sigprocmask(libc::SIG_BLOCK, &blocked, ptr::null_mut()) };
+    Ok(set_parent_process_death_signal(Some(Signal::CONT))?)
+}
+
+/// Calls `on_alarm` whenever `timer` goes off, until `daemon` dies.
+fn watch(daemon: Pid, timer: &File, on_alarm: impl Fn()) -> io::Result<()> {
+    // The kernel forgets the request when it runs a program that has capabilities of its own.
+    listen_for_death()?;
+    // SAFETY: it reads one whole set, and the descriptor that it returns is new.
+    let death = match unsafe { libc::signalfd(-1, &set_of(&[SIGCONT]), libc::SFD_NONBLOCK) } {
+        -1 => return Err(io::Error::last_os_error()),
+        // SAFETY: see above.
+        number => unsafe { OwnedFd::from_raw_fd(number) },
+    };
+    while getppid() == Some(daemon) {
+        let mut events = [PollFd::new(&death, PollFlags::IN), PollFd::new(timer, PollFlags::IN)];
+        retry_on_intr(|| poll(&mut events, None))?;
+        if !events[0].revents().is_empty() && take_signal(&death)? == Some(daemon) {
+            break;
+        }
+        // There is nothing to read if the daemon has just put the timer off.
+        if rustix::io::read(timer, &mut [0; 8]).is_ok() {
+            on_alarm();
+        }
+    }
+    Ok(())
+}
+
+/// Takes a signal that is waiting, and returns its sender.
+fn take_signal(signals: &OwnedFd) -> io::Result<Option<Pid>> {
+    let mut info = [0; size_of::<libc::signalfd_siginfo>()];
+    match rustix::io::read(signals, &mut info) {
+        // Being stopped again has discarded it.
+        Err(Errno::AGAIN) => return Ok(None),
+        outcome => outcome?,
+    };
+    let sender = info[offset_of!(libc::signalfd_siginfo, ssi_pid)..].first_chunk();
+    Ok(sender.and_then(|bytes| Pid::from_raw(i32::from_ne_bytes(*bytes))))
+}
+
+fn set_of(signals: &[c_int]) -> libc::sigset_t {
+    // SAFETY: all zeros are the empty set, and adding to it writes nothing else.
+    unsafe {
+        let mut set = mem::zeroed();
+        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut set, *signal));
+        set
+    }
+}

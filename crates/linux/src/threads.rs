@@ -1,0 +1,572 @@
+//! What `/proc` shows of the threads that make requests.
+
+mod buffers;
+mod looks;
+mod shares;
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::os::fd::RawFd;
+use std::os::unix::fs::DirEntryExt;
+use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::Duration;
+use std::{fs, iter, process};
+
+use rustix::io::Errno;
+use rustix::param::clock_ticks_per_second;
+use rustix::process::{Pid, test_kill_process};
+use rustix::thread::{CapabilitySets, capabilities};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::sleep;
+
+pub use self::buffers::{Buffers, Mapping, Reading};
+pub use self::shares::Shares;
+use crate::mount_table::MountEntry;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+const KILL_LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// A caller goes to sleep within microseconds of sending its request, unless it loses its processor.
+const QUICK_LOOKS: usize = 8;
+
+/// Enough for the numbers at the start of a line of `maps`, or at the start of an `fdinfo`.
+const LINE_BYTES_MAX: u64 = 256;
+
+/// How many a user may have, unless the kernel is told otherwise.
+const INOTIFY_INSTANCES_MAX: usize = 128;
+
+/// A `/proc` that was mounted for another pid namespace would show other threads under our ids.
+static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    field(&status, "NSpid:").is_some_and(|ids| ids == process::id().to_string())
+});
+
+/// A calling thread, by the id that comes with its requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Thread(pub u32);
+
+#[derive(Clone, Copy)]
+/// A process, and its user.
+pub struct Process {
+    /// Its first thread.
+    pub leader: Thread,
+    /// Whom it counts against: its real user id, unless it has a [`Thread::namespace_owner`].
+    pub user: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+/// A system call that a thread is in.
+pub struct SystemCall {
+    /// Which call it is.
+    pub number: libc::c_long,
+    /// The registers, whether or not the call uses them all.
+    pub arguments: [u64; 6],
+    /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
+    pub is_made: bool,
+}
+
+impl Thread {
+    /// The calling thread.
+    pub fn current() -> Self {
+        Self(rustix::thread::gettid().as_raw_pid() as u32)
+    }
+
+    /// The first thread of every process.
+    pub fn leaders() -> Vec<Self> {
+        Self::births().map(|(leader, _)| leader).collect()
+    }
+
+    /// The same, each with a number that tells it from an earlier process that had its id.
+    pub fn births() -> impl Iterator<Item = (Self, u64)> {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        entries.filter_map(|it| Some((Self(it.file_name().to_str()?.parse().ok()?), it.ino())))
+    }
+
+    /// Whether it could be any thread. All callers outside our pid namespace have the id 0, and may only read.
+    pub fn is_unseen(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Whether the methods below can tell anything.
+    pub fn is_visible(self) -> bool {
+        !self.is_unseen() && *IS_PROC_OURS
+    }
+
+    /// Whether it is known to have ended.
+    pub fn is_gone(self) -> bool {
+        Pid::from_raw(self.0 as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+    }
+
+    /// Whether it will end as soon as the kernel lets go of it. Any fatal signal shows as a pending `SIGKILL`.
+    pub fn is_being_killed(self) -> bool {
+        let pending = || u64::from_str_radix(field(&self.read("status")?, "SigPnd:")?, 16).ok();
+        pending().is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0)
+    }
+
+    /// How many kB of code it has mapped, unless it has given up its memory or cannot be seen.
+    fn code_size(self) -> Option<u64> {
+        let status = self.read("status")?;
+        let size = |name| field(&status, name)?.strip_suffix(" kB")?.parse::<u64>().ok();
+        Some(size("VmExe:")?.saturating_add(size("VmLib:")?))
+    }
+
+    /// Whether its `exec` has discarded one program, and has yet to load the next. Up to Linux 6.18 at least, it closes
+    /// its files then, under a lock that a look at its `stat` or its call would wait for. This look takes no such lock.
+    pub fn is_between_programs(self) -> bool {
+        self.code_size() == Some(0)
+    }
+
+    /// Whether it is seen to be in `close`, which returns the outcome of the FLUSH that it waits for. The kernel
+    /// discards that in an exit, `exec`, `dup2` and `close_range`.
+    pub async fn will_hear_of_flush(self) -> bool {
+        // This must come first, since a look at its call would block in `exec`.
+        self.code_size().is_some_and(|size| size > 0)
+            && !self.is_being_killed()
+            && self.waiting_call().await.is_some_and(|call| call.number == libc::SYS_close)
+    }
+
+    /// Returns if it is seen to be killed. The kernel's INTERRUPT is no sign of that, since it comes for any signal.
+    pub async fn killed(self) {
+        loop {
+            sleep(KILL_LOOK_INTERVAL).await;
+            if self.is_being_killed() || self.is_gone() {
+                return;
+            }
+        }
+    }
+
+    /// Whether it has surely dealt with an answer that was sent before this look. On the way it may
+    /// wait for memory, but never sleeps lightly. Of one that keeps running, nothing can be told.
+    pub fn has_run(self) -> bool {
+        let has_blocked = self.is_blocked();
+        match self.state() {
+            Some('R' | 'D') => false,
+            Some('S') => has_blocked,
+            Some(_) => true,
+            None => self.is_gone(),
+        }
+    }
+
+    /// Whether it is asleep in the kernel, lightly or deeply. Its state would not tell: a thread passes through
+    /// that of a light sleep as it wakes, but has no channel to wait on then.
+    pub fn is_blocked(self) -> bool {
+        self.read("wchan").is_some_and(|channel| channel != "0")
+    }
+
+    /// How much processor time the thread has had, or `None` if it is not runnable.
+    pub fn time_if_runnable(self) -> Option<Duration> {
+        self.state().filter(|state| *state == 'R')?;
+        self.read("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    }
+
+    /// The processor on which it last ran.
+    pub fn processor(self) -> Option<usize> {
+        // The processor is the 39th field. The second is the thread's name, in brackets, which may
+        // hold spaces and brackets of its own.
+        self.read("stat")?.rsplit_once(')')?.1.split_whitespace().nth(36)?.parse().ok()
+    }
+
+    /// How long ago it was started. This blocks while its process is in `exec`.
+    pub fn age(self) -> Option<Duration> {
+        let stat = self.read("stat")?;
+        let ticks: u64 = stat.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok()?;
+        let started = Duration::from_millis(ticks * 1000 / clock_ticks_per_second());
+        Some(Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?.saturating_sub(started))
+    }
+
+    /// Whether it is one of the kernel's own threads, or works for a process's io_uring.
+    pub fn is_kernel_worker(self) -> Option<bool> {
+        let stat = self.read("stat")?;
+        let flags: u32 = stat.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse().ok()?;
+        Some(flags & (libc::PF_IO_WORKER | libc::PF_KTHREAD) as u32 != 0)
+    }
+
+    /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.
+    fn state(self) -> Option<char> {
+        field(&self.read("status")?, "State:")?.chars().next()
+    }
+
+    /// The system call that the thread is in. Call this only while the thread waits for our reply:
+    /// its process then cannot be in `exec`, so the read never blocks.
+    pub async fn waiting_call(self) -> Option<SystemCall> {
+        for looks in 0.. {
+            match self.read("syscall")? {
+                // It has sent its request, and not yet gone to sleep.
+                line if line.starts_with("running") && looks < QUICK_LOOKS => {
+                    std::thread::yield_now()
+                }
+                line if line.starts_with("running") => sleep(LOOK_INTERVAL).await,
+                line => return SystemCall::parse(&line),
+            }
+        }
+        None
+    }
+
+    /// How many calls of `write` and its like it has finished, whatever they returned. Only a kernel with
+    /// `CONFIG_TASK_IO_ACCOUNTING` shows that.
+    pub fn finished_writes(self) -> Option<u64> {
+        field(&self.read("io")?, "syscw:")?.parse().ok()
+    }
+
+    /// Whether the GETATTR that it waits for is known to serve only a check of permissions. A `stat` makes
+    /// such checks too, on its way, and only root may see from the thread's stack which is which.
+    pub async fn is_checking_permissions(self) -> bool {
+        self.waiting_call().await.is_some_and(|call| !call.may_show_attributes())
+            || self.read("stack").is_some_and(|stack| stack.contains(" fuse_permission+"))
+    }
+
+    /// Whether its GETATTR is known to come from a check of permissions that follows the walk of its path.
+    /// Only root may read a thread's stack, which shows that.
+    pub fn has_walked_path(self) -> bool {
+        self.read("stack").is_some_and(|stack| {
+            stack.contains(" fuse_permission+") && !stack.contains(" link_path_walk")
+        })
+    }
+
+    /// A link to its working directory, its root and each file that it has open.
+    pub fn open_places(self) -> impl Iterator<Item = PathBuf> {
+        let directories = ["cwd", "root"].into_iter().filter_map(move |name| self.path_of(name));
+        let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        let files = entries.into_iter().flatten().flatten().map(|entry| entry.path());
+        directories.map(PathBuf::from).chain(files)
+    }
+
+    /// The process that it belongs to.
+    pub fn process(self) -> Option<Process> {
+        let status = self.read("status")?;
+        let number = |name| field(&status, name)?.split_whitespace().next()?.parse().ok();
+        let user = self.namespace_owner().or_else(|| number("Uid:"))?;
+        Some(Process { leader: Self(number("Tgid:")?), user })
+    }
+
+    /// The first thread of its process.
+    pub fn leader(self) -> Option<Self> {
+        field(&self.read("status")?, "Tgid:")?.parse().ok().map(Self)
+    }
+
+    /// The parent of its process, if that can be seen.
+    pub fn parent(self) -> Option<Self> {
+        field(&self.read("status")?, "PPid:")?.parse().ok().map(Self).filter(|it| !it.is_unseen())
+    }
+
+    /// The size beyond which its process may not write to a file, if there is one.
+    pub fn file_size_limit(self) -> Option<u64> {
+        field(&self.read("limits")?, "Max file size")?.split(' ').next()?.parse().ok()
+    }
+
+    /// The `fdinfo` of each of its process's inotify instances, which has a line for every watch.
+    pub fn inotify_tables(self) -> impl Iterator<Item = BufReader<File>> {
+        let thread = self.or_survivor();
+        let entries = thread.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        let mut seen = Vec::new();
+        entries.into_iter().flatten().flatten().filter_map(move |entry| {
+            fs::read_link(entry.path()).ok().filter(|it| it.as_os_str() == "anon_inode:inotify")?;
+            let number = entry.file_name().to_str()?.parse().ok()?;
+            if seen.iter().any(|other| thread.are_duplicates(number, *other)) {
+                return None;
+            }
+            if seen.len() < INOTIFY_INSTANCES_MAX {
+                seen.push(number);
+            }
+            File::open(thread.path_of(&format!("fdinfo/{number}"))?).ok().map(BufReader::new)
+        })
+    }
+
+    /// Whether descriptors have been sent to one of its sockets, and not yet received.
+    pub fn is_being_sent_descriptors(self) -> bool {
+        let thread = self.or_survivor();
+        let entries = thread.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        entries.into_iter().flatten().flatten().any(|entry| {
+            let info = || thread.read(&format!("fdinfo/{}", entry.file_name().to_str()?));
+            fs::read_link(entry.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:"))
+                && info().is_some_and(|info| field(&info, "scm_fds:").is_some_and(|it| it != "0"))
+        })
+    }
+
+    /// A first thread that has ended stays listed while its process lives, but has no descriptors.
+    fn or_survivor(self) -> Self {
+        if self.state() != Some('Z') {
+            return self;
+        }
+        let entries = fs::read_dir(format!("/proc/{}/task", self.0)).into_iter().flatten();
+        let ids = entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        ids.map(Self).find(|thread| *thread != self).unwrap_or(self)
+    }
+
+    /// Whether two of its descriptors are known to share one open file.
+    fn are_duplicates(self, one: RawFd, other: RawFd) -> bool {
+        const KCMP_FILE: libc::c_int = 0;
+        let [one, other] = [one, other].map(libc::c_long::from);
+        // SAFETY: it takes only numbers.
+        unsafe { libc::syscall(libc::SYS_kcmp, self.0, self.0, KCMP_FILE, one, other) == 0 }
+    }
+
+    /// A path to wherever it sees `mount`, which may be in another namespace.
+    pub fn mount_points(self, mount: &MountEntry) -> Vec<PathBuf> {
+        let table = self.path_of("mountinfo").and_then(|path| fs::read(path).ok());
+        let Some((root, table)) = self.path_of("root").zip(table) else { return Vec::new() };
+        let below_root = |directory| OsString::from_iter([(&root).into(), directory]).into();
+        mount.directories_in(&table).into_iter().map(below_root).collect()
+    }
+
+    /// Its `mountinfo`, unless that has `bytes_max` or more.
+    pub fn mount_table(self, bytes_max: u64) -> Option<Vec<u8>> {
+        let (file, mut table) = (fs::File::open(self.path_of("mountinfo")?).ok()?, Vec::new());
+        let length = file.take(bytes_max).read_to_end(&mut table).ok()?;
+        ((length as u64) < bytes_max).then_some(table)
+    }
+
+    /// Its capabilities, which count within its own user namespace.
+    pub fn capabilities(self) -> Option<CapabilitySets> {
+        capabilities(Some(Pid::from_raw(self.0 as i32)?)).ok()
+    }
+
+    /// Whether the thread is in the daemon's user namespace, or `None` if that cannot be seen.
+    pub fn shares_user_namespace(self) -> Option<bool> {
+        static OURS: LazyLock<Option<PathBuf>> =
+            LazyLock::new(|| fs::read_link("/proc/self/ns/user").ok());
+        Some(fs::read_link(self.path_of("ns/user")?).ok()? == *OURS.as_ref()?)
+    }
+
+    /// Whether `descriptor` is seen to be closed, or to stand for another file than `ino`.
+    pub fn has_closed(self, descriptor: u32, ino: u64) -> bool {
+        match self.descriptor_info(descriptor) {
+            Some(info) => field(&info, "ino:") != Some(&ino.to_string()),
+            None => self
+                .link_of(descriptor)
+                .and_then(Result::err)
+                .is_some_and(|error| error.kind() == ErrorKind::NotFound),
+        }
+    }
+
+    /// The start of each line of its `maps`. A program can make those as many and as long as it likes.
+    pub fn mappings(self) -> Option<impl Iterator<Item = String>> {
+        let mut maps = BufReader::new(File::open(self.path_of("maps")?).ok()?);
+        Some(iter::from_fn(move || {
+            let mut line = Vec::new();
+            maps.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line).ok()?;
+            if *line.last()? != b'\n' {
+                maps.skip_until(b'\n').ok()?;
+            }
+            Some(String::from_utf8_lossy(&line).into_owned())
+        }))
+    }
+
+    /// The first lines of a descriptor's `fdinfo`. There are none unless it is a file with a path,
+    /// since those of an epoll instance, say, cost as much as its program likes.
+    pub fn descriptor_info(self, descriptor: u32) -> Option<String> {
+        let mut info = String::new();
+        if !self.link_of(descriptor)?.is_ok_and(|link| link.is_relative()) {
+            let file = File::open(self.path_of(&format!("fdinfo/{descriptor}"))?).ok()?;
+            file.take(LINE_BYTES_MAX).read_to_string(&mut info).ok()?;
+        }
+        Some(info)
+    }
+
+    /// The same for all its descriptors, if the daemon may inspect them.
+    pub fn descriptor_infos(self) -> Option<impl Iterator<Item = String>> {
+        let thread = self.or_survivor();
+        // Root may list them even if it may not read them. This link is guarded as they are.
+        fs::read_link(thread.path_of("root")?).ok()?;
+        let entries = fs::read_dir(thread.path_of("fd")?).ok()?.flatten();
+        let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        Some(numbers.filter_map(move |number| thread.descriptor_info(number)))
+    }
+
+    /// Whether its process has a descriptor through which it could write to an inode with the number `ino`.
+    pub fn can_write_to(self, ino: u64) -> Option<bool> {
+        let writes = |info: &str| {
+            let flags = i32::from_str_radix(field(info, "flags:")?, 8).ok()?;
+            Some(
+                field(info, "ino:")?.parse() == Ok(ino)
+                    && flags & libc::O_ACCMODE != libc::O_RDONLY,
+            )
+        };
+        Some(self.descriptor_infos()?.any(|info| writes(&info) == Some(true)))
+    }
+
+    fn link_of(self, descriptor: u32) -> Option<io::Result<PathBuf>> {
+        self.path_of(&format!("fd/{descriptor}")).map(fs::read_link)
+    }
+
+    /// One of its files in `/proc`.
+    pub fn read(self, name: &str) -> Option<String> {
+        // A thread's name may be any bytes.
+        Some(String::from_utf8_lossy(&fs::read(self.path_of(name)?).ok()?).into_owned())
+    }
+
+    /// A number that no later thread with its id has: that of its inode in `/proc`. It also changes if
+    /// the kernel evicts that inode.
+    pub fn incarnation(self) -> Option<u64> {
+        Some(rustix::fs::stat(self.path_of("")?).ok()?.st_ino)
+    }
+
+    fn path_of(self, name: &str) -> Option<String> {
+        self.is_visible().then(|| format!("/proc/{0}/task/{0}/{name}", self.0))
+    }
+}
+
+/// One of the daemon's threads, which it can see even in a `/proc` that numbers them differently.
+pub struct OwnThread(Option<PathBuf>);
+
+impl OwnThread {
+    /// The calling thread.
+    pub fn current() -> Self {
+        Self(fs::canonicalize("/proc/thread-self").ok())
+    }
+
+    /// Whether it is in a deep sleep, as for a lock or a locked page, and not waiting for a reply.
+    /// One that cannot be seen counts as held up, or the wait would never end.
+    pub fn is_held_up(&self) -> bool {
+        let status = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("status")).ok());
+        status.is_none_or(|it| field(&it, "State:").is_some_and(|state| state.starts_with('D')))
+    }
+
+    /// The same, unless it is seen to be outside the system call `number`, as for a page fault on its way there.
+    pub fn is_held_up_in(&self, number: libc::c_long) -> bool {
+        let line = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("syscall")).ok());
+        line.is_none_or(|line| SystemCall::parse(&line).is_some_and(|call| call.number == number))
+            && self.is_held_up()
+    }
+}
+
+impl SystemCall {
+    /// Whether it makes, moves or removes a name, and is one that the kernel restarts after ESTALE.
+    pub fn changes_names(&self) -> bool {
+        use libc::*;
+        let creates = |flags: usize| self.arguments[flags] & O_CREAT as u64 != 0;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_openat => creates(2),
+            SYS_openat2 | SYS_mkdirat | SYS_mknodat | SYS_symlinkat | SYS_linkat | SYS_unlinkat
+            | SYS_renameat2 => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_open => creates(1),
+            #[cfg(target_arch = "x86_64")]
+            SYS_creat | SYS_mkdir | SYS_mknod | SYS_symlink | SYS_link | SYS_unlink | SYS_rmdir
+            | SYS_rename | SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    fn may_show_attributes(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_statx | SYS_newfstatat | SYS_fstat => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_stat | SYS_lstat => true,
+            _ => self.is_queued_io(),
+        }
+    }
+
+    /// Whether it is a `rename` or its like.
+    pub fn renames(&self) -> bool {
+        match self.number {
+            libc::SYS_renameat2 => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it checks an inode's permissions while it has that inode's lock.
+    pub fn checks_under_lock(&self) -> bool {
+        use libc::*;
+        let xattr_calls = [
+            SYS_setxattr,
+            SYS_lsetxattr,
+            SYS_fsetxattr,
+            SYS_removexattr,
+            SYS_lremovexattr,
+            SYS_fremovexattr,
+        ];
+        xattr_calls.contains(&self.number) || self.number == SYS_utimensat
+    }
+
+    /// Whether it only asks about a path, and leaves its caller with no hold on where that leads.
+    pub fn only_looks(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_readlinkat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_faccessat
+            | SYS_faccessat2 | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => {
+                self.is_made
+            }
+            #[cfg(target_arch = "x86_64")]
+            SYS_readlink | SYS_stat | SYS_lstat | SYS_access => self.is_made,
+            _ => false,
+        }
+    }
+
+    /// Whether it opens a file, and is numbered as the daemon's own calls are.
+    pub fn opens_file(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_openat | SYS_openat2 | SYS_open_by_handle_at => self.is_made,
+            #[cfg(target_arch = "x86_64")]
+            SYS_open | SYS_creat => self.is_made,
+            _ => false,
+        }
+    }
+
+    /// Whether it hands pages on, a file's or its buffer's, and so reports a failure to read them as its own.
+    pub fn sends_pages(&self) -> bool {
+        use libc::*;
+        let splices = [SYS_sendfile, SYS_splice, SYS_copy_file_range];
+        let writes = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2];
+        [&splices[..], &writes, &[SYS_sendto, SYS_sendmsg]].concat().contains(&self.number)
+    }
+
+    /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.
+    pub fn is_queued_io(&self) -> bool {
+        !self.is_made || [libc::SYS_io_uring_enter, libc::SYS_io_submit].contains(&self.number)
+    }
+
+    /// Reads a thread's `syscall` file.
+    pub fn parse(line: &str) -> Option<Self> {
+        let mut fields = line.split_whitespace();
+        let (number, mut arguments) = (fields.next()?.parse().ok()?, [0; 6]);
+        for argument in &mut arguments {
+            *argument = u64::from_str_radix(fields.next()?.trim_start_matches("0x"), 16).ok()?;
+        }
+        // The stack pointer and the program counter follow, and a worker has neither.
+        Some(Self { number, arguments, is_made: fields.nth(1)? != "0x0" })
+    }
+}
+
+/// The value on the line of a thread's `status` that begins with `name`.
+pub fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+    status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn no_amount_of_running_is_proof_but_a_sleep_is() {
+        let (may_sleep, (tell, told), (_wake, woken)) =
+            (&AtomicBool::new(false), mpsc::channel(), mpsc::channel::<()>());
+        thread::scope(move |scope| {
+            scope.spawn(move || {
+                tell.send(Thread::current()).unwrap();
+                while !may_sleep.load(Ordering::Relaxed) {}
+                let _ = woken.recv();
+            });
+            let (caller, _wake, mut has_run) = (told.recv().unwrap(), _wake, false);
+            while caller.time_if_runnable() < Some(Duration::from_millis(50)) {
+                has_run |= caller.has_run();
+            }
+            may_sleep.store(true, Ordering::Relaxed);
+            assert!(!has_run);
+            while !caller.has_run() {}
+        });
+    }
+}

@@ -1,0 +1,201 @@
+//! Where in a thread's memory the bytes of its `read` or `write` are, and which files are mapped there.
+//!
+//! Everything here can block for as long as another thread of that process is in `mmap` or `munmap`,
+//! which may be waiting for this daemon. Call it only within [`Thread::look_apart`].
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use zerocopy::IntoBytes;
+
+use super::{LOOK_INTERVAL, SystemCall, Thread, field};
+
+/// How often to look at a thread that has sent its request, and not yet gone to sleep.
+const LOOKS_MAX: usize = 2_000;
+
+/// The bit of an entry in `pagemap` that says that its page is in memory.
+const PAGE_IS_PRESENT: u64 = 1 << 63;
+
+/// How a call describes its buffers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Buffers {
+    /// A single buffer.
+    One {
+        /// Where it starts.
+        address: u64,
+        /// In bytes.
+        length: u64,
+    },
+    /// An array of `struct iovec`.
+    Vector {
+        /// Where the array starts.
+        address: u64,
+        /// How many entries it has.
+        count: u64,
+    },
+    /// The same in a 32-bit program.
+    NarrowVector {
+        /// Where the array starts.
+        address: u64,
+        /// How many entries it has.
+        count: u64,
+    },
+}
+
+impl Buffers {
+    /// How many there are, up to the most that the kernel accepts.
+    pub fn count(self) -> usize {
+        match self {
+            Self::One { .. } => 1,
+            Self::Vector { count, .. } | Self::NarrowVector { count, .. } => {
+                count.min(libc::UIO_MAXIOV as u64) as usize
+            }
+        }
+    }
+}
+
+impl SystemCall {
+    /// Its buffers, if it is a `read` or its like.
+    pub fn read_buffers(&self) -> Option<Buffers> {
+        let [_, address, count, ..] = self.arguments;
+        match self.number {
+            _ if !self.is_made => None,
+            libc::SYS_read | libc::SYS_pread64 => Some(Buffers::One { address, length: count }),
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+                Some(Buffers::Vector { address, count })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A shared mapping of a file.
+pub struct Mapping {
+    /// Where it is in memory.
+    pub addresses: Range<u64>,
+    /// Whether the program may store to it.
+    pub is_writable: bool,
+    /// The file's inode number.
+    pub ino: u64,
+    /// Where it starts in the file.
+    pub offset: u64,
+}
+
+/// A call that reads from a file.
+pub struct Reading {
+    /// Where it starts in the file.
+    pub offset: u64,
+    /// The addresses that it fills.
+    pub buffers: Vec<Range<u64>>,
+}
+
+impl Thread {
+    /// Its shared mappings of files on `device`, which is written as in the mount table.
+    pub fn shared_mappings(self, device: &str) -> Option<Vec<Mapping>> {
+        let hex = |number: &str| u64::from_str_radix(number, 16).ok();
+        let mappings = self.mappings()?.filter_map(|line| {
+            let mut fields = line.split_whitespace();
+            let (start, end) = fields.next()?.split_once('-')?;
+            let access = fields.next().filter(|access| access.ends_with('s'))?;
+            let (offset, (major, minor)) = (hex(fields.next()?)?, fields.next()?.split_once(':')?);
+            (format!("{}:{}", hex(major)?, hex(minor)?) == device).then_some(Mapping {
+                addresses: hex(start)?..hex(end)?,
+                is_writable: access.contains('w'),
+                ino: fields.next()?.parse().ok()?,
+                offset,
+            })
+        });
+        Some(mappings.collect())
+    }
+
+    /// The call that it is waiting in, if that is a `read` of `ino` or its like.
+    pub fn reading(self, ino: u64) -> Option<Reading> {
+        let mut lines = (0..LOOKS_MAX).map_while(|_| self.read("syscall"));
+        let line = lines.find(|line| {
+            let is_running = line.starts_with("running");
+            is_running.then(|| std::thread::sleep(LOOK_INTERVAL));
+            !is_running
+        })?;
+        let call = SystemCall::parse(&line)?;
+        let buffers = self.addresses(call.read_buffers()?)?;
+        let SystemCall { number, arguments: [descriptor, _, _, offset, ..], .. } = call;
+        // A filesystem that is stacked on this one reads in its caller's name, but into buffers of its own.
+        let info = self.descriptor_info(descriptor as u32)?;
+        field(&info, "ino:")?.parse::<u64>().ok().filter(|read| *read == ino)?;
+        // A descriptor's position moves only when the call ends.
+        let offset = match [libc::SYS_read, libc::SYS_readv].contains(&number) || offset == u64::MAX
+        {
+            true => field(&info, "pos:")?.parse().ok()?,
+            false => offset,
+        };
+        Some(Reading { offset, buffers })
+    }
+
+    /// The addresses of each of `buffers`.
+    pub fn addresses(self, buffers: Buffers) -> Option<Vec<Range<u64>>> {
+        Some(match buffers {
+            Buffers::One { address, length } => Vec::from_iter([stretch(address, length)]),
+            Buffers::Vector { address, .. } => {
+                let words = self.read_words(address, 2 * buffers.count())?;
+                let pairs = words.as_chunks().0.iter();
+                pairs.map(|&[address, length]| stretch(address, length)).collect()
+            }
+            Buffers::NarrowVector { address, .. } => {
+                let words = self.read_words(address, buffers.count())?.into_iter();
+                let pairs = words.map(|word| -> [u32; 2] { zerocopy::transmute!(word) });
+                pairs.map(|[address, length]| stretch(address.into(), length.into())).collect()
+            }
+        })
+    }
+
+    /// The addresses of `bytes`, which are counted from the start of `buffers`.
+    pub fn addresses_of(self, buffers: Buffers, bytes: Range<u64>) -> Option<Vec<Range<u64>>> {
+        let (mut skipped, mut wanted) = (bytes.start, bytes.end - bytes.start);
+        let mut parts = Vec::new();
+        for buffer in self.addresses(buffers)? {
+            let start = buffer.start.saturating_add(skipped).min(buffer.end);
+            let length = wanted.min(buffer.end - start);
+            (skipped, wanted) = (skipped - (start - buffer.start), wanted - length);
+            if length > 0 {
+                parts.push(start..start + length);
+            }
+        }
+        (wanted == 0).then_some(parts)
+    }
+
+    /// Whether all of `parts` are seen to be in memory, so that reading them waits for no file.
+    pub fn has_in_memory(self, parts: &[Range<u64>]) -> bool {
+        let Some(Ok(table)) = self.path_of("pagemap").map(File::open) else { return false };
+        let size = rustix::param::page_size() as u64;
+        parts.iter().all(|part| {
+            let pages = part.start / size..part.end.div_ceil(size);
+            let mut entries = vec![0_u64; (pages.end - pages.start) as usize];
+            table
+                .read_exact_at(entries.as_mut_bytes(), pages.start * size_of::<u64>() as u64)
+                .is_ok()
+                && entries.iter().all(|entry| entry & PAGE_IS_PRESENT != 0)
+        })
+    }
+
+    /// The bytes in `parts`, if the program itself could read them all. A read of `mem` in `/proc` would
+    /// succeed even on pages that it may not.
+    pub fn read_memory(self, parts: &[Range<u64>]) -> Option<Vec<u8>> {
+        let vector = |it: &Range<u64>| libc::iovec {
+            iov_base: it.start as _,
+            iov_len: (it.end - it.start) as usize,
+        };
+        let theirs: Vec<_> = parts.iter().map(vector).collect();
+        let mut copy = vec![0_u8; theirs.iter().map(|it| it.iov_len).sum()];
+        let ours = libc::iovec { iov_base: copy.as_mut_ptr().cast(), iov_len: copy.len() };
+        // SAFETY: it writes only to `copy`, and takes the other addresses for the other process's.
+        let copied = unsafe {
+            libc::process_vm_readv(self.0 as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0)
+        };
+        (usize::try_from(copied) == Ok(copy.len())).then_some(copy)
+    }
+}
+
+fn stretch(address: u64, length: u64) -> Range<u64> {
+    address..address.saturating_add(length)
+}
