@@ -56,15 +56,12 @@ impl Handovers {
     /// The token is given up as this returns, if not before.
     async fn hand_over(&self, token: Token) {
         let Some(file) = self.context.open.file(token.ino()) else { return };
-        let (host, began) = (&self.context.host, self.context.host.now());
-        while token.is_held() && host.now() - began < self.time_allowed(&file, token.right(), began)
-        {
-            sleep(POLL).await;
-        }
+        let began = self.context.host.now();
+        self.let_holder_go_on(&file, &token, began).await;
         if token.right() == Right::Privacy || !token.is_held() {
             return;
         }
-        let mut commit = pin!(self.commit_after_outage(&file, &token));
+        let mut commit = pin!(self.commit_after_outage(&file, &token, began));
         tokio::select! {
             biased;
             () = &mut commit => return,
@@ -72,6 +69,14 @@ impl Handovers {
         }
         tracing::warn!("inode {} cannot be committed in time, and has lost its token", file.ino);
         commit.await
+    }
+
+    async fn let_holder_go_on(&self, file: &OpenFile, token: &Token, began: Moment) {
+        let host = &self.context.host;
+        while token.is_held() && host.now() - began < self.time_allowed(file, token.right(), began)
+        {
+            sleep(POLL).await;
+        }
     }
 
     /// How long after its recall, which came at `began`, the holder may keep a token, going by what it is doing now.
@@ -95,19 +100,26 @@ impl Handovers {
     }
 
     /// An outage stops the waiting mount too, so the token is kept through it. The file's own writes go on meanwhile.
-    async fn commit_after_outage(&self, file: &OpenFile, token: &Token) {
+    async fn commit_after_outage(&self, file: &OpenFile, token: &Token, began: Moment) {
         while while_held(token, self.context.mount.outlast_outage()).await.is_some() {
-            let commit = self.commit(file, token).boxed();
+            let commit = self.commit(file, token, began).boxed();
             match self.between_calls.get() {
                 Some(between_calls) => between_calls(file.ino, commit).await,
                 None => commit.await,
             }
+            self.let_holder_go_on(file, token, began).await;
         }
     }
 
-    /// Gives the token up, unless an outage has failed the commit.
-    async fn commit(&self, file: &OpenFile, token: &Token) {
+    /// Gives the token up, unless an outage has failed the commit, or the call that had the turn has begun a rewrite.
+    async fn commit(&self, file: &OpenFile, token: &Token, began: Moment) {
         let _turn = file.turn.lock().await;
+        if token.right() == Right::Change
+            && file.is_being_rewritten()
+            && self.context.host.now() - began < GRACE
+        {
+            return;
+        }
         // Once the token has gone there is no reason to commit, nor to hold up the file's writes.
         let Some(uploaded) = while_held(token, self.commits.upload(file)).await else { return };
         let mut outcome = uploaded.map(drop);

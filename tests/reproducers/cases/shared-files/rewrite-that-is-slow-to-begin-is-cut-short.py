@@ -1,7 +1,5 @@
-"""Two quick rewrites mix, though the second has waited for less than a second, if the first was held up for over 0.1 s as it began.
+"""Two quick rewrites do not mix, though the first is held up for over 0.1 s between getting its token and staging its truncation.
 
-An open with O_TRUNC that has the token, and is still waiting to look at the file, does not yet count as a rewrite. So a recall gives it
-0.1 s and not 1 s, and then commits its truncation. The recall should look again once it has the file's turn (fs/src/handover.rs).
 The promise check met that with no fault. Here a mount that has the file's attributes is paused for a moment, to make it certain.
 """
 import os
