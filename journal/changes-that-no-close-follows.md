@@ -38,7 +38,15 @@ and leaves the commit to the RELEASE. So is a truncation that no write follows, 
 WRITE, SETATTR and FLUSH all carry the name under which their process locks. So a close that ends a lock knows which handles its process has changed, without asking whether it is exiting. An `O_TRUNC`, a hole and a copy carry none,
 and go by the process in `/proc`. Stores name nobody, so all that have been written back are committed, but for those of a rewrite. That replaced the hand-overs of SQLite's log and shared memory and of LMDB's data.
 
-It publishes more than before: a program that closes a lock file in the middle of saving another shows half of that save, as it does on ext4.
+At first that took in every rewrite, and the checker read files empty whose program had another thread closing a lock file (`closing-a-lock-file-publishes-half-a-rewrite`).
+
+| A living process's close hands over | Outcome |
+| --- | --- |
+| Every rewrite | That bug. ab2a60a3 had the checker unlock first, which only hid it, and has been undone. |
+| No rewrite (7c3a7a25) | A program that rewrites its data and closes its lock file gives the next holder the old bytes (`exit-frees-a-lock-before-its-data`). |
+| **One that has bytes, of which the closing thread wrote the last** | Chosen. Both cases hold. |
+
+An exit hands over everything, and shows in `status`, which needs no right to trace. A thread that closes a lock file between two of its own writes still shows half of its save, as it does on ext4.
 
 ## What is left
 

@@ -119,6 +119,12 @@ impl Thread {
         self.code_size() == Some(0)
     }
 
+    /// Whether it is seen to have its table of descriptors, which only its exit lets go of. Unlike the flag in
+    /// `stat`, this can be read while its process is in `exec`.
+    pub(crate) fn is_living(self) -> bool {
+        self.read("status").is_some_and(|status| field(&status, "FDSize:") != Some("0"))
+    }
+
     /// Whether it is seen to be in `close`, which returns the outcome of the FLUSH that it waits for. The kernel
     /// discards that in an exit, `exec`, `dup2` and `close_range`.
     pub(crate) async fn will_hear_of_flush(self) -> bool {

@@ -251,9 +251,7 @@ impl Client {
 fn roles(load: Load, is_writer: bool) -> Vec<Role> {
     let mut steps = vec![Workload::everyday as fn(&mut Workload, &mut Caller); EVERYDAY_THREADS];
     if is_writer {
-        let rewrites = load.varied || load.racing;
-        let locking = if rewrites { Workload::locking_beside_rewrites } else { Workload::locking };
-        steps.extend([Workload::bulk, locking]);
+        steps.extend([Workload::bulk, Workload::locking]);
     }
     if load.varied {
         steps.extend([

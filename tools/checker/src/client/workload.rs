@@ -114,22 +114,10 @@ impl Workload {
 
     /// Only one thread of a process may do this, because fcntl locks belong to the process.
     pub(super) fn locking(&mut self, caller: &mut Caller) {
-        self.count_under_a_lock(caller, Commit::Fsync);
-    }
-
-    /// A close that ends an fcntl lock commits the rewrites of its process's other threads, so this unlocks first.
-    pub(super) fn locking_beside_rewrites(&mut self, caller: &mut Caller) {
-        self.count_under_a_lock(caller, Commit::Close);
-    }
-
-    fn count_under_a_lock(&mut self, caller: &mut Caller, fcntl_commit: Commit) {
         let counter = if self.is_apart { self.node } else { self.skewed(self.nodes.max(2)) };
-        let (lock, commit) = if counter % 2 == 1 {
-            (Lock::Flock, Commit::Fsync)
-        } else {
-            (Lock::Fcntl, fcntl_commit)
-        };
-        let action = Action::Update { slot: 0, size: 64, lock, mapped: false, commit };
+        let lock = if counter % 2 == 1 { Lock::Flock } else { Lock::Fcntl };
+        let action =
+            Action::Update { slot: 0, size: 64, lock, mapped: false, commit: Commit::Fsync };
         caller.call(&format!("locked/counter{counter}"), action);
         self.rest(40 * u64::from(self.nodes));
     }
