@@ -12,10 +12,13 @@ and the second at another address of the right store. Both repeats see that head
 This case wants the first to fail, and `destroy-interrupted-at-every-step` wants the second to succeed, so the two contradict each other. Leaving an object by which to know the store only makes that one the last.
 
 Recording the endpoint in the head, and failing whenever it differs, would satisfy this case alone. It would refuse a correct repeat from any machine that has another address for the store, and send its
-user to `--accept-loss`, all for an object of no bytes that holds nothing and blocks no name. So the other case wins.
+user to `--accept-loss`, all for an object of no bytes that holds nothing and blocks no name. So at first the other case won.
 
-**Test.** `destroy-leaves-the-logs-anchor`, which is expected to fail.
+**Test.** `destroy-leaves-the-logs-anchor`.
 
-**Why it is still a bug.** The proof shows that a repeat cannot be right in both histories, and not that it must claim success in either. With the address of the run that emptied the log in the retired head,
+**Why that was still a bug.** The proof shows that a repeat cannot be right in both histories, and not that it must claim success in either. With the address of the run that emptied the log in the retired head,
 a repeat could tell that it has another address and sees no anchor, and refuse. What stands in the way is a choice: `destroy-interrupted-at-every-step` repeats at another address, because its first run goes through a proxy.
-Where Tarn can tell, it must refuse, so the [verdict](../verdicts.md) of impossible was not accepted. The harm is one empty object, and the fix has not been made.
+Where Tarn can tell, it must refuse, so the [verdict](../verdicts.md) of impossible was not accepted.
+
+**Fix.** The swap that comes before the anchor's deletion records the endpoint at which it was seen. A repeat at another endpoint goes on if it sees the anchor, and otherwise fails.
+`destroy-interrupted-at-every-step` now makes that one repeat at the first run's address, and requires every wrong repeat to leave nothing.

@@ -15,4 +15,4 @@ A run that is interrupted just after it has cleared the mark, and repeated at th
 **Test.** `destroy-repeated-at-the-wrong-endpoint` and `destroy-interrupted-at-every-step`.
 
 **Attacked.** Three runs at once, and a lost reply to each of the first six writes in turn, with and without a fork: all finished, and left the log empty.
-The anchor that can stay has a case, `destroy-leaves-the-logs-anchor`, which is expected to fail.
+The anchor that can stay was [dealt with later](destroy-leaves-the-logs-anchor.md).

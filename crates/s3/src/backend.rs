@@ -194,6 +194,10 @@ fn describe(result: &GetResult) -> Result<(Version, Option<Duration>), RequestEr
 
 #[async_trait]
 impl Backend for S3Backend {
+    fn endpoint(&self) -> Option<&str> {
+        Some(&self.endpoint)
+    }
+
     async fn get_watched(
         &self,
         key: &str,

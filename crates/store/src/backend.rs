@@ -110,6 +110,11 @@ pub type Progress<'a> = &'a (dyn Fn() + Sync);
 /// An object store, one attempt at a time: no retries and no deadlines.
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
+    /// The address that its requests go to, if it has one.
+    fn endpoint(&self) -> Option<&str> {
+        None
+    }
+
     /// Reads an object or part of it. A range that starts past the end gives no bytes.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         self.get_watched(key, range, &|| {}).await

@@ -83,6 +83,10 @@ impl Encrypting {
 
 #[async_trait]
 impl Backend for Encrypting {
+    fn endpoint(&self) -> Option<&str> {
+        self.backend.endpoint()
+    }
+
     async fn get_watched(
         &self,
         key: &str,

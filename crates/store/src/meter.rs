@@ -202,6 +202,10 @@ fn weight(size: u64) -> u32 {
 
 #[async_trait]
 impl Backend for Meter {
+    fn endpoint(&self) -> Option<&str> {
+        self.backend.endpoint()
+    }
+
     async fn get_watched(
         &self,
         key: &str,

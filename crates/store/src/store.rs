@@ -311,6 +311,11 @@ impl Store {
         })
     }
 
+    /// The address at which this process looks for `log`.
+    pub fn log_endpoint(&self, log: &FastLog) -> Result<String, StoreError> {
+        Ok(self.log.connect(&self.main, log)?.meter.endpoint().unwrap_or_default().to_owned())
+    }
+
     /// The volume's own bucket, with no routing: for destroying it.
     #[must_use]
     pub fn main_bucket(&self) -> Self {

@@ -6,7 +6,7 @@
 //!
 //! A retired head names the fast log until that has been deleted, and stays for as long as it does.
 //! A log that has been deleted looks like one at another endpoint, so its anchor goes last, after the
-//! head has recorded that all else has gone.
+//! head has recorded that all else has gone, and has as its testimony the endpoint at which the anchor was seen.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
@@ -65,12 +65,14 @@ async fn discard_log(store: &Store) -> Result<Vec<Listed>, StoreError> {
     while let Some((mut head, stored)) = retired_head(store).await?
         && let Some(log) = head.log.clone()
     {
-        if !head.has_unemptied_log {
+        let endpoint = store.log_endpoint(&log)?.into_bytes();
+        // The heads of formats up to 8 name no endpoint.
+        if !head.has_unemptied_log && (head.testimony == endpoint || head.testimony.is_empty()) {
             deleted.extend(delete_log(store, &log).await?);
-            head.log = None;
+            (head.log, head.testimony) = (None, Vec::new());
         } else if let Some(objects) = empty_log(store, &log).await? {
             deleted.extend(objects);
-            head.has_unemptied_log = false;
+            (head.has_unemptied_log, head.testimony) = (false, endpoint);
         } else if read_head(store).await?.is_some_and(|later| later.bytes == stored.bytes) {
             return Err(StoreError::LogLost(log.url));
         } else {
@@ -88,7 +90,7 @@ async fn discard_log(store: &Store) -> Result<Vec<Listed>, StoreError> {
 pub(crate) async fn give_up_log(store: &Store) -> Result<Option<FastLog>, VolumeError> {
     let (mut head, stored) = retired_head(store).await?.ok_or(VolumeError::Overtaken)?;
     let log = head.log.take();
-    head.has_unemptied_log = false;
+    (head.has_unemptied_log, head.testimony) = (false, Vec::new());
     let found = store.replace(Head::KEY, &stored.version, head.encode()).await?;
     if found == Some(head.encode()) { Ok(log) } else { Err(VolumeError::Overtaken) }
 }

@@ -1,5 +1,6 @@
 """`tarn destroy` of a volume with a fast log loses the right to write at each of its steps in turn. A repeat at the wrong endpoint for the log
-succeeds only if no file's bytes are left there, and one at the right endpoint always finishes. A log that has been lost in between can be given up.
+succeeds only if nothing is left there. One at another address of the right store finishes if anything is left, and one at the same address always does.
+A log that has been lost in between can be given up.
 """
 import itertools
 import os
@@ -14,6 +15,8 @@ TIMEOUT = 240
 def run(rig):
     main = rig.env["AWS_ENDPOINT_URL"] = rig.store("store", "--latency-ms", "2")
     log = rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log", "--latency-ms", "1")
+
+    first_runs = {}
 
     def left(name):
         return [path for path in (rig.home / "log" / f"{name}.d").rglob("*") if path.is_file()]
@@ -31,16 +34,21 @@ def run(rig):
     def destroy(name, **options):
         return rig.tarn("destroy", f"s3://b/{name}", "--yes", **options)
 
+    def repeat(name, **options):
+        return destroy(name, env={} if left(name) else first_runs[name], **options)
+
     def is_interrupted(name, steps):
         writes = itertools.count()
 
         def hook(method, path, headers, forward):
             # The probe for whether the store takes writes changes nothing, so it is no step.
-            is_allowed = method in ("GET", "HEAD") or path.endswith("/probe/permission") or next(writes) < steps
+            is_allowed = method in ("GET", "HEAD") or path.endswith("/probe/permission") or next(writes) < steps or name in first_runs
             return forward() if is_allowed else (403, [], b"<Error><Code>AccessDenied</Code></Error>")
 
         env = rig.proxy(hook) | {"TARN_LOG_ENDPOINT_URL": rig.proxy(hook, log)["AWS_ENDPOINT_URL"]}
-        return destroy(name, env=env).returncode != 0
+        has_failed = destroy(name, env=env).returncode != 0
+        first_runs[name] = env
+        return has_failed
 
     def rounds():
         """Each first run watches its head for a lease, so several run side by side."""
@@ -57,11 +65,11 @@ def run(rig):
                 yield steps
 
     for steps in rounds():
-        done = destroy(f"right-{steps}")
+        done = repeat(f"right-{steps}")
         rig.expect(done.returncode == 0 and not left(f"right-{steps}"), f"after {steps} steps, a repeat does not finish: {done.stderr}")
         if destroy(f"wrong-{steps}", env={"TARN_LOG_ENDPOINT_URL": main}).returncode:
-            destroy(f"wrong-{steps}", check=True)
-        rig.expect(not any(SECRET in path.read_bytes() for path in left(f"wrong-{steps}")), f"after {steps} steps, a file's bytes stay in the log")
+            repeat(f"wrong-{steps}", check=True)
+        rig.expect(not left(f"wrong-{steps}"), f"after {steps} steps, objects stay in the log")
 
     rig.url = "s3://b/lost"
     crash("lost")

@@ -1,8 +1,5 @@
 """`tarn destroy` is interrupted just before it deletes the fast log's anchor, and is run again with the wrong TARN_LOG_ENDPOINT_URL, at which a
-bucket of that name is empty. It succeeds, and the anchor, an empty object, stays in the real log for good. No file's bytes stay.
-
-Cause: the head says only that the anchor may be left. A log whose anchor has been deleted then looks like one at another endpoint.
-Fix: record the address in the head and refuse any other, even one of the same store (see the journal).
+bucket of that name is empty. It must not succeed while the anchor stays in the real log.
 """
 
 
