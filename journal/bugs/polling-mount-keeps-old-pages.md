@@ -23,7 +23,10 @@ The pages are then old for at most 1.6 s. A look that takes over half a second g
 **Tried.** Every look was given the usual term, and a fault waited for a look that left some of it. `stale-pages-after-a-slow-look` then held. But with reads of the head that took 0.7 s, a touch of one
 mapped page waited for up to 8 s, and at 1 s none came within 10 s. A program that hangs on a working store is worse, so that was undone. A longer term only moves the limit, and every resume would wait for it.
 
-**Test.** `polling-mount-keeps-old-pages`, `stale-pages-without-a-steward` and `cut-off-polling-mount-keeps-its-pages`. `stale-pages-beside-a-successor` and `stale-pages-after-a-slow-look` are expected to fail.
+**Third fix.** That trial hung because its looks came one after another, so each term ended before the next began. Every look now gives the usual term, and while looks take over 0.3 s and files are in use,
+the head is also read every 0.2 s, without waiting for the last answer. By arithmetic the term is then unbroken up to 1.2 s a read. Beyond 1.4 s no page is given, since it could be old on arrival.
+
+**Test.** `polling-mount-keeps-old-pages`, `stale-pages-without-a-steward` and `cut-off-polling-mount-keeps-its-pages`. Also `stale-pages-beside-a-successor`, `stale-pages-after-a-slow-look` and `slow-looks-keep-a-mapping-readable`.
 
 **Attacked.** A steward that left 0.2 s after resuming did not cut the wait short. Mounting, listings and the logs that stay open were no slower. While one close waited, so did those of new files, on both mounts, and a read of its file on its own.
 The wait cannot be confined to some volumes, since any may get such a reader without a trace, and whatever that reader maps needs a term. Nor has any of it provably passed: the last look can begin just before the swap lands.

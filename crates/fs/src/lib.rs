@@ -226,8 +226,8 @@ impl Filesystem {
     }
 
     /// Whether the kernel must be given no page yet, though files can be read. That ends within seconds.
-    pub fn withholds_pages(&self) -> bool {
-        self.context.mount.withholds_pages()
+    pub fn withholds_pages(&self, margin: Duration) -> bool {
+        self.context.mount.withholds_pages(margin)
     }
 
     /// Has the read lease renewed for the next few seconds, as an operation does.

@@ -227,6 +227,9 @@ impl Chronicle {
             text if text.contains("so every operation will read") => {
                 self.record(process, Fact::Unattended)
             }
+            text if text.contains("a silent writer has yet to store") => {
+                self.record(process, Fact::Withheld)
+            }
             text if text.starts_with("this mount has lapsed") => self.record(process, Fact::Lapsed),
             text if text.starts_with("this mount writes again") => {
                 self.record(process, Fact::Revived)

@@ -47,8 +47,10 @@ impl Mount {
     }
 
     /// Whether this mount polls, and must give its kernel no page yet, since a new steward would not wait for it.
-    pub fn withholds_pages(&self) -> bool {
-        self.shared.state.read().polling.as_ref().is_some_and(|polling| !polling.gives_pages)
+    /// It takes `margin` to take pages away.
+    pub fn withholds_pages(&self, margin: Duration) -> bool {
+        let is_polling = self.shared.state.read().polling.is_some();
+        is_polling && !self.shared.setup.store.is_head_fixed() && self.read_lease_left() <= margin
     }
 
     /// Has the read lease renewed for the next few seconds, as an operation does.

@@ -86,7 +86,8 @@ impl Shared {
         let lane = state.writer.as_ref().map(|writer| &writer.lane);
         // Their maker has them too, so it takes a second fault to lose those that do not fit.
         let bytes = offers.iter().map(LooseBatch::size).sum::<usize>() + state.kept.bytes();
-        let kept = if bytes <= UNDURABLE_BYTES_MAX { state.kept.in_order() } else { Vec::new() };
+        let brings_kept = self.setup.may_store && bytes <= UNDURABLE_BYTES_MAX;
+        let kept = if brings_kept { state.kept.in_order() } else { Vec::new() };
         let heartbeat = self.liveness.lock().heartbeat(state.now);
         let join = Join {
             writer: state.writer_id().or(reserved),

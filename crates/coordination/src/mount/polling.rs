@@ -6,14 +6,18 @@
 //! that is durable and nothing else, whether the lanes' writers are dead or not. Polling ends as
 //! soon as a look finds a different head.
 //!
+//! A stalled writer may have returned changes that are not durable. If this mount has copies of them, their keys
+//! cannot be read until they are stored, or their writer is known to be dead.
+//!
 //! The kernel serves its pages without asking. So a look gives them the term of a read lease, which
 //! whoever resumes the volume waits out (`steward/unknown_readers.rs`). A prompt successor does not, so a silent
 //! steward's head gives no term until it has stood for long.
 
 use std::sync::Arc;
 
-use futures::FutureExt;
-use tarn_format::{Head, Key, Seat, WriterId};
+use futures::future::join;
+use futures::{FutureExt, StreamExt, stream};
+use tarn_format::{BatchId, Head, Key, Seat, WriterId};
 use tarn_host::{Moment, Task};
 use tarn_upkeep::Tails;
 use tokio::time::{sleep, timeout};
@@ -25,11 +29,16 @@ use super::state::{Look, Polling, State};
 use super::writer::Writer;
 use crate::election::Event;
 use crate::head::{self, Precedence};
-use crate::lease::{Lease, Mode};
+use crate::lease::{Lease, Mode, Surrender, is_leased};
 use crate::message::{Roster, Watermark};
-use crate::timing::{COMPLAINT, EXCHANGE, HICCUP, LOOKOUT, READ_LEASE, RENEWAL, RESPITE};
+use crate::timing::{COMPLAINT, EXCHANGE, LOOKOUT, MOMENT, READ_LEASE, RENEWAL, RESPITE};
 
 impl State {
+    /// As in [`Polling::unstored`].
+    pub(super) fn unstored(&self) -> usize {
+        self.polling.as_ref().map_or(0, |polling| polling.unstored)
+    }
+
     /// The first look that will begin from now on.
     pub(super) fn next_look(&self) -> Look {
         Look(self.last_look.0 + 1)
@@ -70,16 +79,18 @@ pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head, pages_
     }
     shared.disconnect(state);
     shared.handle_roster(state, Roster::default());
-    let mut holdings = Holdings::default();
-    holdings.add(Lease { range: Key::everything(), mode: Mode::Shared });
-    let looking = keep_polling(shared.clone(), head.clone(), state.link_number, pages_from);
+    let looking = join(
+        keep_polling(shared.clone(), head.clone(), state.link_number, pages_from),
+        bridge_terms(shared.clone(), head.clone(), pages_from),
+    );
     state.polling = Some(Polling {
         confirmed_by: Look::default(),
         awaited: state.next_look(),
-        gives_pages: false,
-        holdings,
+        is_slow: false,
+        unstored: 0,
+        holdings: Holdings::default(),
         nobody: Writer::new(WriterId::default(), Seat(0)),
-        _looking: Task::spawn(&shared.setup.host, looking),
+        _looking: Task::spawn(&shared.setup.host, looking.map(drop)),
     });
 }
 
@@ -109,27 +120,63 @@ async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64, pages_f
                 shared.disconnect(state);
                 return shared.tell_election(Event::Tick);
             }
-            (polling.confirmed_by, polling.gives_pages) = (look, began >= pages_from);
+            (polling.confirmed_by, polling.is_slow) = (look, state.now - began >= EXCHANGE);
             let count = tails.batches().count();
             if shown.replace(count) != Some(count) {
                 show(&shared, state, &head, &tails);
             }
+            withhold_unstored(state, &head);
             shared.liveness.lock().note_renewal(state.now);
             if !shared.setup.store.is_head_fixed() && began >= pages_from {
-                shared.liveness.lock().note_look_term(term_end(began, state.now));
+                shared.liveness.lock().note_look_term(began + READ_LEASE);
             }
             shared.progress.notify_waiters();
         });
     }
 }
 
-/// Until when pages may rest on a look that `began` and has `ended`.
-///
-/// On a slow store that is longer than any steward waits. Otherwise each page would go before the next had
-/// come, and a program that needs two at once would never run.
-fn term_end(began: Moment, ended: Moment) -> Moment {
-    let took = ended - began;
-    if took < HICCUP { began + READ_LEASE } else { ended + READ_LEASE + 2 * took }
+/// Keeps the pages' term unbroken on a slow store, by reads of the head that overlap. A term cannot be longer instead,
+/// since no steward would know to wait for it.
+async fn bridge_terms(shared: Arc<Shared>, head: Head, pages_from: Moment) {
+    let Shared { setup, liveness, in_use, progress, .. } = &*shared;
+    let is_needed = |state: &mut State| {
+        state.polling.as_ref().is_some_and(|polling| polling.is_slow)
+            && state.now >= pages_from
+            && !setup.store.is_head_fixed()
+            && in_use.has_open()
+            && liveness.lock().is_in_use(state.now)
+    };
+    let beginnings = stream::repeat(()).then(|()| async {
+        sleep(2 * MOMENT).await;
+        shared.until(|state| is_needed(state).then_some(state.now)).await
+    });
+    let head = &head;
+    let renew = |began| async move {
+        let read = timeout(READ_LEASE, head::read(setup, Precedence::First, COMPLAINT)).await;
+        if matches!(read, Ok(Ok((later, _))) if later.head == *head) {
+            liveness.lock().note_look_term(began + READ_LEASE);
+            progress.notify_waiters();
+        }
+    };
+    beginnings.for_each_concurrent(None, renew).await;
+}
+
+/// Lets operations read every key but those of the kept batches that the view lacks, and that may yet be stored.
+fn withhold_unstored(state: &mut State, head: &Head) {
+    let Some(polling) = &mut state.polling else { return };
+    (polling.holdings, polling.unstored) = Default::default();
+    polling.holdings.add(Lease { range: Key::everything(), mode: Mode::Shared });
+    for batch in state.kept.batches().map(|loose| &loose.batch) {
+        let BatchId { writer, sequence } = batch.id;
+        let may_return = !state.dead.contains(&writer)
+            && head.member(writer).is_some_and(|it| it.end.is_none_or(|end| end.sealed));
+        if may_return && state.view.applied.get(&writer).is_none_or(|last| *last < sequence) {
+            polling.unstored += 1;
+            for (key, _) in batch.changes.iter().filter(|(key, _)| is_leased(key)) {
+                polling.holdings.give_up(&Surrender { range: key.alone(), keep_shared: false });
+            }
+        }
+    }
 }
 
 /// Waits until an operation or a feed needs a look, so that an idle read-only mount makes no
@@ -146,7 +193,7 @@ async fn next_wanted_look(shared: &Shared) -> Look {
         if timeout(interval, shared.until(|state| is_wanted(state).then_some(()))).await.is_ok() {
             let _ = timeout(EXCHANGE, shared.until(|state| is_awaited(state).then_some(()))).await;
             break;
-        } else if shared.in_use.has_open() {
+        } else if shared.in_use.has_open() || (is_in_use && shared.state.read().unstored() > 0) {
             break;
         }
     }

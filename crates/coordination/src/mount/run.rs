@@ -39,6 +39,8 @@ pub(super) enum Lack {
     Quiet,
     /// The attempt needs a call in flight to end, as so many have before.
     Call(u64),
+    /// The attempt, on a mount that polls, needs one of so many batches that are not stored.
+    Unstored(usize),
     Blocks(Box<(Index, Miss)>, Generation),
     Grant {
         request: u64,
@@ -176,6 +178,13 @@ impl Shared {
                     };
                     shared.wait_for_steward(look, has_ended).await?
                 }
+                Lack::Unstored(count) => {
+                    tracing::warn!(
+                        "an operation waits for a change that a silent writer has yet to store; \
+                         if that writer has gone for good, run `tarn gc` or mount this again"
+                    );
+                    shared.wait(|state| (state.unstored() != count).then_some(())).await?
+                }
                 Lack::Room => shared.wait_for_steward(look, State::has_room).await?,
                 Lack::Checkpoint => {
                     shared.wait_for_steward(look, |state| !state.view.is_full()).await?
@@ -296,6 +305,8 @@ impl Shared {
             Err(Lack::Backlog(effects.record.chunk_bytes()))
         } else if effects.awaits_strays {
             Err(Lack::Quiet)
+        } else if effects.lacks_lease && state.unstored() > 0 {
+            Err(Lack::Unstored(state.unstored()))
         } else if effects.lacks_lease {
             Err(state.ask_for(effects.leases, pins))
         } else if effects.awaits_call {

@@ -24,9 +24,13 @@ impl Steward {
 
     /// Passes on a deputy's answer. A former deputy's says nothing of how far the present one has got.
     pub(super) fn handle_kept(&mut self, deputy: WriterId, ticket: u64) {
-        if self.deputy_link.is_some_and(|link| self.peers[deputy].is_on_link(link)) {
+        if self.is_deputy(&self.peers[deputy]) {
             self.tell_host(&ToMount::Kept(ticket));
         }
+    }
+
+    fn is_deputy(&self, peer: &Peer) -> bool {
+        self.copy_links.first().is_some_and(|link| peer.is_on_link(*link))
     }
 
     pub(super) fn forget_published_copies(&mut self) {
@@ -71,30 +75,38 @@ impl Steward {
     pub(super) fn appoint_deputy(&mut self) {
         let Some(host) = self.peers.host.and_then(|host| self.peers.get(host)) else { return };
         let machine = machine_of(&host.record.address);
-        let writers = || self.peers.others().filter(|peer| peer.is_live() && peer.may_store);
-        let fittest = writers().filter(|it| it.standing == Standing::Present).min_by_key(|peer| {
+        // A read-only mount cannot store a copy, but must know of it before it polls (`mount/polling.rs`).
+        let live = || self.peers.others().filter(|peer| peer.is_live());
+        let is_lone = !live().any(|peer| peer.may_store);
+        let present = live().filter(|it| it.standing == Standing::Present);
+        let candidates = present.filter(|peer| peer.may_store || is_lone);
+        let mut chosen = Vec::from_iter(candidates.filter_map(|it| Some((it, it.link.as_ref()?))));
+        chosen.sort_by_cached_key(|(peer, _)| {
             let is_late = peer.is_stuck
                 || peer.is_silent(self.now)
                 || peer.demands.contains_key(&Demand::SignOfLife);
-            let is_deputy = self.deputy_link.is_some_and(|link| peer.is_on_link(link));
-            (is_late, machine_of(&peer.record.address) == machine, !is_deputy)
+            (is_late, machine_of(&peer.record.address) == machine, !self.is_deputy(peer))
         });
-        let link = fittest.and_then(|peer| peer.link.as_ref());
-        let keeper = match fittest.zip(link) {
-            Some((peer, link)) => Keeper::At {
+        if !is_lone {
+            chosen.truncate(1);
+        }
+        let keeper = match chosen.split_first() {
+            Some(((peer, link), readers)) => Keeper::At {
                 writer: peer.record.writer,
                 link: link.outgoing.downgrade(),
-                number: link.number,
+                readers: readers.iter().map(|(_, link)| link.outgoing.downgrade()).collect(),
+                number: self.appointments + 1,
             },
-            None if writers().next().is_some() => Keeper::Missing,
+            None if live().next().is_some() => Keeper::Missing,
             None => Keeper::Needless,
         };
-        let link = link.map(|link| link.number);
+        let links = Vec::from_iter(chosen.iter().map(|(_, link)| link.number));
         let mut deputy = self.deputy.lock();
-        if link != self.deputy_link
+        if links != self.copy_links
             || std::mem::discriminant(&keeper) != std::mem::discriminant(&deputy)
         {
-            (*deputy, self.deputy_link) = (keeper, link);
+            (*deputy, self.copy_links) = (keeper, links);
+            self.appointments += 1;
             drop(deputy);
             self.tell_host(&ToMount::NewKeeper);
         }

@@ -165,8 +165,9 @@ struct Steward {
     ledger: Ledger,
     offers: Offers,
     deputy: Deputy,
-    /// The number of the deputy's link.
-    deputy_link: Option<u64>,
+    /// The numbers of the links that its own mount's copies go to, with the deputy's first.
+    copy_links: Vec<u64>,
+    appointments: u64,
     previews: Previews,
     rounds: Rounds,
     traffic: Traffic,
@@ -211,7 +212,8 @@ impl Steward {
             ledger: Ledger::default(),
             offers: Offers::default(),
             deputy,
-            deputy_link: None,
+            copy_links: Vec::new(),
+            appointments: 0,
             previews: Previews::default(),
             rounds: Rounds::default(),
             traffic: Traffic::new(now, shares_lane),

@@ -115,6 +115,10 @@ impl KernelCache {
         .await
     }
 
+    pub(crate) fn withholds_pages(&self) -> bool {
+        self.filesystem.withholds_pages(REVOCATION_TIME)
+    }
+
     pub(super) fn is_read_lease_ending(&self) -> bool {
         let left = self.filesystem.read_lease_left();
         !left.is_zero() && left <= REVOCATION_TIME

@@ -1,9 +1,6 @@
-"""While the only writer is stalled, a mount with read-only keys answers without a change that has returned. The writer comes back, and does not lapse.
-
-Cause: a lone writer has no keeper, and such a mount can neither be one nor leave word of what it has looked at. After a few seconds it polls the store.
-Possible fix: it could wait for the writer's lease to end, which would hold up all its reads for 30 s after every crash.
-"""
+"""While the only writer is stalled, a mount with read-only keys does not answer without a change that has returned. It waits for that directory alone."""
 import os
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from held_logs import HeldLog, carries_on, sync
 
@@ -13,10 +10,16 @@ def run(rig):
     log = HeldLog(rig)
     writer = rig.mount("writer", env=log.env)
     reader = rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
-    (writer / "old").write_text("")
+    (directory := writer / "directory").mkdir()
+    (directory / "old").write_text("")
+    (writer / "other").write_text("text")
     sync(writer)
     log.hold()
-    os.rename(writer / "old", writer / "new")
-    with log.stall(writer):
-        seen = os.listdir(reader)
-    rig.expect(seen == ["new"] or not carries_on(writer), f"after the rename had returned, the reader saw {seen}, and the writer carries on")
+    os.rename(directory / "old", directory / "new")
+    with ThreadPoolExecutor() as pool, log.stall(writer):
+        listing = pool.submit(os.listdir, reader / "directory")
+        assert (reader / "other").read_text() == "text"
+        wait([listing], 2)
+    seen = listing.result()
+    rig.expect(seen == ["new"], f"after the rename had returned, the reader saw {seen}")
+    rig.expect(carries_on(writer), "the writer has lapsed")

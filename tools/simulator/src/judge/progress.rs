@@ -55,11 +55,20 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 if excuses.cover(event.process, &returned.call) || waiting.iter().any(is_harm) {
                     continue;
                 }
+                // It could only have answered wrongly, until it had a steward again.
+                let mut own = chronicle.history[returned.began.0..position]
+                    .iter()
+                    .filter(|it| it.process == event.process);
+                let began_at = match own.any(|it| matches!(it.fact, Fact::Withheld)) {
+                    true => own.find(|it| matches!(it.fact, Fact::Joined(_))).map(|it| it.at),
+                    false => Some(returned.began.1),
+                };
+                let Some(began_at) = began_at else { continue };
                 let may_queue = matches!(returned.call, Call::Lock(..) | Call::CollectGarbage);
                 let ended_at = returned.ended.map_or(event.at, |(_, at)| at);
                 let calm_since =
                     disturbances.iter().rfind(|at| **at <= ended_at).copied().unwrap_or_default();
-                let stall = ended_at.saturating_sub(returned.began.1.max(calm_since));
+                let stall = ended_at.saturating_sub(began_at.max(calm_since));
                 let why = match (&returned.call, &returned.answer) {
                     (_, Err(Errno(libc::EIO))) => "an unharmed mount failed",
                     (Call::Read(ino, _) | Call::Flush(ino), Err(_))

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use tarn_format::{Ino, Kind};
+use tarn_fs::Errno;
 use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
-use crate::history::{Call, Fact};
+use crate::history::{Answer, Call, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
@@ -19,15 +20,16 @@ use crate::{Fault, Plan, chronicle, workload};
 fn polling_finds_a_segment_that_lands_under_the_same_head() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let writer = mount(world).await;
-        let node = world.add_node(Role::ReadOnlyMount, None);
-        let read_only_mount = world.mount(&node).await.unwrap().unwrap();
         let name = (Ino::ROOT, "file".to_owned());
         chronicle::record(writer.process.id, Fact::Harmed);
         writer.call(Call::Make(name.clone(), Kind::File)).await.unwrap();
         let [headless, laneless] =
             [Outage::Headless, Outage::Laneless].map(|it| (Some(writer.process.id), it));
         *world.bucket.outages.lock() = vec![headless, laneless];
-        world.switch.cut(Cut { process: read_only_mount.process.id, kind: CutKind::Both });
+        world.switch.cut(Cut { process: writer.process.id, kind: CutKind::Both });
+        // It comes too late for a copy, by which it would know to wait.
+        let node = world.add_node(Role::ReadOnlyMount, None);
+        let read_only_mount = world.mount(&node).await.unwrap().unwrap();
         read_only_mount.call(Call::Lookup(name.clone())).await.unwrap_err();
         *world.bucket.outages.lock() = vec![headless];
         sleep(Duration::from_secs(1)).await;
@@ -58,23 +60,51 @@ fn a_volume_closes_only_once_its_read_only_mounts_read_lease_has_run_out() {
     assert_sound(&outcome);
 }
 
-/// It carries a change that the steward's mount has made, and that nobody else could store.
+/// Only one of them can be its deputy.
 #[test]
-fn a_read_only_mount_does_not_wait_for_the_only_writer_whose_lane_is_held_up() {
+fn no_read_only_mount_answers_without_a_change_that_a_paused_lone_writer_has_returned() {
     for seed in 0..8 {
         let outcome = simulate(&Plan::calm(), seed, async |world| {
             let writer = mount(world).await;
+            let ino = make_file(&writer, "file").await;
+            let nodes = [(); 3].map(|()| world.add_node(Role::ReadOnlyMount, None));
+            let readers = join_all(nodes.iter().map(|node| world.mount(node))).await;
+            writer.call(Call::SetMode(ino, 1)).await.unwrap();
+            let stats = join_all(readers.into_iter().map(async |reader| {
+                let stat = reader.unwrap().unwrap().call(Call::Stat(ino)).await;
+                assert!(matches!(stat, Ok(Answer::Stat { mode: 1, .. })), "{stat:?}");
+            }));
+            let node = world.node(writer.process.id).unwrap();
+            join(world.inflict(&node, Fault::Pause, Duration::from_secs(20)), stats).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// It carries a change that the steward's mount has made, and that nobody else could store.
+#[test]
+fn a_read_only_mount_waits_only_for_the_keys_of_the_only_writer_whose_lane_is_held_up() {
+    for seed in 0..8 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let writer = mount(world).await;
+            let other = make_file(&writer, "other").await;
             let ino = make_file(&writer, "file").await;
             let reader = world.add_node(Role::ReadOnlyMount, None);
             let reader = world.mount(&reader).await.unwrap().unwrap();
             let node = world.node(writer.process.id).unwrap();
             let work = async {
                 writer.call(Call::SetMode(ino, 1)).await.unwrap();
-                for _ in 0..20 {
-                    let stat = timeout(Duration::from_secs(15), reader.call(Call::Stat(ino)));
-                    stat.await.expect("it does not wait for the lane").unwrap();
-                    sleep(Duration::from_secs(1)).await;
-                }
+                let others = async {
+                    for _ in 0..20 {
+                        let stat = timeout(Duration::from_secs(15), reader.call(Call::Stat(other)));
+                        stat.await.expect("it does not wait for the lane").unwrap();
+                        sleep(Duration::from_secs(1)).await;
+                    }
+                };
+                let (stat, ()) = join(reader.call(Call::Stat(ino)), others).await;
+                let is_right =
+                    matches!(stat, Ok(Answer::Stat { mode: 1, .. }) | Err(Errno(libc::EIO)));
+                assert!(is_right, "{stat:?}");
             };
             let fault = Fault::StoreCut(Outage::Laneless);
             join(world.inflict(&node, fault, Duration::from_secs(45)), work).await;
