@@ -119,7 +119,7 @@ impl Thread {
 
     /// Whether it is seen to have its table of descriptors, which only its exit lets go of. Unlike the flag in
     /// `stat`, this can be read while its process is in `exec`.
-    pub(crate) fn is_living(self) -> bool {
+    pub fn is_living(self) -> bool {
         self.read("status").is_some_and(|status| field(&status, "FDSize:") != Some("0"))
     }
 
