@@ -74,7 +74,8 @@ pub(crate) enum Command {
 }
 
 impl Command {
-    pub(crate) fn run(self) -> Result<(), Failure> {
+    /// `grammar` describes the whole command line.
+    pub(crate) fn run(self, grammar: fn() -> clap::Command) -> Result<(), Failure> {
         match self {
             Self::Create(args) => create::run(args),
             Self::Fork(args) => fork::run(args),
@@ -96,7 +97,7 @@ impl Command {
             Self::Rekey(args) => rekey::run(args),
             Self::Destroy(args) => destroy::run(args),
             Self::Store(args) => store::run(args),
-            Self::Completions(args) => completions::run(args),
+            Self::Completions(args) => completions::run(args, grammar()),
         }
     }
 

@@ -16,12 +16,13 @@ mod pid_file;
 mod ports;
 mod progress;
 mod runtime;
+mod unmounting;
 mod volume;
 mod will;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use crate::failure::Failure;
 
@@ -52,7 +53,7 @@ fn run() -> Result<(), Failure> {
     }
     let command = Tarn::parse().command;
     logging::start(command.log_level());
-    command.run()
+    command.run(Tarn::command)
 }
 
 fn main() -> ExitCode {

@@ -11,6 +11,7 @@ mod ancestors;
 mod checkpoint;
 mod chunk;
 mod compaction;
+mod error;
 mod leaks;
 mod liveness;
 mod moving;
@@ -25,38 +26,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Damaged, Epoch, Head, Key, Manifest, ObjectId};
+use tarn_chunks::Reader;
+use tarn_format::{Epoch, Head, Manifest, ObjectId};
 use tarn_host::HostRef;
-use tarn_store::{Store, StoreError};
+use tarn_store::Store;
 
 pub use ancestors::{LostAncestor, check_ancestors};
 pub use compaction::Compacted;
+pub use error::UpkeepError;
 pub use leaks::find_leaks;
 pub use output::{Destination, Output};
 pub use pins::{Pins, list_pins};
 pub use survey::Survey;
 pub use tails::{Flaw, Tails};
-
-/// Why a pass was abandoned. What it had uploaded is left for a later compaction.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum UpkeepError {
-    /// Something could not be read.
-    #[error(transparent)]
-    Read(#[from] ReadError),
-    /// Something could not be written or listed.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    /// A name that should have been fresh is in use.
-    #[error("object {0} exists already")]
-    NameTaken(ObjectId),
-    /// What the pass wrote would be refused by its readers. This is a bug in Tarn.
-    #[error("object {0} could not be read back, and was not stored: {1}")]
-    Unreadable(ObjectId, Damaged),
-    /// The index holds a value that is not of its key's type.
-    #[error("the value of {0:?} does not decode")]
-    Value(Key),
-}
 
 /// A new top of the index, and the objects that become garbage once it is committed.
 #[derive(Debug)]

@@ -10,6 +10,7 @@
 //! for a crash or a pause: that is a mount that takes no more steps, for ever or for a while.
 
 mod action;
+mod bounds;
 mod check;
 mod enabled;
 mod environment;
@@ -25,11 +26,12 @@ mod steward;
 mod store;
 mod world;
 
+pub use bounds::Bounds;
 pub use check::{Counterexample, Outcome, check};
 pub use milestone::Milestone;
 pub use promise::Promise;
 pub use rule::Rule;
-pub use scenario::{Bounds, SCENARIOS, Scenario};
+pub use scenario::{SCENARIOS, Scenario};
 
 /// A mount, and equally its writer id, its lane and its address.
 type MountId = usize;

@@ -4,6 +4,7 @@
 //! [`Plan`] says what their programs do and what goes wrong; [`run()`] carries it out, and holds
 //! every answer against the promises.
 
+mod activity;
 mod chronicle;
 mod client;
 mod dice;
@@ -20,10 +21,10 @@ mod tests;
 mod workload;
 mod world;
 
+pub use activity::{Activity, Workload};
 pub use fault::{Fault, Side, Strike, Target};
 pub use machine::network::CutKind;
 pub use machine::process::Hardware;
 pub use machine::store::{Outage, Service};
 pub use plan::{Ending, Plan};
 pub use run::{Outcome, run};
-pub use workload::{Activity, Workload};

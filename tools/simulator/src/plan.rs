@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use tarn_format::Quota;
 
+use crate::activity::{Activity, Workload};
 use crate::dice::Dice;
 use crate::fault::{Fault, Side, Strike, Target};
 use crate::machine::network::CutKind;
 use crate::machine::process::Hardware;
 use crate::machine::store::{Outage, Service};
-use crate::workload::{Activity, Workload};
 
 /// The moments that an ambush waits for.
 const CUES: [&str; 13] = [

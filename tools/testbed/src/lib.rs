@@ -14,7 +14,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
-use std::{array, env, thread};
+use std::{env, thread};
 
 pub use fast_log::FAST_LOG;
 pub use forked::Forked;
@@ -110,30 +110,6 @@ impl Testbed {
         command
     }
 
-    /// Mounts [`VOLUME`] with an empty cache.
-    pub fn mount(&self) -> Mount<'_> {
-        self.mount_with(|command| command)
-    }
-
-    /// Several mounts. On a volume that had none, the first is the steward.
-    pub fn mounts<const N: usize>(&self) -> [Mount<'_>; N] {
-        array::from_fn(|_| self.mount())
-    }
-
-    /// Several mounts, none of which may trace its callers. See [`without_tracing`].
-    pub fn mounts_without_tracing<const N: usize>(&self) -> [Mount<'_>; N] {
-        array::from_fn(|_| self.mount_with(without_tracing))
-    }
-
-    /// Unmounts `mounts`, checks the store with `tarn fsck --data`, and mounts afresh, so that
-    /// whatever is read next can only have come from the store.
-    #[track_caller]
-    pub fn start_cold<'a>(&self, mounts: impl IntoIterator<Item = Mount<'a>>) -> Mount<'_> {
-        mounts.into_iter().for_each(Mount::unmount);
-        self.fsck();
-        self.mount()
-    }
-
     /// Runs `tarn fsck --data`, which must find the volume sound, and returns its report.
     #[track_caller]
     pub fn fsck(&self) -> String {
@@ -144,16 +120,6 @@ impl Testbed {
     #[track_caller]
     pub fn collect_garbage(&self) {
         succeed(self.tarn().args(["gc", VOLUME, "--listen", "127.0.0.1:0"]));
-    }
-
-    /// Like [`Self::mount`], with flags or variables that `adjust` adds to `tarn mount`.
-    pub fn mount_with(&self, adjust: impl FnOnce(&mut Command) -> &mut Command) -> Mount<'_> {
-        Mount::start(self, Placement::default(), adjust)
-    }
-
-    /// Like [`Self::mount`], for another volume, address or cache.
-    pub fn mount_placed(&self, placement: Placement<'_>) -> Mount<'_> {
-        Mount::start(self, placement, |command| command)
     }
 }
 

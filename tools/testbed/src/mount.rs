@@ -9,7 +9,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tempfile::TempDir;
 
-use crate::{Job, Testbed, VOLUME, run_script, succeed};
+use crate::{Job, Testbed, VOLUME, run_script, succeed, without_tracing};
 
 /// A mount of a testbed's volume. Dropping it kills its daemon, as a crash would.
 pub struct Mount<'a> {
@@ -151,4 +151,40 @@ fn first_process_logging_to(log: &Path) -> i32 {
     let names = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.file_name());
     let mut pids = names.filter_map(|name| name.to_str()?.parse().ok());
     pids.find(|pid| fs::read_link(format!("/proc/{pid}/fd/2")).is_ok_and(|it| it == log)).unwrap()
+}
+
+impl Testbed {
+    /// Mounts [`VOLUME`] with an empty cache.
+    pub fn mount(&self) -> Mount<'_> {
+        self.mount_with(|command| command)
+    }
+
+    /// Several mounts. On a volume that had none, the first is the steward.
+    pub fn mounts<const N: usize>(&self) -> [Mount<'_>; N] {
+        std::array::from_fn(|_| self.mount())
+    }
+
+    /// Several mounts, none of which may trace its callers. See [`without_tracing`].
+    pub fn mounts_without_tracing<const N: usize>(&self) -> [Mount<'_>; N] {
+        std::array::from_fn(|_| self.mount_with(without_tracing))
+    }
+
+    /// Unmounts `mounts`, checks the store with `tarn fsck --data`, and mounts afresh, so that
+    /// whatever is read next can only have come from the store.
+    #[track_caller]
+    pub fn start_cold<'a>(&self, mounts: impl IntoIterator<Item = Mount<'a>>) -> Mount<'_> {
+        mounts.into_iter().for_each(Mount::unmount);
+        self.fsck();
+        self.mount()
+    }
+
+    /// Like [`Self::mount`], with flags or variables that `adjust` adds to `tarn mount`.
+    pub fn mount_with(&self, adjust: impl FnOnce(&mut Command) -> &mut Command) -> Mount<'_> {
+        Mount::start(self, Placement::default(), adjust)
+    }
+
+    /// Like [`Self::mount`], for another volume, address or cache.
+    pub fn mount_placed(&self, placement: Placement<'_>) -> Mount<'_> {
+        Mount::start(self, placement, |command| command)
+    }
 }

@@ -1,10 +1,9 @@
 //! `tarn completions`
 
-use clap::CommandFactory;
 use clap_complete::Shell;
 
 use crate::failure::Failure;
-use crate::{Tarn, output};
+use crate::output;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -16,8 +15,8 @@ pub(crate) struct Args {
     shell: Shell,
 }
 
-pub(crate) fn run(Args { shell }: Args) -> Result<(), Failure> {
+pub(crate) fn run(Args { shell }: Args, mut grammar: clap::Command) -> Result<(), Failure> {
     let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Tarn::command(), "tarn", &mut script);
+    clap_complete::generate(shell, &mut grammar, "tarn", &mut script);
     output::print(String::from_utf8_lossy(&script).lines().map(String::from))
 }

@@ -6,7 +6,7 @@ use tarn_fuse::Unmount;
 
 use crate::control::Daemon;
 use crate::failure::Failure;
-use crate::mount_point;
+use crate::{mount_point, unmounting};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -48,7 +48,7 @@ fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
             .hint("To stop the daemon, name the directory that it was started on."));
     }
     let (daemon, to_ask) = (daemon?.watch_for_exit()?, Daemon::connect(&entry)?);
-    mount_point::unmount_when_idle(&entry, lock, mount_point::is_used_anywhere)?;
+    unmounting::unmount_when_idle(&entry, lock, mount_point::is_used_anywhere)?;
     // In another mount namespace, that may have been only a copy or a bind mount.
     to_ask.vacate(&entry.directory)?;
     Ok(Some(daemon))

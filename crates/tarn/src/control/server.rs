@@ -14,8 +14,8 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use super::{AWAIT_EXIT, SAVED, VACATE, socket_folder};
 use crate::failure::Failure;
-use crate::mount_point;
 use crate::observer::Observer;
+use crate::unmounting;
 
 /// Enough for any path, however it is escaped.
 const REQUEST_BYTES_MAX: u64 = 32 << 10;
@@ -105,7 +105,7 @@ async fn answer(
         let unmounted: String = serde_json::from_str(unmounted).ok()?;
         let observer = news.borrow().observer.clone();
         let close_if_idle = move || observer.as_ref().is_none_or(Observer::close_if_idle);
-        let vacate = move || mount_point::vacate(&place, &unmounted, close_if_idle);
+        let vacate = move || unmounting::vacate(&place, &unmounted, close_if_idle);
         let refusal = match Thread::take().await {
             Some(thread) => thread.run(vacate).await,
             None => vacate(),

@@ -1,0 +1,25 @@
+//! Why a pass can fail.
+
+use tarn_chunks::ReadError;
+use tarn_format::{Damaged, Key, ObjectId};
+use tarn_store::StoreError;
+
+/// Why a pass was abandoned. What it had uploaded is left for a later compaction.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum UpkeepError {
+    /// Something could not be read.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// Something could not be written or listed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// A name that should have been fresh is in use.
+    #[error("object {0} exists already")]
+    NameTaken(ObjectId),
+    /// What the pass wrote would be refused by its readers. This is a bug in Tarn.
+    #[error("object {0} could not be read back, and was not stored: {1}")]
+    Unreadable(ObjectId, Damaged),
+    /// The index holds a value that is not of its key's type.
+    #[error("the value of {0:?} does not decode")]
+    Value(Key),
+}
