@@ -72,6 +72,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [And when twenty threads ask at once?](couriers.md) | Other threads used to send the replies, until followers replaced them. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
 | [How does the kernel follow a directory that another mount moves?](a-node-for-each-place.md) | It does not: the directory gets a new node. |
+| [What becomes of a node that cannot follow?](ends-of-moved-directories.md) | It keeps its true name, and its watches are told by the replay. |
 | [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. |
 | [Can `syncfs` be made to save?](syncfs.md) | By posing as a disk, which does more harm. Newer kernels pass it on. |
 | [When is a log that stays open committed?](open-logs.md) | A second after an append, between two calls. |

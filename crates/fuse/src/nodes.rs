@@ -126,6 +126,8 @@ struct Node {
     last_writer: Option<Thread>,
     /// When one directory last took the name of another in this directory.
     replaced_in_at: Option<Instant>,
+    /// When a program last used another node of this directory.
+    bypassed_at: Option<Instant>,
     /// Only a directory has one, while the kernel may have cached names in it.
     family: Option<Box<Family>>,
 }

@@ -26,7 +26,7 @@ use tokio::time::timeout;
 
 use self::attempt::attempt;
 pub(crate) use self::directory_lock::{Guard, GuardPermit};
-pub(crate) use self::target::{NAME_BYTES, Target, node_of, step};
+pub(crate) use self::target::{NAME_BYTES, Target, node_of, open_by_number, step};
 use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::device::{self, Errand};

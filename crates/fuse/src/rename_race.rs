@@ -51,6 +51,14 @@ pub(crate) enum Verdict {
     Disguise(NodeId),
 }
 
+/// What the lookups just before a GETATTR suggest of its call. A change checks a directory after it has looked its names up.
+pub(crate) enum Prelude {
+    /// A rename of a file in the checked directory to this name, which no file has.
+    FileRename(Dentry),
+    /// Any other change of a name, or else the next call after a lookup that failed.
+    Change,
+}
+
 pub(crate) struct Sightings {
     decoys: AtomicU64,
     trails: Trails,
@@ -85,13 +93,13 @@ impl Sightings {
     }
 
     /// Notes a GETATTR, which shows that its thread is not between the two lookups of a rename.
-    pub(crate) fn note_stat(&self, thread: Thread) {
-        self.trails.interrupt(thread);
+    pub(crate) fn note_stat(&self, thread: Thread, node: NodeId) -> Option<Prelude> {
+        self.trails.note_check(thread, node)
     }
 
     /// Notes a RENAME. Returns the inodes that the kernel surely found under its names, and locked.
     pub(crate) fn note_rename(&self, thread: Thread, dentries: [&Dentry; 2]) -> [Option<Ino>; 2] {
-        self.trails.interrupt(thread);
+        self.trails.note_rename(thread);
         dentries.map(|dentry| self.trails.found_at(thread, dentry))
     }
 

@@ -79,7 +79,7 @@ impl InodeAttributes {
             copy.note_request(thread);
             copy.take_created(thread)
         });
-        self.namespace.sightings.note_stat(thread);
+        let prelude = self.namespace.sightings.note_stat(thread, node);
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.catch_up_with_names(thread, node).await?;
         }
@@ -97,7 +97,7 @@ impl InodeAttributes {
             stat.attributes.allocated = stat.attributes.allocated.max(stat.attributes.size);
         }
         if stat.attributes.kind == Kind::Directory {
-            self.namespace.confirm_parent(thread, node, &stat).await?;
+            self.namespace.confirm_parent(thread, node, &stat, prelude).await?;
         }
         self.namespace.cached_names.confirm(thread, node).await?;
         if self.nodes.overtaking(thread, &stat).is_some() {

@@ -196,6 +196,7 @@ impl Namespace {
     /// Records a request whose caller holds `directory`'s lock exclusively.
     pub(crate) fn changing(&self, directory: NodeId) -> Holding<'_> {
         self.nodes.copy(directory, |copy| copy.note_lock_taken(directory));
+        self.nodes.note_used(directory);
         self.notifier.holding(directory)
     }
 }

@@ -25,8 +25,7 @@ const LENDING_PATIENCE: Duration = Duration::from_secs(8);
 const LOANS_MAX: usize = 16;
 
 impl Namespace {
-    /// Sees to it that `place` has a guard for `directory`. If none can be had, this fails while the rival is locked.
-    /// It always fails for a user who has too many.
+    /// Sees to it that `place` has a guard for `directory`. If none can be had, this fails, or the lock could get two holders.
     pub(super) async fn guard(
         &'static self,
         caller: Caller,
@@ -40,10 +39,7 @@ impl Namespace {
             made.ok().flatten().ok_or(Errno(libc::ESTALE))
         };
         let Err(error) = place.get_or_try_init(guard).await else { return Ok(()) };
-        let Some(rival) = self.nodes.rival_of(directory) else { return Ok(()) };
-        let is_refused = error == Errno(libc::ENFILE)
-            || self.own_calls.is_locked(self.cache.target(rival), caller.thread).await;
-        if is_refused { Err(error) } else { Ok(()) }
+        self.nodes.rival_of(directory).map_or(Ok(()), |_| Err(error))
     }
 
     async fn make_guard(

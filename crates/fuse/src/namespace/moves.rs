@@ -6,12 +6,13 @@
 //!
 //! `getcwd` and inotify show the name under which the node arrives, so that is the directory's own if it can
 //! be. But the kernel looks a name up for one thread at a time. So if a program waits in a lookup of that
-//! name, the node arrives under a made-up one, and the reply to the program does the rest.
+//! name, the node arrives under a made-up one, and the reply to the program does the rest. That one is too long for
+//! `getcwd` to show, so glibc finds the true path by way of `..`, and other callers get an error.
 //!
 //! Our lookup needs the new parent's lock. So it also proves that no rename is between its two lookups
 //! there, to find the one node under both names. If the lock is the waiting caller's own, we give up.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::future::pending;
 use std::os::fd::BorrowedFd;
@@ -41,7 +42,7 @@ const LOOKS_MAX: usize = 8;
 /// How long a lookup waits for other calls' locks, before it makes do with a stand-in.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 /// No path with such a name in it fits `getcwd`, which then fails. Nor may its events fit the buffer of
-/// one who watches the parent, so it is used only in [`LIMBO`], which nobody can watch.
+/// one who watches the parent, so it is not used where a watch is known.
 const LONGEST_NAME_BYTES: usize = libc::PATH_MAX as usize - 1;
 
 /// The threads that wait for a directory's lock, which a user can keep for as long as they like.
@@ -54,8 +55,10 @@ pub(super) struct Moves {
     turns: Mutex<HashMap<NodeId, Weak<Turn>>>,
     under_way: Mutex<HashMap<NodeId, Arc<Move>>>,
     names_made: AtomicU64,
-    /// Whether the kernel is known to take a name of [`LONGEST_NAME_BYTES`].
-    may_use_longest_name: AtomicBool,
+    /// Whether the kernel takes a name of [`LONGEST_NAME_BYTES`].
+    may_use_longest_name: OnceLock<bool>,
+    /// The inodes that are known to have an inotify watch.
+    watched: Mutex<HashSet<Ino>>,
     /// Each lookup that waits for a move has a share in this. They hold a lock, but not for long.
     lookups: Arc<()>,
     /// Each GETATTR that waits for a move has a share in this.
@@ -171,6 +174,9 @@ impl Namespace {
     ) -> Outcome {
         let goal = goal.map(|name| Dentry { directory: parent, name });
         let (_pinned, mut looks) = (self.nodes.pin(node).ok_or(Obstacle::Overtaken)?, 0);
+        if self.moves.may_use_longest_name.get().is_none() {
+            self.try_longest_name(caller, parent).await?;
+        }
         loop {
             let turn = self.moves.turn_of(node).lock_owned().await;
             if goal.as_ref().is_some_and(|goal| self.nodes.is_at(node, goal)) {
@@ -205,14 +211,20 @@ impl Namespace {
     }
 
     /// Finds out whether the kernel takes such a name. Older ones refuse it without asking us.
-    pub(super) async fn try_longest_name(&'static self, caller: Thread) -> Outcome {
-        let look = |root: BorrowedFd<'_>| {
-            let error = step(root, &[b'-'; LONGEST_NAME_BYTES]).err();
-            self.moves
-                .may_use_longest_name
-                .fetch_or(error == Some(rustix::io::Errno::NOENT), SeqCst);
+    async fn try_longest_name(&'static self, caller: Thread, directory: NodeId) -> Outcome {
+        let look = |directory: BorrowedFd<'_>| {
+            let is_taken = match step(directory, &[b'-'; LONGEST_NAME_BYTES]) {
+                Err(rustix::io::Errno::NOENT) => true,
+                Err(rustix::io::Errno::NAMETOOLONG) => false,
+                _ => return,
+            };
+            let _ = self.moves.may_use_longest_name.set(is_taken);
         };
-        self.call(caller, NodeId::ROOT, || self.notifier.is_held(NodeId::ROOT), look).await
+        self.call(caller, directory, || self.notifier.is_held(directory), look).await
+    }
+
+    pub(crate) fn note_watched(&self, inodes: HashSet<Ino>) {
+        *self.moves.watched.lock() = inodes;
     }
 
     /// Answers a lookup by a `thread` of ours, if a move has a say in it.
@@ -295,7 +307,8 @@ impl Namespace {
 
     /// A name that is too long for a real one, and new, so that the kernel has nothing there.
     pub(super) fn make_up_name(&self, parent: NodeId) -> Vec<u8> {
-        let is_longest = parent == LIMBO && self.moves.may_use_longest_name.load(SeqCst);
+        let is_longest = self.moves.may_use_longest_name.get() == Some(&true)
+            && (parent == LIMBO || !self.moves.watched.lock().contains(&self.nodes.ino(parent)));
         let digits = if is_longest { LONGEST_NAME_BYTES - 1 } else { NAME_BYTES };
         format!("-{:0digits$}", self.moves.names_made.fetch_add(1, SeqCst)).into()
     }

@@ -21,7 +21,8 @@ use super::moves::{Obstacle, Outcome, Route};
 use crate::dentry::{Dentry, NodeId};
 use crate::nodes::{LIMBO, Standing};
 use crate::own_calls::NAME_BYTES;
-use crate::threads::Thread;
+use crate::rename_race::Prelude;
+use crate::threads::{SystemCall, Thread};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// How often a move is tried before the call that waits for it fails.
@@ -30,6 +31,8 @@ const TRIES_MAX: usize = 200;
 const UNSEEN_TRIES_MAX: usize = 24;
 /// How often it is tried before a caller is turned back, if it may hold the directory's lock.
 const TRIES_BEFORE_TURNING_BACK: usize = 2;
+/// How many more tries a caller that cannot be seen gets, if its lookups do not suggest that it holds a lock.
+const BYSTANDER_TRIES: usize = 8;
 /// How often a parent must prove to be out of reach, since other moves can make it seem so.
 pub(super) const UNREACHABLE_TRIES_MAX: usize = 4;
 /// How many tries other moves may outrun, before a place without a name will do.
@@ -43,14 +46,45 @@ impl Namespace {
         thread: Thread,
         directory: NodeId,
         stat: &Stat,
+        prelude: Option<Prelude>,
     ) -> Result<()> {
+        if let Some(Prelude::FileRename(target)) = &prelude
+            && let Some(target) = self.nodes.directory_found_at(target)
+        {
+            Box::pin(self.refuse_rename_onto_ancestor(thread, directory, target)).await?;
+        }
+        if directory != stat.ino.into() {
+            self.nodes.note_used(directory);
+        }
         if self.is_in_parent(directory, stat) && !self.nodes.is_stand_in(directory) {
             return Ok(());
         }
         // Boxed, or the future of every GETATTR would have room for all this.
-        let mut following = Box::pin(self.follow_parent(thread, directory, stat.clone()));
+        let mut following =
+            Box::pin(self.follow_parent(thread, directory, stat.clone(), prelude.is_some()));
         // It waits for other calls, and for calls of our own, which have deadlines of their own.
         Box::pin(self.filesystem.unless_outage_lasts(following.as_mut())).await?
+    }
+
+    /// Fails a rename from `directory` onto `target`, if that is above it by another node. The kernel looks for that by
+    /// comparing nodes, and would go on to give EISDIR.
+    async fn refuse_rename_onto_ancestor(
+        &self,
+        caller: Thread,
+        directory: NodeId,
+        target: NodeId,
+    ) -> Result<()> {
+        let above =
+            self.nodes.lineage(directory).find(|it| self.nodes.ino(*it) == self.nodes.ino(target));
+        let replaces = |call: SystemCall| {
+            call.renames() && (call.number != libc::SYS_renameat2 || call.arguments[4] as u32 == 0)
+        };
+        match above.is_some_and(|it| it != target)
+            && caller.waiting_call().await.is_some_and(replaces)
+        {
+            true => Err(Errno(libc::ENOTEMPTY)),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn is_in_parent(&self, directory: NodeId, stat: &Stat) -> bool {
@@ -66,6 +100,7 @@ impl Namespace {
         caller: Thread,
         directory: NodeId,
         mut stat: Stat,
+        follows_lookup: bool,
     ) -> Result<()> {
         self.contests.turn_back_if_queued(caller, directory)?;
         let call = caller.waiting_call().await;
@@ -112,6 +147,11 @@ impl Namespace {
                 _ if takes_lock && caller.has_walked_path() => break,
                 (Err(Obstacle::Lock), None) if !self.moves.has_waiting_lookup() => {
                     unseen_tries += 1;
+                    // The likely holders of the lock go first, since the kernel never starts an `fstat` again.
+                    let unseen_tries = match follows_lookup {
+                        true => unseen_tries,
+                        false => usize::saturating_sub(unseen_tries, BYSTANDER_TRIES),
+                    };
                     if may_turn_back && unseen_tries == TRIES_BEFORE_TURNING_BACK {
                         self.turn_back_if_locked(caller, directory).await?;
                     }
@@ -135,7 +175,13 @@ impl Namespace {
             }
             let (standing, parent) = (self.nodes.standing(directory), stat.attributes.parent);
             stat = self.filesystem.inodes.stat(stat.ino).await?;
-            outruns += usize::from(stat.attributes.parent != parent);
+            if stat.attributes.parent != parent {
+                outruns += 1;
+                // A parent that it has left says nothing of whether the next can be reached.
+                if tries < TRIES_MAX / 2 {
+                    unreachable_tries = 0;
+                }
+            }
             // An old place shows in `getcwd`, so only a directory that has outrun a try is put in one.
             since = (outruns > 0).then_some(standing);
         }
@@ -192,23 +238,52 @@ impl Namespace {
                 Err(obstacle) => return Err(obstacle),
             }
         }
-        if let Some(dentry) = dentry
-            && self.may_take_name(directory, &dentry, since.is_some()).await == Ok(true)
+        if let Some(dentry) = &dentry
+            && self.may_take_name(directory, dentry, since.is_some()).await == Ok(true)
         {
-            arrival = Some(dentry.name);
+            arrival = Some(dentry.name.clone());
         }
         // If the kernel has another under its name there, it gets none, and `getcwd` fails. That is only better than starving.
         let since = since.filter(|_| arrival.is_some() || is_starving);
+        let taken = dentry.filter(|_| arrival.is_none());
         let route = Route { parent, arrival, goal: goal.clone().map(|it| it.name), since };
         self.bring(caller, directory, route).await?;
         if let Some(goal) = goal {
             // `..` is right already. This is for `getcwd`.
             let _ = self.show(caller, &goal).await;
+        } else if let Some(dentry) = taken {
+            // The other node must get its name back whoever is waiting.
+            let _ = tokio::spawn(self.leave_true_name(caller, directory, dentry)).await;
         }
         Ok(())
     }
 
-    async fn bring_to_limbo(&'static self, caller: Thread, directory: NodeId) -> Outcome {
+    /// Exchanges the made-up name of `node` for that of `dentry`, where another node of its directory stays.
+    ///
+    /// The kernel keeps a name that it has dropped, and shows it to `getcwd` and inotify. The other node steps aside
+    /// meanwhile, since to drop that one would detach what is mounted below it.
+    async fn leave_true_name(&'static self, caller: Thread, node: NodeId, dentry: Dentry) {
+        let is_twin = |it: &NodeId| *it != node && self.nodes.ino(*it) == self.nodes.ino(node);
+        let Some(other) = self.nodes.directory_at(&dentry).filter(is_twin) else { return };
+        let (parent, aside) = (dentry.directory, self.make_up_name(dentry.directory));
+        let route = |name: &[u8], stays: bool| {
+            let arrival = Some(name.to_vec());
+            Route { parent, goal: arrival.clone().filter(|_| stays), arrival, since: None }
+        };
+        if self.bring(caller, other, route(&aside, true)).await.is_ok() {
+            let _ = self.bring(caller, node, route(&dentry.name, false)).await;
+            if self.nodes.is_at(other, &Dentry { directory: parent, name: aside }) {
+                self.nodes.end_move(other, parent, Some(dentry.clone()));
+            }
+            let _ = self.show(caller, &dentry).await;
+        }
+    }
+
+    pub(super) async fn bring_to_limbo(
+        &'static self,
+        caller: Thread,
+        directory: NodeId,
+    ) -> Outcome {
         let mark = self.nodes.mark();
         let root =
             self.filesystem.inodes.stat(Ino::ROOT).await.map_err(|_| Obstacle::Unreachable)?;
@@ -217,7 +292,6 @@ impl Namespace {
         self.nodes.introduce_limbo(dentry.clone(), &root, mark);
         let _pinned = self.nodes.withhold(LIMBO);
         self.show(caller, &dentry).await?;
-        self.try_longest_name(caller).await?;
         self.bring(
             caller,
             directory,

@@ -18,7 +18,7 @@ use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
 use crate::caller::Caller;
 use crate::dentry::NodeId;
-use crate::nodes::Claim;
+use crate::nodes::{Claim, LIMBO};
 use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -90,7 +90,7 @@ impl Namespace {
         };
         let moving = async {
             sleep(CLOSE_PATIENCE).await;
-            timeout(MOVE_PATIENCE, self.reinstate(caller, rival)).await.unwrap_or(Ok(()))
+            timeout(MOVE_PATIENCE, self.reinstate(caller, rival, directory)).await.unwrap_or(Ok(()))
         };
         tokio::select! {
             biased;
@@ -104,18 +104,26 @@ impl Namespace {
         Err(Errno(libc::ESTALE))
     }
 
-    /// Makes `node` its directory's main one, and has it moved to its true name, if that can be reached.
-    async fn reinstate(&'static self, caller: Thread, node: NodeId) -> Result<()> {
+    /// Makes `node` its directory's main one, and has it take its true name from `usurper`.
+    ///
+    /// If that name is out of our reach, the next program to look it up moves the node. Nothing tells us whether that has
+    /// worked, so the node waits in limbo, where `..` is never a false parent and nobody holds the parent's lock.
+    async fn reinstate(&'static self, caller: Thread, node: NodeId, usurper: NodeId) -> Result<()> {
         let mut unreachable_tries = 0;
         while unreachable_tries < UNREACHABLE_TRIES_MAX {
             self.nodes.make_main(node);
             let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
             match self.bring_to_parent(caller, node, &stat, None, false).await {
-                Ok(()) => break,
+                Ok(()) => return Ok(()),
                 Err(Obstacle::Unreachable) => unreachable_tries += 1,
                 Err(Obstacle::Lock | Obstacle::Overtaken) => {}
             }
             sleep(LOOK_INTERVAL).await;
+        }
+        if self.bring_to_limbo(caller, node).await.is_ok()
+            && let Some(dentry) = self.nodes.dentry_of(usurper)
+        {
+            self.nodes.end_move(node, LIMBO, Some(dentry));
         }
         Ok(())
     }

@@ -29,6 +29,8 @@ const FIRST_ALIAS: u64 = 1 << 63;
 /// root, through which no program may pass.
 pub(crate) const LIMBO: NodeId = NodeId(FIRST_ALIAS);
 const UNSETTLED: Duration = Duration::from_secs(1);
+/// How long a change may take to be stored, outages aside.
+const STORING_TIME: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 pub(super) struct Directories {
@@ -203,6 +205,21 @@ impl Nodes {
         self.main_in(&self.directories.lock(), ino)
     }
 
+    /// Notes that a program uses `directory`, so that the main node, if that is another, misses its events.
+    pub(crate) fn note_used(&self, directory: NodeId) {
+        if let Some(main) = self.main_node(self.ino(directory)).filter(|it| *it != directory) {
+            self.with(main, |node| node.bypassed_at = Some(Instant::now()));
+        }
+    }
+
+    /// Whether a change that has just been stored may have been made by another node of `directory`.
+    pub(crate) fn may_be_bypassed(&self, directory: NodeId) -> bool {
+        self.main_node(self.ino(directory)).is_some_and(|main| main != directory)
+            || self.with(directory, |node| {
+                node.bypassed_at.is_some_and(|at| at.elapsed() < STORING_TIME)
+            })
+    }
+
     pub(crate) fn is_stand_in(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.is_stand_in)
     }
@@ -225,7 +242,9 @@ impl Nodes {
         self.with(directory, |node| {
             if !node.is_dead {
                 node.is_stand_in = false;
-                directories.main.insert(node.ino, directory);
+                if directories.main.insert(node.ino, directory).is_some_and(|it| it != directory) {
+                    node.bypassed_at = Some(Instant::now());
+                }
             }
         });
     }
@@ -303,13 +322,15 @@ impl Nodes {
 
     /// Whether overlayfs may hold `directory`. It would follow the node if that moved, under its old path.
     pub(crate) fn is_in_layer(&self, directory: NodeId) -> bool {
-        if !self.has_had_layer.load(SeqCst) {
-            return false;
-        }
-        let lineage = successors(Some(directory), |child| Some(self.position(*child)?.parent));
+        self.has_had_layer.load(SeqCst)
+            && self.lineage(directory).any(|node| self.with(node, |node| node.is_layer))
+    }
+
+    /// `directory`, the parent that the kernel has for it, and so on.
+    pub(crate) fn lineage(&self, directory: NodeId) -> impl Iterator<Item = NodeId> {
         // As in `dentries_of`, there can be a loop.
         let depth_max = self.directories.lock().by_dentry.len() + 2;
-        lineage.take(depth_max).any(|node| self.with(node, |node| node.is_layer))
+        successors(Some(directory), |child| Some(self.position(*child)?.parent)).take(depth_max)
     }
 
     /// Whether one directory has lately taken the name of another in `parent`.

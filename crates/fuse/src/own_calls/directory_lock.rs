@@ -56,12 +56,6 @@ impl OwnCalls {
             _permit: permit.clone(),
         })
     }
-
-    /// Whether a program is found to hold a lock on `directory`.
-    pub(crate) async fn is_locked(&'static self, directory: Target, caller: Thread) -> bool {
-        let make = |inode: BorrowedFd<'_>| Some(!lock(&open(inode)?));
-        self.on_inode(directory, caller, make).await == Some(true)
-    }
 }
 
 fn open(inode: BorrowedFd<'_>) -> Option<OwnedFd> {

@@ -101,7 +101,7 @@ pub(crate) fn node_of(opened: &OwnedFd) -> Option<NodeId> {
 }
 
 /// Opens an inode by its node id, which needs `CAP_DAC_READ_SEARCH`.
-fn open_by_number(start: BorrowedFd<'_>, NodeId(number): NodeId) -> Option<OwnedFd> {
+pub(crate) fn open_by_number(start: BorrowedFd<'_>, NodeId(number): NodeId) -> Option<OwnedFd> {
     let start = openat(start, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
     let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
     let flags = (OFlags::PATH | OFlags::CLOEXEC).bits();

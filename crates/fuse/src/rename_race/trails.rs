@@ -5,13 +5,17 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tarn_format::Ino;
 
-use crate::dentry::Dentry;
+use super::Prelude;
+use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
 
 /// The trails of threads that have exited are purged whenever the number of trails has doubled, but
 /// not below this number.
 const PURGE_FLOOR: usize = 64;
+
+/// A rename checks both parents, and then each directory that it moves.
+const RENAME_CHECKS_MAX: u8 = 4;
 
 pub(super) struct Trails {
     trails: Sharded<Thread, Trail>,
@@ -22,9 +26,8 @@ pub(super) struct Trails {
 struct Trail {
     last: (Dentry, Option<Ino>),
     previous: Option<(Dentry, Option<Ino>)>,
-    /// The thread has made another kind of request since, so its next lookup cannot be the second
-    /// of a rename.
-    is_interrupted: bool,
+    /// How many GETATTRs the thread has sent since. After any, its next lookup cannot be the second of a rename.
+    checks: u8,
 }
 
 impl Trails {
@@ -34,7 +37,7 @@ impl Trails {
 
     /// The name that the thread looked up before this one, if it found `ino` there too.
     pub(super) fn other_name(&self, thread: Thread, dentry: &Dentry, ino: Ino) -> Option<Dentry> {
-        let trail = self.trails.get(&thread).filter(|trail| !trail.is_interrupted)?;
+        let trail = self.trails.get(&thread).filter(|trail| trail.checks == 0)?;
         let (other, found) =
             if trail.last.0 == *dentry { trail.previous.as_ref()? } else { &trail.last };
         (*found == Some(ino)).then(|| other.clone())
@@ -53,22 +56,35 @@ impl Trails {
     pub(super) fn note(&self, thread: Thread, dentry: Dentry, found: Option<Ino>) {
         if let Some(mut trail) = self.trails.get_mut(&thread) {
             let last = std::mem::replace(&mut trail.last, (dentry, found));
-            if std::mem::take(&mut trail.is_interrupted) {
+            if std::mem::take(&mut trail.checks) > 0 {
                 trail.previous = None;
             } else if last.0 != trail.last.0 {
                 trail.previous = Some(last);
             }
             return;
         }
-        self.trails
-            .insert(thread, Trail { last: (dentry, found), previous: None, is_interrupted: false });
+        self.trails.insert(thread, Trail { last: (dentry, found), previous: None, checks: 0 });
         if self.trails.len() >= PURGE_FLOOR.max(2 * self.left_by_last_purge.load(Relaxed)) {
             self.trails.retain(|thread, _| !thread.is_gone());
             self.left_by_last_purge.store(self.trails.len(), Relaxed);
         }
     }
 
-    pub(super) fn interrupt(&self, thread: Thread) {
-        self.trails.entry(thread).and_modify(|trail| trail.is_interrupted = true);
+    pub(super) fn note_rename(&self, thread: Thread) {
+        self.trails.entry(thread).and_modify(|trail| trail.checks = RENAME_CHECKS_MAX);
+    }
+
+    pub(super) fn note_check(&self, thread: Thread, checked: NodeId) -> Option<Prelude> {
+        let Trail { last, previous, checks } = &mut *self.trails.get_mut(&thread)?;
+        *checks = checks.saturating_add(1);
+        match (previous, last, *checks) {
+            (Some((source, Some(_))), (target, None), 1) if source.directory == checked => {
+                Some(Prelude::FileRename(target.clone()))
+            }
+            (Some(_), _, ..=RENAME_CHECKS_MAX) => Some(Prelude::Change),
+            // A path's next step checks what the lookup has found, and not where.
+            (None, (last, _), 1) if last.directory == checked => Some(Prelude::Change),
+            _ => None,
+        }
     }
 }

@@ -10,7 +10,7 @@
 //!
 //! These calls are harmless only on our own mount. So none follows a link or crosses a mount point.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -26,7 +26,7 @@ use super::Replay;
 use super::lookout::Watches;
 use super::scene::Role;
 use crate::dentry::{Dentry, NodeId};
-use crate::own_calls::{NAME_BYTES, node_of};
+use crate::own_calls::{NAME_BYTES, node_of, open_by_number};
 use crate::threads::Thread;
 
 /// While this exists, its thread is the replaying thread.
@@ -296,21 +296,29 @@ impl<'a> Calls<'a> {
         Some(Spot { directory: self.open_directory(node)?, dentry })
     }
 
-    /// Opens a directory by the names that the kernel has for it and its ancestors. A watch does
-    /// not keep ancestors from being evicted, so any missing names come from the table.
+    /// A node that has been left behind may have no name, and only root can open that one.
     fn open_directory(&mut self, node: NodeId) -> Option<Rc<OwnedFd>> {
         if self.recent.as_ref().is_none_or(|(recent, _)| *recent != node) {
             self.recent = None;
-            let dentries = self.replay.nodes.dentries_of(node);
-            let top = dentries.last().map_or(node, |dentry| dentry.directory);
-            let above = self.table.ancestry(self.replay.nodes.ino(top))?;
-            let mut names = dentries.into_iter().map(|dentry| dentry.name).chain(above).rev();
-            let opened = names.try_fold(self.root.clone(), |directory, name| {
-                open(&directory, &name, OFlags::PATH | OFlags::DIRECTORY).ok().map(Rc::new)
-            })?;
-            self.recent = (node_of(&opened) == Some(node)).then_some((node, opened));
+            let by_number = || open_by_number(self.root.as_fd(), node).map(Rc::new);
+            let is_alive = self.table.has_name(self.replay.nodes.ino(node));
+            let opened = self.open_by_names(node).or_else(|| is_alive.then(by_number)?);
+            self.recent = Some((node, opened?));
         }
         self.recent.as_ref().map(|(_, opened)| opened.clone())
+    }
+
+    /// Opens a directory by the names that the kernel has for it and its ancestors. A watch does
+    /// not keep ancestors from being evicted, so any missing names come from the table.
+    fn open_by_names(&self, node: NodeId) -> Option<Rc<OwnedFd>> {
+        let dentries = self.replay.nodes.dentries_of(node);
+        let top = dentries.last().map_or(node, |dentry| dentry.directory);
+        let above = self.table.ancestry(self.replay.nodes.ino(top))?;
+        let mut names = dentries.into_iter().map(|dentry| dentry.name).chain(above).rev();
+        let opened = names.try_fold(self.root.clone(), |directory, name| {
+            open(&directory, &name, OFlags::PATH | OFlags::DIRECTORY).ok().map(Rc::new)
+        })?;
+        (node_of(&opened) == Some(node)).then_some(opened)
     }
 }
 

@@ -127,6 +127,9 @@ impl Follower {
                 let discovery = lookout.look().await;
                 discovered.extend(discovery.watches.inodes());
                 let earlier = std::mem::replace(&mut self.watches, lookout.watches());
+                if !Arc::ptr_eq(&earlier, &self.watches) {
+                    self.replay.namespace.note_watched(self.watches.inodes().collect());
+                }
                 match self.table {
                     Some(_) => self.catch_up(discovery, &earlier).await,
                     None => applied_until = discovery.since,
@@ -224,7 +227,7 @@ impl Follower {
                 for link in renamed(&change) {
                     has_overtaken |= self.overtaken.remove(link) || pending.contains(link);
                 }
-                if has_overtaken || !is_own {
+                if has_overtaken || !is_own || self.may_miss_a_watch(&change) {
                     pending.extend(renamed(&change).cloned());
                     self.raised.push(arrived, 1, change.clone());
                     changes.push(change);
@@ -253,6 +256,13 @@ impl Follower {
             self.overtaken.clear();
         }
         changes
+    }
+
+    /// Whether the kernel may have raised this mount's `change` on another node of its directory than one that is watched.
+    fn may_miss_a_watch(&self, change: &EntryChange) -> bool {
+        let links = origin_of(change).into_iter().chain([&change.link]);
+        let mut watched = links.flat_map(|link| self.watches.of(link.directory));
+        watched.any(|node| self.replay.nodes.may_be_bypassed(*node))
     }
 
     fn note_unlink(&mut self, EntryChange { event, entry, .. }: &EntryChange, is_own: bool) {

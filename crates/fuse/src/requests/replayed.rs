@@ -51,7 +51,7 @@ impl Dispatcher {
                 ().into()
             }
             // No real handle has this number, so its RELEASE does nothing.
-            (FUSE_OPEN, _) => {
+            (FUSE_OPEN | FUSE_OPENDIR, _) => {
                 let open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO | FOPEN_NOFLUSH;
                 Reply::of(&fuse_open_out { fh: u64::MAX, open_flags, backing_id: 0 })
             }

@@ -1,8 +1,6 @@
-"""Below a moved directory whose new name a program has used without its node following, `getcwd` shows a name that never was, for good.
+"""Below a moved directory whose new name a program has used without its node following, `getcwd` shows no name that never was.
 
 Here that is a directory in a layer of overlayfs. One that busy parents have kept from following is the same.
-Cause: the kernel has another node under the true name, and would detach what is mounted there if this one took it, even for a moment.
-See journal/bugs/moved-directory-shows-a-made-up-name.md.
 """
 import contextlib
 import os

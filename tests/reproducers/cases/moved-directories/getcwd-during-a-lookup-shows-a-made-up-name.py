@@ -1,8 +1,4 @@
-"""While a program looks up the new name of a directory that another mount has moved to a new parent, `getcwd` in it can show a name that never was.
-
-Cause: that lookup keeps the daemon from making its own of the same name, so the node goes by way of a made-up one.
-No fix is known that would not fail the lookup or leave the directory's watches behind: see journal/bugs/moved-directory-shows-a-made-up-name.md.
-"""
+"""While a program looks up the new name of a directory that another mount has moved to a new parent, `getcwd` in it shows no name that never was."""
 import contextlib
 import os
 import subprocess

@@ -1,7 +1,4 @@
-"""`getcwd` can fail while another mount moves the directory without a pause, and removes each parent that it leaves at once.
-
-Cause: a parent can be gone before the daemon reaches it, and the directory is then left without a name. See journal/bugs/getcwd-fails-during-constant-moves.md.
-"""
+"""`getcwd` works while another mount moves the directory without a pause, and removes each parent that it leaves at once."""
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor

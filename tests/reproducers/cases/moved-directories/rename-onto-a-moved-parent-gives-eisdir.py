@@ -1,8 +1,6 @@
-"""Renaming a file onto its own directory can give EISDIR for ENOTEMPTY, if this mount and another have both been moving directories on its path.
+"""Renaming a file onto its own directory gives ENOTEMPTY, though this mount and another have both been moving directories on its path.
 
-Likely cause: the kernel finds out that the target holds the source by comparing its own nodes. The call's two lookups of a moved directory can find two, if one is a stand-in.
-The kernel then refuses the call for its types, and the daemon is never asked.
-Having the call start again when a lookup shows another node than the last was tried, and fails valid renames with ESTALE.
+The call's two lookups of a moved directory can find two nodes, and the kernel then misses that the target holds the source.
 """
 import errno
 import os

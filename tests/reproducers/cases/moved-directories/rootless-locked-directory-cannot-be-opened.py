@@ -1,8 +1,4 @@
-"""A directory gives ESTALE to an open by its true name, while one program holds its lock and another mount has moved it below one that a daemon without root may not search.
-
-Cause: the daemon can neither move the locked node there nor guard the new one, so the error takes the place of a second holder.
-Fix: have the caller's own lookup move the node. See journal/bugs/open-directory-moved-out-of-reach-cannot-be-opened.md.
-"""
+"""A directory opens by its true name, while one program holds its lock and another mount has moved it below one that a daemon without root may not search."""
 import fcntl
 import os
 

@@ -1,8 +1,4 @@
-"""A directory's lock gets two holders if both open it before either locks it, one before and one after another mount has moved it below one that a daemon without root may not search.
-
-Cause: the daemon can neither move the first node there nor take the lock of the second (crates/fuse/src/namespace/guards.rs).
-Fix: guard the first node in its place while that is not locked, which would refuse its program a lock that is free.
-"""
+"""A directory's lock has one holder if both open it before either locks it, one before and one after another mount has moved it below one that a daemon without root may not search."""
 import fcntl
 import os
 

@@ -1,7 +1,6 @@
-"""Under a daemon that may not trace its callers, `fstat` of a directory can fail with ESTALE, if another mount moves it while a rename is under way there.
+"""Under a daemon that may not trace its callers, `fstat` of a directory succeeds though another mount moves it while a rename is under way there.
 
-Cause: the daemon cannot tell that call from the rename, which it has to turn back, and the kernel never starts an `fstat` again.
-See journal/bugs/unseen-rename-in-a-moved-directory-stalls.md.
+The daemon has to turn the rename back, and the kernel never starts an `fstat` again.
 """
 import contextlib
 import os

@@ -1,8 +1,4 @@
-"""A watch on a directory misses its own mount's changes, if another mount moves it while its old parent stays locked in the kernel for seconds.
-
-Cause: the lookup of the new name makes do with a stand-in, and nothing shows the daemon that the old node is in use, since nobody has it open.
-Fix: turn back every call that uses a stand-in, which would fail some that meet two moves. See journal/bugs/busy-parent-leaves-a-lock-behind.md.
-"""
+"""A watch on a directory hears its own mount's changes, though another mount has moved it while its old parent stayed locked in the kernel for seconds."""
 import ctypes
 import os
 import select

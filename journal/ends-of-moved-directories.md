@@ -1,0 +1,35 @@
+# What becomes of a node that cannot follow
+
+**The problem.** Nine cases were open, all from [a directory having two nodes](a-node-for-each-place.md), or from the way in which the daemon moves one. Three deletions had each traded a case for a worse one.
+
+The second node cannot go. `__d_unalias` only tries the old parent's lock, `fuse_dir_fsync` holds that for its whole request, and a try fails even for a waiter (`RWSEM_READ_FAILED_MASK`). So threads that keep syncing
+the old parent keep the node there for as long as they like. We made the second node harmless instead. Each row's case failed before and holds now, on Linux 7.3, but for the last, a race that we did not see fail that day.
+
+| Case | Cause | Change |
+| --- | --- | --- |
+| `busy-parent-leaves-a-watch-behind`, `left-behind-watches-go-deaf`, `watch-that-follows-late-misses-a-change` | The replay skipped this mount's changes, which the kernel had raised on the other node. It could not open a node without a name at all. | It repeats them where a watched node is not the main one, or has lately been bypassed. Root opens a nameless node by number. |
+| `getcwd-during-a-lookup-shows-a-made-up-name` | The node passes through a made-up name. | That name is too long for `getcwd`, as it was in limbo already. The kernel gives `ENAMETOOLONG`, for which glibc walks up by `..`. |
+| `getcwd-below-a-left-behind-directory-shows-a-made-up-name`, `left-behind-directory-takes-its-name-and-spares-mounts` | To take the true name would drop the other node, and detach its mounts. | The other steps aside within the parent, which drops nothing, and comes back. |
+| `rootless-moved-directory-has-two-holders`, `rootless-locked-directory-cannot-be-opened` | The daemon may not search the new parent. | The node waits in limbo, and the caller's own lookup moves it. An open that gets no guard is always refused, so the probe for a held lock is deleted. |
+| `rename-onto-a-moved-parent-gives-eisdir` | The kernel compares nodes. We had believed that it then asks nothing. | It checks the source's directory first. That GETATTR fails with `ENOTEMPTY`. |
+| `untraced-fstat-fails-in-a-moved-directory` | Whichever call came first was turned back. | A thread whose last lookups are those of a change goes first. The trails had that already. |
+| `getcwd-fails-as-its-former-parents-are-removed` | Four different parents that had gone counted as one that is out of reach. | The count starts again with each parent, for 100 tries. After that `getcwd` fails, and is not wrong. |
+
+## What lost
+
+| Option | Why not |
+| --- | --- |
+| Dropping rivals and guards | A directory's lock would get two holders on one mount, where the manual says that locks follow it. |
+| A lookup that waits 15 s and not 2 | It would pass the cases whose parent is busy for 6 s, and mend nothing. It holds the new parent's lock meanwhile. Not built. |
+| Deciding by the true path whether a watched node has been bypassed | Built. It missed a change whose node had followed before the change was stored. So the node keeps the time of its last bypass. |
+| Counting only a rename's first GETATTR as its own | Built. The `fstat` still failed within 2 s, since the move can come between a rename's checks. |
+| The long name in a watched parent too | An event on the directory would carry it. A `read` with a buffer of 4,096 bytes or fewer then gives `EINVAL`, and that event stays first in the queue. Not built. |
+
+## What is left
+
+- In a watched parent, and on kernels that take no such long name, `getcwd` still shows the made-up one (`getcwd-in-a-watched-parent-shows-a-made-up-name`). While a program's lookup of the true name is open,
+  `d_alloc_parallel` lets no other be made. Its reply can show another node, or one that may fail to move, or one that is in that parent already under another name.
+- A watch that the daemon has not found yet can be sent the long name. So can a later one, if a node has kept that name because another inode has its own.
+- `left-behind-program-is-refused-a-free-lock` stays. `fuse_dir_operations` has no `flock`, so the daemon hears of no lock, and must choose beforehand which node may be locked.
+- Without root, a watched node that has lost its name hears nothing. Without tracing, the rename still gives `EISDIR`, since an exchange sends the same requests and must give `EINVAL`.
+  And an `fstat` can still be turned back beside a call that takes the lock before any lookup, such as a create.
