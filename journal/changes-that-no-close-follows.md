@@ -23,9 +23,24 @@ What the write-back waits for matters, since the kernel also writes pages back *
 
 - It never waits for other mounts' kernels. Two mounts that both store to a file would each hold a page that the other's alert must drop.
 - A small commit is handed to the steward, and only one of over 128 KiB waits for the store. To wait each time would cost 2,048 trips to the store for 8 MiB.
-- At the end of a read lease nothing is tried, since pages must then go quickly. The commit is left to the queue that commits logs. So it is during another `write` to the file, which may be waiting for that very page.
+- At the end of a read lease nothing is tried, since pages must then go quickly. The commit is left to the queue that commits logs.
 
 A first version stopped waiting as soon as the file's pages were revoked. By reasoning, a change of steward during the upload would then have let `munmap` return early, so a commit that has begun is awaited to its end.
+
+## Stores in the middle of a `write`
+
+At first such a write-back was answered uncommitted, so `munmap` returned early (`unmapping-amid-a-write-commits-late`). It carries no process id, so one that `munmap` awaits looks like one that the `write` awaits.
+
+| Option | Outcome |
+| --- | --- |
+| Wait for the call | Not built. It deadlocks if the call is waiting for the page. |
+| Wait for 2 s, and then cut the call short | A large write over pages that are being stored to would return a short count, which few programs expect. Kept as the last resort, for a call that has no savepoint. |
+| Commit only the stores | Not built. They would overtake the mount's earlier writes, and may lie beyond the committed end. |
+| **Commit all but the call** | Chosen. The savepoint by which a killed call is taken back already parts it from the rest. |
+
+The commit is of a copy, since readers on this mount must go on seeing the call's pieces. The trap is in the packs: a commit hands each pack to upkeep, which keeps only the chunks that commits refer to. So the call's pieces
+in a pack that is being committed come back into memory first. If they are over 32 MiB, the last resort is taken. `unmapping-amid-a-write-tears-it` runs a collection at that moment.
+What is left staged fits no later commit of another mount, should its token be lost, since a transaction cannot scan the extents that it has itself written.
 
 ## Options for io_uring
 
@@ -44,6 +59,5 @@ It publishes more than before: a program that closes a lock file in the middle o
 
 A mount that is cut off can commit nothing, and `munmap` can report no error (`unannounced-late-commit-is-overtaken`).
 
-Two gaps are open bugs. A write-back in the middle of a `write` is answered uncommitted (`unmapping-amid-a-write-commits-late`). It carries no process id, so one that `munmap` awaits looks like one that the `write` awaits,
-and any wait for the call would be paid for each page that the call has laundered. And a direct descriptor's lone truncation is left to the RELEASE (`io-uring-direct-truncation-commits-late`). To commit at every
+A direct descriptor's lone truncation is left to the RELEASE (`io-uring-direct-truncation-commits-late`). To commit at every
 `O_TRUNC` through a ring would show other mounts each of Node.js's saves empty.

@@ -61,11 +61,11 @@ def hold_uploads(rig):
     return rig.proxy(hook), go
 
 
-def unmap_amid_a_write(rig, is_written_back):
+def unmap_amid_a_write(rig, is_written_back, prefix=()):
     """Expects that another mount reads the stores after an unmapping that comes while a `write` to their file is half-way through."""
     rig.start()
     ready = 1 << 20
-    b, a = rig.mount("b"), rig.mount("a")
+    b, a = rig.mount("b"), rig.mount("a", prefix=prefix)
     unmaps = {}
     for name in "control", "written":
         (a / name).write_bytes(b"o" * SIZE)

@@ -47,6 +47,13 @@ impl Baseline {
         Self { version, misfit, is_strict, is_wholesale, ranges, beneath }
     }
 
+    /// That of the changes to `ranges`, once the others have been committed as `version`, with `pieces` beneath these.
+    pub(crate) fn narrowed(&self, version: u64, ranges: RangeSet<u64>, pieces: usize) -> Self {
+        // Each piece can have cut a fragment in two.
+        let beneath = Beneath { fragments: self.beneath.fragments + 2 * pieces, digest: 0 };
+        Self { is_strict: true, ranges, beneath, ..Self::at(version) }
+    }
+
     /// Stops noting what is beneath the changes, whose commit will be [wholesale](crate::wholesale).
     pub(crate) fn go_wholesale(&mut self) {
         self.ranges.insert(0..u64::MAX);

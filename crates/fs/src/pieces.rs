@@ -9,7 +9,7 @@ use tarn_format::CHUNK_BYTES_MAX;
 use crate::spilled::Spilled;
 
 /// Stretches that do not overlap, by where they start.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Pieces {
     by_start: BTreeMap<u64, Piece>,
     memory_bytes: usize,
@@ -17,6 +17,7 @@ pub(crate) struct Pieces {
     data_bytes: u64,
 }
 
+#[derive(Clone)]
 pub(crate) enum Piece {
     /// At most one chunk's worth.
     Memory(Vec<u8>),
@@ -148,6 +149,23 @@ impl Pieces {
     /// Moves all of `other` here, `shift` bytes further on.
     pub(crate) fn absorb(&mut self, other: Self, shift: u64) {
         other.by_start.into_iter().for_each(|(start, piece)| self.insert(start + shift, piece));
+    }
+
+    /// Removes what is from `start` on, and returns it as counted from there.
+    pub(crate) fn split_off(&mut self, start: u64) -> Self {
+        let rest = self.take(start..u64::MAX);
+        let by_start = rest.by_start.into_iter().map(|(at, piece)| (at - start, piece)).collect();
+        Self { by_start, ..rest }
+    }
+
+    /// Where each spilled piece starts, its chunk, and which part of that it is.
+    pub(crate) fn spilled(&self) -> impl Iterator<Item = (u64, &Spilled, Range<usize>)> {
+        self.by_start.iter().filter_map(|(start, piece)| match piece {
+            Piece::Spilled { chunk, skip, length } => {
+                Some((*start, &**chunk, *skip as usize..(skip + length) as usize))
+            }
+            _ => None,
+        })
     }
 
     /// Hands each piece in memory to `spill`, and keeps the chunk that it becomes.

@@ -1,28 +1,139 @@
 //! Commits that stand in for a close, which the kernel will not send.
+//!
+//! They never wait for other mounts' kernels, so their callers may hold the file's pages.
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
-use tarn_format::Ino;
+use tarn_coordination::Transaction;
+use tarn_format::{Attributes, Ino, ObjectId};
 
-use super::Commits;
-use crate::Result;
+use super::record::{Prepared, write_record};
+use super::{Commits, INLINE_BYTES_MAX};
+use crate::errno::require;
+use crate::open::{OpenFile, Seen};
+use crate::pieces::{Piece, Pieces};
+use crate::staged::Staged;
+use crate::{Errno, Result, inode};
+
+/// A call is not parted from the earlier writes if it has more bytes than this in their packs.
+const SHARED_BYTES_MAX: usize = 32 << 20;
 
 impl Commits {
     /// Commits `ino`'s staged writes, unless they are part of a rewrite, whose own close is still to come. The caller
     /// sees to it that no `write()` call is half-way through.
-    ///
-    /// It never waits for other mounts' kernels, so the caller may hold the file's pages.
     pub async fn commit_unattended(&self, ino: Ino) -> Result<()> {
         let Some(file) = self.context.open.file(ino) else { return Ok(()) };
         let _turn = file.turn.lock().await;
-        let is_due = {
-            let staged = file.staged.lock();
-            !staged.is_empty() && staged.cut != Some(0)
-        };
-        if is_due {
+        if is_due(&file) {
             self.commit_in_turn(&file).await?;
             self.context.mount.hurry(Duration::ZERO);
         }
         Ok(())
     }
+
+    /// The same while a `write()` call is half-way through, whose pieces alone stay staged. Returns false, and
+    /// commits nothing, if they cannot be told or parted from the rest.
+    pub async fn commit_around_call(&self, ino: Ino) -> Result<bool> {
+        let Some(file) = self.context.open.file(ino) else { return Ok(true) };
+        let _turn = file.turn.lock().await;
+        if !is_due(&file) {
+            return Ok(true);
+        }
+        let (earlier, mut call) = loop {
+            let parts = file.staged.lock().split_at_call();
+            match parts {
+                None => return Ok(false),
+                Some((earlier, _)) if earlier.changes_only_times() => return Ok(true),
+                Some((earlier, _)) if earlier.memory_bytes() > INLINE_BYTES_MAX => {
+                    self.spiller.spill(&file)?
+                }
+                Some(parts) => break parts,
+            }
+        };
+        self.context.require_writer(earlier.life)?;
+        let packs = self.packs_of(&earlier).await?;
+        // Once those packs are committed, upkeep may delete them with whatever no commit refers to.
+        for pieces in [&mut call.positioned, &mut call.appended] {
+            if !self.take_out_of(&packs, pieces).await? {
+                return Ok(false);
+            }
+        }
+        let contents = earlier.in_memory();
+        let prepared = Prepared { inline: self.encode(contents)?, packs, next_generation: None };
+        self.retake_token(&file).await?;
+        if !self.commit_part(&file, (&earlier, &prepared), call).await? {
+            return Ok(false);
+        }
+        self.context.mount.hurry(Duration::ZERO);
+        self.spiller.bound_memory(&file).map(|()| true)
+    }
+
+    /// The packs that have any of the bytes of `staged`, with their sizes, once they are stored.
+    async fn packs_of(&self, staged: &Staged) -> Result<Vec<(ObjectId, u64)>> {
+        let spilled = || staged.positioned.spilled().chain(staged.appended.spilled());
+        if spilled().next().is_none() {
+            return Ok(Vec::new());
+        }
+        let mut packs = self.await_uploads(staged.uploads.clone()).await?;
+        let used = spilled().map(|(_, chunk, _)| Ok(chunk.place()?.object));
+        let used = used.collect::<Result<BTreeSet<_>>>()?;
+        packs.retain(|(pack, _)| used.contains(pack));
+        Ok(packs)
+    }
+
+    /// Brings those of `pieces` that are in `packs` back into memory, unless they are too many.
+    async fn take_out_of(&self, packs: &[(ObjectId, u64)], pieces: &mut Pieces) -> Result<bool> {
+        let (mount, packs) =
+            (&self.context.mount, BTreeSet::from_iter(packs.iter().map(|it| it.0)));
+        let shared = Vec::from_iter(pieces.spilled().filter_map(|(start, chunk, part)| {
+            let place = chunk.place().ok().filter(|place| packs.contains(&place.object))?;
+            Some((start, chunk.id, place, part))
+        }));
+        if shared.iter().map(|(.., part)| part.len()).sum::<usize>() > SHARED_BYTES_MAX {
+            return Ok(false);
+        }
+        for (start, chunk, place, part) in shared {
+            let content = mount.await_fetch(pin!(mount.reader().chunk(chunk, place))).await?;
+            let bytes =
+                content.as_ref().ok().and_then(|it| it.get(part)).ok_or(Errno(libc::EIO))?;
+            pieces.insert(start, Piece::Memory(bytes.to_vec()));
+        }
+        Ok(true)
+    }
+
+    /// Commits `earlier`, and leaves `call` staged. Returns false after a conflict, or if the token is lost again.
+    ///
+    /// The file's round and its charge go on, since it is not saved until the call is.
+    async fn commit_part(
+        &self,
+        file: &OpenFile,
+        (earlier, prepared): (&Staged, &Prepared),
+        mut call: Staged,
+    ) -> Result<bool> {
+        let record = |transaction: &mut Transaction<'_>, now| {
+            require(!transaction.has_lapsed_since(earlier.life), libc::EIO)?;
+            let old = inode::load(transaction, file.ino)?;
+            let (inode, staged) = ((file.ino, &old), &mut *file.staged.lock());
+            if !staged.has_token(staged.right_needed()) || !staged.fits(transaction, inode)? {
+                return Ok(None);
+            }
+            let stamp = (self.context.host.random(), now);
+            write_record(transaction, inode, earlier, prepared, stamp).map(Some)
+        };
+        let mut finish = |attributes: Attributes| {
+            let mut staged = file.staged.lock();
+            *file.seen.lock() = Seen::of(&attributes);
+            staged.keep_only(std::mem::take(&mut call), attributes.version);
+            let packs = BTreeSet::from_iter(prepared.packs.iter().map(|it| it.0));
+            staged.uploads.retain(|upload| !packs.contains(&upload.pack));
+        };
+        self.context.change_then(record, |recorded| recorded.map(&mut finish).is_some()).await
+    }
+}
+
+fn is_due(file: &OpenFile) -> bool {
+    let staged = file.staged.lock();
+    !staged.is_empty() && staged.cut != Some(0)
 }

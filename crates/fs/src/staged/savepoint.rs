@@ -2,22 +2,27 @@
 //!
 //! Only that call is undone. What was staged before it, or beside it from a mapping, is kept. So are
 //! the file's new times, and the packs that were started, which the commit then finds unused.
+//!
+//! The same parting lets all the rest be committed while the call is still under way.
 
 use std::ops::Range;
 
 use rangemap::RangeSet;
 
 use super::{Edit, Position, Staged};
+use crate::baseline::Baseline;
 use crate::limits::COST_MAX;
 use crate::pieces::Pieces;
 
 /// What it takes to undo one call.
+#[derive(Clone)]
 pub(crate) enum Savepoint {
     /// The call appends, behind this many bytes of earlier appends.
     Appending(u64),
     Overlaying(Box<Overlay>),
 }
 
+#[derive(Clone)]
 pub(crate) struct Overlay {
     /// Where the whole call goes.
     range: Range<u64>,
@@ -84,19 +89,64 @@ impl Staged {
         }
     }
 
-    /// Undoes the call that the savepoint was set for, if there is still one.
-    pub(crate) fn roll_back(&mut self) {
-        match self.savepoint.take() {
-            Some(Savepoint::Appending(length)) if length < self.appended_length => {
-                self.appended.remove(length..u64::MAX);
-                self.appended_length = length;
+    /// Undoes the call that the savepoint was set for, if there is still one, and returns its pieces.
+    pub(crate) fn roll_back(&mut self) -> Option<Self> {
+        let mut taken = Self::default();
+        match self.savepoint.take()? {
+            Savepoint::Appending(length) => {
+                taken.appended = self.appended.split_off(length);
+                taken.appended_length = self.appended_length.saturating_sub(length);
+                self.appended_length -= taken.appended_length;
             }
-            Some(Savepoint::Overlaying(call)) => {
-                call.written.iter().rev().for_each(|range| self.positioned.remove(range.clone()));
+            Savepoint::Overlaying(call) => {
+                for range in call.written.iter().rev() {
+                    taken.positioned.absorb(self.positioned.take(range.clone()), 0);
+                    taken.least_size = taken.least_size.max(range.end);
+                }
                 self.positioned.absorb(call.displaced, 0);
                 self.least_size = call.least_size.unwrap_or(self.least_size);
             }
-            _ => {}
         }
+        Some(taken)
+    }
+
+    /// Copies of what would be staged without the call that is under way, and of that call's pieces.
+    pub(crate) fn split_at_call(&self) -> Option<(Self, Self)> {
+        let is_wholesale = self.baseline.as_ref().is_some_and(Baseline::is_wholesale);
+        let mut earlier = Self {
+            savepoint: Some(self.savepoint.as_ref().filter(|_| !is_wholesale)?.clone()),
+            cut: self.cut,
+            least_size: self.least_size,
+            positioned: self.positioned.clone(),
+            appended: self.appended.clone(),
+            appended_length: self.appended_length,
+            times: self.times,
+            uploads: self.uploads.clone(),
+            lost_privileges: self.lost_privileges.clone(),
+            ..Self::new(self.life)
+        };
+        earlier.roll_back().map(|call| (earlier, call))
+    }
+
+    /// Notes that all but the `call` of [`Self::split_at_call`] has been committed, as `version`.
+    pub(crate) fn keep_only(&mut self, call: Self, version: u64) {
+        let mut displaced = 0;
+        match &mut self.savepoint {
+            Some(Savepoint::Appending(length)) => {
+                *length = length.saturating_sub(self.appended_length - call.appended_length);
+            }
+            Some(Savepoint::Overlaying(overlay)) => {
+                displaced = std::mem::take(&mut overlay.displaced).count();
+                overlay.least_size = overlay.least_size.map(|_| 0);
+            }
+            None => {}
+        }
+        let written = call.positioned.overlapping(0..u64::MAX);
+        let written = RangeSet::from_iter(written.map(|(start, it)| start..start + it.length()));
+        let baseline = self.baseline.take().filter(|_| !written.is_empty());
+        self.baseline = baseline.map(|it| it.narrowed(version, written, displaced));
+        (self.cut, self.least_size, self.appended_length) =
+            (None, call.least_size, call.appended_length);
+        (self.positioned, self.appended) = (call.positioned, call.appended);
     }
 }

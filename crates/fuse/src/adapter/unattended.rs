@@ -9,6 +9,7 @@ use super::logs::Logs;
 use super::open_files::OpenFile;
 use crate::kernel_cache::{KernelCache, REVOCATION_TIME};
 use crate::threads::{SystemCall, Thread};
+use crate::write_calls::Proof;
 
 /// Whether a FLUSH will follow a write through a handle.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,15 +73,27 @@ impl Unattended {
         {
             return None;
         }
-        // A call that is under way may be waiting for these very pages.
-        let _turn = file.write_calls.unless_in_call().await?;
-        let lease_ends = async {
+        let lease_ends = async || {
             while let Some(left) = filesystem.read_lease_left().checked_sub(REVOCATION_TIME) {
                 tokio::time::sleep(left).await;
             }
         };
-        unless_left_in_flight(filesystem.commits.commit_unattended(file.ino), lease_ends)
-            .await?
-            .ok()
+        let (ino, commits) = (file.ino, &filesystem.commits);
+        let mut turn = file.write_calls.next_turn().await?;
+        if turn.may_be_in_call() {
+            // That call may be waiting for these very pages, so it is waited for only as a last resort, and not for long.
+            if unless_left_in_flight(commits.commit_around_call(ino), lease_ends()).await?.ok()? {
+                return Some(());
+            }
+            drop(turn);
+            let lock = |writer| self.cache.own_calls.lock(ino.into(), writer);
+            turn = tokio::select! {
+                turn = file.write_calls.between_calls(Proof::InTheWay, lock) => turn,
+                () = lease_ends() => return None,
+            };
+        }
+        let committed = unless_left_in_flight(commits.commit_unattended(ino), lease_ends()).await;
+        drop(turn);
+        committed?.ok()
     }
 }
