@@ -60,6 +60,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | --- | --- |
 | [What may the kernel cache?](kernel-caching.md) | Nothing that it could repeat unasked, in the end. |
 | [Where do the twins of a large mapping go?](twins-on-disk.md) | Whole into a local file, and no longer into hashes. |
+| [What becomes of a mapping's stores in an outage?](stores-in-an-outage.md) | They are staged without the rest of their pages, and wait on the local disk. |
 | [Who commits what no close will follow?](changes-that-no-close-follows.md) | The request that brings it, before it is answered. |
 | [And what does it answer without asking?](telling-the-kernel.md) | `sendfile` and mappings, so a close waits until it has been told. |
 | [What if the daemon cannot reach an inode, or start a thread?](reaching-inodes.md) | It goes the way that its caller went, waits, or fails the call. |

@@ -29,7 +29,7 @@ A write-back no longer reads the Tarn file to tell its stores. A page that is re
 
 **Wrong guesses.**
 - *That this would end `munmap-of-a-huge-mapping-waits-out-an-outage`.* It still waits, and so it does if every byte is stored to, which needs no read of the file. It does not with 60 MiB of stores, nor with 8 MiB at the end of
-  a mapping of 96, before this change or after. So the amount decides. We suppose that staging waits for its uploads' turn (`Spiller::admit`), and that the cure is to spill to the local disk.
+  a mapping of 96, before this change or after. So the amount decides. We suppose that staging waits for its uploads' turn (`Spiller::admit`), and that the cure is to spill to the local disk. [Both proved right](stores-in-an-outage.md).
 - *That `outage-loses-revoked-stores` could now demand its last `msync`.* That still gives `EIO`, and did before this change even with a file of 1 MiB, where a8b8603e saves the store.
   So it is not the twins' doing. Such a store is staged in an outage without [the write token](write-token.md), after another mount's commit to the file.
 

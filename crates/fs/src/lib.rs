@@ -29,6 +29,7 @@ mod losses;
 mod names;
 mod open;
 mod orphans;
+mod parking;
 mod permissions;
 mod pieces;
 mod privileges;

@@ -379,6 +379,12 @@ impl Reads {
                         raw.slice_ref(&raw[extent.skip as usize..][..extent.length as usize])
                     );
                 }
+                SpilledBytes::Parked(parked) => {
+                    let lost = Failure::Chunk(chunk.id, Damaged("the cache's disk has lost it"));
+                    let raw = decoded.take().map_or_else(|| parked.read(), Ok).or(Err(lost))?;
+                    let skip = extent.skip as usize;
+                    return Ok(decoded.insert(raw).slice(skip..skip + extent.length as usize));
+                }
                 SpilledBytes::Encoded(source) => (extent, source),
                 SpilledBytes::Discarded => return Err(Failure::Discarded),
             },

@@ -4,9 +4,10 @@
 //! until the commit, so a crash leaves the file as it was.
 
 use std::cmp::Reverse;
+use std::fs::File;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
 use crate::open::OpenFile;
+use crate::parking::Parking;
 use crate::spilled::{MemoryShare, MemoryUse, Spilled, SpilledBytes, Upload};
 use crate::staged::Staged;
 use crate::{Errno, Result};
@@ -49,6 +51,7 @@ const CROWDED_WAITING_BYTES_MAX: usize = 8 << 20;
 
 /// How long an upload that has failed waits before it is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const OUTAGE_STEP: Duration = Duration::from_millis(100);
 
 /// Bounds the memory of staged writes by uploading them.
 pub(crate) struct Spiller {
@@ -58,6 +61,7 @@ pub(crate) struct Spiller {
     usage: Arc<MemoryUse>,
     /// When the first upload was sent that has failed since one last ended.
     failing_since: Arc<Mutex<Option<Moment>>>,
+    parking: OnceLock<Arc<Parking>>,
 }
 
 impl Spiller {
@@ -68,7 +72,12 @@ impl Spiller {
             uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
             usage: Arc::default(),
             failing_since: Arc::default(),
+            parking: OnceLock::new(),
         }
+    }
+
+    pub(crate) fn park_in(&self, file: File) {
+        self.parking.get_or_init(|| Parking::new(file));
     }
 
     /// Spills `file` if it holds too much. The caller has its turn.
@@ -137,8 +146,7 @@ impl Spiller {
         }
         for (pack, chunks) in names.into_iter().zip(packs).filter(|(_, chunks)| !chunks.is_empty())
         {
-            let is_streaming = file.staged.lock().uploads.len() >= PACKS_KEPT_IN_MEMORY;
-            let upload = self.start(pack, chunks, is_streaming);
+            let upload = self.start(file, pack, chunks);
             file.staged.lock().uploads.push(upload);
         }
         Ok(())
@@ -167,10 +175,7 @@ impl Spiller {
     pub(crate) async fn admit(&self, file: &OpenFile) -> Result<()> {
         let last = file.staged.lock().uploads.last().map(|upload| upload.started.clone());
         let own = last.filter(|started| started.peek().is_none());
-        let is_crowded = self.usage.bytes.load(Ordering::Relaxed) > TOTAL_MEMORY_CROWDED;
-        let room = if is_crowded { CROWDED_WAITING_BYTES_MAX } else { WAITING_BYTES_MAX };
-        let is_full = self.usage.waiting_bytes.load(Ordering::Relaxed) > room;
-        if own.is_none() && !is_full {
+        if own.is_none() && !self.is_full() {
             return Ok(());
         }
         let turn = async {
@@ -181,6 +186,23 @@ impl Spiller {
             }
         };
         Box::pin(self.wait_for(turn)).await
+    }
+
+    /// The same for a mapping's stores. Those do not wait out an outage, unless memory is full as they cannot be parked.
+    pub(crate) async fn admit_stores(&self, file: &OpenFile) -> Result<()> {
+        let outage = async {
+            while !self.context.mount.read_lease_left().is_zero() || self.is_full() {
+                sleep(OUTAGE_STEP).await;
+            }
+        };
+        tokio::select! { biased; admitted = self.admit(file) => admitted, () = outage => Ok(()) }
+    }
+
+    /// Whether the uploads that are waiting for their turn hold too much memory.
+    fn is_full(&self) -> bool {
+        let is_crowded = self.usage.bytes.load(Ordering::Relaxed) > TOTAL_MEMORY_CROWDED;
+        let room = if is_crowded { CROWDED_WAITING_BYTES_MAX } else { WAITING_BYTES_MAX };
+        self.usage.waiting_bytes.load(Ordering::Relaxed) > room
     }
 
     /// How many stretches all files together have staged.
@@ -198,12 +220,15 @@ impl Spiller {
         bytes
     }
 
-    fn start(&self, pack: ObjectId, chunks: Vec<Arc<Spilled>>, is_streaming: bool) -> Upload {
+    fn start(&self, file: &OpenFile, pack: ObjectId, chunks: Vec<Arc<Spilled>>) -> Upload {
+        let is_streaming = file.staged.lock().uploads.len() >= PACKS_KEPT_IN_MEMORY;
+        let is_stuck = self.uploads.available_permits() == 0 && file.staged.lock().is_out_of_touch;
+        let parking = self.parking.get().filter(|_| is_stuck);
         let (store, reader) = (self.store.clone(), self.context.mount.reader().clone());
         let (host, usage) = (self.context.host.clone(), self.usage.clone());
         let (turns, failing_since) = (self.uploads.clone(), self.failing_since.clone());
         let ((begun, started), (done, stored)) = (oneshot::channel::<()>(), oneshot::channel());
-        let bytes = chunks.iter().map(|chunk| chunk.raw().len()).sum();
+        let bytes = chunks.iter().map(|chunk| chunk.park(parking)).sum();
         usage.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
         let resend = Arc::new(Notify::new());
         let overdue = resend.clone();
@@ -218,7 +243,7 @@ impl Spiller {
             if done.is_closed() {
                 return discard();
             }
-            let (body, places) = encode(&reader, pack, &chunks);
+            let Ok((body, places)) = encode(&reader, pack, &chunks) else { return };
             let name = pack.to_string();
             let send = || store.create(&name, body.clone(), Urgency::Foreground);
             let created = loop {
@@ -273,16 +298,16 @@ impl Spiller {
 }
 
 /// Builds the pack, and has its chunks share its memory instead of keeping their own.
-fn encode(reader: &Reader, pack: ObjectId, chunks: &[Arc<Spilled>]) -> (Bytes, Vec<Place>) {
+fn encode(reader: &Reader, pack: ObjectId, chunks: &[Arc<Spilled>]) -> Result<(Bytes, Vec<Place>)> {
     let mut builder = PackBuilder::new(pack);
     let push = |chunk: &Arc<Spilled>| {
-        builder.push(&frame::encode(Identity::Chunk(reader.volume(), chunk.id), &chunk.raw()))
+        Ok(builder.push(&frame::encode(Identity::Chunk(reader.volume(), chunk.id), &chunk.raw()?)))
     };
-    let places: Vec<_> = chunks.iter().map(push).collect();
+    let places = chunks.iter().map(push).collect::<Result<Vec<_>>>()?;
     let (_, body) = builder.finish();
     for (chunk, place) in chunks.iter().zip(&places) {
         let frame = body.slice(place.offset as usize..place.range().end as usize);
         *chunk.bytes.lock() = SpilledBytes::Encoded(ChunkSource::Frame(frame));
     }
-    (body, places)
+    Ok((body, places))
 }

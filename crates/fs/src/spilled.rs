@@ -10,6 +10,7 @@ use tarn_coordination::ChunkSource;
 use tarn_format::{ChunkId, ObjectId, Place};
 use tokio::sync::Notify;
 
+use crate::parking::{Parked, Parking};
 use crate::{Errno, Result};
 
 /// A chunk that has been given to a pack.
@@ -21,6 +22,7 @@ pub(crate) struct Spilled {
 #[derive(Clone)]
 pub(crate) enum SpilledBytes {
     Raw(Bytes),
+    Parked(Arc<Parked>),
     Encoded(ChunkSource),
     /// Its writes were thrown away before it was stored.
     Discarded,
@@ -42,7 +44,7 @@ pub(crate) struct Upload {
 pub(crate) struct MemoryUse {
     pub(crate) bytes: AtomicUsize,
     pub(crate) stretches: AtomicUsize,
-    /// Bytes that have been spilled, and whose uploads have yet to start.
+    /// Spilled bytes that are in memory, and whose uploads have yet to start.
     pub(crate) waiting_bytes: AtomicUsize,
 }
 
@@ -59,11 +61,20 @@ impl Spilled {
     }
 
     /// Its content, before its pack has been built.
-    pub(crate) fn raw(&self) -> Bytes {
+    pub(crate) fn raw(&self) -> Result<Bytes> {
         match self.bytes() {
-            SpilledBytes::Raw(raw) => raw,
+            SpilledBytes::Raw(raw) => Ok(raw),
+            SpilledBytes::Parked(parked) => parked.read(),
             _ => unreachable!("a chunk goes into one pack"),
         }
+    }
+
+    /// Moves its content to `parking`, if there is one with room. Returns how many bytes are left in memory.
+    pub(crate) fn park(&self, parking: Option<&Arc<Parking>>) -> usize {
+        let SpilledBytes::Raw(raw) = self.bytes() else { return 0 };
+        let Some(parked) = parking.and_then(|it| it.park(&raw)) else { return raw.len() };
+        *self.bytes.lock() = SpilledBytes::Parked(Arc::new(parked));
+        0
     }
 
     pub(crate) fn place(&self) -> Result<Place> {

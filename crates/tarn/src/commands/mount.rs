@@ -238,13 +238,9 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         }
         _ => None,
     };
-    if let Some((path, _)) = disk_cache.as_ref().filter(|_| !read_only) {
-        let private = |file| fchmod(&file, Mode::RUSR | Mode::WUSR).map(|()| file);
-        match tempfile::tempfile_in(path).and_then(|file| Ok(private(file)?)) {
-            Ok(file) => tarn_fuse::keep_twins_in(file),
-            Err(error) => tracing::warn!(%error, "no scratch file, so large mappings will be slow"),
-        }
-    }
+    let scratch = || scratch_file(&disk_cache.as_ref().filter(|_| !read_only)?.0);
+    scratch().into_iter().for_each(tarn_fuse::keep_twins_in);
+    let parking = scratch();
     let pid_file = args.pid_file.as_ref().map(|path| outside(&directory, path)).transpose()?;
     let pid_file = pid_file.map(PidFile::at).transpose()?;
     let metrics = match args.metrics_listen {
@@ -279,6 +275,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     let store = setup.store.clone();
     let filesystem = Filesystem::mount(setup, options).await?;
     filesystem.leave_will_with(executor);
+    parking.into_iter().for_each(|file| filesystem.writes.park_stores_in(file));
     Ok(Started { mount, filesystem, store, control, metrics, pid_file, hold })
 }
 
@@ -318,6 +315,17 @@ fn hold_cache_dir(path: &Path) -> Option<PathBuf> {
     let held = guarded_path::directory(path, Some(Mode::RWXU))
         .inspect_err(|error| tracing::warn!(%directory, %error, "caching in memory only"));
     Some(guarded_path::path_of(&ManuallyDrop::new(held.ok()?)))
+}
+
+/// An empty, private file that has no name.
+fn scratch_file(directory: &Path) -> Option<std::fs::File> {
+    let private = |file| fchmod(&file, Mode::RUSR | Mode::WUSR).map(|()| file);
+    tempfile::tempfile_in(directory)
+        .and_then(|file| Ok(private(file)?))
+        .inspect_err(
+            |error| tracing::warn!(%error, "no scratch file, so large mappings will be slow"),
+        )
+        .ok()
 }
 
 fn default_cache_dir() -> Option<PathBuf> {

@@ -1,7 +1,4 @@
-"""While the store does not answer, munmap waits for it if 96 MiB of pages have been stored to.
-
-Likely cause: staging that much waits for its uploads to have their turn (crates/fs/src/spill.rs, and journal/twins-on-disk.md).
-"""
+"""While the store does not answer, munmap does not wait for it, though more pages have been stored to than can be uploaded at once."""
 import ctypes
 import os
 import subprocess

@@ -3,7 +3,6 @@ Nor do they replace another mount's bytes in a page whose twin is in the scratch
 
 The pause keeps the daemon from getting them while it still has its read lease, as a larger mapping or a busy machine would.
 """
-import contextlib
 import mmap
 import os
 import time
@@ -35,7 +34,6 @@ def run(rig):
         rig.expect(False, f"msync failed after the outage: {error.strerror}")
     lost = (a / "small").read_bytes().count(b".")
     rig.expect(lost == 0, f"{lost} stores are lost")
-    # This one's store is staged without the write token, after another mount's commit, so it may be refused.
-    with contextlib.suppress(OSError):
-        large.flush()
+    large.flush()
+    rig.expect((a / "large").read_bytes()[shared] == ord("x"), "the store beside the other mount's bytes is lost")
     rig.expect(b"other" in (a / "large").read_bytes(), "the other mount's bytes are gone")

@@ -1,6 +1,5 @@
-"""A store that is written back in an outage is lost, with EIO from `msync`, if another mount has since committed other bytes of its page.
+"""A store that is written back in an outage is saved, though another mount has since committed other bytes of its page.
 
-Cause: a mount that is out of touch stages the page without the write token, and it is then checked and not merged (journal/twins-on-disk.md).
 The pause keeps the daemon from getting the store while it still has its read lease.
 """
 import mmap
