@@ -42,6 +42,9 @@ The commit is of a copy, since readers on this mount must go on seeing the call'
 in a pack that is being committed come back into memory first. If they are over 32 MiB, the last resort is taken. `unmapping-amid-a-write-tears-it` runs a collection at that moment.
 What is left staged fits no later commit of another mount, should its token be lost, since a transaction cannot scan the extents that it has itself written.
 
+Our first last resort failed 50 of 100 small writes under a daemon that may not trace, and no existing case noticed. After a cut, the next call looked like the rest of the last. Such a file is now watched for the ends of
+its calls, as one that is appended to was already (`write-back-fails-the-next-untraced-write`).
+
 ## Options for io_uring
 
 To sync every write through a file that io_uring has opened would slow Node.js, whose descriptors are ordinary. So the first queued write after such an open, or after any close, looks whether its process has a descriptor

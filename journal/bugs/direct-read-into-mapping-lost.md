@@ -14,6 +14,21 @@ never has the bytes, and cannot even tell that any are missing. What else was we
 - *The source's daemon could write to the buffer itself*, just before it answers. That needs a look at the caller's mappings for every read, at 0.7 ms, since it cannot know what
   other mounts have mapped. A drop between that write and the kernel's own is harmless, but it helps only where the source is on Tarn too, and not for `O_DIRECT` from a disk.
 
+**What we then measured**, on Linux 7.3 and a busy machine. A read was held up by its source, and one thing happened to the mapped file meanwhile:
+
+| Meanwhile | Direct handles | A trial build with none |
+| --- | --- | --- |
+| Nothing | kept | kept |
+| A second `mmap` | lost in one run of two | kept |
+| Another mount's commit | lost | lost |
+| Its daemon is paused for 4 s | lost | lost |
+
+So other handles would remove one trigger of three. The last cannot go, since a mount that cannot renew its lease must drop every page.
+
+An AIO read from ext4, with an `mmap` before its end, was lost in 51 tries of 60. It never was without that `mmap`, or with the target on ext4. No thread is in a call that names the buffer then, so no look could find it.
+
+The least look that a source's daemon could take is at its reader's call and one mapping. Each took 9 µs, where the whole `pread` took 29. It would be paid for every read, since the daemon cannot know what other mounts have mapped.
+
 Reads from the same mount [are saved](read-into-mapping-lost.md).
 
 **Test.** `direct-read-into-mapping-lost`, which is expected to fail.

@@ -12,6 +12,7 @@
 
 **What is left.** A mapped file still keeps the volume busy. The daemon cannot tell an idle mapping from a busy one, since a page that is mapped is read without entering the kernel. Without a lease it would have to take
 the pages of a program that only computes every few seconds, or let them go out of date in a cut. Freshness wins over the count of requests.
+An idle steward could instead give the read leases of 10 s that a slow store gets. But a mount that then stalled or died would hold the others up for 10 s and not 1.6, and so would a new mount after a crash. That was not built.
 
 **Test.** `open-file-keeps-a-volume-busy`, and `first-sendfile-after-a-stall` for the size. `mapped-file-keeps-a-volume-busy` is expected to fail.
 
