@@ -25,7 +25,7 @@ use tokio::time::timeout;
 
 use self::attempt::attempt;
 pub use self::directory_lock::{Guard, GuardPermit};
-pub use self::target::{NAME_BYTES, Target, node_of, step};
+pub use self::target::{NAME_BYTES, Target, node_of, open_by_number, step};
 use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::device::{self, Errand};
