@@ -14,8 +14,11 @@ use crate::gate::Gate;
 /// Joins two connected stream sockets until both directions have ended. Bytes, an end of file and
 /// a reset go inward at once, and outward after passing the gate.
 pub async fn relay(gate: &Gate, inside: OwnedFd, outside: OwnedFd) -> io::Result<()> {
-    let register =
-        |socket: Socket| socket.set_nonblocking(true).and_then(|()| AsyncFd::new(socket));
+    let register = |socket: Socket| {
+        socket.set_nonblocking(true)?;
+        // SAFETY: a `Socket` owns its descriptor.
+        io::Result::Ok(unsafe { AsyncFd::register(socket) }?)
+    };
     let (inside, outside) = (register(inside.into())?, register(outside.into())?);
     let copied =
         tokio::try_join!(copy(&inside, &outside, Some(gate)), copy(&outside, &inside, None));
