@@ -1,43 +1,132 @@
 //! The run's network: a namespace with no way out but the keeper's relays.
+//!
+//! Every address is local inside, so the keeper can play any peer. It learns what members mean to do
+//! from their [`calls`] and their [`packets`], and does the same outside once the gate has been passed.
+//! Whatever it does not relay goes nowhere. journal/run-network.md has the alternatives.
+
+mod calls;
+mod census;
+mod datagrams;
+mod filter;
+mod inbound;
+mod namespace;
+mod netlink;
+mod outbound;
+mod packets;
+mod sides;
+mod sockets;
+mod unix;
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::thread::{CapabilitySet, capabilities};
+pub use sockets::User;
 
 use crate::gate::Gate;
+use calls::{Entrance, Supervisor};
+use census::Closings;
+use datagrams::Datagrams;
+use inbound::Inbound;
+use outbound::Outbound;
+use packets::Packet;
+use sides::Sides;
+use unix::UnixSockets;
 
-/// Whom the command runs as.
-#[derive(Clone, Copy, Debug)]
-pub struct User {
-    /// Its user id.
-    pub uid: u32,
-    /// Its group id.
-    pub gid: u32,
-}
+/// However many sockets close, the namespace is searched for unused ports no more often than this.
+const PRUNING_PAUSE: Duration = Duration::from_millis(20);
 
 /// What a run's network may do.
 pub struct NetworkOptions {
-    /// Unix sockets outside the run that members may use, unheld.
+    /// The paths of Unix sockets outside the run that members may use, unheld.
     pub exempt_sockets: Vec<PathBuf>,
     /// Who owns the sockets outside, as a firewall sees them, if not the keeper.
     pub user: Option<User>,
     /// Told of each Unix socket outside the run that a member is refused, once.
-    pub on_refusal: Box<dyn Fn(&std::path::Path) + Send + Sync>,
+    pub on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
 }
 
-/// A run's network.
-pub struct Network;
+/// A run's network. Its members must all stay descendants of this process.
+pub struct Network {
+    supervisor: Arc<Supervisor>,
+    entrance: Arc<Entrance>,
+}
 
 impl Network {
     /// Makes the namespace, and serves it on the current runtime.
-    pub async fn start(_gate: Gate, _options: NetworkOptions) -> io::Result<Network> {
-        Err(io::ErrorKind::Unsupported.into())
+    pub async fn start(gate: Gate, options: NetworkOptions) -> io::Result<Network> {
+        let needed = CapabilitySet::SYS_ADMIN
+            | CapabilitySet::SYS_PTRACE
+            | CapabilitySet::NET_ADMIN
+            | CapabilitySet::NET_RAW;
+        if let Some((name, _)) = (needed - capabilities(None)?.effective).iter_names().next() {
+            let reason = format!("holding the network takes the capability CAP_{name}");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
+        }
+        let sides = Arc::new(Sides::new(gate, options.user)?);
+        let outbound = Arc::new(Outbound::new(sides.clone()));
+        let supervisor = Arc::new(Supervisor {
+            inbound: Inbound::new(sides.clone(), outbound.clone()),
+            outbound,
+            datagrams: Datagrams::new(sides.clone()),
+            unix: UnixSockets::new(sides.clone(), options.exempt_sockets, options.on_refusal),
+            sides,
+        });
+        tokio::spawn(prune(supervisor.clone(), Closings::new(&supervisor.sides.namespace)?));
+        tokio::spawn(carry_packets(supervisor.clone()));
+        Ok(Network { entrance: Arc::new(Entrance::new(supervisor.clone())?), supervisor })
     }
 
-    /// A step for `pre_exec` that makes the child a member.
-    pub fn entrance(&self) -> impl Fn() -> io::Result<()> + Send + Sync + 'static {
-        || Err(io::ErrorKind::Unsupported.into())
+    /// A step for `pre_exec` that makes the child a member. It must come before the child gives up
+    /// its privileges, and children must take it one at a time. It fails with `EBUSY` inside another run.
+    pub fn entrance(&self) -> impl Fn() -> io::Result<()> + Send + Sync + use<> {
+        let entrance = self.entrance.clone();
+        move || entrance.enter()
     }
 
-    /// Waits until all that members have sent has left. Call it once the last has ended.
-    pub async fn drain(&self) {}
+    /// Waits until all that members have sent has left, and frees their ports. Call it once the last has ended.
+    pub async fn drain(&self) {
+        let Supervisor { sides, inbound, datagrams, .. } = &*self.supervisor;
+        while sides.packets.take(|packet| carry(&self.supervisor, packet)).is_ok() {}
+        _ = tokio::join!(
+            sides.pass(),
+            inbound.prune(None),
+            datagrams.prune(None),
+            sides.finish_relays()
+        );
+    }
+}
+
+async fn carry_packets(supervisor: Arc<Supervisor>) {
+    while supervisor.sides.packets.next(|packet| carry(&supervisor, packet)).await.is_ok() {}
+}
+
+fn carry(supervisor: &Arc<Supervisor>, packet: Packet) {
+    match packet {
+        // Like any router, the keeper drops what it cannot carry.
+        Packet::Datagram(flow, payload) => _ = supervisor.datagrams.send(flow, payload),
+        Packet::Syn(flow, syn) => {
+            if supervisor.outbound.hold(flow, syn) {
+                let supervisor = supervisor.clone();
+                tokio::spawn(async move {
+                    // The twin of a listener that has just closed must not answer for it.
+                    _ = supervisor.inbound.prune(Some(flow.to.port())).await;
+                    supervisor.outbound.connect(flow).await;
+                });
+            }
+        }
+    }
+}
+
+async fn prune(supervisor: Arc<Supervisor>, closings: Closings) {
+    loop {
+        tokio::select! {
+            () = closings.next() => {}
+            () = supervisor.datagrams.opened() => {}
+        }
+        _ = tokio::join!(supervisor.inbound.prune(None), supervisor.datagrams.prune(None));
+        tokio::time::sleep(PRUNING_PAUSE).await;
+    }
 }

@@ -1,0 +1,179 @@
+//! Answers the system calls by which members could reach the outside, which seccomp stops and reports.
+//!
+//! It guards against accidents. A member that changes an address while its call is being judged, or that
+//! has the privilege to enter another namespace, can get round it.
+
+mod accept;
+mod call;
+mod entrance;
+mod policy;
+mod signals;
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustix::io::Errno;
+use socket2::{Domain, Protocol, Socket, Type};
+
+use super::datagrams::Datagrams;
+use super::inbound::Inbound;
+use super::outbound::Outbound;
+use super::sides::Sides;
+use super::sockets::{canonical, loopback_like};
+use super::unix::UnixSockets;
+use call::{Address, Answer, Call, Calls};
+pub(super) use entrance::Entrance;
+
+pub(super) struct Supervisor {
+    pub(super) sides: Arc<Sides>,
+    pub(super) outbound: Arc<Outbound>,
+    pub(super) inbound: Inbound,
+    pub(super) datagrams: Datagrams,
+    pub(super) unix: UnixSockets,
+}
+
+/// What is left to do for a call, and may take long.
+enum Work {
+    BindTcp(Socket, SocketAddr),
+    BindUdp(Socket, SocketAddr),
+    Listen(Socket),
+    Accept,
+    Reach(Vec<PathBuf>),
+    Pass,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Tcp,
+    Udp,
+    Unix,
+    /// Exempt, or confined by its namespace.
+    Other,
+}
+
+impl Supervisor {
+    /// Answers calls until the last process that can make them has ended.
+    fn supervise(self: Arc<Self>, listener: OwnedFd) {
+        for call in Calls::new(listener) {
+            match self.judge(&call) {
+                Ok(Some(work)) => drop(tokio::spawn(self.clone().finish(call, work))),
+                judged => call.answer(judged.map(|_| Answer::GoAhead)),
+            }
+        }
+    }
+
+    fn judge(&self, call: &Call) -> io::Result<Option<Work>> {
+        let [_, second, third, _, fifth, sixth] = call.arguments();
+        match call.number() {
+            libc::SYS_connect => {
+                self.reach(call, call.address(second, third)?.into_iter().collect())
+            }
+            libc::SYS_sendto => self.reach(call, call.address(fifth, sixth)?.into_iter().collect()),
+            libc::SYS_sendmsg => self.reach(call, call.addresses_of_messages(second, 1)?),
+            libc::SYS_sendmmsg => {
+                self.reach(call, call.addresses_of_messages(second, third as u32)?)
+            }
+            libc::SYS_bind => match call.address(second, third)? {
+                Some(Address::Internet(address)) => self.bind(call, address),
+                _ => Ok(None),
+            },
+            libc::SYS_listen => {
+                let socket = call.socket()?;
+                Ok((self.kind(&socket)? == Kind::Tcp).then_some(Work::Listen(socket)))
+            }
+            libc::SYS_accept | libc::SYS_accept4 => {
+                let socket = call.socket()?;
+                let has_path = socket.domain()? == Domain::UNIX
+                    && socket.local_addr()?.as_pathname().is_some();
+                let screened =
+                    has_path && socket.is_listener()? && self.sides.namespace.contains(&socket)?;
+                Ok(screened.then_some(Work::Accept))
+            }
+            _ => Ok((!signals::stays_inside(call)).then_some(Work::Pass)),
+        }
+    }
+
+    fn reach(&self, call: &Call, addresses: Vec<Address>) -> io::Result<Option<Work>> {
+        if addresses.is_empty() {
+            return Ok(None);
+        }
+        let (kind, mut paths) = (self.kind(&call.socket()?)?, Vec::new());
+        for address in addresses {
+            match (kind, address) {
+                (Kind::Unix, Address::Path(path)) => paths.push(path),
+                (Kind::Tcp | Kind::Udp, Address::Internet(to)) => {
+                    let mut to = canonical(to);
+                    if to.ip().is_unspecified() {
+                        to.set_ip(loopback_like(to.ip()));
+                    } else if !self.sides.namespace.is_own(to.ip()) {
+                        self.sides.namespace.follow_route(to)?;
+                    }
+                    if kind == Kind::Tcp {
+                        self.outbound.expect(to)?;
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok((!paths.is_empty()).then_some(Work::Reach(paths)))
+    }
+
+    fn bind(&self, call: &Call, address: SocketAddr) -> io::Result<Option<Work>> {
+        let socket = call.socket()?;
+        let work = match self.kind(&socket)? {
+            _ if socket.domain()? != Domain::for_address(address) => return Ok(None),
+            Kind::Tcp => Work::BindTcp(socket, address),
+            Kind::Udp => Work::BindUdp(socket, address),
+            Kind::Unix | Kind::Other => return Ok(None),
+        };
+        // The keeper binds for the member, so the kernel would judge the wrong one.
+        if (1..self.sides.namespace.first_open_port).contains(&address.port())
+            && !call.may_bind_low_ports()?
+        {
+            return Err(Errno::ACCESS.into());
+        }
+        Ok(Some(work))
+    }
+
+    fn kind(&self, socket: &Socket) -> io::Result<Kind> {
+        Ok(match socket.domain()? {
+            Domain::UNIX => Kind::Unix,
+            Domain::IPV4 | Domain::IPV6 if self.sides.namespace.contains(socket)? => {
+                match (socket.r#type()?, socket.protocol()?) {
+                    (Type::STREAM, Some(Protocol::TCP)) => Kind::Tcp,
+                    (Type::DGRAM, Some(Protocol::UDP)) => Kind::Udp,
+                    _ => Kind::Other,
+                }
+            }
+            _ => Kind::Other,
+        })
+    }
+
+    /// The keeper's copy of a socket is closed before the answer, so that the member's next `close` is the last.
+    async fn finish(self: Arc<Self>, call: Call, work: Work) {
+        let outcome = match work {
+            Work::BindTcp(socket, address) => {
+                self.inbound.bind(&socket, address).await.map(|()| Answer::Done)
+            }
+            Work::BindUdp(socket, address) => {
+                self.datagrams.bind(&socket, address).await.map(|()| Answer::Done)
+            }
+            Work::Listen(socket) => self.inbound.listen(&socket).await.map(|()| Answer::Done),
+            Work::Accept => accept::accept(&call, &self.unix).await,
+            Work::Pass => self.sides.pass().await.map(|()| Answer::GoAhead),
+            Work::Reach(paths) => {
+                // A path may lead through a filesystem that is slow to answer.
+                tokio::task::spawn_blocking(move || {
+                    let permitted =
+                        paths.iter().try_for_each(|path| self.unix.permit(&call.find(path)?, path));
+                    call.answer(permitted.map(|()| Answer::GoAhead));
+                });
+                return;
+            }
+        };
+        call.answer(outcome);
+    }
+}

@@ -1,0 +1,55 @@
+//! `accept` on a member's Unix socket. Outsiders can connect to its path, so the keeper makes the call, and screens what comes.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use rustix::event::epoll;
+use rustix::io::Errno;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::call::{Answer, Call, field};
+use crate::net::unix::UnixSockets;
+
+/// The kernel does not tell the keeper when a signal comes for a caller, so it looks this often.
+const SIGNAL_POLL: Duration = Duration::from_millis(50);
+/// The kernel turns this into `EINTR`, or makes the call again, as the signal's handler wishes.
+const ERESTARTSYS: i32 = 512;
+
+pub(super) async fn accept(call: &Call, unix: &UnixSockets) -> io::Result<Answer> {
+    let [_, address_at, length_at, flags, ..] = call.arguments();
+    let flags = if call.number() == libc::SYS_accept4 { flags as i32 } else { 0 };
+    let began = Instant::now();
+    loop {
+        let listener = call.socket()?;
+        if let Some((socket, peer)) = unix.accept(&listener)? {
+            socket.set_nonblocking(flags & libc::SOCK_NONBLOCK != 0)?;
+            if address_at != 0 {
+                let mut room = [0; 4];
+                call.read(length_at, &mut room)?;
+                let length = peer.len().min(u32::from_ne_bytes(room)) as usize;
+                // SAFETY: the address has at least that many bytes.
+                call.write(address_at, unsafe {
+                    std::slice::from_raw_parts(peer.as_ptr().cast(), length)
+                })?;
+                call.write(length_at, &peer.len().to_ne_bytes())?;
+            }
+            return Ok(Answer::Descriptor(socket, flags & libc::SOCK_CLOEXEC));
+        } else if listener.nonblocking()?
+            || listener.read_timeout()?.is_some_and(|limit| began.elapsed() >= limit)
+        {
+            return Err(Errno::AGAIN.into());
+        }
+        // An epoll watches the listener without keeping it open, so it closes at once if the caller is killed.
+        let watch = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(&watch, listener, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
+        // SAFETY: an `OwnedFd` owns its descriptor.
+        let watch = unsafe { AsyncFd::register_with_interest(watch, Interest::READABLE) }?;
+        // A signal moves the caller from an interruptible sleep to one that only death can end.
+        if tokio::time::timeout(SIGNAL_POLL, watch.readable()).await.is_err()
+            && field(call.thread(), "status", "State") == Some('D')
+        {
+            return Err(io::Error::from_raw_os_error(ERESTARTSYS));
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! A member's stopped system call: its arguments, its caller, and its answer. See seccomp_unotify(2).
+
+use std::ffi::OsStr;
+use std::fs;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::offset_of;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat2};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use rustix::thread::{CapabilitySet, capabilities};
+use socket2::Socket;
+
+const SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP: u64 = 1;
+
+/// The calls that one filter reports.
+pub(super) struct Calls(Arc<OwnedFd>);
+
+impl Calls {
+    pub(super) fn new(listener: OwnedFd) -> Calls {
+        // The caller and the keeper take turns on one processor, which only makes it quicker.
+        // SAFETY: the argument is a number.
+        unsafe {
+            libc::ioctl(
+                listener.as_raw_fd(),
+                libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS,
+                SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP,
+            )
+        };
+        Calls(Arc::new(listener))
+    }
+}
+
+impl Iterator for Calls {
+    type Item = Call;
+
+    fn next(&mut self) -> Option<Call> {
+        loop {
+            // SAFETY: it consists of numbers.
+            let mut notice: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+            // SAFETY: the request fills in a `seccomp_notif`.
+            if unsafe {
+                libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut notice)
+            } == 0
+            {
+                return Some(Call { listener: self.0.clone(), notice });
+            }
+            let mut listener = [PollFd::new(&self.0, PollFlags::IN)];
+            if poll(&mut listener, None).is_ok() && listener[0].revents().contains(PollFlags::HUP) {
+                return None;
+            }
+        }
+    }
+}
+
+#[derive(PartialEq)]
+pub(super) enum Address {
+    Internet(SocketAddr),
+    Path(PathBuf),
+}
+
+pub(super) enum Answer {
+    /// The kernel makes the call.
+    GoAhead,
+    /// The keeper has made it.
+    Done,
+    /// The keeper has made it, and it returns this descriptor, with these flags.
+    Descriptor(Socket, i32),
+}
+
+pub(super) struct Call {
+    listener: Arc<OwnedFd>,
+    notice: libc::seccomp_notif,
+}
+
+impl Call {
+    pub(super) fn number(&self) -> i64 {
+        self.notice.data.nr.into()
+    }
+
+    pub(super) fn arguments(&self) -> [u64; 6] {
+        self.notice.data.args
+    }
+
+    pub(super) fn thread(&self) -> i32 {
+        self.notice.pid as i32
+    }
+
+    pub(super) fn answer(self, outcome: io::Result<Answer>) {
+        let mut response =
+            libc::seccomp_notif_resp { id: self.notice.id, val: 0, error: 0, flags: 0 };
+        let filled = outcome.and_then(|answer| {
+            match answer {
+                Answer::GoAhead => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
+                Answer::Done => {}
+                Answer::Descriptor(socket, flags) => {
+                    response.val = self.give(&socket, flags)?.into()
+                }
+            }
+            Ok(())
+        });
+        response.error = filled.err().map_or(0, |error| -error.raw_os_error().unwrap_or(libc::EIO));
+        // SAFETY: the request reads a `seccomp_notif_resp`. It fails only if the caller has been killed.
+        unsafe {
+            libc::ioctl(self.listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &mut response)
+        };
+    }
+
+    fn give(&self, socket: &Socket, flags: i32) -> io::Result<i32> {
+        let (id, srcfd) = (self.notice.id, socket.as_raw_fd() as u32);
+        let gift =
+            libc::seccomp_notif_addfd { id, flags: 0, srcfd, newfd: 0, newfd_flags: flags as u32 };
+        // SAFETY: the request reads a `seccomp_notif_addfd`.
+        let given = unsafe {
+            libc::ioctl(self.listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_ADDFD, &gift)
+        };
+        Ok(nix::Error::result(given)?)
+    }
+
+    /// Fails if the caller has been killed, after which its id may be another's.
+    fn ensure_waiting(&self) -> io::Result<()> {
+        // SAFETY: the request reads a `u64`.
+        let valid = unsafe {
+            libc::ioctl(
+                self.listener.as_raw_fd(),
+                libc::SECCOMP_IOCTL_NOTIF_ID_VALID,
+                &self.notice.id,
+            )
+        };
+        Ok(nix::Error::result(valid).map(drop)?)
+    }
+
+    /// A copy of the descriptor that is the first argument.
+    pub(super) fn descriptor(&self) -> io::Result<OwnedFd> {
+        let open = |id, flags| {
+            pidfd_open(Pid::from_raw(id).ok_or(Errno::SRCH)?, PidfdFlags::from_bits_retain(flags))
+        };
+        let caller = match open(self.thread(), libc::PIDFD_THREAD) {
+            // Before Linux 6.9, only a whole process could be opened.
+            Err(Errno::INVAL) => {
+                open(field(self.thread(), "status", "Tgid").ok_or(Errno::SRCH)?, 0)
+            }
+            caller => caller,
+        }?;
+        self.ensure_waiting()?;
+        Ok(pidfd_getfd(caller, self.arguments()[0] as i32, PidfdGetfdFlags::empty())?)
+    }
+
+    pub(super) fn socket(&self) -> io::Result<Socket> {
+        self.descriptor().map(Socket::from)
+    }
+
+    pub(super) fn read(&self, at: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let remote = RemoteIoVec { base: at as usize, len: bytes.len() };
+        let caller = nix::unistd::Pid::from_raw(self.thread());
+        let length = process_vm_readv(caller, &mut [IoSliceMut::new(bytes)], &[remote])?;
+        if length == remote.len { Ok(()) } else { Err(Errno::FAULT.into()) }
+    }
+
+    pub(super) fn write(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
+        self.ensure_waiting()?;
+        let remote = RemoteIoVec { base: at as usize, len: bytes.len() };
+        let length = process_vm_writev(
+            nix::unistd::Pid::from_raw(self.thread()),
+            &[IoSlice::new(bytes)],
+            &[remote],
+        )?;
+        if length == remote.len { Ok(()) } else { Err(Errno::FAULT.into()) }
+    }
+
+    /// Reads a socket's address, unless it is of a kind that cannot lead outside, or the kernel will reject it.
+    pub(super) fn address(&self, at: u64, length: u64) -> io::Result<Option<Address>> {
+        let mut bytes = [0; size_of::<libc::sockaddr_storage>()];
+        let length = bytes.len().min(length as u32 as usize);
+        if at == 0 || length == 0 {
+            return Ok(None);
+        }
+        self.read(at, &mut bytes[..length])?;
+        let port = u16::from_be_bytes(part(&bytes, 2));
+        Ok(match i32::from(u16::from_ne_bytes(part(&bytes, 0))) {
+            libc::AF_INET if length >= 16 => {
+                Some(Address::Internet((part::<4>(&bytes, 4), port).into()))
+            }
+            libc::AF_INET6 if length >= 24 => {
+                Some(Address::Internet((part::<16>(&bytes, 8), port).into()))
+            }
+            libc::AF_UNIX => {
+                let path =
+                    bytes[2..].split(|&byte| byte == 0).next().filter(|path| !path.is_empty());
+                path.map(|path| Address::Path(OsStr::from_bytes(path).into()))
+            }
+            _ => None,
+        })
+    }
+
+    /// The addresses in one `msghdr`, or in an array of `mmsghdr`.
+    pub(super) fn addresses_of_messages(&self, at: u64, count: u32) -> io::Result<Vec<Address>> {
+        let Some(others) = (count as usize).min(libc::UIO_MAXIOV as usize).checked_sub(1) else {
+            return Ok(Vec::new());
+        };
+        let mut headers = vec![0; others * size_of::<libc::mmsghdr>() + size_of::<libc::msghdr>()];
+        self.read(at, &mut headers)?;
+        let mut addresses = Vec::new();
+        for header in headers.chunks(size_of::<libc::mmsghdr>()) {
+            let name = u64::from_ne_bytes(part(header, offset_of!(libc::msghdr, msg_name)));
+            let length = u32::from_ne_bytes(part(header, offset_of!(libc::msghdr, msg_namelen)));
+            addresses.extend(self.address(name, length.into())?);
+        }
+        addresses.dedup();
+        Ok(addresses)
+    }
+
+    /// Finds the file that a path names for the caller.
+    pub(super) fn find(&self, path: &Path) -> io::Result<OwnedFd> {
+        let (caller, flags) =
+            (PathBuf::from(format!("/proc/{}", self.thread())), OFlags::PATH | OFlags::CLOEXEC);
+        // Programs go through /proc/self/fd when a path is too long for an address.
+        let own =
+            [("/proc/self", ""), ("/proc/thread-self", ""), ("/dev/fd", "fd"), ("/proc", "..")];
+        let own = own.iter().find_map(|(prefix, below)| {
+            Some(caller.join(below).join(path.strip_prefix(prefix).ok()?))
+        });
+        Ok(match own {
+            Some(path) => open(path, flags, Mode::empty()),
+            None if path.is_relative() => open(caller.join("cwd").join(path), flags, Mode::empty()),
+            None => loop {
+                let root = open(caller.join("root"), flags, Mode::empty())?;
+                match openat2(root, path, flags, Mode::empty(), ResolveFlags::IN_ROOT) {
+                    // Something was renamed while it followed a `..`.
+                    Err(Errno::AGAIN) => {}
+                    found => break found,
+                }
+            },
+        }?)
+    }
+
+    pub(super) fn may_bind_low_ports(&self) -> io::Result<bool> {
+        let capable = capabilities(Pid::from_raw(self.thread()))?
+            .effective
+            .contains(CapabilitySet::NET_BIND_SERVICE);
+        // Anybody has every capability in a user namespace of their own.
+        Ok(capable
+            && fs::read_link(format!("/proc/{}/ns/user", self.thread()))?
+                == fs::read_link("/proc/self/ns/user")?)
+    }
+}
+
+/// The first word of a line such as `PPid: 7`, in one of a process's files under /proc.
+pub(super) fn field<T: std::str::FromStr>(process: i32, file: &str, name: &str) -> Option<T> {
+    let text = fs::read(format!("/proc/{process}/{file}")).ok()?;
+    let text = String::from_utf8_lossy(&text);
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))?;
+    value.split_whitespace().next()?.parse().ok()
+}
+
+fn part<const LENGTH: usize>(bytes: &[u8], at: usize) -> [u8; LENGTH] {
+    std::array::from_fn(|index| bytes[at + index])
+}

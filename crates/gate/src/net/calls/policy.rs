@@ -1,0 +1,66 @@
+//! Which system calls are reported to the keeper, and which are refused outright.
+
+use std::mem::offset_of;
+
+use libc::{
+    SECCOMP_RET_ALLOW, SECCOMP_RET_ERRNO, SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_USER_NOTIF,
+    seccomp_data,
+};
+
+use crate::net::filter::{Program, load_word, verdict, when, when_at_least};
+
+#[cfg(target_arch = "x86_64")]
+const ARCHITECTURE: u32 = 0xc000_003e;
+#[cfg(target_arch = "aarch64")]
+const ARCHITECTURE: u32 = 0xc000_00b7;
+const FIRST_X32_CALL: u32 = 0x4000_0000;
+
+pub(super) fn program() -> Program {
+    let (allow, report) = (|| verdict(SECCOMP_RET_ALLOW), || verdict(SECCOMP_RET_USER_NOTIF));
+    let refuse = |error: i32| verdict(SECCOMP_RET_ERRNO | error as u32);
+    let on = |call: i64, block: &[Program]| when(call as u32, block);
+    let half = |index: i32| load_word(offset_of!(seccomp_data, args) as i32 + 4 * index);
+    let argument = |index: i32| half(2 * index);
+    // Signal 0 only asks whether a process exists.
+    let signal = |call, index| on(call, &[argument(index), when(0, &[allow()]), report()]);
+
+    // Programs that ask for multipath TCP, as Go's servers do, fall back on TCP.
+    let internet = [argument(2), when_at_least(256, &[refuse(libc::EPROTONOSUPPORT)]), allow()];
+    let confined = [libc::AF_UNIX, libc::AF_NETLINK, libc::AF_PACKET, libc::AF_ALG];
+    let families = [
+        argument(0),
+        [libc::AF_INET, libc::AF_INET6].map(|family| when(family as u32, &internet)).concat(),
+        confined.map(|family| when(family as u32, &[allow()])).concat(),
+        // AF_VSOCK, for one, ignores namespaces.
+        refuse(libc::EAFNOSUPPORT),
+    ];
+    let reported = [
+        libc::SYS_connect,
+        libc::SYS_bind,
+        libc::SYS_listen,
+        libc::SYS_accept,
+        libc::SYS_accept4,
+        libc::SYS_sendmsg,
+        libc::SYS_sendmmsg,
+    ];
+    let native = [
+        load_word(offset_of!(seccomp_data, nr) as i32),
+        when_at_least(FIRST_X32_CALL, &[refuse(libc::ENOSYS)]),
+        reported.map(|call| on(call, &[report()])).concat(),
+        // Without an address, this is `send`.
+        on(libc::SYS_sendto, &[half(8), when(0, &[half(9), when(0, &[allow()])]), report()]),
+        on(libc::SYS_socket, &families),
+        // A ring connects and sends without system calls.
+        on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
+        signal(libc::SYS_kill, 1),
+        signal(libc::SYS_tkill, 1),
+        signal(libc::SYS_tgkill, 2),
+        signal(libc::SYS_rt_sigqueueinfo, 1),
+        signal(libc::SYS_rt_tgsigqueueinfo, 2),
+        signal(libc::SYS_pidfd_send_signal, 1),
+        allow(),
+    ];
+    let architecture = load_word(offset_of!(seccomp_data, arch) as i32);
+    // A 32-bit program numbers its calls differently, and dies of SIGSYS at its first.
+    [architecture, when(ARCHITECTURE, &native), verdict(SECCOMP_RET_KILL_PROCESS)].concat()
+}

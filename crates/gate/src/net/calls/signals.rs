@@ -1,0 +1,48 @@
+//! Whether a signal is for members alone. In any doubt it is not, and passes the gate first.
+
+use super::call::{Call, field};
+
+pub(super) fn stays_inside(call: &Call) -> bool {
+    match (call.number(), call.arguments()[0] as i32) {
+        (libc::SYS_pidfd_send_signal, _) => {
+            call.arguments()[3] == 0 && target_of_pidfd(call).is_some_and(is_member)
+        }
+        (libc::SYS_kill, 0) => group_of(call.thread()).is_some_and(is_members_group),
+        (libc::SYS_kill, group @ ..=-2) => is_members_group(group.wrapping_neg()),
+        (_, process) => is_thread_of(call.thread(), process) || is_member(process),
+    }
+}
+
+/// Runtimes such as Go's signal their own threads all the time, so this is asked without reading /proc.
+fn is_thread_of(thread: i32, process: i32) -> bool {
+    // SAFETY: the arguments are numbers, and signal 0 is not sent.
+    unsafe { libc::syscall(libc::SYS_tgkill, process, thread, 0) == 0 }
+}
+
+fn target_of_pidfd(call: &Call) -> Option<i32> {
+    let pidfd = call.descriptor().ok()?;
+    field(keeper(), &format!("fdinfo/{}", std::os::fd::AsRawFd::as_raw_fd(&pidfd)), "Pid")
+}
+
+fn is_member(process: i32) -> bool {
+    let parent = |&process: &i32| field(process, "status", "PPid");
+    std::iter::successors(parent(&process), parent).any(|ancestor| ancestor == keeper())
+}
+
+/// A pipeline's group outlives its leader, and then only a search tells who is in it.
+fn is_members_group(group: i32) -> bool {
+    is_member(group)
+        || std::fs::read_dir("/proc").is_ok_and(|entries| {
+            let processes =
+                entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+            processes.filter(|&process| group_of(process) == Some(group)).all(is_member)
+        })
+}
+
+fn group_of(process: i32) -> Option<i32> {
+    nix::unistd::getpgid(Some(nix::unistd::Pid::from_raw(process))).ok().map(Into::into)
+}
+
+fn keeper() -> i32 {
+    std::process::id() as i32
+}

@@ -1,0 +1,127 @@
+//! Which sockets exist inside, by sock_diag(7). The keeper holds none of the members' sockets, or they could not close them.
+
+use std::collections::HashSet;
+use std::io::{self, Read};
+use std::net::{IpAddr, SocketAddr};
+
+use parking_lot::Mutex;
+use rustix::net::netlink::SocketAddrNetlink;
+use socket2::{Socket, Type};
+use tokio::io::unix::AsyncFd;
+
+use super::namespace::{LOOPBACK, Namespace};
+use super::netlink::{find_attribute, request, word};
+use super::sockets::{Flow, family, octets, register};
+
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const UDIAG_SHOW_VFS: u32 = 2;
+const UNIX_DIAG_VFS: u16 = 1;
+/// TCP and UDP, over IPv4 and IPv6.
+const DESTROY_GROUPS: u32 = 0b1111;
+pub(super) const SYN_SENT: u8 = 2;
+pub(super) const LISTENING: u8 = 10;
+
+fn open(namespace: &Namespace) -> io::Result<Socket> {
+    namespace.socket(libc::AF_NETLINK.into(), Type::RAW, libc::NETLINK_SOCK_DIAG)
+}
+
+pub(super) struct Census(Mutex<Socket>);
+
+impl Census {
+    /// Fails if the kernel lacks a part of sock_diag, which later would look like there being no such socket.
+    pub(super) fn new(namespace: &Namespace) -> io::Result<Census> {
+        let census = Census(Mutex::new(open(namespace)?));
+        let tried = census.tcp_listeners().and(census.udp_ports()).and(census.unix_files());
+        let lacking = |error| format!("the kernel needs tcp_diag, udp_diag and unix_diag: {error}");
+        tried.map(|_| census).map_err(|error| io::Error::other(lacking(error)))
+    }
+
+    /// The state of the socket that would get a TCP segment.
+    pub(super) fn tcp_receiver(&self, flow: Flow) -> io::Result<Option<u8>> {
+        self.look_up(libc::IPPROTO_TCP, flow.reversed())
+    }
+
+    pub(super) fn has_udp_receiver(&self, flow: Flow) -> io::Result<bool> {
+        // The kernel takes the two ends the other way round than for TCP.
+        Ok(self.look_up(libc::IPPROTO_UDP, flow)?.is_some())
+    }
+
+    pub(super) fn tcp_listeners(&self) -> io::Result<HashSet<SocketAddr>> {
+        self.list(libc::IPPROTO_TCP, 1 << LISTENING)
+    }
+
+    pub(super) fn udp_ports(&self) -> io::Result<HashSet<u16>> {
+        Ok(self.list(libc::IPPROTO_UDP, u32::MAX)?.iter().map(SocketAddr::port).collect())
+    }
+
+    /// The files that Unix sockets are bound to: each one's filesystem, and the low half of its inode number.
+    pub(super) fn unix_files(&self) -> io::Result<Vec<((u32, u32), u32)>> {
+        let query = [u32::MAX, 0, UDIAG_SHOW_VFS, 0, 0].map(u32::to_ne_bytes);
+        let sockets =
+            self.ask(libc::NLM_F_DUMP, &[&[libc::AF_UNIX as u8, 0, 0, 0], query.as_flattened()])?;
+        let files =
+            sockets.iter().filter_map(|socket| find_attribute(&socket[16..], UNIX_DIAG_VFS));
+        Ok(files
+            .map(|file| ((word(file, 4) >> 20, word(file, 4) & 0xf_ffff), word(file, 0)))
+            .collect())
+    }
+
+    fn look_up(&self, protocol: i32, Flow { from, to }: Flow) -> io::Result<Option<u8>> {
+        let padded = |end: SocketAddr| [octets(end.ip()), vec![0; 12]].concat();
+        // struct inet_diag_req_v2, for any state and any cookie.
+        let query: [&[u8]; _] = [
+            &[family(to.ip()), protocol as u8, 0, 0],
+            &[0xff; 4],
+            &from.port().to_be_bytes(),
+            &to.port().to_be_bytes(),
+            &padded(from)[..16],
+            &padded(to)[..16],
+            &LOOPBACK.to_ne_bytes(),
+            &[0xff; 8],
+        ];
+        match self.ask(0, &query) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            sockets => Ok(sockets?.first().map(|socket| socket[1])),
+        }
+    }
+
+    fn list(&self, protocol: i32, states: u32) -> io::Result<HashSet<SocketAddr>> {
+        let mut addresses = HashSet::new();
+        for family in [libc::AF_INET, libc::AF_INET6] {
+            let kind = [family as u8, protocol as u8, 0, 0];
+            // Each is a struct inet_diag_msg.
+            for socket in self.ask(libc::NLM_F_DUMP, &[&kind, &states.to_ne_bytes(), &[0; 48]])? {
+                let octet = |index: usize| socket[8 + index];
+                let address = match family {
+                    libc::AF_INET => IpAddr::from(std::array::from_fn::<_, 4, _>(octet)),
+                    _ => IpAddr::from(std::array::from_fn::<_, 16, _>(octet)),
+                };
+                addresses
+                    .insert(SocketAddr::new(address, u16::from_be_bytes([socket[4], socket[5]])));
+            }
+        }
+        Ok(addresses)
+    }
+
+    fn ask(&self, flags: i32, query: &[&[u8]]) -> io::Result<Vec<Vec<u8>>> {
+        request(&self.0.lock(), SOCK_DIAG_BY_FAMILY, flags, query)
+    }
+}
+
+/// Tells when TCP or UDP sockets inside have closed, so that an idle run polls nothing.
+pub(super) struct Closings(AsyncFd<Socket>);
+
+impl Closings {
+    pub(super) fn new(namespace: &Namespace) -> io::Result<Closings> {
+        let socket = open(namespace)?;
+        rustix::net::bind(&socket, &SocketAddrNetlink::new(0, DESTROY_GROUPS))?;
+        register(socket).map(Closings)
+    }
+
+    pub(super) async fn next(&self) {
+        if let Ok(mut ready) = self.0.readable().await {
+            // An overflow says as much as a message does.
+            while ready.try_io(|socket| socket.get_ref().read(&mut [0])).is_ok() {}
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! UDP. Each socket inside that is bound, or sends to the outside, has a *twin* on the host.
+
+use std::collections::HashMap;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg,
+};
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use socket2::{Socket, Type};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinHandle;
+
+use super::packets::{Packet, as_v6, ignore_other_machines};
+use super::sides::Sides;
+use super::sockets::{Flow, canonical, local_address, on_a_free_port, register, set_option};
+
+/// Datagrams beyond this many bytes at the gate are dropped.
+const MOST_HELD: usize = 8 << 20;
+/// What holding a datagram takes besides its bytes.
+const OVERHEAD: usize = 256;
+
+pub(super) struct Datagrams {
+    sides: Arc<Sides>,
+    /// By their port inside, the newest last.
+    twins: Mutex<HashMap<u16, Vec<Twin>>>,
+    /// Held while twins close, so that whoever finds one gone also finds its port free.
+    closing: tokio::sync::Mutex<()>,
+    room: Arc<Semaphore>,
+    opened: Notify,
+}
+
+struct Twin {
+    inside: SocketAddr,
+    both_families: bool,
+    socket: Arc<AsyncFd<Socket>>,
+    receiver: JoinHandle<()>,
+}
+
+impl Twin {
+    fn sends_for(&self, source: IpAddr) -> bool {
+        let bound = self.inside.ip().to_canonical();
+        bound == source
+            || bound.is_unspecified() && (self.both_families || bound.is_ipv4() == source.is_ipv4())
+    }
+}
+
+impl Datagrams {
+    pub(super) fn new(sides: Arc<Sides>) -> Datagrams {
+        let (twins, closing, opened) = Default::default();
+        Datagrams { sides, twins, closing, room: Arc::new(Semaphore::new(MOST_HELD)), opened }
+    }
+
+    /// Binds a member's socket, and its twin to the same address.
+    pub(super) async fn bind(&self, member: &Socket, address: SocketAddr) -> io::Result<()> {
+        self.prune(Some(address.port())).await?;
+        if address.ip().is_unspecified() {
+            ignore_other_machines(member, &self.sides.namespace)?;
+        }
+        let _closed = self.closing.lock().await;
+        let mut twins = self.twins.lock();
+        if twins.get(&address.port()).into_iter().flatten().any(|twin| twin.inside == address) {
+            return member.bind(&address.into());
+        }
+        let twin = on_a_free_port(address.port(), || {
+            let socket = self.sides.twin(member, address)?;
+            socket.set_reuse_address(member.reuse_address()?)?;
+            let address = bind_outside(&socket, address)?;
+            member.bind(&address.into())?;
+            self.open(socket, address)
+        })?;
+        twins.entry(twin.inside.port()).or_default().push(twin);
+        Ok(())
+    }
+
+    /// Sends a member's datagram on, after the gate, unless it was for another member.
+    pub(super) fn send(&self, flow: Flow, payload: &[u8]) -> io::Result<()> {
+        if self.sides.namespace.is_own(flow.to.ip()) && self.sides.census.has_udp_receiver(flow)? {
+            return Ok(());
+        }
+        let mut twins = self.twins.lock();
+        let twins = twins.entry(flow.from.port()).or_default();
+        let found = twins.iter().rposition(|twin| twin.sends_for(flow.from.ip()));
+        // A new twin counts too, so that look-ups in an outage do not use up the keeper's descriptors.
+        let cost = payload.len() + if found.is_some() { OVERHEAD } else { 16 * OVERHEAD };
+        let room =
+            self.room.clone().try_acquire_many_owned(cost as u32).map_err(io::Error::other)?;
+        if found.is_none() {
+            let socket = self.sides.outside(flow.from, Type::DGRAM)?;
+            // A member may tell others its port, so the twin has the same one if that is free.
+            bind_outside(&socket, flow.from)
+                .or_else(|_| bind_outside(&socket, (flow.from.ip(), 0).into()))?;
+            twins.push(self.open(socket, flow.from)?);
+            self.opened.notify_one();
+        }
+        let twin = &twins[found.unwrap_or(twins.len() - 1)];
+        let (socket, ipv6, payload) =
+            (twin.socket.clone(), twin.inside.is_ipv6(), payload.to_vec());
+        self.sides.gate.on_passing(move || {
+            // The first try may only collect the error of an earlier datagram.
+            let send = || send_from(socket.get_ref(), ipv6, flow, &payload);
+            _ = send().or_else(|_| send());
+            drop(room);
+        });
+        Ok(())
+    }
+
+    /// Returns when a twin has been opened for a socket that may have closed already.
+    pub(super) async fn opened(&self) {
+        self.opened.notified().await;
+    }
+
+    fn open(&self, socket: Socket, inside: SocketAddr) -> io::Result<Twin> {
+        let both_families = inside.is_ipv6() && !socket.only_v6()?;
+        let socket = Arc::new(register(socket)?);
+        let receiver = tokio::spawn(receive(self.sides.clone(), socket.clone(), inside.port()));
+        Ok(Twin { inside, both_families, socket, receiver })
+    }
+
+    /// Closes the twins whose sockets have closed, on one port or on all.
+    pub(super) async fn prune(&self, port: Option<u16>) -> io::Result<()> {
+        let newest = |twins: &[Twin]| twins.last().map(|twin| twin.receiver.id());
+        let chosen = |(&at, twins): (&u16, &Vec<Twin>)| {
+            port.is_none_or(|port| at == port).then(|| (at, newest(twins)))
+        };
+        let mut orphans: HashMap<_, _> = self.twins.lock().iter().filter_map(chosen).collect();
+        if !orphans.is_empty() {
+            let ports = self.sides.census.udp_ports()?;
+            orphans.retain(|port, _| !ports.contains(port));
+        }
+        if orphans.is_empty() {
+            return Ok(());
+        }
+        self.sides.pass().await?;
+        let _closing = self.closing.lock().await;
+        let closed: Vec<_> = {
+            let mut twins = self.twins.lock();
+            // A new socket may have been given the port meanwhile, and be using the twin.
+            let ports = self.sides.census.udp_ports()?;
+            twins
+                .extract_if(|port, twins| {
+                    !ports.contains(port) && orphans.get(port) == Some(&newest(twins))
+                })
+                .collect()
+        };
+        for (_, twins) in closed {
+            for twin in twins {
+                twin.receiver.abort();
+                _ = twin.receiver.await;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn bind_outside(socket: &Socket, address: SocketAddr) -> io::Result<SocketAddr> {
+    // All that was held goes in one burst.
+    socket.set_send_buffer_size(MOST_HELD)?;
+    set_option(socket, libc::SOL_IP, libc::IP_RECVERR, 1)?;
+    if address.is_ipv6() {
+        set_option(socket, libc::SOL_IPV6, libc::IPV6_RECVERR, 1)?;
+        set_option(socket, libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, 1)?;
+    } else {
+        set_option(socket, libc::SOL_IP, libc::IP_PKTINFO, 1)?;
+    }
+    socket.bind(&address.into())?;
+    local_address(socket)
+}
+
+fn send_from(socket: &Socket, ipv6: bool, flow: Flow, payload: &[u8]) -> nix::Result<usize> {
+    let send = |source: ControlMessage, to: SocketAddr| {
+        let to = SockaddrStorage::from(to);
+        sendmsg(
+            socket.as_raw_fd(),
+            &[IoSlice::new(payload)],
+            &[source],
+            MsgFlags::empty(),
+            Some(&to),
+        )
+    };
+    if let (IpAddr::V4(from), false) = (flow.from.ip(), ipv6) {
+        let from = libc::in_addr { s_addr: from.to_bits().to_be() };
+        let source = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: from, ipi_addr: from };
+        send(ControlMessage::Ipv4PacketInfo(&source), flow.to)
+    } else {
+        let from = libc::in6_addr { s6_addr: as_v6(flow.from.ip()).octets() };
+        let source = libc::in6_pktinfo { ipi6_addr: from, ipi6_ifindex: 0 };
+        send(ControlMessage::Ipv6PacketInfo(&source), (as_v6(flow.to.ip()), flow.to.port()).into())
+    }
+}
+
+async fn receive(sides: Arc<Sides>, twin: Arc<AsyncFd<Socket>>, port: u16) {
+    let either = |twin: &Socket| {
+        let deliver = |flags| deliver(&sides, twin, port, flags);
+        match deliver(MsgFlags::empty()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                deliver(MsgFlags::MSG_ERRQUEUE)
+            }
+            // An error is in the queue of errors too, with the address that it is about.
+            _ => Ok(()),
+        }
+    };
+    while twin.async_io(Interest::READABLE | Interest::ERROR, either).await.is_ok() {}
+}
+
+/// Brings in a datagram, or an error that one has met on its way out.
+fn deliver(sides: &Sides, twin: &Socket, port: u16, flags: MsgFlags) -> io::Result<()> {
+    let (mut payload, mut control) = ([0; 1 << 16], nix::cmsg_space!([u8; 256]));
+    let mut parts = [IoSliceMut::new(&mut payload)];
+    let message =
+        recvmsg::<SockaddrStorage>(twin.as_raw_fd(), &mut parts, Some(&mut control), flags)?;
+    let peer = message.address.and_then(|peer| {
+        let v4 = peer.as_sockaddr_in().map(|&v4| SocketAddr::from(v4));
+        v4.or(peer.as_sockaddr_in6().map(|&v6| canonical(v6.into())))
+    });
+    let (mut local, mut error) = (None, None);
+    for control in message.cmsgs().into_iter().flatten() {
+        match control {
+            ControlMessageOwned::Ipv4PacketInfo(to) => {
+                local = Some(IpAddr::from(to.ipi_addr.s_addr.to_ne_bytes()))
+            }
+            ControlMessageOwned::Ipv6PacketInfo(to) => {
+                local = Some(IpAddr::from(to.ipi6_addr.s6_addr).to_canonical())
+            }
+            ControlMessageOwned::Ipv4RecvErr(met, _) | ControlMessageOwned::Ipv6RecvErr(met, _) => {
+                error = Some(Errno::from_raw_os_error(met.ee_errno as i32));
+            }
+            _ => {}
+        }
+    }
+    let (Some(from), Some(local), length) = (peer, local, message.bytes) else { return Ok(()) };
+    let flow = Flow { from, to: (local, port).into() };
+    _ = match error {
+        None => sides.packets.inject(&Packet::Datagram(flow, &payload[..length])),
+        // The host has learnt the path's limit, and will send the next in fragments.
+        Some(Errno::MSGSIZE) => Ok(()),
+        Some(error) => sides.packets.refuse(&Packet::Datagram(flow.reversed(), &[]), error),
+    };
+    Ok(())
+}

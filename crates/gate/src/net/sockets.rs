@@ -1,0 +1,102 @@
+//! Small helpers for sockets and their addresses.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+
+use rustix::io::Errno;
+use rustix::process::{Gid, Uid, getegid, geteuid};
+use rustix::thread::{set_thread_res_gid, set_thread_res_uid};
+use socket2::Socket;
+use tokio::io::unix::AsyncFd;
+
+/// Whom the command runs as.
+#[derive(Clone, Copy, Debug)]
+pub struct User {
+    /// Its user id.
+    pub uid: u32,
+    /// Its group id.
+    pub gid: u32,
+}
+
+impl User {
+    /// Makes sockets that firewalls and peers take for this user's, and not for the keeper's.
+    pub(super) fn make<T>(self, make: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let (uid, gid) = (geteuid(), getegid());
+        let made = set_thread_res_gid(None, Gid::from_raw(self.gid), None)
+            .and_then(|()| set_thread_res_uid(None, Uid::from_raw(self.uid), None))
+            .map(|()| make());
+        set_thread_res_uid(None, uid, None)?;
+        set_thread_res_gid(None, gid, None)?;
+        made?
+    }
+}
+
+/// The two ends of a connection or a datagram, in one family.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Flow {
+    pub(super) from: SocketAddr,
+    pub(super) to: SocketAddr,
+}
+
+impl Flow {
+    pub(super) fn reversed(self) -> Flow {
+        Flow { from: self.to, to: self.from }
+    }
+}
+
+/// The address as packets carry it: `::ffff:10.0.0.1` is `10.0.0.1`.
+pub(super) fn canonical(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
+}
+
+pub(super) fn loopback_like(address: IpAddr) -> IpAddr {
+    if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() }
+}
+
+pub(super) fn family(address: IpAddr) -> u8 {
+    (if address.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 }) as u8
+}
+
+pub(super) fn octets(address: IpAddr) -> Vec<u8> {
+    match address {
+        IpAddr::V4(address) => address.octets().into(),
+        IpAddr::V6(address) => address.octets().into(),
+    }
+}
+
+pub(super) fn local_address(socket: &Socket) -> io::Result<SocketAddr> {
+    Ok(socket.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?)
+}
+
+/// Sets an option that `socket2` lacks.
+pub(super) fn set_option(socket: &Socket, level: i32, name: i32, value: i32) -> io::Result<()> {
+    // SAFETY: the kernel reads the four bytes of `value`.
+    let set =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), 4) };
+    Ok(nix::Error::result(set).map(drop)?)
+}
+
+pub(super) fn register(socket: Socket) -> io::Result<AsyncFd<Socket>> {
+    // SAFETY: a `Socket` owns its descriptor.
+    Ok(unsafe { AsyncFd::register(socket) }?)
+}
+
+pub(super) async fn dial(socket: Socket, address: SocketAddr) -> io::Result<Socket> {
+    let stream = tokio::net::TcpSocket::from_std_stream(socket.into()).connect(address).await?;
+    Ok(stream.into_std()?.into())
+}
+
+pub(super) fn is_in_use<T>(outcome: &io::Result<T>) -> bool {
+    outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
+}
+
+/// Binds on both sides. If any port will do, it tries again when the host picks one that is taken inside.
+pub(super) fn on_a_free_port<T>(
+    port: u16,
+    mut bind: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let attempts = if port == 0 { 100 } else { 1 };
+    let bound = (0..attempts).map(|_| bind()).find(|outcome| !is_in_use(outcome));
+    bound.unwrap_or_else(|| Err(Errno::ADDRINUSE.into()))
+}
