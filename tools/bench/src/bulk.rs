@@ -1,5 +1,5 @@
-//! Bulk work in a batch, beside other mounts. A lone mount sends its changes nowhere but to the
-//! store, so only this shows what their second copy costs.
+//! Bulk work in a batch or a run, beside other mounts. A lone mount sends its changes nowhere but to
+//! the store, so only this shows what their second copy costs.
 
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -41,8 +41,11 @@ const INSTALLS: [(&str, &str); 3] = [
 const REMOVAL: (&str, &str) = ("rm -rf", "rm -rf ./*");
 
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
-    let is_tarn = |target: &Target| matches!(target, Target::Tarn | Target::Baseline);
-    ensure!(testbed.targets.iter().all(is_tarn), "`bulk` measures only `tarn` and `baseline`");
+    let is_tarn = |target: &Target| matches!(target, Target::Tarn | Target::Run | Target::Baseline);
+    ensure!(
+        testbed.targets.iter().all(is_tarn),
+        "`bulk` measures only `tarn`, `run` and `baseline`"
+    );
     let projects = Projects::open(&options.projects)?;
     for project in [Project::Django, Project::NpmBare] {
         projects.tree(project)?;
@@ -115,14 +118,14 @@ impl Trial<'_> {
         (name, script): (&str, &str),
         section: &str,
     ) -> Result<()> {
-        let seconds = mount.map(|it| self.in_batch(volume, &it.root, script)).transpose()?;
+        let seconds = mount.map(|it| self.deferred(volume, &it.root, script)).transpose()?;
         let seconds = self.meeting.gather(&seconds)?.into_iter().flatten();
         self.testbed.figures.column(section, volume.target.name()).extend(name, "s", seconds);
         Ok(())
     }
 
-    fn in_batch(&self, volume: &Volume, root: &Path, script: &str) -> Result<f64> {
-        let wrapper = self.testbed.batch_words(volume.target, root)?;
+    fn deferred(&self, volume: &Volume, root: &Path, script: &str) -> Result<f64> {
+        let wrapper = self.testbed.deferring_wrapper(volume.target, root)?;
         let start = Instant::now();
         output(&mut self.projects.shell(script, root, &wrapper))?;
         Ok(start.elapsed().as_secs_f64())

@@ -48,7 +48,7 @@ enum Benchmark {
     Micro(micro::Options),
     /// Real tools on real projects: git, rg, eslint, pytest, cargo and the installers.
     Tools(tools::Options),
-    /// A clone, an unpacking, an install and a removal, each in a batch, beside other mounts.
+    /// A clone, an unpacking, an install and a removal, each in a batch or a run, beside other mounts.
     Bulk(bulk::Options),
     /// One workspace under a steady load from many writers, with a failure in the middle if asked.
     Busy(busy::Options),
@@ -69,6 +69,15 @@ enum Benchmark {
     /// One step of the main job, for the target `batch`.
     #[command(hide = true)]
     Step(resume::Step),
+    /// All of one worker's steps, for the target `run`.
+    #[command(hide = true)]
+    Agent,
+    /// A row of `tools` that runs no tool, for the targets that wrap their commands.
+    #[command(hide = true)]
+    Calls { row: tools::Row, root: std::path::PathBuf },
+    /// The far side of `micro gate`.
+    #[command(hide = true)]
+    Echo(micro::Echo),
 }
 
 fn main() -> ExitCode {
@@ -94,6 +103,9 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         Benchmark::Report(options) => report::run(&options),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),
         Benchmark::Step(step) => step.perform(),
+        Benchmark::Agent => resume::serve(),
+        Benchmark::Calls { row, root } => row.make_calls(&root).map(|answer| println!("{answer}")),
+        Benchmark::Echo(echo) => echo.serve(),
         Benchmark::Delay(options) => delay::run(&options),
     }
 }

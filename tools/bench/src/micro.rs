@@ -1,5 +1,6 @@
 //! Single measurements, each of one wait that the main job is made of.
 
+mod echoing;
 mod reading;
 mod sharing;
 mod starting;
@@ -11,6 +12,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 
+pub(crate) use self::echoing::Echo;
 use crate::figures::Column;
 use crate::parallel;
 use crate::resume::{Job, used_volume};
@@ -54,6 +56,8 @@ enum Measurement {
     SharedLog,
     /// Two mounts each write their own half of one file of 512 MiB for 5 s.
     SharedFile,
+    /// An echo by terminal and by TCP, with nothing pending and during an install; and a raw PUT.
+    Gate,
 }
 
 impl Measurement {
@@ -71,6 +75,7 @@ impl Measurement {
             Self::Large => writing::large(trial),
             Self::SharedLog => sharing::log(trial),
             Self::SharedFile => sharing::halves(trial),
+            Self::Gate => echoing::gate(trial),
         }
     }
 }

@@ -1,15 +1,17 @@
 //! The main job: resume a paused workspace on cold mounts, and finish a round of work in it.
 
-mod batched;
+mod gated;
 mod round;
+mod saved;
 mod session;
 
 use std::ops::Add;
 
 use anyhow::{Context, Result};
 
-pub(crate) use self::batched::Step;
+pub(crate) use self::gated::serve;
 pub(crate) use self::round::{Round, Worker};
+pub(crate) use self::saved::Step;
 use self::session::{Session, Timings};
 use crate::figures::Column;
 use crate::parallel;
@@ -162,6 +164,8 @@ fn record_round(column: &Column, phases: &[session::Phase]) {
         }
     }
     column.add("TOTAL", "s", total(phases, ""));
+    // It covers the tools, the daemons, the runs and the local store, so the machine must be idle otherwise.
+    column.add("the machine's processor time", "s", phases.iter().map(|it| it.cpu_seconds).sum());
     // One pathology of a peer's would otherwise flatter every ratio.
     column.add("total without link", "s", total(phases, "link"));
     if let Some(traffic) = phases.iter().filter_map(|phase| phase.traffic).reduce(Traffic::add) {

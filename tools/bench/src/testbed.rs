@@ -81,6 +81,8 @@ pub(crate) enum Target {
     FastLog,
     /// Tarn, with each step of `resume` or command of `tools` run by `tarn batch`.
     Batch,
+    /// Tarn, with each worker of `resume`, or command of `tools` or `bulk`, in a `tarn run` of its own.
+    Run,
     /// The build given by --baseline.
     Baseline,
     /// A local directory that all workers share: never cold, and not durable at close.
@@ -95,6 +97,7 @@ impl Target {
             Self::Tarn => "tarn",
             Self::FastLog => "fast-log",
             Self::Batch => "batch",
+            Self::Run => "run",
             Self::Baseline => "baseline",
             Self::Disk => "disk",
             Self::Juicefs => "juicefs",
@@ -228,17 +231,28 @@ impl Testbed {
         Ok(self.options.binary(Target::Tarn)?.canonicalize()?)
     }
 
-    /// A command that runs its further arguments as a batch on the mount at `root`.
-    pub(crate) fn batch(&self, root: &Path) -> Result<Command> {
-        let mut batch = Command::new(self.tarn_binary()?);
-        batch.arg("batch").arg(root).arg("--");
-        Ok(batch)
+    /// This program, as `target` runs its commands on the mount at `root`.
+    pub(crate) fn this_program(&self, target: Target, root: &Path) -> Result<Command> {
+        let mut words = self.wrapper(target, root)?;
+        words.push(env::current_exe()?.to_string_lossy().into());
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]);
+        Ok(command)
     }
 
-    /// The words that run a further command as a batch, by the build of `target`.
-    pub(crate) fn batch_words(&self, target: Target, root: &Path) -> Result<Vec<String>> {
+    /// The words that `target` puts before each command.
+    pub(crate) fn wrapper(&self, target: Target, root: &Path) -> Result<Vec<String>> {
+        match target {
+            Target::Batch | Target::Run => self.deferring_wrapper(target, root),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// The words that spare a command's closes their wait: a run for that target, and else a batch.
+    pub(crate) fn deferring_wrapper(&self, target: Target, root: &Path) -> Result<Vec<String>> {
         let binary = self.options.binary(target)?.canonicalize()?;
-        Ok([&binary.to_string_lossy(), "batch", &root.to_string_lossy(), "--"]
+        let verb = if target == Target::Run { "run" } else { "batch" };
+        Ok([&binary.to_string_lossy(), verb, &root.to_string_lossy(), "--"]
             .map(String::from)
             .into())
     }
@@ -257,10 +271,12 @@ impl Options {
         match target {
             Target::Juicefs => Ok(self.juicefs.clone()),
             Target::Baseline => self.baseline.clone().context("`baseline` needs --baseline PATH"),
-            Target::Tarn | Target::Batch | Target::FastLog | Target::Disk => match &self.tarn {
-                Some(path) => Ok(path.clone()),
-                None => Ok(env::current_exe()?.with_file_name("tarn")),
-            },
+            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Disk => {
+                match &self.tarn {
+                    Some(path) => Ok(path.clone()),
+                    None => Ok(env::current_exe()?.with_file_name("tarn")),
+                }
+            }
         }
     }
 }

@@ -9,8 +9,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 
 pub(crate) use self::project::{Project, Projects};
-pub(crate) use self::row::Answer;
-use self::row::{Plan, Row, Usage};
+pub(crate) use self::row::{Answer, Row};
+use self::row::{Plan, Usage};
 use crate::testbed::{Mount, Target, Testbed, Volume};
 
 #[derive(clap::Args)]
@@ -85,11 +85,11 @@ impl Trial<'_> {
 
     fn answer_of_local_disk(&self) -> Result<Answer> {
         if self.plan.leaves_no_trace() {
-            return self.plan.perform(&self.source, self.projects, &[]);
+            return self.row.perform(&self.source, self.projects, &[]);
         }
         let volume = self.create_volume(Target::Disk)?;
         let root = self.testbed.mount(&volume)?.root.clone();
-        let mut answer = self.plan.perform(&root, self.projects, &[])?;
+        let mut answer = self.row.perform(&root, self.projects, &[])?;
         if self.plan.usage == Usage::Install {
             answer = Answer::of_tree(&root)?;
         }
@@ -139,7 +139,7 @@ impl Trial<'_> {
         let traffic_before = self.testbed.traffic(volume)?;
         let (requests_before, cpu_before) = (mount.kernel_requests()?, mount.cpu_seconds()?);
         let start = Instant::now();
-        let answer = self.plan.perform(&mount.root, self.projects, &wrapper);
+        let answer = self.row.perform(&mount.root, self.projects, &wrapper);
         let seconds = start.elapsed().as_secs_f64();
         let answer = answer.with_context(|| format!("{}, {pass}", volume.target.name()))?;
         eprintln!("{}: {}, {pass}, {seconds:.3} s", self.row, volume.target.name());
@@ -164,10 +164,10 @@ impl Trial<'_> {
     }
 
     fn wrapper(&self, target: Target, root: &Path) -> Result<Vec<String>> {
-        if target == Target::Batch {
-            return self.testbed.batch_words(target, root);
+        if target != Target::Tarn {
+            return self.testbed.wrapper(target, root);
         }
-        let words = self.options.wrap.iter().filter(|_| target == Target::Tarn);
+        let words = self.options.wrap.iter();
         Ok(words.map(|word| word.replace("{root}", &root.to_string_lossy())).collect())
     }
 

@@ -5,11 +5,13 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 
-use super::batched::Batched;
+use super::gated::Agent;
 use super::round::{Round, Step, Worker};
+use super::saved::Saved;
 use super::{Job, total};
 use crate::crew::Meeting;
 use crate::parallel;
+use crate::process::machine_cpu_seconds;
 use crate::testbed::{Mount, Target, Testbed, Traffic, Volume};
 
 pub(super) struct Session<'a> {
@@ -36,6 +38,8 @@ pub(super) struct Timings {
 pub(super) struct Phase {
     pub(super) name: &'static str,
     pub(super) seconds: f64,
+    /// The whole machine's.
+    pub(super) cpu_seconds: f64,
     pub(super) traffic: Option<Traffic>,
 }
 
@@ -59,21 +63,28 @@ impl Session<'_> {
         let rounds = (0..self.job.rounds_in(self.number)).map(round).collect::<Result<Vec<_>>>()?;
 
         clock.restart_count()?;
-        let (mount, mounting) =
-            clock.time("mount", || self.testbed.mount_worker(self.volume, index))?;
+        let ((mount, mut agent), mounting) = clock.time("mount", || {
+            let mount = self.testbed.mount_worker(self.volume, index)?;
+            let is_gated = self.volume.target == Target::Run;
+            let agent = is_gated.then(|| Agent::start(self.testbed, &mount.root)).transpose()?;
+            Ok((mount, agent))
+        })?;
         let root = mount.root.clone();
         let mut beside = Vec::new();
         let mut play = |round: &Round, meanwhile: Option<&str>| -> Result<Vec<Phase>> {
             let is_batched = self.volume.target == Target::Batch;
-            let batched = is_batched.then(|| Batched::prepare(self.testbed, round)).transpose()?;
+            let is_delegated = is_batched || agent.is_some();
+            let saved = is_delegated.then(|| Saved::new(self.testbed, round)).transpose()?;
             let time = |&(name, step): &(_, Step)| {
                 let perform = || {
                     if let Some(command) = meanwhile {
                         beside.push(self.start_beside(command, index, name, &mount)?);
                     }
-                    match &batched {
-                        Some(batched) => batched.perform(name, &root),
-                        None => step(round, &root),
+                    let Some(saved) = &saved else { return step(round, &root) };
+                    match &mut agent {
+                        _ if !round.has_work_in(name) => Ok(()),
+                        Some(agent) => agent.perform(&saved.step(name, &root)),
+                        None => saved.step(name, &root).perform_in_batch(self.testbed),
                     }
                 };
                 Ok(clock.time(name, perform)?.1)
@@ -96,6 +107,7 @@ impl Session<'_> {
         }
         let cpu = cpu_when_warm.zip(mount.cpu_seconds()?).map(|(cold, both)| [cold, both - cold]);
 
+        agent.map(Agent::finish).transpose()?;
         clock.time("audit", || rounds.iter().rev().try_for_each(|round| round.audit(&root)))?;
         clock.time("tidy", || rounds.iter().rev().try_for_each(|round| round.uninstall(&root)))?;
         let mount_seconds = clock.meeting.gather(&mount.took.as_secs_f64())?;
@@ -142,12 +154,14 @@ impl Clock<'_> {
         // The first barrier absorbs any untimed work. Nobody passes the second before worker 0 has
         // started its clock, however late that thread is scheduled.
         self.meeting.wait()?;
-        let start = Instant::now();
+        let cpu_so_far = || if self.keeps_count { machine_cpu_seconds() } else { Ok(0.0) };
+        let (cpu_before, start) = (cpu_so_far()?, Instant::now());
         self.meeting.wait()?;
         let result = work().context(name)?;
         self.meeting.wait()?;
         let seconds = start.elapsed().as_secs_f64();
-        Ok((result, Phase { name, seconds, traffic: self.restart_count()? }))
+        let cpu_seconds = cpu_so_far()? - cpu_before;
+        Ok((result, Phase { name, seconds, cpu_seconds, traffic: self.restart_count()? }))
     }
 
     /// Returns the traffic since the last call, so that no request falls between two phases.

@@ -35,7 +35,7 @@ impl Testbed {
                 Ok(Mount::at(volume.location.clone().into()))
             }
             Target::Juicefs => self.mount_juicefs(&volume.location, &[]),
-            Target::Tarn | Target::Batch | Target::FastLog | Target::Baseline => {
+            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline => {
                 self.mount_tarn(volume, self.fresh_path("mount"), &[])
             }
         }
@@ -46,7 +46,7 @@ impl Testbed {
     pub(crate) fn mount_alone(&self, volume: &Volume) -> Result<Mount> {
         if !matches!(
             volume.target,
-            Target::Tarn | Target::Batch | Target::FastLog | Target::Baseline
+            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline
         ) {
             return self.mount(volume);
         }

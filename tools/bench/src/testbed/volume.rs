@@ -35,7 +35,7 @@ impl Testbed {
     pub(crate) fn create_volume(&self, target: Target, source: &Path) -> Result<Volume> {
         let name = self.fresh_prefix(target.name());
         let location = match target {
-            Target::Tarn | Target::Batch | Target::FastLog | Target::Baseline => {
+            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline => {
                 let url = format!("s3://{}/{name}", self.store.bucket);
                 let mut create = self.command(target)?;
                 create.args(["create", &url, "--from"]).arg(source);
@@ -87,7 +87,7 @@ impl Testbed {
         ensure!(
             matches!(
                 volume.target,
-                Target::Tarn | Target::Batch | Target::FastLog | Target::Baseline
+                Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline
             ),
             "only Tarn has a steward"
         );

@@ -6,7 +6,7 @@ use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::ValueEnum;
 
 use super::project::{self, Project, Projects};
@@ -16,7 +16,7 @@ use crate::seeded::{EMPTY_CHECKSUM, Seeded, checksum};
 use crate::workspace::{git, walk};
 
 #[derive(Clone, Copy, ValueEnum)]
-pub(super) enum Row {
+pub(crate) enum Row {
     /// `git status` in Django
     GitStatus,
     /// The same, with `tarn fsmonitor` on the target `tarn`
@@ -146,20 +146,32 @@ impl Plan {
     pub(super) fn leaves_no_trace(&self) -> bool {
         !matches!(self.work, Work::Script(_))
     }
+}
 
+impl Row {
     pub(super) fn perform(
-        &self,
+        self,
         root: &Path,
         projects: &Projects,
         wrapper: &[String],
     ) -> Result<Answer> {
-        Ok(Answer(match self.work {
+        Ok(Answer(match self.plan().work {
             Work::Script(script) | Work::Query(script) => {
                 let printed = output(&mut projects.shell(script, root, wrapper))?;
                 printed.replace(&*root.to_string_lossy(), "")
             }
-            Work::Calls(calls) => format!("checksum {:x}", calls(root)?),
+            Work::Calls(_) if wrapper.is_empty() => self.make_calls(root)?,
+            Work::Calls(_) => {
+                let mut shell = projects.shell(r#"exec "$0" calls "$1" "$2""#, root, wrapper);
+                output(shell.arg(std::env::current_exe()?).arg(self.to_string()).arg(root))?
+            }
         }))
+    }
+
+    /// Does the work of a row that runs no tool, and returns its answer.
+    pub(crate) fn make_calls(self, root: &Path) -> Result<String> {
+        let Work::Calls(calls) = self.plan().work else { bail!("{self} runs a tool") };
+        Ok(format!("checksum {:x}", calls(root)?))
     }
 }
 
