@@ -11,7 +11,9 @@ mod nests;
 mod permissions;
 mod program;
 mod reading;
+mod signs;
 mod steps;
+mod telling;
 mod walk;
 mod watching;
 mod workload;
@@ -27,8 +29,10 @@ use anyhow::Result;
 use fastrand::Rng;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
-use crate::history::{Action, OperationId, Outcome, Recorder, SessionId};
+use crate::history::{Action, Errand, OperationId, Outcome, Recorder, SessionId};
 use calls::Caller;
+pub(crate) use signs::look;
+pub(crate) use telling::DESCRIPTOR;
 use workload::{Pace, Workload};
 
 const EVERYDAY_THREADS: usize = 4;
@@ -39,6 +43,10 @@ const BATCH_STEPS_MAX: usize = 8;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than the store outage that a mount must outlive.
 const FAILING_UNTIL_LOST: Duration = Duration::from_secs(12);
+/// Longer than a run may outlive its mount.
+const LINGERING: Duration = Duration::from_secs(15);
+/// Above any number of files in a run, and not a status of `tarn run` itself.
+const TELLING_FAILED: u8 = 99;
 /// Lower numbers belong to the process that mounts and unmounts.
 const FIRST_SEQUENCE: u64 = 10;
 
@@ -81,6 +89,9 @@ pub(crate) struct Load {
     /// Adds a series of `tarn batch` commands on each mount, and makes half the areas rebuildable.
     #[arg(long)]
     pub deferring: bool,
+    /// Adds a series of `tarn run` commands for each way out of one, with an observer outside.
+    #[arg(skip)]
+    pub telling: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -194,6 +205,21 @@ impl Client {
             }
         });
         Ok(())
+    }
+
+    /// Does an errand inside a run, and returns its exit status.
+    pub(crate) fn tell(&self, errand: Errand, observer: &str) -> Result<u8> {
+        let recorder = Recorder::open(&self.history, OperationId(errand.run.0 + 1))?;
+        if !self.enter_mount().unwrap_or(false) {
+            return Ok(TELLING_FAILED);
+        }
+        let Err(error) = telling::tell(errand, observer, &recorder) else {
+            return Ok(errand.files);
+        };
+        // Even a run that says nothing more must be ended if its mount has lapsed.
+        thread::sleep(LINGERING);
+        eprintln!("{error:#}");
+        Ok(TELLING_FAILED)
     }
 
     /// Lists, stats and reads everything in the volume.

@@ -4,6 +4,7 @@
 
 mod action;
 pub(crate) mod content;
+mod hearing;
 mod load;
 mod recorder;
 mod saving;
@@ -19,6 +20,7 @@ pub(crate) use action::{
     Action, Appending, CONTESTED, Commit, EntryKind, Gate, Lock, Manner, Mode, NESTED, PROGRAMS,
     Shrink,
 };
+pub(crate) use hearing::{Channel, Errand, Hearing, SIGNS, Sign};
 pub(crate) use load::{History, parent, split};
 pub(crate) use recorder::Recorder;
 
@@ -200,6 +202,7 @@ pub(crate) enum Event {
     Fault(Fault),
     Inspection(Inspection),
     Notice(Notice),
+    Hearing(Hearing),
 }
 
 /// A `Began` joined with its `Ended`.

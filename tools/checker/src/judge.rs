@@ -15,6 +15,7 @@ mod nests;
 mod notices;
 mod permissions;
 mod register;
+mod runs;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -49,6 +50,7 @@ pub(crate) fn judge(history: &History) -> Verdict {
     appends::check(&case, &mut verdict);
     names::check(&case, &mut verdict);
     batches::check(&case, &mut verdict);
+    runs::check(&case, &mut verdict);
     links::check(&case, &mut verdict);
     nests::check(&case, &mut verdict);
     notices::check(&case, &mut verdict);

@@ -24,7 +24,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 
-use history::{Fault, FaultKind, History, Recorder, SECOND, SURVEYOR, Time};
+use history::{Errand, Fault, FaultKind, History, Recorder, SECOND, SURVEYOR, Time};
 
 /// Checks Tarn's promises from the outside, under load and faults. Needs root.
 #[derive(Parser)]
@@ -124,6 +124,15 @@ enum Command {
     },
     #[command(hide = true)]
     Walk(client::Client),
+    #[command(hide = true)]
+    Tell {
+        #[command(flatten)]
+        client: client::Client,
+        errand: Errand,
+        observer: String,
+    },
+    #[command(hide = true)]
+    Look { errand: Errand, mount: PathBuf, tarn: PathBuf },
 }
 
 fn main() -> Result<ExitCode> {
@@ -166,6 +175,10 @@ fn main() -> Result<ExitCode> {
             client.work_briefly(nodes, seed, batch, apart)?
         }
         Command::Walk(client) => client.walk()?,
+        Command::Tell { client, errand, observer } => {
+            return client.tell(errand, &observer).map(ExitCode::from);
+        }
+        Command::Look { errand, mount, tarn } => client::look(errand, &mount, &tarn)?,
     }
     Ok(ExitCode::SUCCESS)
 }

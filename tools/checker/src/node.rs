@@ -75,7 +75,8 @@ impl Node {
             session.spawn_client(&[verb("work"), self.load.flags().collect()].concat())?;
         let mut member = verb("work-briefly");
         member.extend(self.load.apart.then(|| "--apart".into()));
-        let batches = defers.then(|| session.run_batches(member));
+        let runs = || self.load.telling.then(|| session.start_runs(self.nodes, self.seed));
+        let series = defers.then(|| session.run_batches(member)).or_else(runs);
         *self.processes.lock() =
             Some(Processes { daemon: session.daemon_id(), client: client.id() });
         // Each watcher follows the whole tree, so only a few mounts have one.
@@ -84,13 +85,14 @@ impl Node {
         let order = await_order(&mut session, &mut client, orders);
         drop(watcher);
         *self.processes.lock() = None;
-        // Only a fault may catch a batch half-way.
-        let batches =
-            batches.filter(|_| matches!(order, Order::Kill { .. } | Order::Terminate { .. }));
+        // Only a fault may catch a batch or a run half-way.
+        let series = series
+            .inspect(|series| series.stop())
+            .filter(|_| matches!(order, Order::Kill { .. } | Order::Terminate { .. }));
         match order {
             Order::Kill { label, then } => {
                 session.kill(Some(client), Some(&label));
-                drop(batches);
+                drop(series);
                 return then(&self.machine);
             }
             Order::Terminate { label } => session.terminate(client, &label),

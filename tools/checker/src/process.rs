@@ -23,6 +23,18 @@ pub(crate) fn wait(child: &mut Child, limit: Duration) -> Option<ExitStatus> {
     }
 }
 
+/// Returns whether `is_over` came true within `limit`.
+pub(crate) fn wait_until(limit: Duration, mut is_over: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + limit;
+    while !is_over() {
+        if Instant::now() > deadline {
+            return false;
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+    true
+}
+
 /// A process that has ended meanwhile needs no signal.
 pub(crate) fn signal(id: u32, signal: Signal) {
     Pid::from_raw(id as i32).map(|pid| kill_process(pid, signal));

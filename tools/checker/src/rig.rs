@@ -68,6 +68,9 @@ pub(crate) fn play(
     let count = writers + scenario.readers;
     let mut random = Rng::with_seed(options.seed);
     network::build(count)?;
+    if scenario.load.telling {
+        network::redirect_lookups()?;
+    }
     let mut stores = vec![Store::start(Side::Main, options, scratch, evidence)?];
     let volume = Volume { tarn: options.tarn.clone(), url: store::volume_url() };
     let has_quota = matches!(scenario.finale, Some(Finale::Quota));

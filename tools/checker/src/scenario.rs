@@ -53,7 +53,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 17] = [
+pub(crate) const SHORT_SET: [&str; 18] = [
     "calm",
     "kills",
     "zombie",
@@ -71,6 +71,7 @@ pub(crate) const SHORT_SET: [&str; 17] = [
     "logs",
     "fast-log",
     "stalls",
+    "runs",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -93,6 +94,7 @@ const USUAL: Scenario = Scenario {
         inotify: false,
         apart: false,
         deferring: false,
+        telling: false,
         pace: 0,
     },
     writer_flags: &[""],
@@ -140,6 +142,14 @@ const BATCHES: Scenario = Scenario {
     tracks: &[KILLS, SHORT_OUTAGES],
     calm_seconds: 10,
     must_test: &[Promise::Batches, Promise::Durable, Promise::NoDivergence],
+    ..USUAL
+};
+const RUNS: Scenario = Scenario {
+    name: "runs",
+    load: Load { telling: true, ..USUAL.load },
+    tracks: &[RUN_BLACKOUTS],
+    calm_seconds: 10,
+    must_test: &[Promise::RunsHold, Promise::RunsEnd, Promise::RunsDeliver],
     ..USUAL
 };
 const MIXED_FLAGS: &[&str] = &["--async-close", "--rejoin", "--async-close --rejoin", "--frugal"];
@@ -428,6 +438,23 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         calm_seconds: 20,
         must_test: &[Promise::Batches, Promise::Fenced],
         ..BATCHES
+    },
+    RUNS,
+    Scenario { name: "run-kills", tracks: &[BLACKOUTS, RUN_KILLS], rounds: 3, ..RUNS },
+    Scenario {
+        name: "run-stalls",
+        load: Load { apart: true, ..RUNS.load },
+        tracks: &[STALLS, FLAKY_STORE],
+        calm_seconds: 6,
+        must_test: &[Promise::RunsHold, Promise::RunsDeliver],
+        ..RUNS
+    },
+    Scenario {
+        name: "run-lapses",
+        writer_flags: &["", "--rejoin"],
+        tracks: &[RUN_LAPSES],
+        calm_seconds: 20,
+        ..RUNS
     },
     RACES,
     Scenario {

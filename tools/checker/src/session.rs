@@ -1,6 +1,7 @@
 //! One mount of one node: its daemon, its log and its history file.
 
-mod batches;
+mod runs;
+mod series;
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -13,9 +14,12 @@ use anyhow::{Result, bail, ensure};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 
-use self::batches::Batches;
+use self::runs::Observer;
+pub(crate) use self::runs::RESOLVER;
+use self::series::Series;
 use crate::history::{
-    Action, Fault, FaultKind, Mode, OperationId, Outcome, Recorder, SECOND, SessionId, Subject, now,
+    Action, Channel, Errand, Fault, FaultKind, Mode, OperationId, Outcome, Recorder, SECOND,
+    SessionId, Subject, now,
 };
 use crate::process;
 use crate::volume::Volume;
@@ -91,6 +95,18 @@ impl Machine {
         arguments
     }
 
+    /// `wrapper` is `batch` or `run`.
+    fn this_program_in(&self, wrapper: &str) -> Result<Command> {
+        let mut command = Command::new(&self.volume.tarn);
+        command.arg(wrapper).arg(self.mount_point()).arg("--").arg(std::env::current_exe()?);
+        Ok(command)
+    }
+
+    fn batch_recorder(&self, session: u32, number: u64) -> Result<(OperationId, Recorder)> {
+        let id = OperationId::of_batch(SessionId { node: self.node, number: session }, number);
+        Ok((id, Recorder::open(&self.evidence_file(session, "jsonl"), id)?))
+    }
+
     /// Aborts the connection too, which frees any caller that is stuck in it.
     fn clear_mount_point(&self) {
         while unmount(self.mount_point(), UnmountFlags::FORCE | UnmountFlags::DETACH).is_ok() {}
@@ -145,8 +161,48 @@ impl<'a> Session<'a> {
     }
 
     /// Starts a series of batches, in each of which this program runs `verb`.
-    pub(crate) fn run_batches(&self, verb: Vec<String>) -> Batches {
-        Batches::start(self.machine.clone(), self.number, verb)
+    pub(crate) fn run_batches(&self, verb: Vec<String>) -> Series {
+        let (machine, session) = (self.machine.clone(), self.number);
+        Series::start([move |number| {
+            let (_, recorder) = machine.batch_recorder(session, number)?;
+            let mut batch = machine.this_program_in("batch")?;
+            batch.args(&verb).arg(format!("--batch={number}"));
+            batch.args(machine.client_arguments(session));
+            let run = |_| outcome(process::run(&mut batch, PATIENCE));
+            Ok(recorder.operation("", &Action::Batch, run))
+        }])
+    }
+
+    /// Starts a series of runs for each channel that falls to this node, of so many.
+    pub(crate) fn start_runs(&self, nodes: u32, seed: u64) -> Series {
+        let (own, session) = (self.machine.node, self.number);
+        let turns = (0..nodes).cycle().skip((seed % u64::from(nodes)) as usize);
+        let channels = Channel::all().zip(turns).filter(|(_, node)| *node == own);
+        Series::start(channels.map(|(channel, _)| {
+            let machine = self.machine.clone();
+            move |number| {
+                let (run, recorder) = machine.batch_recorder(session, number)?;
+                let mut random = fastrand::Rng::with_seed(seed ^ run.0);
+                let files = random.u8(if channel == Channel::Status { 2..4 } else { 10..90 });
+                let node = match channel {
+                    Channel::There(_) | Channel::Relayed(_) => {
+                        (own + random.u32(1..nodes.max(2))) % nodes
+                    }
+                    _ => own,
+                };
+                let errand = Errand { run, channel, files };
+                let mut command = machine.this_program_in("run")?;
+                command.arg("tell").args(machine.client_arguments(session)).arg(errand.to_string());
+                let observer = Observer {
+                    errand,
+                    tarn: machine.volume.tarn.clone(),
+                    looks_on: (node, Machine { node, ..machine.clone() }.mount_point()),
+                    // The scratch directory's path may be too long for a socket.
+                    socket: format!("/dev/shm/{}", run.0).into(),
+                };
+                observer.observe(command, &recorder)
+            }
+        }))
     }
 
     pub(crate) fn mark_rebuildable(&self, directory: String) {

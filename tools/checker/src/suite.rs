@@ -7,7 +7,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::history::History;
+use crate::history::{Channel, History};
 use crate::judge::judge;
 use crate::rig::{ENVIRONMENT, Options};
 use crate::scenario::{SCENARIOS, SHORT_SET, Scenario};
@@ -83,8 +83,12 @@ fn run_one(scenario: &Scenario, options: &Options, evidence: &Path) -> Result<(b
     let verdict = judge(&History::load(&[evidence.into()], 0)?);
     let untested =
         scenario.must_test.iter().filter(|promise| verdict.promises[promise].checks == 0);
-    let untested: String =
-        untested.map(|promise| format!("{promise:?} was never tested\n")).collect();
+    // A Unix socket outside may be refused altogether.
+    let channels = Channel::all().filter(|it| scenario.load.telling && *it != Channel::UnixOut);
+    let silent =
+        channels.map(|it| format!("{it:?}")).filter(|it| !verdict.channels.contains_key(it));
+    let untested = untested.map(|promise| format!("{promise:?}")).chain(silent);
+    let untested: String = untested.map(|name| name + " was never tested\n").collect();
     let passed = verdict.broken().is_empty() && untested.is_empty();
     let report = format!("{verdict}{untested}");
     fs::write(evidence.join("verdict.txt"), &report)?;

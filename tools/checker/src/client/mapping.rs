@@ -32,9 +32,13 @@ impl Mapping {
     }
 
     pub(super) fn load(&self) -> io::Result<Outcome> {
+        Ok(Outcome::Contents(describe(&self.bytes()?)))
+    }
+
+    pub(super) fn bytes(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0u8; self.length];
         copy(self.address, bytes.as_mut_ptr().cast(), self.length).during("load")?;
-        Ok(Outcome::Contents(describe(&bytes)))
+        Ok(bytes)
     }
 
     /// Fills the mapping and syncs it.

@@ -6,7 +6,7 @@ use std::thread;
 use parking_lot::Mutex;
 
 use super::calls::Caller;
-use crate::history::{Action, EntryKind, Manner, Outcome, Recorder, parent};
+use crate::history::{Action, EntryKind, Manner, Outcome, Recorder, SIGNS, parent};
 
 const THREADS: usize = 48;
 
@@ -50,7 +50,7 @@ fn visit(caller: &mut Caller, mount: &Path, path: &str) -> Vec<String> {
         Ok(found) if found.is_dir() => {
             if let Outcome::Names(names) = caller.call(path, Action::List) {
                 let child = |name| format!("{path}/{name}").trim_start_matches('/').to_owned();
-                return names.into_iter().map(child).collect();
+                return names.into_iter().map(child).filter(|path| path != SIGNS).collect();
             }
         }
         _ => {}

@@ -209,7 +209,7 @@ pub(crate) enum Action {
     List,
     /// An fsync of a clean file, or of the root, that has been open since the session began.
     Probe,
-    /// A run of `tarn batch`. The ids of its members' operations lead to its own.
+    /// One `tarn batch` or `tarn run`. The ids of its members' operations lead to its own.
     Batch,
     /// `tarn rebuildable`, of this directory.
     Mark(String),

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    Action, Event, Fault, FaultKind, Inspection, Manner, Mode, Notice, Operation, OperationId,
-    Outcome, SECOND, SURVEYOR, SessionId, Time,
+    Action, Event, Fault, FaultKind, Hearing, Inspection, Manner, Mode, Notice, Operation,
+    OperationId, Outcome, SECOND, SURVEYOR, SessionId, Time,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +27,7 @@ pub(crate) struct History {
     pub faults: Vec<Fault>,
     pub inspections: Vec<Inspection>,
     pub notices: Vec<Notice>,
+    pub hearings: Vec<Hearing>,
     pub sessions: BTreeMap<SessionId, Lifetime>,
     /// The directories that anybody ever tried to mark as rebuildable.
     pub marked: HashSet<PathBuf>,
@@ -82,6 +83,7 @@ impl History {
                     ended: fault.ended - margin,
                     ..fault
                 }),
+                Event::Hearing(hearing) => history.hearings.push(hearing),
                 Event::Notice(notice) => history.notices.push(notice),
                 Event::Inspection(inspection) => history.inspections.push(inspection),
             }

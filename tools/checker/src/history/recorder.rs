@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
 
-use super::{Action, Event, Fault, Inspection, Notice, OperationId, Outcome, Subject, now};
+use super::{
+    Action, Event, Fault, Hearing, Inspection, Notice, OperationId, Outcome, Subject, now,
+};
 
 /// Writes each event with one unbuffered call, so that SIGKILL loses none, and threads and
 /// processes can share a file.
@@ -52,6 +54,10 @@ impl Recorder {
 
     pub(crate) fn notice(&self, notice: Notice) {
         self.write(&Event::Notice(notice));
+    }
+
+    pub(crate) fn hearing(&self, hearing: Hearing) {
+        self.write(&Event::Hearing(hearing));
     }
 
     fn write(&self, event: &Event) {

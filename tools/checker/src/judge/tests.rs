@@ -3,6 +3,7 @@
 mod deferred;
 mod flags;
 mod logs;
+mod runs;
 mod variety;
 
 use super::Promise::{self, *};

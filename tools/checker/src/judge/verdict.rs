@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::{Fault, History, Operation, Outcome, SECOND, SURVEYOR};
+use crate::history::{Channel, Fault, History, Operation, Outcome, SECOND, SURVEYOR};
 
 const EXAMPLES_KEPT: usize = 8;
 
@@ -25,6 +25,9 @@ pub(crate) enum Promise {
     Permissions,
     Rejoins,
     Batches,
+    RunsHold,
+    RunsEnd,
+    RunsDeliver,
     Imports,
     Forks,
     Quotas,
@@ -34,7 +37,7 @@ pub(crate) enum Promise {
     DamageReported,
 }
 
-const PROMISES: [(Promise, &str); 20] = [
+const PROMISES: [(Promise, &str); 23] = [
     (Promise::Durable, "1. What fsync or close confirmed survives crashes"),
     (Promise::Visible, "2. Confirmed changes are seen; renames are atomic"),
     (Promise::Intact, "3. No missing, foreign or torn bytes"),
@@ -48,6 +51,9 @@ const PROMISES: [(Promise, &str); 20] = [
     (Promise::Permissions, "A new mode or owner holds on every mount"),
     (Promise::Rejoins, "With --rejoin, a lapsed mount writes again"),
     (Promise::Batches, "tarn batch succeeds only once its work is durable"),
+    (Promise::RunsHold, "A run tells of no close that can be lost"),
+    (Promise::RunsEnd, "A lapse ends a run, with 125"),
+    (Promise::RunsDeliver, "A sound run delivers all, in order, and its status"),
     (Promise::Imports, "An import is whole or absent"),
     (Promise::Forks, "A fork has all that was confirmed, and stays whole"),
     (Promise::Quotas, "A quota counts exactly what survived"),
@@ -81,6 +87,8 @@ pub(crate) struct Verdict {
     /// For each kind of stall, the longest operation on the mounts that it did not strike.
     seconds_beside_stalls: BTreeMap<String, f64>,
     faults: BTreeMap<String, usize>,
+    /// For each way out of a run, the closes that it told of, and those that it should not have.
+    pub channels: BTreeMap<String, Tally>,
     pub promises: BTreeMap<Promise, Tally>,
 }
 
@@ -119,6 +127,7 @@ impl Verdict {
             longest_unexcused_wait_seconds: 0.0,
             seconds_beside_stalls: BTreeMap::new(),
             faults,
+            channels: BTreeMap::new(),
             promises: PROMISES.iter().map(|(promise, _)| (*promise, Tally::default())).collect(),
         }
     }
@@ -138,6 +147,12 @@ impl Verdict {
                 tally.examples.push(evidence());
             }
         }
+    }
+
+    pub(super) fn note_telling(&mut self, channel: Channel, kept: bool) {
+        let tally = self.channels.entry(format!("{channel:?}")).or_default();
+        tally.checks += 1;
+        tally.violations += u64::from(!kept);
     }
 
     pub(super) fn note_unexcused(&mut self, operation: &Operation) {
@@ -188,6 +203,10 @@ impl fmt::Display for Verdict {
                 _ => "BROKEN",
             };
             writeln!(out, "{word:<9}{title:<52}{checks:>9} checks {violations:>6} violations")?;
+        }
+        for (channel, Tally { checks, violations, .. }) in &self.channels {
+            let word = if *violations == 0 { "held" } else { "LEAKED" };
+            writeln!(out, "{word:<9}{channel:<52}{checks:>9} closes {violations:>6} leaks")?;
         }
         for (promise, tally) in &self.promises {
             for example in &tally.examples {

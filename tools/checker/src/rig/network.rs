@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 
 use crate::process;
 use crate::scenario::{Direction, Remote};
+use crate::session::RESOLVER;
 
 /// Where the store, the surveyor and Tarn's other commands are.
 pub(super) const HUB_ADDRESS: &str = "192.0.2.1";
@@ -36,6 +37,14 @@ pub(super) fn build(nodes: u32) -> Result<()> {
         );
     }
     shell(&script).context("cannot build the network; it needs root, iproute2 and nftables")
+}
+
+/// Has every program in the rig ask the observer of runs for names.
+pub(super) fn redirect_lookups() -> Result<()> {
+    shell(&format!(
+        "cd /dev/shm; echo 'nameserver {RESOLVER}' >resolv.conf; echo 'hosts: dns' >nsswitch.conf
+         for file in resolv.conf nsswitch.conf; do mount --bind $file /etc/$file; done"
+    ))
 }
 
 /// Drops packets where they arrive, so that no sender is told, as in a real partition.

@@ -243,3 +243,19 @@ pub(super) const LONG_STALLS: &[Strike] = &[
     Cut(Most, Remote::Peers, Both, 12),
     Outage("silent", 40),
 ];
+/// Each leaves runs with closes that the store does not have, and all but the first then lose some.
+pub(super) const RUN_BLACKOUTS: &[Strike] = &[
+    Outage("down", 4),
+    Chain(&Outage("silent", 3), 1_500, &Kill(All, Deleted)),
+    Chain(&Outage("silent", 3), 1_500, &Kill(Any, Deleted)),
+    Chain(&Slow("2000-3000", 5), 3_000, &Kill(All, Deleted)),
+];
+pub(super) const RUN_KILLS: &[Strike] =
+    &[Kill(Any, Deleted), Kill(Steward, Kept), Kill(All, Deleted), Terminate(Any)];
+/// An outage first gives the runs something to hold.
+pub(super) const RUN_LAPSES: &[Strike] = &[
+    Chain(&Outage("down", 4), 1_500, &Pause(Any, Daemon, 40)),
+    Chain(&Outage("down", 4), 1_500, &Pause(All, Daemon, 40)),
+    Cut(Any, Remote::Everyone, Both, 40),
+    Outage("silent", 40),
+];
