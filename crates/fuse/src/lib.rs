@@ -8,7 +8,7 @@
 //!
 //! | module | what the kernel would do without it |
 //! | --- | --- |
-//! | `nodes`, `kernel_cache` | It would go by a file's old mode or size, or map its old pages. |
+//! | [`tarn_mirror`], through `driver` | It would go by a file's old mode or size, map its old pages, or use an unlinked inode that has been reclaimed. |
 //! | `sentinel` | It would go on mapping those pages once the daemon has been stopped or killed. |
 //! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
 //! | `cached_names` | It would walk through a directory that another mount has moved. |
@@ -16,7 +16,6 @@
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |
-//! | `references` | It would go on using an unlinked inode that nobody has opened, after that was reclaimed. |
 //! | `replay` | It would raise no inotify events for other mounts' changes. |
 //!
 //! Those modules act on the kernel through `notifier` and `own_calls`, and see its callers through `threads`.
@@ -26,19 +25,21 @@ mod bulk_stat;
 mod bypass;
 mod cached_names;
 mod caller;
+mod database_names;
+mod driver;
 mod ioctls;
 mod kernel_cache;
 mod lost_locks;
 mod meter;
 mod mount;
 mod namespace;
-mod nodes;
+mod open_inodes;
 mod permissions;
 mod read_calls;
-mod references;
 mod rename_race;
 mod replay;
 mod requests;
+mod twins;
 mod write_calls;
 
 pub use bulk_stat::{Stamp, bulk_stat};
@@ -46,8 +47,8 @@ pub use ioctls::{Batch, count_losses, set_rebuildable};
 pub use meter::Timings;
 pub use mount::{Mount, Serving};
 pub use mount_table::{MountEntry, Unmount, mount_points, resolve};
-pub use nodes::keep_twins_in;
 pub use sentinel::serve_if_sentinel;
 pub use tarn_linux::mount::{MountOptions, Place};
 pub use tarn_linux::mount_lock::MountLock;
 use tarn_linux::{dentry, device, mount_table, notifier, own_calls, sentinel, sharded, threads};
+pub use twins::keep_twins_in;

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
+use tarn_mirror::{Nodes, Unsent};
 
 pub(crate) use self::changes::LOCK_FILE_SUFFIX;
 use self::contests::Contests;
@@ -22,7 +23,6 @@ use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{Nodes, Overtaking, Unsent};
 use crate::notifier::Notifier;
 use crate::own_calls::{NAME_BYTES, OwnCalls};
 use crate::rename_race::{Sightings, Verdict};
@@ -153,7 +153,7 @@ impl Namespace {
         if stat.attributes.kind == Kind::Directory {
             note(None);
         } else {
-            self.cache.drop_outgrown_pages(&stat).await;
+            self.cache.mirror.drop_outgrown_pages(&stat).await;
             let verdict = match self.has_stale_name(thread, dentry, &stat).await {
                 true => self.sightings.judge(thread).await,
                 false => Verdict::Answer,
@@ -169,6 +169,7 @@ impl Namespace {
         }
         if self.own_calls.node_of(thread).is_none() {
             self.cache
+                .mirror
                 .settle_stamp_before(self.nodes.likely_node(dentry, &stat), &stat, Some(thread))
                 .await;
         }
@@ -182,7 +183,7 @@ impl Namespace {
         // If this lookup is the daemon's way to take the inode's lock, the request that needs the
         // lock may be holding a page, and dropping pages would deadlock.
         if !self.own_calls.is_for_lock(thread) {
-            self.cache.drop_outgrown_pages(&stat).await;
+            self.cache.mirror.drop_outgrown_pages(&stat).await;
         }
         let is_contradicted = self.nodes.introduce_again(node, &stat, mark);
         Ok(self.entry(thread, node, stat, is_contradicted))
@@ -204,19 +205,7 @@ impl Namespace {
     }
 
     fn entry(&self, thread: Thread, node: NodeId, mut stat: Stat, is_contradicted: bool) -> Entry {
-        if is_contradicted {
-            // A reply that overtook this one showed other attributes. Its caller is already
-            // running, and must not meet the older ones, so the kernel is told to discard them.
-            self.notifier.void_replies(node);
-        }
-        self.cache.keep_size_for_setattr(stat.ino, stat.attributes.size);
-        self.cache.keep_stamp(thread, node, &stat);
-        match self.nodes.overtaking(thread, &stat) {
-            // No `stat` shows this count.
-            Some(Overtaking::AddLink) => stat.attributes.links += 1,
-            Some(Overtaking::Discard) => self.notifier.void_replies(node),
-            None => {}
-        }
+        self.cache.mirror.finish_lookup(thread, node, &mut stat, is_contradicted);
         Entry { node, stat }
     }
 

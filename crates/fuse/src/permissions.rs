@@ -14,7 +14,7 @@
 //! capability reaches only the users of its holder's namespace.
 //!
 //! The kernel checks a call on a descriptor by the owner that it has cached. So a `chown` waits until
-//! every kernel that has the inode open has the new owner (`KernelCache::impose_owner`).
+//! every kernel that has the inode open has the new owner (`Mirror::impose_owner`).
 
 mod right;
 
@@ -22,13 +22,13 @@ use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{
     AttributeChanges, Errno, NewNode, Permissions, Place, RenameMode, Result, SetTime, Stat,
 };
+use tarn_mirror::{Nodes, Protection};
 
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use crate::adapter::bits_lost;
 use crate::caller::{Caller, Rights};
 use crate::dentry::NodeId;
-use crate::nodes::{Nodes, Protection};
 
 /// The check of one request. Drop it before the reply lets the kernel check another call on the same nodes.
 pub(crate) struct Check {

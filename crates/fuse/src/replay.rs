@@ -21,6 +21,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::Filesystem;
+use tarn_mirror::Nodes;
 
 pub(crate) use self::follow::follow_changes;
 use self::lookout::Callers;
@@ -28,8 +29,8 @@ pub(crate) use self::scene::Phantom;
 use self::scene::Scene;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::nodes::Nodes;
 use crate::notifier::Notifier;
+use crate::open_inodes::OpenInodes;
 use crate::own_calls::OwnCalls;
 use crate::threads::Thread;
 
@@ -39,6 +40,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) struct Replay {
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
+    open_inodes: &'static OpenInodes,
     notifier: &'static Arc<Notifier>,
     own_calls: &'static Arc<OwnCalls>,
     namespace: &'static Namespace,
@@ -53,11 +55,12 @@ pub(crate) struct Replay {
 
 impl Replay {
     pub(crate) fn new(cache: &'static KernelCache, namespace: &'static Namespace) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
+        let KernelCache { filesystem, nodes, open_inodes, notifier, own_calls, .. } = cache;
         let (thread, scene, phantoms_made, writing) = Default::default();
         Self {
             filesystem,
             nodes,
+            open_inodes,
             notifier,
             own_calls,
             namespace,

@@ -18,6 +18,7 @@ use futures::TryFutureExt;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, NewNode, Result};
 use tarn_linux::request::Request;
+use tarn_mirror::LIMBO;
 
 use self::arguments::*;
 pub(crate) use self::dispatcher::Dispatcher;
@@ -27,7 +28,6 @@ use crate::adapter::{Locking, Read, Write};
 use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::meter::Operation;
-use crate::nodes::LIMBO;
 
 impl Dispatcher {
     /// Returns the reply, if there is one to send now.

@@ -3,13 +3,12 @@
 use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tarn_format::Ino;
 use tarn_fs::{Alert, Alerts};
+use tarn_mirror::timing::CATCHING_UP_PATIENCE;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -18,8 +17,6 @@ use super::open_files::OpenFiles;
 use crate::dentry::NodeId;
 use crate::kernel_cache::{KernelCache, REVOCATION_TIME};
 
-/// How long catching up may take before cruder means are used, well within the wait of another mount's close.
-const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(300);
 /// How many of the open files are caught up with at once. A mount may have half a million.
 const SWEEP_WIDTH: usize = 256;
 
@@ -103,8 +100,8 @@ impl Watch {
         });
         let open = files.into_iter().filter(|ino| cache.nodes.may_be_open(*ino));
         tokio::join!(
-            join_all(open.map(|ino| tell_kernel(cache, ino, true))),
-            join_all(given_away.map(|node| cache.impose_owner(node))),
+            join_all(open.map(|ino| cache.mirror.pass_on(ino, move || _ = cache.revoke([ino])))),
+            join_all(given_away.map(|node| cache.mirror.impose_owner(node))),
         );
         drop(alert);
     }
@@ -146,9 +143,9 @@ impl Watch {
         }
         let task = tokio::spawn(async move {
             loop {
-                let ino = self.cache.nodes.ino(node);
-                join(self.cache.impose_missed_owner(node), tell_kernel(self.cache, ino, false))
-                    .await;
+                let (mirror, ino) = (&self.cache.mirror, self.cache.nodes.ino(node));
+                let pass_on = mirror.pass_on(ino, || mirror.nodes.note_stale(ino));
+                join(mirror.impose_missed_owner(node), pass_on).await;
                 let mut under_way = self.under_way.lock();
                 if under_way.remove(&node) != Some(true) {
                     return;
@@ -158,28 +155,4 @@ impl Watch {
         });
         let _ = timeout(CATCHING_UP_PATIENCE, task).await;
     }
-}
-
-/// If this fails, the file is stale, and is caught up with when the read lease is back.
-async fn tell_kernel(cache: &'static KernelCache, ino: Ino, has_changed: bool) {
-    if !cache.nodes.is_open_to_read(ino) {
-        if cache.nodes.may_be_written_in_doubt(ino) {
-            tell_size(cache, ino).await;
-        }
-        return;
-    }
-    let mut catching_up = pin!(cache.catch_up(ino.into(), None));
-    if timeout(CATCHING_UP_PATIENCE, &mut catching_up).await.is_err() {
-        match has_changed {
-            true => _ = cache.revoke([ino]),
-            false => cache.nodes.note_stale(ino),
-        }
-        let _ = join(cache.raise_size(ino, 0..0), catching_up).await;
-    }
-}
-
-/// Once the kernel has the new size, a write at the old one is known to be no append. If this takes too long,
-/// such a write stays in doubt, which is safe.
-async fn tell_size(cache: &'static KernelCache, ino: Ino) {
-    let _ = timeout(CATCHING_UP_PATIENCE, tokio::spawn(cache.catch_up(ino.into(), None))).await;
 }

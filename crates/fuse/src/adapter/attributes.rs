@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use tarn_format::Kind;
 use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat};
+use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
 
 use super::open_files::OpenFiles;
 use super::set_id::SetId;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::nodes::{Access, Nodes, Overtaking, ReplyMark, Unconditional, Unsent};
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::permissions::{Check, SET_GROUP, SET_USER};
@@ -54,36 +54,29 @@ impl InodeAttributes {
     ) -> Result<Stat> {
         if self.own_calls.node_of(thread).is_some() {
             self.namespace.refuse_restart(thread)?;
-            let mark = self.nodes.mark();
-            let mut stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
-            self.nodes.tell_since(node, &stat, mark);
+            let stat = self.cache.mirror.answer_own_getattr(thread, node).await?;
             self.own_calls.note_size_told(thread, node, stat.attributes.size);
-            self.cache.drop_outgrown_pages(&stat).await;
-            self.cache.keep_size_for_setattr(stat.ino, stat.attributes.size);
-            self.cache.keep_stamp(thread, node, &stat);
-            stat.attributes.links +=
-                u32::from(self.nodes.overtaking(thread, &stat) == Some(Overtaking::AddLink));
             return Ok(stat);
         }
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
         // If this handle makes no such reads it is `lseek`, which holds the file's lock.
         let access = handle.and_then(|handle| self.files.get(handle).ok()).map(|file| file.access);
         if access.is_some_and(|access| access.is_direct || !access.reads) {
-            self.nodes.copy(node, |copy| copy.note_lock_taken(node));
+            self.nodes.accept(node, Receipt::Lock(node));
         }
         if access.is_some_and(Access::executes) {
             // `execve` would turn a failure into ENOEXEC, which is untrue of the file.
             Box::pin(self.cache.outlast_silence_for(thread)).await?;
         }
         let created = self.nodes.copy(node, |copy| {
-            copy.note_request(thread);
+            copy.accept(Receipt::Request(thread));
             copy.take_created(thread)
         });
         self.namespace.sightings.note_stat(thread);
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.catch_up_with_names(thread, node).await?;
         }
-        let stat = self.cache.catch_up(node, Some(thread)).await;
+        let stat = self.cache.mirror.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread);
         if let (Err(_), Some(created)) = (&stat, created) {
             // A failure would leave an empty file. A file's maker needs no permission, so the kernel can discard this.
@@ -91,7 +84,7 @@ impl InodeAttributes {
             return Ok(created);
         }
         let mut stat = stat?;
-        self.cache.keep_stamp(thread, node, &stat);
+        self.cache.mirror.keep_stamp(thread, node, &stat);
         if self.nodes.may_be_dirty(stat.ino) {
             // A mapping may have filled any hole, and `tar` skips a file that has no blocks.
             stat.attributes.allocated = stat.attributes.allocated.max(stat.attributes.size);
@@ -100,9 +93,7 @@ impl InodeAttributes {
             self.namespace.confirm_parent(thread, node, &stat).await?;
         }
         self.namespace.cached_names.confirm(thread, node).await?;
-        if self.nodes.overtaking(thread, &stat).is_some() {
-            self.notifier.void_replies(node);
-        }
+        self.cache.mirror.finish_getattr(thread, node, &stat);
         Ok(stat)
     }
 
@@ -129,9 +120,9 @@ impl InodeAttributes {
     ) -> Result<Unconditional<Stat>> {
         let thread = check.caller.thread;
         let (ino, is_own) = (self.nodes.ino(node), self.own_calls.node_of(thread).is_some());
-        self.nodes.copy(node, |copy| copy.note_lock_taken(node));
+        self.nodes.accept(node, Receipt::Lock(node));
         if !is_own {
-            self.nodes.copy(node, |copy| copy.note_named());
+            self.nodes.accept(node, Receipt::Naming);
         }
         let (is_empty, is_truncation) = (changes.is_empty(), changes.size.is_some());
         // These can commit the file.
@@ -150,7 +141,7 @@ impl InodeAttributes {
             }
         }
         if changes.size == Some(0) {
-            self.nodes.note_writer(ino, Some(thread), true);
+            self.cache.open_inodes.note_writer(ino, Some(thread), true);
         }
         if let Some((handle, size)) = handle.zip(changes.size) {
             changes.size = self.size_meant(thread, handle, size).await?;
@@ -172,7 +163,7 @@ impl InodeAttributes {
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }
         let set = || {
-            let author = self.nodes.author(ino, thread);
+            let author = self.cache.open_inodes.author(ino, thread);
             self.filesystem.inodes.set_attributes(check, author, ino, handle, changes)
         };
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
@@ -193,7 +184,7 @@ impl InodeAttributes {
             Box::pin(round).await;
         }
         let holding = self.notifier.holding(node);
-        let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
+        let unsent = self.nodes.begin_unconditional(node, thread, node);
         let mark = self.nodes.mark();
         let stat = match is_own || is_announced || is_truncation && changes.size.is_none() {
             true => self.filesystem.inodes.stat(ino).await,
@@ -207,40 +198,13 @@ impl InodeAttributes {
         if may_run && self.nodes.take_closed_by(ino, thread) {
             self.filesystem.handles.settle_inode(ino).await?;
         }
-        let mut stat = self.tell_latest(node, &unsent, stat, mark).await;
-        if let Some(stamp) = self.nodes.copy(node, |copy| copy.stamp_for(&unsent)) {
-            stat.attributes.changed = stamp;
-        }
-        self.cache.outlast_raising(ino).await;
-        self.nodes.copy(node, |copy| copy.note_size_imposed());
-        self.nodes.copy(node, |copy| copy.note_set());
+        let stat = self.cache.mirror.finish_setattr(node, &unsent, stat, mark).await;
         // The kernel writes no page back during a truncation, so an attempt to drop a dirty page
         // would wait for ever.
         if !is_truncation {
             drop(holding);
-            self.cache.raise_size_first(&stat).await;
+            self.cache.mirror.raise_size_first(&stat).await;
         }
         Ok(Unconditional(stat, unsent))
-    }
-
-    /// Returns the attributes for a SETATTR's reply: `stat`, which was read after `mark`, unless the file
-    /// has been seen to grow since. The kernel would take the old size for a truncation.
-    async fn tell_latest(
-        &self,
-        node: NodeId,
-        unsent: &Unsent,
-        mut stat: Stat,
-        mut mark: ReplyMark,
-    ) -> Stat {
-        while self.nodes.tell_by_unless_outgrown(node, unsent, &stat, mark) {
-            mark = self.nodes.mark();
-            let Ok(later) = Box::pin(self.filesystem.inodes.stat(stat.ino)).await else {
-                // The change has been made, so the call must succeed.
-                self.nodes.tell_by(node, unsent, &stat);
-                break;
-            };
-            stat = later;
-        }
-        stat
     }
 }

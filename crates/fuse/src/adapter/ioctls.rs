@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tarn_format::Ino;
 use tarn_fs::{BatchTag, Errno, Filesystem, Handle, Result};
+use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
 use super::open_files::OpenFiles;
@@ -16,7 +17,6 @@ use crate::ioctls::{
 };
 use crate::kernel_cache::KernelCache;
 use crate::mount_table::MountEntry;
-use crate::nodes::Nodes;
 use crate::threads::Thread;
 use crate::write_calls::Proof;
 

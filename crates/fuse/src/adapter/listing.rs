@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Filesystem, Handle, Listed, OpenMode, Result};
+use tarn_mirror::{Claim, Nodes};
 
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{Claim, Nodes};
 use crate::notifier::Notifier;
 
 const NAMES_PER_FETCH: usize = 512;
@@ -97,7 +97,7 @@ impl Listings {
         mut add: impl FnMut(&Listed, u64) -> bool,
     ) -> Result<()> {
         let (ino, _holding) = (self.nodes.ino(node), self.notifier.holding(node));
-        self.nodes.copy(node, |copy| copy.note_listed());
+        self.nodes.note_listed(node);
         let listing = self.listings.lock().get(&handle).cloned().ok_or(Errno(libc::EBADF))?;
         let listing = &mut *listing.lock().await;
         let passed = (offset as usize).saturating_sub(DOTS);

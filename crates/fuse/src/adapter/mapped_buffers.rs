@@ -10,8 +10,8 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 
+use crate::database_names::SHARED_MEMORY_SUFFIX;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::SHARED_MEMORY_SUFFIX;
 use crate::threads::{Mapping, Reading, Thread};
 
 const BYSTANDERS_MAX: usize = 1024;

@@ -8,13 +8,13 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
+use tarn_mirror::{Access, ReplyMark, Sending};
 use tokio::task::JoinHandle;
 
 use super::holders::{Holders, Whose};
 use super::lock_owners::{Owner, OwnerName};
 use super::unattended::Closing;
 use crate::bypass::Bypass;
-use crate::nodes::{Access, Sending};
 use crate::own_calls::OwnCalls;
 use crate::write_calls::{Proof, WriteCalls};
 
@@ -38,6 +38,8 @@ pub(super) struct OpenFile {
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
     pub(super) closing: Mutex<Closing>,
+    /// What the mirror needs to tell the handle's release from that of a later node's.
+    pub(super) open_since: ReplyMark,
     /// The latest change that the kernel's copy of the file had when the handle was opened.
     pub(super) opened_after: u64,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).

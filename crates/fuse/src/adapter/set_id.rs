@@ -3,11 +3,11 @@
 use rustix::thread::CapabilitySet;
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{AttributeChanges, Author, Errno, Filesystem, Result, Trusted};
+use tarn_mirror::Nodes;
 
 use super::open_files::OpenFiles;
 use crate::caller::{Caller, Rights};
 use crate::kernel_cache::KernelCache;
-use crate::nodes::Nodes;
 use crate::permissions::{GROUP_EXECUTES, SET_GROUP, SET_USER};
 
 /// The calls after which the kernel asks for set-id bits to be cleared, and for nothing else.

@@ -11,11 +11,12 @@ use std::sync::atomic::Ordering;
 
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
+use tarn_mirror::Nodes;
 
 use super::open_files::{OpenFile, OpenFiles};
+use crate::database_names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{Nodes, SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
 use crate::write_calls::Proof;
 
 /// A connection with a rollback journal locks this byte of the database from the start of a change to its end.

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::thread::CapabilitySet;
 use tarn_fs::{CAPABILITIES, Errno, Filesystem, Result, XattrMode};
+use tarn_mirror::Nodes;
 
 use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::permissions::Check;
 
@@ -61,7 +61,7 @@ impl Xattrs {
             false => self.cache.write_back_unless_emptied(ino).await?,
         }
         let _holding = self.notifier.holding(node);
-        let author = self.nodes.author(ino, check.caller.thread);
+        let author = self.cache.open_inodes.author(ino, check.caller.thread);
         self.filesystem.xattrs.set(check, author, ino, name, &value, mode).await
     }
 
@@ -77,7 +77,7 @@ impl Xattrs {
             self.cache.write_back_unless_emptied(ino).await?;
         }
         let _holding = self.notifier.holding(node);
-        let author = self.nodes.author(ino, check.caller.thread);
+        let author = self.cache.open_inodes.author(ino, check.caller.thread);
         self.filesystem.xattrs.remove(check, author, ino, name).await
     }
 }

@@ -4,7 +4,6 @@
 //! so long. The notifications here need neither, and leave the kernel to ask for every page again.
 
 use std::future::pending;
-use std::ops::Range;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -12,15 +11,15 @@ use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result, Timing};
-use tarn_linux::sentinel::REVOCATION_TIME;
+use tarn_mirror::Driver;
+use tarn_mirror::timing::LOOK_INTERVAL;
 use tokio::sync::oneshot::Receiver;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{KernelCache, LOOK_INTERVAL};
+use super::KernelCache;
 use crate::threads::Thread;
 
-const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 /// A request that waits for the store can hold a page for longer, and must not hold up the saving of changes.
 const WITHDRAWAL_PATIENCE: Duration = Timing::READ_LEASE;
 const END: u64 = i64::MAX as u64;
@@ -38,20 +37,18 @@ impl Revocation {
 
 impl KernelCache {
     /// Begins to drop all the pages of `files`.
-    pub(crate) fn revoke(&'static self, files: impl IntoIterator<Item = Ino>) -> Revocation {
-        let stale = files.into_iter().inspect(|ino| self.nodes.note_stale(*ino));
-        let nodes =
-            Vec::from_iter(stale.filter(|ino| self.nodes.note_revoked(*ino)).map(Into::into));
+    pub(crate) fn revoke(&self, files: impl IntoIterator<Item = Ino>) -> Revocation {
+        let nodes = self.nodes.revoke(files);
         if nodes.is_empty() {
             return Revocation(None);
         }
-        let task = tokio::spawn(self.notifier.drop_all_pages_at_once(nodes));
+        let task = self.mirror.driver.drop_all_pages(nodes);
         self.revocations.notify_waiters();
         Revocation(Some(task))
     }
 
     /// Takes the pages of `files` away for good, since no close will wait for a mount that has left.
-    pub(crate) async fn withdraw(&'static self, files: impl IntoIterator<Item = Ino>) {
+    pub(crate) async fn withdraw(&self, files: impl IntoIterator<Item = Ino>) {
         if self.sentinel.guards_pages() {
             let _ = self.withdrawal.set(());
             let dropped = async { join_all(self.revoke(files).begun().await).await };
@@ -97,7 +94,7 @@ impl KernelCache {
     /// A fault that fails kills its program, so pages that were revoked are waited for without limit,
     /// unless `caller` is in a call that can fail.
     pub(crate) async fn await_right_to_pages(&self, ino: Ino, caller: Thread) -> Result<()> {
-        while self.is_read_lease_ending() {
+        while self.mirror.driver.is_read_lease_ending() {
             sleep(LOOK_INTERVAL).await;
         }
         if !self.nodes.has_lost_pages(ino) {
@@ -111,11 +108,6 @@ impl KernelCache {
             }
         })
         .await
-    }
-
-    pub(super) fn is_read_lease_ending(&self) -> bool {
-        let left = self.filesystem.read_lease_left();
-        !left.is_zero() && left <= REVOCATION_TIME
     }
 
     /// Whether [`Self::outlast_silence`] would have to wait.
@@ -141,38 +133,5 @@ impl KernelCache {
 
     pub(crate) fn is_stopping(&self) -> bool {
         self.stopping.initialized()
-    }
-
-    /// Raises the kernel's size to the file's. The caller has the pages in `held` locked, and fills them
-    /// afterwards.
-    pub(crate) async fn raise_size(&self, ino: Ino, held: Range<u64>) -> Result<()> {
-        let mark = self.nodes.mark();
-        let stat = self.filesystem.inodes.stat(ino).await?;
-        let size = stat.attributes.size;
-        let least_size = self.nodes.copy(ino, |copy| copy.least_size());
-        if least_size >= size || self.nodes.is_raised(&stat) {
-            return Ok(());
-        }
-        let padded = self.nodes.pages_end(ino).unwrap_or(size)..size;
-        let parts =
-            [padded.start..padded.end.min(held.start), padded.start.max(held.end)..padded.end];
-        let parts = parts.into_iter().filter(|part| !part.is_empty());
-        let drops = parts.map(|part| self.notifier.drop_pages_at_once(ino.into(), part));
-        // Whoever holds one of those may be waiting for the caller's.
-        if timeout(RAISING_PATIENCE, join_all(drops)).await.is_ok() {
-            self.note_replies_taken(ino.into());
-            if let Some(_raising) = self.nodes.begin_raising(&stat, mark) {
-                self.notifier.raise_size(ino.into(), least_size..size).await;
-                self.nodes.note_raised(&stat);
-            }
-        }
-        Ok(())
-    }
-
-    /// Call this before a reply that sets the size, which a late notification would otherwise undo.
-    pub(crate) async fn outlast_raising(&self, ino: Ino) {
-        while self.nodes.is_being_raised(ino) {
-            sleep(LOOK_INTERVAL).await;
-        }
     }
 }

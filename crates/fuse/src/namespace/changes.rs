@@ -3,11 +3,11 @@
 use futures::FutureExt;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{NewNode, RenameMode, Result, Stat};
+use tarn_mirror::{Receipt, Unconditional, Unlinking, Unsent};
 
 use super::moves::RENAME_LOCK;
 use super::{Entry, Namespace};
 use crate::dentry::{Dentry, NodeId};
-use crate::nodes::{Unconditional, Unlinking, Unsent};
 use crate::notifier::Holding;
 use crate::permissions::Check;
 use crate::threads::Thread;
@@ -47,8 +47,7 @@ impl Namespace {
         self.cache.write_back_whole(ino).await?;
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
         self.filesystem.commits.publish(ino).await?;
-        let unsent =
-            self.nodes.copy(node, |copy| copy.begin_unconditional(check.caller.thread, node));
+        let unsent = self.nodes.begin_unconditional(node, check.caller.thread, node);
         let stat = self
             .filesystem
             .names
@@ -190,12 +189,12 @@ impl Namespace {
         if named.attributes.kind == Kind::Directory {
             return (node, Unsent::default());
         }
-        (node, self.nodes.copy(node, |copy| copy.begin_unconditional(thread, dentry.directory)))
+        (node, self.nodes.begin_unconditional(node, thread, dentry.directory))
     }
 
     /// Records a request whose caller holds `directory`'s lock exclusively.
     pub(crate) fn changing(&self, directory: NodeId) -> Holding<'_> {
-        self.nodes.copy(directory, |copy| copy.note_lock_taken(directory));
+        self.nodes.accept(directory, Receipt::Lock(directory));
         self.notifier.holding(directory)
     }
 }

@@ -42,7 +42,10 @@ impl Namespace {
         let Err(error) = place.get_or_try_init(guard).await else { return Ok(()) };
         let Some(rival) = self.nodes.rival_of(directory) else { return Ok(()) };
         let is_refused = error == Errno(libc::ENFILE)
-            || self.own_calls.is_locked(self.cache.target(rival), caller.thread).await;
+            || self
+                .own_calls
+                .is_locked(self.cache.mirror.driver.target(rival), caller.thread)
+                .await;
         if is_refused { Err(error) } else { Ok(()) }
     }
 
@@ -52,7 +55,8 @@ impl Namespace {
         directory: NodeId,
         permit: GuardPermit,
     ) -> Option<Guard> {
-        let try_guard = || self.own_calls.guard(self.cache.target(directory), caller, &permit);
+        let try_guard =
+            || self.own_calls.guard(self.cache.mirror.driver.target(directory), caller, &permit);
         let mut guard = try_guard().await;
         for _ in 0..TRIES_MAX {
             if guard.is_some() || self.nodes.rival_of(directory).is_none() {

@@ -24,11 +24,11 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, mkdirat};
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
+use tarn_mirror::{LIMBO, Position, Standing};
 use tokio::time::{sleep, timeout};
 
 use super::{Entry, Namespace, UNANSWERED};
 use crate::dentry::{Dentry, NodeId};
-use crate::nodes::{LIMBO, Position, Standing};
 use crate::own_calls::{NAME_BYTES, node_of, step};
 use crate::threads::{OwnThread, Shares, Thread};
 
@@ -431,7 +431,7 @@ impl Namespace {
                 drop(place);
                 Some(())
             };
-            self.own_calls.on_inode(self.cache.target(directory), caller, make).await
+            self.own_calls.on_inode(self.cache.mirror.driver.target(directory), caller, make).await
         };
         let watch = async {
             let mut looks = 0;

@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
+use tarn_mirror::{LIMBO, Standing};
 use tokio::time::sleep;
 
 use super::Namespace;
 use super::moves::{Obstacle, Outcome, Route};
 use crate::dentry::{Dentry, NodeId};
-use crate::nodes::{LIMBO, Standing};
 use crate::own_calls::NAME_BYTES;
 use crate::threads::Thread;
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
+use tarn_mirror::Claim;
 use tokio::time::{sleep, timeout};
 
 use super::Namespace;
@@ -18,7 +19,6 @@ use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
 use crate::caller::Caller;
 use crate::dentry::NodeId;
-use crate::nodes::Claim;
 use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);

@@ -5,9 +5,9 @@ use std::fs;
 use rustix::thread::CapabilitySet;
 use tarn_format::{Attributes, Kind};
 use tarn_fs::Errno;
+use tarn_mirror::Protection;
 
 use crate::caller::{Caller, READ, Rights, SEARCH, WRITE};
-use crate::nodes::Protection;
 
 pub(crate) const SET_USER: u16 = libc::S_ISUID as u16;
 pub(crate) const SET_GROUP: u16 = libc::S_ISGID as u16;

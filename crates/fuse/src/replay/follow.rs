@@ -436,7 +436,7 @@ async fn await_close(replay: &Replay, files: &HashSet<Ino>) {
         return std::future::pending().await;
     }
     while files.iter().all(|ino| replay.nodes.may_be_open(*ino)) {
-        replay.nodes.await_release().await;
+        replay.open_inodes.await_release().await;
         // A busy mount must not pay for a search at every release.
         sleep(ROUND_INTERVAL).await;
     }

@@ -9,12 +9,13 @@ use fuse_abi::linux::*;
 use smallvec::SmallVec;
 use tarn_format::{FileLock, Kind, Quota, Time, Totals};
 use tarn_fs::{Errno, Handle, Listed, Result, Space, Stat};
+use tarn_mirror::timing::NAME_LIFE;
+use tarn_mirror::{Unconditional, Unsent};
 use zerocopy::{FromZeros, Immutable, IntoBytes};
 
 use crate::adapter::Opened;
 use crate::dentry::NodeId;
 use crate::namespace::{Entry, Found};
-use crate::nodes::{NAME_LIFE, Unconditional, Unsent};
 
 const BLOCK_BYTES: u32 = 4096;
 /// The size of write that programs are advised to make. Each one is a round trip.

@@ -59,9 +59,12 @@ impl Returns {
             Some(Self { events, watch: watch.ok()? })
         };
         let call = |target| cache.own_calls.on_inode(target, writer, watch);
-        timeout(WATCH_PATIENCE, cache.reach(node, Target::File(node), Some(writer), call))
-            .await
-            .ok()?
+        timeout(
+            WATCH_PATIENCE,
+            cache.mirror.driver.reach(node, Target::File(node), Some(writer), call),
+        )
+        .await
+        .ok()?
     }
 
     /// Forgets the calls that have returned so far. Call it while the next one waits for our reply.

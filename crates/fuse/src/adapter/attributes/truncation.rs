@@ -32,7 +32,7 @@ impl InodeAttributes {
         }
         // The kernel ignores this error. A program can try again, and is believed once the kernel
         // has the true size, which it can take only after our reply.
-        tokio::spawn(self.cache.catch_up(ino.into(), Some(thread)));
+        drop(self.cache.mirror.start_catching_up(ino, Some(thread)));
         Err(Errno(libc::EINTR))
     }
 }

@@ -71,7 +71,7 @@ impl Handles {
             true => _ = tokio::spawn(self.release_after_outage(file.clone(), handle)).await,
             false => self.filesystem.handles.release(handle).await,
         }
-        self.nodes.release(file.ino, file.access, &file.write_calls);
+        self.cache.release(file.ino, file.access, file.open_since);
     }
 
     /// `false` if an outage has kept it from committing writes whose loss no call would report.

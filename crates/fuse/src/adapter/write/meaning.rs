@@ -98,7 +98,7 @@ impl Writes {
     /// If the file has grown beyond that, the kernel is given the true size. EINTR then asks the program
     /// to try again, and this time an append comes at another offset than a plain write.
     pub(super) async fn dispel_doubt(&self, thread: Thread, ino: Ino, offset: u64) -> Errno {
-        let refresh = self.cache.catch_up(ino.into(), Some(thread));
+        let refresh = self.cache.mirror.catch_up(ino.into(), Some(thread));
         match timeout(REFRESH_PATIENCE, refresh).await {
             Ok(Ok(stat)) if stat.attributes.size > offset => {
                 self.nodes.copy(ino, |copy| copy.note_writers_excluded());

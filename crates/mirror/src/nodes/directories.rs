@@ -10,57 +10,60 @@
 //! A stand-in that a program uses becomes the main node, unless the directory is open by another
 //! (`open_directories.rs`). The old one goes on working for those inside it.
 
+#![expect(missing_docs, reason = "the text above covers them")]
+
 use std::collections::{HashMap, HashSet};
 use std::iter::successors;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
 
 use tarn_format::{Ino, Kind};
 use tarn_fs::{RenameMode, Stat};
 
-use super::{Node, Nodes, ReplyMark};
-use crate::dentry::{Dentry, NodeId};
-use crate::own_calls::NAME_BYTES;
+use super::Nodes;
+use crate::node::Node;
+use crate::order::ReplyMark;
+use crate::timing::UNSETTLED;
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::NAME_BYTES;
 
 /// A directory's second and later nodes are numbered from here. No inode has so high a number,
 /// since that would take two billion mounts.
 const FIRST_ALIAS: u64 = 1 << 63;
 /// The parent that the kernel is given for a directory whose true one is out of reach. It is a node of the
 /// root, through which no program may pass.
-pub(crate) const LIMBO: NodeId = NodeId(FIRST_ALIAS);
-const UNSETTLED: Duration = Duration::from_secs(1);
+pub const LIMBO: NodeId = NodeId(FIRST_ALIAS);
 
 #[derive(Default)]
-pub(super) struct Directories {
+pub(crate) struct Directories {
     /// The node that the kernel was last shown at each dentry. That node knows its dentry too.
-    pub(super) by_dentry: HashMap<Dentry, NodeId>,
+    pub(crate) by_dentry: HashMap<Dentry, NodeId>,
     /// The main nodes that are not their directories' first.
-    pub(super) main: HashMap<Ino, NodeId>,
+    pub(crate) main: HashMap<Ino, NodeId>,
     aliases_made: u64,
 }
 
 /// Where the kernel has a directory's node.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Position {
+pub struct Position {
     /// What `..` leads to, even once the node has lost its name. It is no node during a move.
-    pub(crate) parent: NodeId,
+    pub parent: NodeId,
     /// Counts the replies that could make the kernel put the node somewhere.
-    pub(super) replies: u32,
+    pub(crate) replies: u32,
 }
 
 /// A node's parent, and how often that has been found true. While it lasts, no call relies on a newer parent.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Standing(NodeId, u32);
+pub struct Standing(NodeId, u32);
 
 impl Nodes {
     /// The inode that `node` stands for.
-    pub(crate) fn ino(&self, node: NodeId) -> Ino {
+    pub fn ino(&self, node: NodeId) -> Ino {
         let alias = || self.nodes.get(&node).map(|node| node.ino);
         (node.0 >= FIRST_ALIAS).then(alias).flatten().unwrap_or(Ino(node.0))
     }
 
     /// Follows a rename on this mount, which the kernel applies to its own names.
-    pub(crate) fn note_renamed(&self, from: &Dentry, to: &Dentry, mode: RenameMode) {
+    pub fn note_renamed(&self, from: &Dentry, to: &Dentry, mode: RenameMode) {
         let directories = &mut self.directories.lock();
         let [source, target] = [from, to].map(|dentry| self.vacate(directories, dentry));
         if target.is_some() {
@@ -75,7 +78,7 @@ impl Nodes {
     }
 
     /// Sees to it that `directory`'s inode gets a new node, since the kernel takes this one for removed.
-    pub(crate) fn note_dead(&self, directory: NodeId) {
+    pub fn note_dead(&self, directory: NodeId) {
         self.void_claims(directory);
         let directories = &mut self.directories.lock();
         self.dentry_of(directory).map(|dentry| self.vacate(directories, &dentry));
@@ -88,7 +91,7 @@ impl Nodes {
     }
 
     /// Sees to it that `directory` is not shown at `dentry` again.
-    pub(crate) fn displace(&self, directory: NodeId, dentry: &Dentry) {
+    pub fn displace(&self, directory: NodeId, dentry: &Dentry) {
         let directories = &mut self.directories.lock();
         if directories.by_dentry.get(dentry) == Some(&directory) {
             self.vacate(directories, dentry);
@@ -96,24 +99,24 @@ impl Nodes {
     }
 
     /// The directory that the kernel has at `dentry`, whatever is there now.
-    pub(crate) fn directory_at(&self, dentry: &Dentry) -> Option<NodeId> {
+    pub fn directory_at(&self, dentry: &Dentry) -> Option<NodeId> {
         self.directories.lock().by_dentry.get(dentry).copied()
     }
 
     /// Like [`Self::directory_at`], unless a lookup has told the kernel that no directory is there any more.
-    pub(crate) fn directory_found_at(&self, dentry: &Dentry) -> Option<NodeId> {
+    pub fn directory_found_at(&self, dentry: &Dentry) -> Option<NodeId> {
         self.directory_at(dentry).filter(|node| !self.with(*node, |node| node.is_missed))
     }
 
     /// Notes a lookup that has found nothing at `dentry`, or something other than a directory.
-    pub(crate) fn note_no_directory_at(&self, dentry: &Dentry) {
+    pub fn note_no_directory_at(&self, dentry: &Dentry) {
         if let Some(directory) = self.directories.lock().by_dentry.get(dentry) {
             self.with(*directory, |node| node.is_missed = true);
         }
     }
 
     /// The node that a lookup of `dentry` will show if it finds `stat`, unless it has to make a new one.
-    pub(crate) fn likely_node(&self, dentry: &Dentry, stat: &Stat) -> NodeId {
+    pub fn likely_node(&self, dentry: &Dentry, stat: &Stat) -> NodeId {
         let first = NodeId::from(stat.ino);
         if stat.attributes.kind != Kind::Directory || self.is_at(first, dentry) {
             return first;
@@ -122,21 +125,21 @@ impl Nodes {
     }
 
     /// The name that the kernel has for `directory`, even if it has dropped that.
-    pub(crate) fn last_name_of(&self, directory: NodeId) -> Option<Vec<u8>> {
+    pub fn last_name_of(&self, directory: NodeId) -> Option<Vec<u8>> {
         self.with(directory, |node| {
             Some(node.dentry.as_ref().or(node.last_name.as_ref())?.name.clone())
         })
     }
 
     /// The directories that the kernel has in any of `parents`. This looks at all that it has anywhere.
-    pub(crate) fn directories_in(&self, parents: &HashSet<NodeId>) -> Vec<(Dentry, NodeId)> {
+    pub fn directories_in(&self, parents: &HashSet<NodeId>) -> Vec<(Dentry, NodeId)> {
         let directories = self.directories.lock();
         let found = directories.by_dentry.iter().filter(|(at, _)| parents.contains(&at.directory));
         found.map(|(dentry, node)| (dentry.clone(), *node)).collect()
     }
 
     /// Where the kernel has `directory`, its parent and so on, as far as that is known.
-    pub(crate) fn dentries_of(&self, directory: NodeId) -> Vec<Dentry> {
+    pub fn dentries_of(&self, directory: NodeId) -> Vec<Dentry> {
         let directories = self.directories.lock();
         let dentries =
             successors(self.dentry_of(directory), |child| self.dentry_of(child.directory));
@@ -145,19 +148,19 @@ impl Nodes {
     }
 
     /// Whether a program's path from the root can lead to `directory`.
-    pub(crate) fn has_path(&self, directory: NodeId) -> bool {
+    pub fn has_path(&self, directory: NodeId) -> bool {
         let dentries = self.dentries_of(directory);
         dentries.last().is_some_and(|top| top.directory == NodeId::ROOT)
             && dentries.iter().all(|dentry| dentry.name.len() < NAME_BYTES)
     }
 
     /// The nearest of `directory` and its ancestors that has no name. That is usually the root.
-    pub(crate) fn top_of(&self, directory: NodeId) -> NodeId {
+    pub fn top_of(&self, directory: NodeId) -> NodeId {
         self.dentries_of(directory).last().map_or(directory, |top| top.directory)
     }
 
     /// Runs `action` on the node by which the kernel is to know the directory `ino` at `dentry`.
-    pub(super) fn with_directory_node<T>(
+    pub(crate) fn with_directory_node<T>(
         &self,
         dentry: &Dentry,
         ino: Ino,
@@ -199,16 +202,16 @@ impl Nodes {
     }
 
     /// The node by which programs know the directory `ino`, if the kernel holds one.
-    pub(crate) fn main_node(&self, ino: Ino) -> Option<NodeId> {
+    pub fn main_node(&self, ino: Ino) -> Option<NodeId> {
         self.main_in(&self.directories.lock(), ino)
     }
 
-    pub(crate) fn is_stand_in(&self, node: NodeId) -> bool {
+    pub fn is_stand_in(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.is_stand_in)
     }
 
     /// Makes a stand-in the main node, unless it has given way already or has a rival.
-    pub(crate) fn promote(&self, stand_in: NodeId) {
+    pub fn promote(&self, stand_in: NodeId) {
         if self.rival_of(stand_in).is_some() {
             return;
         }
@@ -220,7 +223,7 @@ impl Nodes {
         });
     }
 
-    pub(crate) fn make_main(&self, directory: NodeId) {
+    pub fn make_main(&self, directory: NodeId) {
         let directories = &mut self.directories.lock();
         self.with(directory, |node| {
             if !node.is_dead {
@@ -231,21 +234,21 @@ impl Nodes {
     }
 
     /// Whether `node` may take the dentry of `other`.
-    pub(crate) fn outranks(&self, node: NodeId, other: NodeId) -> bool {
+    pub fn outranks(&self, node: NodeId, other: NodeId) -> bool {
         self.ino(node) == self.ino(other)
             && (self.is_stand_in(other) || (node != other && self.is_open(node)))
     }
 
-    pub(crate) fn position(&self, directory: NodeId) -> Option<Position> {
+    pub fn position(&self, directory: NodeId) -> Option<Position> {
         self.nodes.get(&directory).map(|node| node.position)
     }
 
-    pub(crate) fn standing(&self, directory: NodeId) -> Standing {
+    pub fn standing(&self, directory: NodeId) -> Standing {
         self.with(directory, |node| node.standing())
     }
 
     /// Notes that `parent` is the true one of `directory`. Returns false if its node has left that.
-    pub(crate) fn confirm_position(&self, directory: NodeId, parent: NodeId) -> bool {
+    pub fn confirm_position(&self, directory: NodeId, parent: NodeId) -> bool {
         self.with(directory, |node| {
             let is_there = node.position.parent == parent;
             node.confirmations = node.confirmations.wrapping_add(is_there.into());
@@ -254,7 +257,7 @@ impl Nodes {
     }
 
     /// Takes `directory` from its dentry, which it returns, unless it has lost its `position` or its `standing`.
-    pub(crate) fn begin_move(
+    pub fn begin_move(
         &self,
         directory: NodeId,
         position: Position,
@@ -275,7 +278,7 @@ impl Nodes {
 
     /// Notes that the kernel has `directory` in `parent`. It is to be shown at `dentry` from now on,
     /// unless another node has a better right to that.
-    pub(crate) fn end_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
+    pub fn end_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
         let directories = &mut self.directories.lock();
         self.with(directory, |node| node.position.parent = parent);
         let Some(dentry) = dentry.filter(|_| !self.is_dead(directory)) else { return };
@@ -287,14 +290,14 @@ impl Nodes {
     }
 
     /// Like [`Self::introduce`], for [`LIMBO`].
-    pub(crate) fn introduce_limbo(&self, dentry: Dentry, root: &Stat, mark: ReplyMark) {
+    pub fn introduce_limbo(&self, dentry: Dentry, root: &Stat, mark: ReplyMark) {
         let directories = &mut self.directories.lock();
         self.name(&mut self.entry(LIMBO, root.ino), root, mark);
         self.put(directories, LIMBO, dentry);
     }
 
     /// Notes that overlayfs uses `directory`, and returns whether that is news.
-    pub(crate) fn note_layer(&self, directory: NodeId) -> bool {
+    pub fn note_layer(&self, directory: NodeId) -> bool {
         let is_known = self.is_in_layer(directory);
         self.has_had_layer.store(true, SeqCst);
         self.with(directory, |node| node.is_layer = true);
@@ -302,7 +305,7 @@ impl Nodes {
     }
 
     /// Whether overlayfs may hold `directory`. It would follow the node if that moved, under its old path.
-    pub(crate) fn is_in_layer(&self, directory: NodeId) -> bool {
+    pub fn is_in_layer(&self, directory: NodeId) -> bool {
         if !self.has_had_layer.load(SeqCst) {
             return false;
         }
@@ -313,13 +316,15 @@ impl Nodes {
     }
 
     /// Whether one directory has lately taken the name of another in `parent`.
-    pub(crate) fn is_unsettled(&self, parent: NodeId) -> bool {
-        self.with(parent, |node| node.replaced_in_at.is_some_and(|at| at.elapsed() < UNSETTLED))
+    pub fn is_unsettled(&self, parent: NodeId) -> bool {
+        self.with(parent, |node| {
+            node.replaced_in_at.is_some_and(|at| self.observer.now() < at + UNSETTLED)
+        })
     }
 
     /// Makes the directory that holds `dentry` count as unsettled for a while.
-    pub(crate) fn note_replaced(&self, dentry: &Dentry) {
-        self.with(dentry.directory, |parent| parent.replaced_in_at = Some(Instant::now()));
+    pub fn note_replaced(&self, dentry: &Dentry) {
+        self.with(dentry.directory, |parent| parent.replaced_in_at = Some(self.observer.now()));
     }
 
     fn main_in(&self, directories: &Directories, ino: Ino) -> Option<NodeId> {
@@ -327,7 +332,7 @@ impl Nodes {
         directories.main.get(&ino).copied().or(first)
     }
 
-    pub(crate) fn is_dead(&self, directory: NodeId) -> bool {
+    pub fn is_dead(&self, directory: NodeId) -> bool {
         self.with(directory, |node| node.is_dead)
     }
 

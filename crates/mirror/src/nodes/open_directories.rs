@@ -11,11 +11,11 @@ use tarn_format::Ino;
 use tokio::sync::OnceCell;
 
 use super::Nodes;
-use crate::dentry::NodeId;
-use crate::own_calls::Guard;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::own_calls::Guard;
 
 /// A node by which a directory is open.
-pub(super) struct OpenNode {
+pub(crate) struct OpenNode {
     node: NodeId,
     handles: usize,
     /// The first node has none.
@@ -23,11 +23,11 @@ pub(super) struct OpenNode {
 }
 
 /// Counts as a handle on a directory's node, until it is dropped.
-pub(crate) struct Claim(&'static Nodes, Ino, NodeId);
+pub struct Claim(&'static Nodes, Ino, NodeId);
 
 impl Nodes {
     /// Counts a handle on `directory`. If it has a rival, this also gives the place for its guard.
-    pub(crate) fn claim(&'static self, directory: NodeId) -> (Claim, Option<Arc<OnceCell<Guard>>>) {
+    pub fn claim(&'static self, directory: NodeId) -> (Claim, Option<Arc<OnceCell<Guard>>>) {
         let ino = self.ino(directory);
         let mut open = self.open_directories.entry(ino).or_default();
         let index = open.iter().position(|it| it.node == directory).unwrap_or_else(|| {
@@ -41,18 +41,18 @@ impl Nodes {
 
     /// The other node by which `directory` may be locked. One in a layer of overlayfs does not count, since it must
     /// stay where it is.
-    pub(crate) fn rival_of(&self, directory: NodeId) -> Option<NodeId> {
+    pub fn rival_of(&self, directory: NodeId) -> Option<NodeId> {
         let open = self.open_node(self.ino(directory)).filter(|open| *open != directory)?;
         (!self.is_shared_with_layer(directory)).then_some(open)
     }
 
     /// Whether overlayfs may hold `directory`, or the node by which it is open.
-    pub(crate) fn is_shared_with_layer(&self, directory: NodeId) -> bool {
+    pub fn is_shared_with_layer(&self, directory: NodeId) -> bool {
         self.is_in_layer(directory)
             || self.open_node(self.ino(directory)).is_some_and(|open| self.is_in_layer(open))
     }
 
-    pub(super) fn is_open(&self, directory: NodeId) -> bool {
+    pub(crate) fn is_open(&self, directory: NodeId) -> bool {
         self.open_node(self.ino(directory)) == Some(directory)
     }
 
@@ -61,7 +61,7 @@ impl Nodes {
     }
 
     /// Ends the claims of a node that the kernel takes for removed, and so can never have a name again.
-    pub(super) fn void_claims(&self, directory: NodeId) {
+    pub(crate) fn void_claims(&self, directory: NodeId) {
         self.end_claims(self.ino(directory), directory, usize::MAX);
     }
 

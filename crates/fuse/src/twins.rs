@@ -10,6 +10,8 @@
 //! The kernel does not say when it lets go of a page. So when the twins are crowded, it is made to drop
 //! them all, and their twins are forgotten.
 
+mod scratch;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
@@ -17,7 +19,8 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use rustix::param::page_size;
 use tarn_fs::{Errno, Result};
 
-use super::scratch::{Scratch, Slot};
+pub use self::scratch::keep_twins_in;
+use self::scratch::{Scratch, Slot};
 
 /// Twins go to the scratch file once they take this much memory.
 const MEMORY_BYTES_USUAL: usize = 64 << 20;

@@ -12,6 +12,11 @@ pub(crate) fn may_be_journal(name: &[u8]) -> bool {
     database_name(name).is_some()
 }
 
+/// The same, or that of its shared memory.
+pub(crate) fn is_named_after_database(name: &[u8]) -> bool {
+    name.ends_with(SHARED_MEMORY_SUFFIX) || may_be_journal(name)
+}
+
 /// The name of that database, if it could.
 pub(crate) fn database_name(journal: &[u8]) -> Option<&[u8]> {
     journal.strip_suffix(JOURNAL_SUFFIX).or_else(|| journal.strip_suffix(WAL_SUFFIX))

@@ -7,10 +7,13 @@ const REMEMBERED_MAX: usize = 8;
 
 /// The attributes that decide who may do what.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Protection {
-    pub(crate) mode: u16,
-    pub(crate) uid: u32,
-    pub(crate) gid: u32,
+pub struct Protection {
+    /// The permission, set-id and sticky bits.
+    pub mode: u16,
+    /// The owner.
+    pub uid: u32,
+    /// The group.
+    pub gid: u32,
 }
 
 /// Each protection, with the last change that replaced it. `None` stands for any that did not fit.

@@ -1,0 +1,103 @@
+//! What the handles on one file share, and who has written through them.
+
+use std::sync::Arc;
+
+use tarn_format::Ino;
+use tarn_fs::Author;
+use tarn_linux::sharded::{Sharded, sharded};
+use tarn_linux::threads::Thread;
+use tarn_mirror::Access;
+use tokio::sync::Notify;
+
+use crate::bypass::Bypass;
+use crate::twins::Twins;
+use crate::write_calls::WriteCalls;
+
+pub(crate) struct OpenInodes {
+    inodes: Sharded<Ino, OpenInode>,
+    /// Told of each release of a handle.
+    released: Notify,
+}
+
+#[derive(Default)]
+struct OpenInode {
+    handles: usize,
+    /// How many of them could be mapped for writing.
+    storing_handles: usize,
+    /// Kept while any could.
+    twins: Twins,
+    write_calls: Arc<WriteCalls>,
+    bypass: Arc<Bypass>,
+    last_writer: Option<Thread>,
+    /// The leader of that thread's process, if the write was part of a rewrite.
+    last_rewriter: Option<Thread>,
+}
+
+impl OpenInodes {
+    pub(crate) fn new() -> Self {
+        Self { inodes: sharded(), released: Notify::new() }
+    }
+
+    pub(crate) fn open(&self, ino: Ino, access: Access) -> (Arc<WriteCalls>, Arc<Bypass>) {
+        let mut open = self.inodes.entry(ino).or_default();
+        open.handles += 1;
+        open.storing_handles += usize::from(access.can_store());
+        (open.write_calls.clone(), open.bypass.clone())
+    }
+
+    pub(crate) fn release(&self, ino: Ino, access: Access) {
+        self.inodes.remove_if_mut(&ino, |_, open| {
+            open.handles -= 1;
+            open.storing_handles -= usize::from(access.can_store());
+            if open.storing_handles == 0 {
+                open.twins = Twins::default();
+            }
+            open.handles == 0
+        });
+        self.released.notify_one();
+    }
+
+    /// Waits until a handle has been released since this last returned. Only one task may call it.
+    pub(crate) async fn await_release(&self) {
+        self.released.notified().await;
+    }
+
+    pub(crate) fn write_calls(&self, ino: Ino) -> Option<Arc<WriteCalls>> {
+        Some(self.inodes.get(&ino)?.write_calls.clone())
+    }
+
+    /// `None` unless the file could be mapped for writing.
+    pub(crate) fn twins<T>(&self, ino: Ino, action: impl FnOnce(&mut Twins) -> T) -> Option<T> {
+        Some(action(&mut self.inodes.get_mut(&ino).filter(|it| it.storing_handles > 0)?.twins))
+    }
+
+    /// Notes the thread that has written to `ino`, which is `None` for a mapping's pages.
+    pub(crate) fn note_writer(&self, ino: Ino, thread: Option<Thread>, is_rewrite: bool) {
+        // Stores are taken to be those of whoever has begun the rewrite.
+        if thread.is_none() && is_rewrite {
+            return;
+        }
+        let known = self
+            .inodes
+            .get(&ino)
+            .filter(|it| it.last_writer == thread)
+            .and_then(|it| it.last_rewriter);
+        // It is looked up now, since the thread may end long before its process closes the file.
+        let process = known.or_else(|| Some(thread.filter(|_| is_rewrite)?.process()?.leader));
+        if let Some(mut open) = self.inodes.get_mut(&ino) {
+            (open.last_writer, open.last_rewriter) = (thread, process);
+        }
+    }
+
+    /// Whether `thread` may belong to the process that last wrote to `ino`.
+    pub(crate) fn author(&self, ino: Ino, thread: Thread) -> Author {
+        let writer = self.inodes.get(&ino).and_then(|it| Some((it.last_writer?, it.last_rewriter)));
+        let is_apart = |(writer, leader): (Thread, Option<Thread>)| {
+            Some(leader.or_else(|| Some(writer.process()?.leader))? != thread.process()?.leader)
+        };
+        match writer.filter(|(writer, _)| *writer != thread).and_then(is_apart) {
+            Some(true) => Author::Bystander,
+            _ => Author::Writer,
+        }
+    }
+}

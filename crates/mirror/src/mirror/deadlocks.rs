@@ -1,0 +1,65 @@
+//! Ending a wait for a lock that the waiting request's own caller holds.
+//!
+//! That caller is given ESTALE, which makes it release the lock and start again.
+
+use std::collections::HashMap;
+use std::future::pending;
+
+use tarn_fs::Errno;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::threads::Thread;
+
+use super::{Mirror, first};
+use crate::driver::{Driver, HeldLock};
+use crate::timing::{LOOK_INTERVAL, LOOKS_BEFORE_DEADLOCK, LOOKS_BEFORE_RESTART};
+
+impl<D: Driver> Mirror<D> {
+    /// Runs beside the refreshing of `node` for `caller`, and returns if that should be given up.
+    pub(super) async fn watch_for_deadlock(&self, node: NodeId, caller: Option<Thread>) -> Errno {
+        let Some(caller) = caller else { return self.deadlock(node).await };
+        let avert = async {
+            self.follow_earlier_holders(node, caller).await;
+            pending().await
+        };
+        first(self.restart_if_holding(node, caller), first(self.deadlock(node), avert)).await
+    }
+
+    /// Returns only if the refreshing of `node` has waited long for no visible reason.
+    pub async fn deadlock(&self, node: NodeId) -> Errno {
+        self.await_unexplained(node, LOOKS_BEFORE_DEADLOCK).await;
+        let ino = self.nodes.ino(node);
+        tracing::warn!("a call starts again, since it holds up the refreshing of inode {ino}");
+        Errno(libc::ESTALE)
+    }
+
+    /// Returns if `caller` may hold the lock of `directory`, which is needed as proof that another thread
+    /// has taken a reply. That one gives no other proof for as long as it computes.
+    async fn restart_if_holding(&self, directory: NodeId, caller: Thread) -> Errno {
+        if self.nodes.is_directory(directory) {
+            self.await_unexplained(directory, LOOKS_BEFORE_RESTART).await;
+            if self.driver.lock_held_by(caller).await == Some(HeldLock::Directory)
+                && self.nodes.unconditional(directory, |it| it.restart(caller, directory))
+            {
+                return Errno(libc::ESTALE);
+            }
+        }
+        pending().await
+    }
+
+    /// Returns after `looks_max` looks that found no request holding a lock, and no caller starved.
+    async fn await_unexplained(&self, node: NodeId, looks_max: usize) {
+        let (mut looks, mut first_seen) = (0, HashMap::new());
+        while looks < looks_max {
+            self.driver.after(LOOK_INTERVAL).await;
+            let replies = self.nodes.unconditional(node, |it| it.all().to_vec());
+            let mut locks = replies.iter().map(|reply| reply.lock).chain([node, NodeId::ROOT]);
+            let mut is_starved = |thread: Thread| {
+                let used = self.driver.time_if_runnable(thread);
+                used.is_some_and(|used| used == *first_seen.entry(thread).or_insert(used))
+            };
+            let is_explained = locks.any(|lock| self.driver.is_held(lock))
+                || replies.iter().any(|reply| is_starved(reply.delivery.thread));
+            looks += usize::from(!is_explained);
+        }
+    }
+}
