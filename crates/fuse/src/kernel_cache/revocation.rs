@@ -11,6 +11,7 @@ use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result, Timing};
+use tarn_linux::sentinel::REVOCATION_TIME;
 use tarn_mirror::Driver;
 use tarn_mirror::timing::LOOK_INTERVAL;
 use tokio::sync::oneshot::Receiver;
@@ -108,6 +109,10 @@ impl KernelCache {
             }
         })
         .await
+    }
+
+    pub(crate) fn withholds_pages(&self) -> bool {
+        self.filesystem.withholds_pages(REVOCATION_TIME)
     }
 
     /// Whether [`Self::outlast_silence`] would have to wait.
