@@ -11,6 +11,7 @@ use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::driver::{KernelReferences, Linux, Mirror};
+use crate::missing_requests::MissingRequests;
 use crate::notifier::Notifier;
 use crate::open_inodes::OpenInodes;
 use crate::own_calls::OwnCalls;
@@ -28,6 +29,7 @@ pub(crate) struct KernelCache {
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
+    pub(crate) missing_requests: MissingRequests,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
     stopping: SetOnce<()>,
@@ -50,7 +52,7 @@ impl KernelCache {
             open_inodes.clone(),
         );
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
-        let (revocations, stopping, withdrawal) = Default::default();
+        let (missing_requests, revocations, stopping, withdrawal) = Default::default();
         Self {
             filesystem,
             nodes: mirror.nodes.clone(),
@@ -59,6 +61,7 @@ impl KernelCache {
             notifier,
             own_calls,
             sentinel,
+            missing_requests,
             revocations,
             stopping,
             withdrawal,

@@ -16,6 +16,7 @@
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |
+//! | `missing_requests` | It would end a killed `write()` just as it ends one that returns a short count. |
 //! | `replay` | It would raise no inotify events for other mounts' changes. |
 //!
 //! Those modules act on the kernel through `notifier` and `own_calls`, and see its callers through `threads`.
@@ -31,6 +32,7 @@ mod ioctls;
 mod kernel_cache;
 mod lost_locks;
 mod meter;
+mod missing_requests;
 mod mount;
 mod namespace;
 mod open_inodes;

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use tarn_format::Ino;
 use tarn_fs::Tenure;
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::Thread;
 
 use crate::driver::Observer;
 use crate::expiry::{TimedDelivery, horizon};
-use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::threads::Thread;
 
 /// This bounds the work of checking a directory. Its other names are simply not cached.
 const NAMES_MAX: usize = 128;

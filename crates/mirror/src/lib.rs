@@ -7,6 +7,7 @@
 //! | `copy` | The mode, owner and size, and the replies that could still put older ones back. |
 //! | `file` | The pages, and the handles through which they could be mapped. |
 //! | `links` | A file's names, and the kernel's count of them. |
+//! | `place` | Where a directory is. |
 //! | `family`, `expiry` | The names that are cached in a directory. |
 //! | `receipts` | Proof that a reply has been taken, on which the others rest. |
 //!
@@ -25,6 +26,7 @@ mod mirror;
 mod node;
 mod nodes;
 mod order;
+mod place;
 mod receipts;
 pub mod timing;
 
@@ -35,9 +37,10 @@ pub use family::{CachedName, Family};
 pub use file::Access;
 pub use links::Shown;
 pub use mirror::Mirror;
-pub use nodes::directories::{LIMBO, Position, Standing};
+pub use nodes::directories::LIMBO;
 pub use nodes::links::Unlinking;
 pub use nodes::open_directories::Claim;
 pub use nodes::{Nodes, Pinned, Settings};
 pub use order::ReplyMark;
+pub use place::{Position, Standing};
 pub use receipts::{Receipt, Sending, Unconditional, Unsent};

@@ -87,9 +87,9 @@ impl Nodes {
             node.links.cache_as(dentry);
         }
         if stat.attributes.kind == Kind::File && (self.settings.keeps_name)(&dentry.name) {
-            node.dentry = Some(Box::new(dentry.clone()));
+            node.place.dentry = Some(Box::new(dentry.clone()));
         }
-        node.last_name = self.settings.keeps_last_names.then(|| Box::new(dentry.clone()));
+        node.place.last_name = self.settings.keeps_last_names.then(|| Box::new(dentry.clone()));
         (stat.ino.into(), self.name(&mut node, stat, mark))
     }
 
@@ -107,8 +107,8 @@ impl Nodes {
             node.copy.evicted();
             node.lookups == 0
         });
-        if let Some((_, Node { ino, dentry, kind: Some(Kind::Directory), .. })) = forgotten {
-            dentry.map(|dentry| directories.by_dentry.remove(&dentry));
+        if let Some((_, Node { ino, place, kind: Some(Kind::Directory), .. })) = forgotten {
+            place.dentry.map(|dentry| directories.by_dentry.remove(&dentry));
             if directories.main.get(&ino) == Some(&id) {
                 directories.main.remove(&ino);
             }
@@ -156,18 +156,18 @@ impl Nodes {
 
     /// Whether the kernel has a node at `dentry`.
     pub fn is_at(&self, id: NodeId, dentry: &Dentry) -> bool {
-        self.with(id, |node| node.dentry.as_deref() == Some(dentry))
+        self.with(id, |node| node.place.dentry.as_deref() == Some(dentry))
     }
 
     /// Where the kernel has a node, if that is recorded.
     pub fn dentry_of(&self, id: NodeId) -> Option<Dentry> {
-        self.with(id, |node| node.dentry.as_deref().cloned())
+        self.with(id, |node| node.place.dentry.as_deref().cloned())
     }
 
     /// Where the kernel last found `file`, where it has that directory, and so on up, if that is kept.
     pub fn last_path_of(&self, file: NodeId) -> Option<Vec<Dentry>> {
         let name = self.with(file, |node| {
-            node.last_name.as_deref().filter(|_| !node.is_directory()).cloned()
+            node.place.last_name.as_deref().filter(|_| !node.is_directory()).cloned()
         })?;
         let above = self.dentries_of(name.directory);
         Some([vec![name], above].concat())
@@ -197,7 +197,7 @@ impl Nodes {
     /// Counts a reply that names `node`. Returns whether it contradicts one that has overtaken it.
     fn name(&self, node: &mut Node, Stat { attributes, .. }: &Stat, mark: ReplyMark) -> bool {
         (node.lookups, node.kind) = (node.lookups + 1, Some(attributes.kind));
-        node.position.replies = node.position.replies.wrapping_add(1);
+        node.place.position.replies = node.place.position.replies.wrapping_add(1);
         let (is_overtaken, changes) = (node.copy.last.told > mark, node.copy.changes);
         node.copy.tell_since(attributes, mark, self.order.next()) > changes && is_overtaken
     }

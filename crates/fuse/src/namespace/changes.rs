@@ -195,6 +195,7 @@ impl Namespace {
     /// Records a request whose caller holds `directory`'s lock exclusively.
     pub(crate) fn changing(&self, directory: NodeId) -> Holding<'_> {
         self.nodes.accept(directory, Receipt::Lock(directory));
+        self.nodes.note_used(directory);
         self.notifier.holding(directory)
     }
 }

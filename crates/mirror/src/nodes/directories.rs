@@ -18,13 +18,14 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use tarn_format::{Ino, Kind};
 use tarn_fs::{RenameMode, Stat};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::NAME_BYTES;
 
 use super::Nodes;
 use crate::node::Node;
 use crate::order::ReplyMark;
-use crate::timing::UNSETTLED;
-use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::own_calls::NAME_BYTES;
+use crate::place::{Position, Standing};
+use crate::timing::{STORING_TIME, UNSETTLED};
 
 /// A directory's second and later nodes are numbered from here. No inode has so high a number,
 /// since that would take two billion mounts.
@@ -41,19 +42,6 @@ pub(crate) struct Directories {
     pub(crate) main: HashMap<Ino, NodeId>,
     aliases_made: u64,
 }
-
-/// Where the kernel has a directory's node.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Position {
-    /// What `..` leads to, even once the node has lost its name. It is no node during a move.
-    pub parent: NodeId,
-    /// Counts the replies that could make the kernel put the node somewhere.
-    pub(crate) replies: u32,
-}
-
-/// A node's parent, and how often that has been found true. While it lasts, no call relies on a newer parent.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Standing(NodeId, u32);
 
 impl Nodes {
     /// The inode that `node` stands for.
@@ -83,7 +71,7 @@ impl Nodes {
         let directories = &mut self.directories.lock();
         self.dentry_of(directory).map(|dentry| self.vacate(directories, &dentry));
         self.with(directory, |node| {
-            (node.is_dead, node.is_stand_in) = (true, false);
+            (node.place.is_dead, node.place.is_stand_in) = (true, false);
             if directories.main.get(&node.ino) == Some(&directory) {
                 directories.main.remove(&node.ino);
             }
@@ -105,13 +93,13 @@ impl Nodes {
 
     /// Like [`Self::directory_at`], unless a lookup has told the kernel that no directory is there any more.
     pub fn directory_found_at(&self, dentry: &Dentry) -> Option<NodeId> {
-        self.directory_at(dentry).filter(|node| !self.with(*node, |node| node.is_missed))
+        self.directory_at(dentry).filter(|node| !self.with(*node, |node| node.place.is_missed))
     }
 
     /// Notes a lookup that has found nothing at `dentry`, or something other than a directory.
     pub fn note_no_directory_at(&self, dentry: &Dentry) {
         if let Some(directory) = self.directories.lock().by_dentry.get(dentry) {
-            self.with(*directory, |node| node.is_missed = true);
+            self.with(*directory, |node| node.place.is_missed = true);
         }
     }
 
@@ -127,7 +115,7 @@ impl Nodes {
     /// The name that the kernel has for `directory`, even if it has dropped that.
     pub fn last_name_of(&self, directory: NodeId) -> Option<Vec<u8>> {
         self.with(directory, |node| {
-            Some(node.dentry.as_ref().or(node.last_name.as_ref())?.name.clone())
+            Some(node.place.dentry.as_ref().or(node.place.last_name.as_ref())?.name.clone())
         })
     }
 
@@ -160,7 +148,7 @@ impl Nodes {
     }
 
     /// Runs `action` on the node by which the kernel is to know the directory `ino` at `dentry`.
-    pub(crate) fn with_directory_node<T>(
+    pub(super) fn with_directory_node<T>(
         &self,
         dentry: &Dentry,
         ino: Ino,
@@ -168,9 +156,9 @@ impl Nodes {
     ) -> (NodeId, T) {
         let first = NodeId::from(ino);
         if let Some(mut node) =
-            self.nodes.get_mut(&first).filter(|it| it.dentry.as_deref() == Some(dentry))
+            self.nodes.get_mut(&first).filter(|it| it.place.dentry.as_deref() == Some(dentry))
         {
-            node.is_missed = false;
+            node.place.is_missed = false;
             return (first, action(&mut node));
         }
         let directories = &mut self.directories.lock();
@@ -194,7 +182,7 @@ impl Nodes {
         }
         let outcome = {
             let mut node = self.entry(id, ino);
-            node.is_stand_in |= is_stand_in;
+            node.place.is_stand_in |= is_stand_in;
             action(&mut node)
         };
         self.put(directories, id, dentry.clone());
@@ -206,8 +194,23 @@ impl Nodes {
         self.main_in(&self.directories.lock(), ino)
     }
 
+    /// Notes that a program uses `directory`, so that the main node, if that is another, misses its events.
+    pub fn note_used(&self, directory: NodeId) {
+        if let Some(main) = self.main_node(self.ino(directory)).filter(|it| *it != directory) {
+            self.with(main, |node| node.place.bypassed_at = Some(self.observer.now()));
+        }
+    }
+
+    /// Whether a change that has just been stored may have been made by another node of `directory`.
+    pub fn may_be_bypassed(&self, directory: NodeId) -> bool {
+        self.main_node(self.ino(directory)).is_some_and(|main| main != directory)
+            || self.with(directory, |node| {
+                node.place.bypassed_at.is_some_and(|at| self.observer.now() < at + STORING_TIME)
+            })
+    }
+
     pub fn is_stand_in(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|node| node.is_stand_in)
+        self.nodes.get(&node).is_some_and(|node| node.place.is_stand_in)
     }
 
     /// Makes a stand-in the main node, unless it has given way already or has a rival.
@@ -217,7 +220,7 @@ impl Nodes {
         }
         let directories = &mut self.directories.lock();
         self.with(stand_in, |node| {
-            if std::mem::take(&mut node.is_stand_in) && node.dentry.is_some() {
+            if std::mem::take(&mut node.place.is_stand_in) && node.place.dentry.is_some() {
                 directories.main.insert(node.ino, stand_in);
             }
         });
@@ -226,9 +229,11 @@ impl Nodes {
     pub fn make_main(&self, directory: NodeId) {
         let directories = &mut self.directories.lock();
         self.with(directory, |node| {
-            if !node.is_dead {
-                node.is_stand_in = false;
-                directories.main.insert(node.ino, directory);
+            if !node.place.is_dead {
+                node.place.is_stand_in = false;
+                if directories.main.insert(node.ino, directory).is_some_and(|it| it != directory) {
+                    node.place.bypassed_at = Some(self.observer.now());
+                }
             }
         });
     }
@@ -240,18 +245,18 @@ impl Nodes {
     }
 
     pub fn position(&self, directory: NodeId) -> Option<Position> {
-        self.nodes.get(&directory).map(|node| node.position)
+        self.nodes.get(&directory).map(|node| node.place.position)
     }
 
     pub fn standing(&self, directory: NodeId) -> Standing {
-        self.with(directory, |node| node.standing())
+        self.with(directory, |node| node.place.standing())
     }
 
     /// Notes that `parent` is the true one of `directory`. Returns false if its node has left that.
     pub fn confirm_position(&self, directory: NodeId, parent: NodeId) -> bool {
         self.with(directory, |node| {
-            let is_there = node.position.parent == parent;
-            node.confirmations = node.confirmations.wrapping_add(is_there.into());
+            let is_there = node.place.position.parent == parent;
+            node.place.confirmations = node.place.confirmations.wrapping_add(is_there.into());
             is_there
         })
     }
@@ -265,12 +270,12 @@ impl Nodes {
     ) -> Option<Option<Dentry>> {
         let directories = &mut self.directories.lock();
         let dentry = self.with(directory, |node| {
-            (node.position == position && standing.is_none_or(|it| it == node.standing())).then(
-                || {
-                    node.position.parent = NodeId::default();
-                    node.lose_dentry()
-                },
-            )
+            (node.place.position == position
+                && standing.is_none_or(|it| it == node.place.standing()))
+            .then(|| {
+                node.place.position.parent = NodeId::default();
+                node.place.lose_dentry()
+            })
         })?;
         dentry.as_ref().map(|dentry| directories.by_dentry.remove(dentry));
         Some(dentry)
@@ -280,7 +285,7 @@ impl Nodes {
     /// unless another node has a better right to that.
     pub fn end_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
         let directories = &mut self.directories.lock();
-        self.with(directory, |node| node.position.parent = parent);
+        self.with(directory, |node| node.place.position.parent = parent);
         let Some(dentry) = dentry.filter(|_| !self.is_dead(directory)) else { return };
         if directories.by_dentry.get(&dentry).is_none_or(|other| self.outranks(directory, *other)) {
             self.vacate(directories, &dentry);
@@ -300,31 +305,35 @@ impl Nodes {
     pub fn note_layer(&self, directory: NodeId) -> bool {
         let is_known = self.is_in_layer(directory);
         self.has_had_layer.store(true, SeqCst);
-        self.with(directory, |node| node.is_layer = true);
+        self.with(directory, |node| node.place.is_layer = true);
         !is_known
     }
 
     /// Whether overlayfs may hold `directory`. It would follow the node if that moved, under its old path.
     pub fn is_in_layer(&self, directory: NodeId) -> bool {
-        if !self.has_had_layer.load(SeqCst) {
-            return false;
-        }
-        let lineage = successors(Some(directory), |child| Some(self.position(*child)?.parent));
+        self.has_had_layer.load(SeqCst)
+            && self.lineage(directory).any(|node| self.with(node, |node| node.place.is_layer))
+    }
+
+    /// `directory`, the parent that the kernel has for it, and so on.
+    pub fn lineage(&self, directory: NodeId) -> impl Iterator<Item = NodeId> {
         // As in `dentries_of`, there can be a loop.
         let depth_max = self.directories.lock().by_dentry.len() + 2;
-        lineage.take(depth_max).any(|node| self.with(node, |node| node.is_layer))
+        successors(Some(directory), |child| Some(self.position(*child)?.parent)).take(depth_max)
     }
 
     /// Whether one directory has lately taken the name of another in `parent`.
     pub fn is_unsettled(&self, parent: NodeId) -> bool {
         self.with(parent, |node| {
-            node.replaced_in_at.is_some_and(|at| self.observer.now() < at + UNSETTLED)
+            node.place.replaced_in_at.is_some_and(|at| self.observer.now() < at + UNSETTLED)
         })
     }
 
     /// Makes the directory that holds `dentry` count as unsettled for a while.
     pub fn note_replaced(&self, dentry: &Dentry) {
-        self.with(dentry.directory, |parent| parent.replaced_in_at = Some(self.observer.now()));
+        self.with(dentry.directory, |parent| {
+            parent.place.replaced_in_at = Some(self.observer.now())
+        });
     }
 
     fn main_in(&self, directories: &Directories, ino: Ino) -> Option<NodeId> {
@@ -333,7 +342,7 @@ impl Nodes {
     }
 
     pub fn is_dead(&self, directory: NodeId) -> bool {
-        self.with(directory, |node| node.is_dead)
+        self.with(directory, |node| node.place.is_dead)
     }
 
     fn is_main_in(&self, directories: &Directories, node: NodeId) -> bool {
@@ -342,9 +351,9 @@ impl Nodes {
 
     fn put(&self, directories: &mut Directories, directory: NodeId, dentry: Dentry) {
         self.with(directory, |node| {
-            (node.position.parent, node.is_missed) = (dentry.directory, false);
-            node.position.replies = node.position.replies.wrapping_add(1);
-            node.dentry = Some(Box::new(dentry.clone()));
+            (node.place.position.parent, node.place.is_missed) = (dentry.directory, false);
+            node.place.position.replies = node.place.position.replies.wrapping_add(1);
+            node.place.dentry = Some(Box::new(dentry.clone()));
         });
         directories.by_dentry.insert(dentry, directory);
     }
@@ -352,18 +361,7 @@ impl Nodes {
     /// Returns the node that was at `dentry`, which then has none.
     fn vacate(&self, directories: &mut Directories, dentry: &Dentry) -> Option<NodeId> {
         let directory = directories.by_dentry.remove(dentry)?;
-        self.with(directory, Node::lose_dentry);
+        self.with(directory, |node| node.place.lose_dentry());
         Some(directory)
-    }
-}
-
-impl Node {
-    fn standing(&self) -> Standing {
-        Standing(self.position.parent, self.confirmations)
-    }
-
-    fn lose_dentry(&mut self) -> Option<Dentry> {
-        let dentry = self.dentry.take()?;
-        Some(*self.last_name.insert(dentry).clone())
     }
 }
