@@ -29,6 +29,8 @@ pub const REVOCATION_TIME: Duration = Duration::from_millis(200);
 pub const NAME_LIFE: Duration = Duration::from_millis(20);
 /// No name is cached in a directory for this long after one directory has taken another's name there.
 pub(crate) const UNSETTLED: Duration = Duration::from_secs(1);
+/// How long a change may take to be stored, outages aside.
+pub(crate) const STORING_TIME: Duration = Duration::from_secs(40);
 /// How long the caller of a removal is given to take its reply. One that keeps running gives no receipt.
 pub(crate) const RETURN_TIME: Duration = Duration::from_secs(1);
 
