@@ -267,6 +267,15 @@ impl Handles {
         Ok(self.context.mount.confirm_lease().await?)
     }
 
+    /// Notes that a close of `handle` has failed, and that its program knows its writes not to be saved. The release
+    /// then throws them away without another try, unless more have been staged since.
+    pub fn note_failed_close(&self, handle: Handle) {
+        if let Ok(open) = self.context.open.handle(handle) {
+            let written_at = open.file.staged.lock().written_at();
+            *open.failed_up_to.lock() = written_at;
+        }
+    }
+
     /// Commits as [`Commits::commit`] does, without waiting for the store, and ends the handle.
     pub async fn release(&self, handle: Handle) {
         self.try_release(handle, false).await;
@@ -281,7 +290,13 @@ impl Handles {
         }
         // Stores through a mapping can arrive after the last close.
         let has_staged = open.has_staged();
-        let committed = if has_staged { self.commits.commit(handle).await } else { Ok(()) };
+        let written_at = open.file.staged.lock().written_at();
+        let is_given_up = written_at.is_some() && written_at == *open.failed_up_to.lock();
+        let committed = match has_staged {
+            true if is_given_up => Err(Errno(libc::EIO)),
+            true => self.commits.commit(handle).await,
+            false => Ok(()),
+        };
         if outlasts_outage
             && committed == Err(Errno(libc::EIO))
             && self.context.mount.is_in_outage()

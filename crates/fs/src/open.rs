@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tarn_coordination::{Generation, InUse, Life, Stake};
-use tarn_format::{Attributes, Ino, Kind};
+use tarn_format::{Attributes, Ino, Kind, Time};
 
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
@@ -58,6 +58,8 @@ pub(crate) struct OpenHandle {
     pub(crate) is_directory: bool,
     /// Whether its program has let go of it, and left its writes to the release.
     pub(crate) is_finished: AtomicBool,
+    /// The time of the last staged write, as of a close that failed them all for good.
+    pub(crate) failed_up_to: Mutex<Option<Time>>,
     /// The round in which it last wrote; 0 if it never did.
     pub(crate) wrote_in: AtomicU64,
     /// If it can be mapped for writing, the number of fills that came before it was opened.
@@ -266,6 +268,7 @@ impl OpenFiles {
             is_finished: AtomicBool::new(false),
             opened_in: life,
             resumed: Mutex::default(),
+            failed_up_to: Mutex::default(),
             wrote_in: AtomicU64::new(0),
             mappable_after: OnceLock::new(),
             read_unsaved: Mutex::default(),

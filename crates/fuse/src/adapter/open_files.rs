@@ -42,7 +42,9 @@ pub(super) struct OpenFile {
     pub(super) opened_after: u64,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
     pub(super) is_commit_due: AtomicBool,
-    /// Whether a close is known to have told its program that it failed to commit, and none has committed since.
+    /// Whether its last `write` failed with EIO.
+    pub(super) has_write_failed: AtomicBool,
+    /// Whether a close has failed to commit writes that its program knows not to be saved, and none has committed since.
     pub(super) has_close_failed: AtomicBool,
     /// The reply to the CREATE that gave the handle, until a request shows that the kernel has taken it.
     pub(super) created_by: Mutex<Option<Sending>>,

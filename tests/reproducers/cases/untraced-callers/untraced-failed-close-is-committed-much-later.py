@@ -1,8 +1,6 @@
-"""Writes whose `close` gave EIO are committed when a cut from the store ends, however much later, if the daemon cannot inspect that call.
+"""When a long cut from the store ends, a rewrite that failed half-way does not replace its file, though the daemon cannot inspect its `close`.
 
-So a rewrite that failed half-way replaces the file, and a failed write lands in a file that another mount has rewritten meanwhile. The control is a daemon that sees the call, and throws them away.
-Cause: such a daemon cannot tell `close` from an exit, whose writes must be kept (`Thread::will_hear_of_flush`).
-Possible fix: refuse writes whose commit has failed once any other mount has changed the file, and a rewrite in which a `write` has failed.
+Nor does a failed write land in a file that another mount has rewritten meanwhile. The control is a daemon that sees the call.
 """
 import time
 

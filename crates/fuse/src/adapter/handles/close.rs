@@ -38,9 +38,17 @@ impl Handles {
             }
             false => Ok(()),
         };
-        // A failure that its program may never hear of leaves the writes to the release.
-        if committed.is_ok() || thread.will_hear_of_flush().await {
-            file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
+        // A failure that its program may never hear of leaves the writes to the release. But one whose rewrite has
+        // ended in a failed `write` has heard already, and that half must not replace the file later.
+        let is_broken_off = || {
+            file.has_write_failed.load(Ordering::Relaxed)
+                && self.filesystem.writes.is_emptied(handle)
+        };
+        if committed.is_ok() {
+            file.has_close_failed.store(false, Ordering::Relaxed);
+        } else if is_broken_off() || thread.will_hear_of_flush().await {
+            file.has_close_failed.store(true, Ordering::Relaxed);
+            self.filesystem.handles.note_failed_close(handle);
         }
         let unlocked = self.locks.unlock_at_close((handle, &file), lock_owner, thread).await;
         committed.and(unlocked).and(caught_up)?;
