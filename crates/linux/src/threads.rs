@@ -2,6 +2,7 @@
 
 mod buffers;
 mod looks;
+mod rings;
 mod shares;
 
 use std::ffi::OsString;

@@ -9,6 +9,7 @@ use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat
 
 use super::open_files::OpenFiles;
 use super::set_id::SetId;
+use super::unattended::has_no_descriptor;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
@@ -176,14 +177,26 @@ impl InodeAttributes {
             self.filesystem.inodes.set_attributes(check, author, ino, handle, changes)
         };
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
-        // No close follows a truncation by name, which must therefore wait by itself.
+        // No close follows a truncation by name or by a direct descriptor, which must therefore wait by itself.
         let is_chown = changes.uid.or(changes.gid).is_some();
-        let is_announced = is_chown || is_truncation && handle.is_none();
+        let unattended = match handle.filter(|_| is_truncation && !is_own) {
+            Some(handle) if has_no_descriptor(&*self.files.get(handle)?, thread).await => {
+                Some(handle)
+            }
+            _ => None,
+        };
+        let is_announced = is_chown
+            || is_truncation && handle.is_none()
+            || unattended.is_some() && changes.size.is_some();
         let mut made = None;
         if is_announced {
             let (holding, mark) = (self.notifier.holding(node), self.nodes.mark());
             made = Some((Box::pin(set()).await?, mark));
             drop(holding);
+            if let Some(handle) = unattended {
+                Box::pin(self.filesystem.commits.commit(handle)).await?;
+                Box::pin(self.filesystem.handles.store_as_close_would(ino)).await?;
+            }
             let round = async {
                 match is_truncation {
                     true => self.cache.show_truncation(ino).await,

@@ -20,19 +20,51 @@ pub(super) enum Closing {
 }
 
 impl Closing {
-    pub(super) fn at_open(call: Option<SystemCall>) -> Self {
-        if call.is_some_and(|call| call.is_queued_io()) { Self::InDoubt } else { Self::Expected }
+    /// For a handle that `opener` is opening for writing, in `call` if that can be inspected. The open
+    /// `may_be_inline` if a ring could have made it without a worker.
+    pub(super) fn at_open(opener: Thread, call: Option<SystemCall>, may_be_inline: bool) -> Self {
+        match call {
+            Some(call) if call.is_queued_io() => Self::InDoubt,
+            Some(_) => Self::Expected,
+            None if may_be_inline => Self::InDoubt,
+            None => Self::untraced(opener),
+        }
+    }
+
+    /// A worker shows as one even if its descriptors do not, and then counts as having none.
+    fn untraced(thread: Thread) -> Self {
+        if thread.is_kernel_worker() == Some(true) { Self::Unexpected } else { Self::Expected }
+    }
+
+    /// Whether the open that `opener` is waiting for may give a direct descriptor. No OPEN says, but only a ring
+    /// that has a table for those can.
+    pub(super) async fn may_open_directly(self, opener: Thread) -> bool {
+        match self {
+            Self::Expected => false,
+            Self::InDoubt => {
+                opener.look_apart(move || Some(opener.has_only_plain_rings())).await != Some(true)
+            }
+            Self::Unexpected => true,
+        }
     }
 }
 
-/// Whether `writer`, which is waiting for our reply, is seen to write to `file` without having a descriptor to close.
+/// Whether `writer`, which is waiting for our reply, seems to change `file` without having a descriptor to close.
 pub(super) async fn has_no_descriptor(file: &OpenFile, writer: Thread) -> bool {
     let mut closing = *file.closing.lock();
     if closing == Closing::InDoubt {
         let ino = file.ino;
-        let lacks_one = writer.waiting_call().await.is_some_and(|call| call.is_queued_io())
-            && writer.look_apart(move || writer.can_write_to(ino.0)).await == Some(false);
-        closing = if lacks_one { Closing::Unexpected } else { Closing::Expected };
+        closing = match writer.waiting_call().await {
+            Some(call)
+                if call.is_queued_io()
+                    && writer.look_apart(move || writer.can_write_to(ino.0)).await
+                        == Some(false) =>
+            {
+                Closing::Unexpected
+            }
+            Some(_) => Closing::Expected,
+            None => Closing::untraced(writer),
+        };
         *file.closing.lock() = closing;
     }
     closing == Closing::Unexpected

@@ -1,7 +1,4 @@
-"""A file that is only emptied through one of io_uring's direct descriptors can have its old bytes after the close and a crash. The control has an ordinary one.
-
-Cause: that close sends only a RELEASE, which nobody waits for, and an OPEN does not say which kind of descriptor it is for (journal/changes-that-no-close-follows.md).
-"""
+"""A file that is only emptied through one of io_uring's direct descriptors is empty after the close and a crash. The control has an ordinary one."""
 import subprocess
 import time
 

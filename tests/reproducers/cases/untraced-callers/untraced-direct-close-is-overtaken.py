@@ -1,7 +1,4 @@
-"""Under a daemon that may not trace its callers, another mount sees the old size of a file whose direct descriptor io_uring has just closed.
-
-Such a daemon can read neither the program's calls nor its descriptors, so it cannot tell that no close will be sent.
-"""
+"""Under a daemon that may not trace its callers, another mount sees the writes to a file whose direct descriptor io_uring has just closed."""
 import subprocess
 
 from direct_descriptors import SOURCE
