@@ -30,8 +30,18 @@ A first version stopped waiting as soon as the file's pages were revoked. By rea
 ## Options for io_uring
 
 To sync every write through a file that io_uring has opened would slow Node.js, whose descriptors are ordinary. So the first queued write after such an open, or after any close, looks whether its process has a descriptor
-that could write to the file. If it has none, each call is synced at its last piece, which the ring's entry shows. If the entry is unclear, the piece is synced and the call ends short. A daemon that may not trace its callers cannot tell,
-and leaves the commit to the RELEASE. So is a truncation that no write follows, since an OPEN does not say which kind of descriptor it is for.
+that could write to the file. If it has none, each call is synced at its last piece, which the ring's entry shows. If the entry is unclear, the piece is synced and the call ends short. A hole, a growth and an `ftruncate` go by the same look.
+
+An OPEN that creates or empties a file does not say which kind of descriptor it is for.
+
+| Option | Outcome |
+| --- | --- |
+| Leave it to the RELEASE | A crash brought the old bytes back (`io-uring-direct-truncation-commits-late`). |
+| Save every such open through a ring | Not built. Other mounts would see each of Node.js's saves empty. |
+| Look for the call among the ring's entries | Not built. An entry can be reused as soon as it is submitted. |
+| **Save it unless no ring of that process has a table of files** | Chosen. A direct descriptor needs one, and `fdinfo` shows it. If the look fails, the open is saved. |
+
+A daemon that may not trace its callers [goes by whether the thread is a worker](bugs/unseen-direct-close-is-overtaken.md).
 
 ## Locks
 
@@ -52,6 +62,5 @@ An exit hands over everything, and shows in `status`, which needs no right to tr
 
 A mount that is cut off can commit nothing, and `munmap` can report no error (`unannounced-late-commit-is-overtaken`).
 
-Two gaps are open bugs. A write-back in the middle of a `write` is answered uncommitted (`unmapping-amid-a-write-commits-late`). It carries no process id, so one that `munmap` awaits looks like one that the `write` awaits,
-and any wait for the call would be paid for each page that the call has laundered. And a direct descriptor's lone truncation is left to the RELEASE (`io-uring-direct-truncation-commits-late`). To commit at every
-`O_TRUNC` through a ring would show other mounts each of Node.js's saves empty.
+One gap is an open bug. A write-back in the middle of a `write` is answered uncommitted (`unmapping-amid-a-write-commits-late`). It carries no process id, so one that `munmap` awaits looks like one that the `write` awaits,
+and any wait for the call would be paid for each page that the call has laundered.

@@ -1,4 +1,4 @@
-# Under a daemon in a container, other mounts overtake the close of a direct descriptor (open)
+# Under a daemon in a container, other mounts overtake the close of a direct descriptor
 
 **Found by** the author of [the fix for io_uring's direct descriptors](io-uring-direct-close-saves-nothing.md), which left it open.
 
@@ -12,4 +12,11 @@ But its tester found that it made plain `write` and `close` in containers worse 
 and [a listing waited 15 s for four stalled writers](unseen-stalled-writers-are-awaited-in-turn.md). Those reach every program, and the old bug only those that use direct descriptors.
 It could come back once late commits no longer have those two faults.
 
-**Test.** `unseen-direct-close-is-overtaken`, which is expected to fail.
+**Fix.** Callers that the daemon cannot see may no longer write. Of one that it may not trace, `stat` still shows whether it is one of io_uring's workers. Whatever a worker opens, or changes after a close, now counts as direct.
+
+**Why the count is short.** A call that fills one request and the start of a longer one send the same WRITE. The first must be saved before it is answered, since nothing may follow. Then the second must end there too,
+or a crash would tear it.
+
+**What stays.** A ring can make an `O_DIRECT` write on its program's own thread. If no worker has opened that file either, this looks like any `write`, by our reasoning. To sync all those would give `dd oflag=direct` short counts.
+
+**Tests.** `untraced-direct-close-is-overtaken`, whose program now carries on from a short count, and `io-uring-direct-changes-commit-late`.

@@ -4,6 +4,7 @@ An ordinary descriptor that a ring has opened with O_TRUNC still shows other mou
 """
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from direct_descriptors import SOURCE
 
@@ -24,7 +25,7 @@ def program(rig, flags, step):
 
 def run(rig):
     rig.start(latency="5")
-    dead = set()
+    dead = {}
     for change, (flags, step, left) in CHANGES.items():
         changer = program(rig, flags, step)
         for name, prefix in (change, ()), (f"{change}-untraced", rig.without_tracing()):
@@ -37,10 +38,17 @@ def run(rig):
             if change != "create":
                 path.write_bytes(b"old")
             subprocess.run([changer, path, "direct"], check=True)
-            dead.add(name)
+            dead[name] = left
             rig.kill(name)
-            after = rig.mount(f"after-{name}", url=url) / "file"
-            rig.expect(after.exists() and after.read_bytes() == left, f"a crash lost a change whose close had succeeded ({name})")
+            rig.host(f"after-{name}")  # The rig can make only one at a time.
+
+    def has_survived(name):
+        after = rig.mount(f"after-{name}", url=f"s3://b/{name}") / "file"
+        return after.exists() and after.read_bytes() == dead[name]
+
+    with ThreadPoolExecutor(len(dead)) as pool:
+        for name, is_saved in zip(dead, pool.map(has_survived, dead), strict=True):
+            rig.expect(is_saved, f"a crash lost a change whose close had succeeded ({name})")
 
     a, b = rig.mount("a"), rig.mount("b")
     (a / "file").write_bytes(b"old")
