@@ -38,6 +38,30 @@ With stores that a quota had refused, `syncfs` gave `EDQUOT`, and the file's own
 Both ways make a machine's `sync` wait for a paused daemon, as it does for a stalled disk or NFS server. That is the price of its saving anything. A running daemon gives a stalled `write` 40 s, so no user can hold `sync` up for good.
 A `sync` also commits a rewrite that is half done, as on a disk.
 
+## A second look: every place where `syncfs` can wait
+
+`sync_filesystem` has four steps.
+
+| Step | On a plain `fuse` mount |
+| --- | --- |
+| `sync_inodes_sb` | Wakes the flusher and returns, because of `SB_I_NO_DATA_INTEGRITY`. |
+| `fuse_sync_fs` | Returns, unless `sync_fs` is set. We found no init flag but `FUSE_HAS_SYNCFS` that sets it. |
+| `sync_blockdev` | There is no device. |
+| `writeback_inodes_sb` | **Waits for one pass of the flusher.** That only submits dirty pages. But for a dirty *inode* it calls `fuse_write_inode`, which waits for a SETATTR. |
+
+So we were wrong to think that only `fuseblk` can make it wait. Without the write-back cache, whose kernel would ignore other mounts' sizes, FUSE dirties no inode. But `generic_file_direct_write` does, if the file has
+shrunk again by the end of the write. The toy server of commit 989bdb90 (`tests/reproducers/dirty_inode_trial.py`) brings that about, by holding a WRITE and two READs and answering them in a set order.
+It takes 1 s over the SETATTR. In three runs on Linux 7.3, `syncfs` took under 1 ms before, **1.00 s** with the dirty inode, and under 1 ms after.
+
+We have not built that into Tarn, so the bug is open by choice, and is not impossible to fix.
+
+- **It rests on the order of steps inside the kernel.** Our first version held one READ, and failed silently, since Linux 7.3 passes over the pages twice.
+- **The SETATTR does not say who wants it.** The flusher's timer and dirty mappings would bring the same one, and each would commit every half-done rewrite. To tell them apart takes a search of every thread's call.
+- **Each use cleans the inode.** Another hidden inode must be dirty before the answer, and again whenever the kernel evicts one, and a `syncfs` in such a gap would still save nothing.
+- **`sync` has no such step**, so it would stay as it is.
+
+The chief objection to `fuseblk` stands too: no option or init flag that we know of turns its wait for DESTROY off.
+
 ## What is tested
 
 The handler has run only under the trial. No kernel here offers the flag, so its number comes from the kernel's patch. On a kernel that has it, `syncfs-saves-nothing` should hold.
