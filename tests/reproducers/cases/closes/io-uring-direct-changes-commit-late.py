@@ -1,6 +1,6 @@
 """Every kind of change through one of io_uring's direct descriptors outlives a crash after its close, whether or not the daemon may trace it.
 
-An ordinary descriptor that a ring has opened with O_TRUNC still shows other mounts nothing until its close.
+An ordinary descriptor that a ring with no table of files has opened with O_TRUNC still shows other mounts nothing until its close.
 """
 import subprocess
 import time
@@ -19,8 +19,8 @@ CHANGES = {
 }
 
 
-def program(rig, flags, step):
-    return rig.compile(SOURCE.replace("O_WRONLY", f"O_WRONLY | {flags}").replace(WRITE, f"int written = sizeof bytes + {step};"))
+def program(rig, flags, step, source=SOURCE):
+    return rig.compile(source.replace("O_WRONLY", f"O_WRONLY | {flags}").replace(WRITE, f"int written = sizeof bytes + {step};"))
 
 
 def run(rig):
@@ -52,7 +52,7 @@ def run(rig):
 
     a, b = rig.mount("a"), rig.mount("b")
     (a / "file").write_bytes(b"old")
-    waiter = program(rig, "O_TRUNC", 'write(1, "\\n", 1) * read(0, bytes, 1)')
+    waiter = program(rig, "O_TRUNC", 'write(1, "\\n", 1) * read(0, bytes, 1)', SOURCE.replace("syscall(SYS_io_uring_register", "// "))
     with subprocess.Popen([waiter, a / "file", "ordinary"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline()
         rig.expect((b / "file").read_bytes() == b"old", "an ordinary descriptor's rewrite was published empty")
