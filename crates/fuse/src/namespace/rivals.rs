@@ -59,7 +59,7 @@ impl Namespace {
         if self.nodes.rival_of(directory).is_some() {
             Box::pin(self.give_way_to_rival(caller.thread, directory)).await?;
         }
-        let (claim, place) = self.nodes.claim(directory);
+        let (claim, place) = self.cache.nodes.claim(directory);
         match place {
             None if self.nodes.is_stand_in(directory) => self.nodes.promote(directory),
             None => {}
