@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
+use tarn_mirror::{Claim, LIMBO};
 use tokio::time::{sleep, timeout};
 
 use super::Namespace;
@@ -18,7 +19,6 @@ use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
 use crate::caller::Caller;
 use crate::dentry::NodeId;
-use crate::nodes::{Claim, LIMBO};
 use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -59,7 +59,7 @@ impl Namespace {
         if self.nodes.rival_of(directory).is_some() {
             Box::pin(self.give_way_to_rival(caller.thread, directory)).await?;
         }
-        let (claim, place) = self.nodes.claim(directory);
+        let (claim, place) = self.cache.nodes.claim(directory);
         match place {
             None if self.nodes.is_stand_in(directory) => self.nodes.promote(directory),
             None => {}
