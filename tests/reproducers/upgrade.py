@@ -1,9 +1,6 @@
 """A volume that an earlier build wrote mounts, reads and can be written right, whether it was unmounted or crashed.
 
-That build must speak another version of the protocol, and each must refuse to mount beside the other. It is not in this
-repository, so this is run by hand:
-
-    sudo EARLIER_TARN=/path/to/earlier/tarn tests/reproducers/run target/release/tarn tests/reproducers/upgrade.py
+That build is a8b8603e, which has no levels, so each must refuse to mount beside the other. `scripts/test-releases.sh` runs this.
 """
 import os
 import random
@@ -46,10 +43,10 @@ def run(rig):
         for name, content in files.items():
             rig.expect((mount / name).read_bytes() == content, f"{ending}, {when}: {name} is wrong")
 
-    def check_refusal(binary):
+    def check_refusal(binary, words):
         present, rig.binary = rig.binary, binary
         done = rig.tarn("mount", rig.url, rig.home / "refused", "--cache-dir", rig.home / "refused.cache", prefix=rig.host("refused"))
-        rig.expect(done.returncode and "of the protocol" in done.stderr, f"{binary} was not clearly refused: {done.stderr}")
+        rig.expect(done.returncode and words in done.stderr, f"{binary} was not clearly refused: {done.stderr}")
         rig.binary = present
 
     earlier, later = os.environ["EARLIER_TARN"], rig.binary
@@ -59,12 +56,12 @@ def run(rig):
         rig.binary, rig.url, names = earlier, f"s3://b/{ending}", [f"{ending}-a", f"{ending}-b"]
         rig.tarn("create", rig.url, check=True)
         files = fill(*map(rig.mount, names))
-        check_refusal(later)
+        check_refusal(later, "another release of Tarn has it mounted")
         list(map(end, reversed(names)))
 
         rig.binary = later
         a, b = map(rig.mount, names)
-        check_refusal(earlier)
+        check_refusal(earlier, "it has format 9")
         check(a, "as it was left"), check(b, "as it was left")
         for name in "log", "much-rewritten":
             rewrite = os.open(a / name, os.O_WRONLY | os.O_TRUNC)
@@ -77,6 +74,6 @@ def run(rig):
         list(map(rig.umount, reversed(names)))
         rig.expect(rig.tarn("fsck", rig.url).returncode == 0, f"{ending}: the volume is not sound")
 
-        rig.binary = earlier
-        check(rig.mount(names[0]), "back under the earlier build")
+        check_refusal(earlier, "it has format 9")
+        check(rig.mount(names[0]), "after the earlier build was refused")
         rig.umount(names[0])

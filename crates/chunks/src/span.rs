@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use serde::Serialize;
 use tarn_format::{ObjectId, Place};
 
 /// The unit of caching. Only an object's last span is shorter, and those past its end are empty.
@@ -19,11 +20,12 @@ pub(crate) struct Span {
 }
 
 /// The spans of one object from `start` up to but not including `end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct Stretch {
-    pub(crate) object: ObjectId,
-    pub(crate) start: u64,
-    pub(crate) end: u64,
+    #[n(0)] pub(crate) object: ObjectId,
+    #[n(1)] pub(crate) start: u64,
+    #[n(2)] pub(crate) end: u64,
 }
 
 impl Stretch {

@@ -24,7 +24,7 @@ mod watch;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tarn_format::{Epoch, Head, LaneEnd, Member, Seat, Steward, WriterId};
+use tarn_format::{Epoch, Head, LaneEnd, Levels, Member, Seat, Steward, WriterId};
 use tarn_host::Moment;
 
 use self::watch::Watch;
@@ -565,5 +565,6 @@ pub(crate) fn enrol(
         checkpointed_slot: 0,
         checkpointed_sequence: 0,
         end: None,
+        levels: Levels::SPOKEN,
     })
 }

@@ -1,6 +1,6 @@
 //! What can go wrong, in the terms that callers act on.
 
-use tarn_format::{HeadError, Seat};
+use tarn_format::{HeadError, Levels, Seat};
 use tarn_store::StoreError;
 use tarn_upkeep::LostAncestor;
 
@@ -10,7 +10,7 @@ pub enum MountError {
     /// The prefix holds no head.
     #[error("there is no volume there")]
     NoVolume,
-    /// The head is damaged, or of a newer format.
+    /// The head is damaged, or of a later format or level.
     #[error(transparent)]
     Head(#[from] HeadError),
     /// Wrong keys, no permission or no such bucket.
@@ -35,13 +35,11 @@ pub enum MountError {
     #[error("it has {} mounts already, which is the limit", Seat::COUNT)]
     Full,
     /// The volume is mounted by a build that this one cannot talk to.
-    #[error("another mount speaks version {theirs} of the protocol, and this one version {ours}")]
-    OtherProtocol {
-        /// This build's version.
-        ours: u32,
-        /// The other's.
-        theirs: u32,
-    },
+    #[error("another release of Tarn has it mounted, which speaks {0}, and this one speaks {spoken}", spoken = Levels::SPOKEN)]
+    OtherProtocol(Levels),
+    /// The volume's level cannot rise, because of the members at these addresses.
+    #[error("the mounts at {} do not speak that level", .0.join(", "))]
+    MembersBehind(Vec<String>),
     /// A lane that a crashed mount left cannot be read, or no seat came free.
     #[error("{0}")]
     Stuck(String),

@@ -1,51 +1,58 @@
 //! The vocabulary of leases, shared by those who ask for them and the steward who grants them.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tarn_format::{Entry, Ino, Key, KeyRange, Kind, Part, Value};
 
 /// What a lease allows. An exclusive lease is also a shared one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
 pub(crate) enum Mode {
-    Shared,
-    Exclusive,
+    #[n(0)] Shared,
+    #[n(1)] Exclusive,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct Lease {
-    pub(crate) range: KeyRange,
-    pub(crate) mode: Mode,
+    #[n(0)] pub(crate) range: KeyRange,
+    #[n(1)] pub(crate) mode: Mode,
 }
 
 /// The keys and the mode that a mount asks for. A recall passes the same claim on to their holder.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct Claim {
     /// What an operation is waiting for.
-    pub(crate) needed: KeyRange,
+    #[n(0)] pub(crate) needed: KeyRange,
     /// What is worth having around that, if nobody is using it: it saves the next round trips.
-    pub(crate) wanted: KeyRange,
-    pub(crate) mode: Mode,
+    #[n(1)] pub(crate) wanted: KeyRange,
+    #[n(2)] pub(crate) mode: Mode,
 }
 
 /// Where a request belongs in the queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
 pub(crate) enum Turn {
     /// The operation's first request goes at the back.
-    First,
+    #[n(0)] First,
     /// The request goes at the front. Its operation has queued once already, and was granted keys
     /// that turned out not to be enough, or that were recalled before it could use them.
-    Again,
+    #[n(1)] Again,
     /// The request goes ahead of everything, because its operation is holding on to keys that the
     /// queue may be waiting for.
-    Continuing,
+    #[n(2)] Continuing,
 }
 
 /// A range that a mount gives back.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct Surrender {
-    pub(crate) range: KeyRange,
+    #[n(0)] pub(crate) range: KeyRange,
     /// The mount gives up only its right to write, and keeps a shared lease.
-    pub(crate) keep_shared: bool,
+    #[n(1)] pub(crate) keep_shared: bool,
 }
 
 impl Claim {

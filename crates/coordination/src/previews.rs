@@ -8,28 +8,30 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tarn_format::{Batch, BatchId, Ino, Key, KeyRange, Part};
+use minicbor::{Decode, Encode};
+use tarn_format::{Batch, BatchId, Ino, Key, KeyRange, Part, tagged};
 
-/// The number of a round that needs no answer. Earlier builds answer all the same, which is harmless.
+/// The number of a round that needs no answer.
 pub(crate) const UNAWAITED: u64 = 0;
 
 /// What the other mounts must have been told before a close may return.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct News {
-    pub(crate) previews: Vec<Preview>,
+    #[n(0)] pub(crate) previews: Vec<Preview>,
     /// The files whose bytes have changed, and that other mounts may have open (see
     /// `mount/alerts.rs`).
-    pub(crate) files: Vec<Ino>,
+    #[n(1)] pub(crate) files: Vec<Ino>,
     /// The same for the inodes that have a new owner or group.
-    pub(crate) given_away: Vec<Ino>,
+    #[n(2)] pub(crate) given_away: Vec<Ino>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct Preview {
-    pub(crate) batch: BatchId,
-    pub(crate) key: Key,
-    pub(crate) tally: Bytes,
+    #[n(0)] pub(crate) batch: BatchId,
+    #[n(1)] pub(crate) key: Key,
+    #[cbor(n(2), with = "tagged::shared")] pub(crate) tally: Bytes,
 }
 
 /// The newest preview of each tally. They are kept apart from the view because the batch may

@@ -3,8 +3,9 @@
 //! Asking for the status joins nothing and writes nothing, so it disturbs no mount and wakes no
 //! volume.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tarn_format::{Encryption, Epoch, Head, Member, Steward, Totals, WriterId};
+use tarn_format::{Encryption, Epoch, Head, Level, Levels, Member, Steward, Totals, WriterId};
 use tarn_host::Channel;
 
 use crate::message::{Greeting, Message, split};
@@ -14,6 +15,8 @@ use crate::{MountError, Setup, head};
 /// A volume's mounts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VolumeStatus {
+    /// The volume's level.
+    pub level: Level,
     /// Rises with every change of steward.
     pub epoch: Epoch,
     /// The steward that the head names. There is none while the volume is paused.
@@ -21,81 +24,90 @@ pub struct VolumeStatus {
     /// Whether the steward answered. If not, the other fields come from the head alone, and the
     /// mounts that it lists may have died since.
     pub steward_answered: bool,
+    /// What the steward speaks, if it answered and this build speaks none of that. The other fields then
+    /// come from the head alone too.
+    pub steward_speaks_only: Option<Levels>,
     /// How long ago the head was written, if the store says.
     pub head_age_seconds: Option<u64>,
     /// The writers whose lanes have not ended.
     pub mounts: Vec<Mounted>,
     /// The latest writers to have been suspended, oldest first.
-    #[serde(rename = "sealed")]
     pub suspended: Vec<Suspension>,
     /// What the volume holds.
     pub totals: Totals,
     /// The URL of its fast log, if it has one.
     pub fast_log: Option<String>,
     /// The server-side encryption that its head names.
-    #[serde(default)]
     pub encryption: Encryption,
 }
 
 /// One mount.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Mounted {
     /// Its id.
-    pub writer: WriterId,
+    #[n(0)] pub writer: WriterId,
     /// Where it listens.
-    pub address: String,
+    #[n(1)] pub address: String,
     /// Known only to the steward.
-    pub state: Option<MountState>,
+    #[n(2)] pub state: Option<MountState>,
     /// Known only to the steward.
-    pub leases: Option<Leases>,
+    #[n(3)] pub leases: Option<Leases>,
     /// Why it refuses writes.
-    pub lapse: Option<String>,
+    #[n(4)] pub lapse: Option<String>,
+    /// What its build speaks.
+    #[n(5)] pub levels: Levels,
 }
 
 /// How a mount looks to its steward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "lowercase")]
+#[cbor(index_only)]
+#[rustfmt::skip]
 pub enum MountState {
     /// It has run an operation in the last few seconds.
-    Busy,
+    #[n(0)] Busy,
     /// It has run no operation in the last few seconds.
-    Idle,
+    #[n(1)] Idle,
     /// It is waiting to be welcomed.
-    Joining,
+    #[n(2)] Joining,
     /// Its link is broken, or it has missed a heartbeat.
-    Silent,
+    #[n(3)] Silent,
 }
 
 /// A mount's leases, counted in stretches of the steward's table.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Leases {
     /// The stretches that the mount may read.
-    pub shared: usize,
+    #[n(0)] pub shared: usize,
     /// The stretches that the mount may also write.
-    pub exclusive: usize,
+    #[n(1)] pub exclusive: usize,
     /// Its requests for more that are not yet granted.
-    pub awaited: usize,
+    #[n(2)] pub awaited: usize,
 }
 
 /// A writer that was suspended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Suspension {
     /// The id that it had.
-    pub writer: WriterId,
+    #[n(0)] pub writer: WriterId,
     /// Where it listened.
-    pub address: String,
+    #[n(1)] pub address: String,
     /// Known only to the steward that sealed it.
-    pub reason: Option<String>,
+    #[n(2)] pub reason: Option<String>,
     /// Known only to the steward that sealed it.
-    pub seconds_ago: Option<u64>,
+    #[n(3)] pub seconds_ago: Option<u64>,
 }
 
 /// The steward's answer to [`Greeting::Status`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct StatusReply {
-    pub(crate) epoch: Epoch,
-    pub(crate) mounts: Vec<Mounted>,
-    pub(crate) sealed: Vec<Suspension>,
+    #[n(0)] pub(crate) epoch: Epoch,
+    #[n(1)] pub(crate) mounts: Vec<Mounted>,
+    #[n(2)] pub(crate) sealed: Vec<Suspension>,
 }
 
 impl Message for StatusReply {}
@@ -106,8 +118,9 @@ impl VolumeStatus {
         let (current, age) = head::read_patiently(setup).await?;
         let head = current.head;
         let reply = tokio::time::timeout(RESPITE, ask_steward(setup, &head)).await;
-        let reply = reply.ok().flatten().filter(|it| it.epoch == head.epoch);
-        let steward_answered = reply.is_some();
+        let (reply, steward_speaks_only) = reply.ok().flatten().unwrap_or_default();
+        let reply = reply.filter(|it| it.epoch == head.epoch);
+        let steward_answered = reply.is_some() || steward_speaks_only.is_some();
         let (mounts, witnessed) = match reply {
             Some(StatusReply { mounts, sealed, .. }) => (mounts, sealed),
             None => (head.live_members().map(Mounted::listed).collect(), Vec::new()),
@@ -118,9 +131,11 @@ impl VolumeStatus {
         };
         let inherited = head.members.iter().filter(is_inherited).map(Suspension::listed);
         Ok(Self {
+            level: head.level,
             epoch: head.epoch,
             steward: head.steward.clone(),
             steward_answered,
+            steward_speaks_only,
             head_age_seconds: age.map(|age| age.as_secs()),
             mounts,
             suspended: inherited.chain(witnessed.iter().cloned()).collect(),
@@ -131,17 +146,25 @@ impl VolumeStatus {
     }
 }
 
-async fn ask_steward(setup: &Setup, head: &Head) -> Option<StatusReply> {
+/// The steward's reply, or else the levels that keep it from giving one.
+async fn ask_steward(setup: &Setup, head: &Head) -> Option<(Option<StatusReply>, Option<Levels>)> {
     let address = &head.steward.as_ref()?.address;
     setup.network.trust(&head.secret);
     let (sender, mut receiver) = split(setup.network.dial(address, Channel::Control).await.ok()?);
     sender.send(&Greeting::Status);
-    receiver.next().await
+    Some((receiver.next().await, receiver.mismatch()))
 }
 
 impl Mounted {
-    pub(crate) fn listed(Member { writer, address, .. }: &Member) -> Self {
-        Self { writer: *writer, address: address.clone(), state: None, leases: None, lapse: None }
+    pub(crate) fn listed(Member { writer, address, levels, .. }: &Member) -> Self {
+        Self {
+            writer: *writer,
+            address: address.clone(),
+            state: None,
+            leases: None,
+            lapse: None,
+            levels: *levels,
+        }
     }
 }
 

@@ -3,57 +3,62 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, ChunkId, Ino, Key, KeyRange, ObjectId, Part, Place, Value};
+use crate::{BatchId, ChunkId, Ino, Key, KeyRange, ObjectId, Part, Place, Value, tagged};
 
 /// A key and its new value, or `None` to delete it.
 pub type Change = (Key, Option<Bytes>);
 
 /// Whole operations of one writer, which survive a crash together or not at all.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Batch {
     /// Its name. Copies in several lanes are the same batch.
-    pub id: BatchId,
+    #[n(0)] pub id: BatchId,
     /// A Lamport clock: higher than that of every batch that its writer had seen.
-    pub stamp: u64,
+    #[n(1)] pub stamp: u64,
     /// The changes, in key order, each key once.
-    pub changes: Vec<Change>,
+    #[cbor(n(2), with = "tagged::shared")] pub changes: Vec<Change>,
     /// The chunks that travel with it, in the order of its payload.
-    pub chunks: Vec<InlineChunk>,
+    #[n(3)] pub chunks: Vec<InlineChunk>,
     /// Roughly how many stored bytes it made useless, which tells upkeep when to compact.
-    pub freed_bytes: u64,
+    #[n(4)] pub freed_bytes: u64,
 }
 
 /// A chunk that is stored in the same segment as the batch that first uses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct InlineChunk {
     /// The file that it belongs to.
-    pub ino: Ino,
+    #[n(0)] pub ino: Ino,
     /// Its name.
-    pub id: ChunkId,
+    #[n(1)] pub id: ChunkId,
     /// The length of its frame.
-    pub length: u32,
+    #[n(2)] pub length: u32,
 }
 
 /// A batch that may not be in the store yet, with all that is needed to put it there.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub struct LooseBatch {
     /// The batch.
-    pub batch: Arc<Batch>,
+    #[cbor(n(0), with = "tagged::shared")] pub batch: Arc<Batch>,
     /// The frames of its chunks, one for each.
-    pub frames: Vec<Bytes>,
+    #[cbor(n(1), with = "tagged::shared")] pub frames: Vec<Bytes>,
 }
 
 /// A batch in the gap-free prefix of some lane.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub struct DurableBatch {
     /// The batch.
-    pub batch: Arc<Batch>,
+    #[cbor(n(0), with = "tagged::shared")] pub batch: Arc<Batch>,
     /// The segment that holds it.
-    pub segment: ObjectId,
+    #[n(1)] pub segment: ObjectId,
     /// Where its chunks start in that segment.
-    pub payload_offset: u64,
+    #[n(2)] pub payload_offset: u64,
 }
 
 impl LooseBatch {
@@ -97,7 +102,7 @@ impl DurableBatch {
     /// finished before anyone knows which segment will carry it.
     pub fn place_changes(&self) -> impl Iterator<Item = Change> {
         self.places().map(|(chunk, place)| {
-            (Key::new(chunk.ino, Part::Chunk(chunk.id)), Some(place.encode()))
+            (Key::new(chunk.ino, Part::Chunk(chunk.id)), Some(Value::encode(&place)))
         })
     }
 }

@@ -2,26 +2,29 @@
 
 use std::fmt;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// The server-side encryption of a volume. Where it names none, the bucket's default applies.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Encryption {
     /// For all its objects.
-    pub objects: Option<Box<Cipher>>,
+    #[n(0)] pub objects: Option<Box<Cipher>>,
     /// For those in its fast log, if that is to be another.
-    pub log: Option<Box<Cipher>>,
+    #[n(1)] pub log: Option<Box<Cipher>>,
 }
 
 /// One choice of server-side encryption, in the terms of S3.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Cipher {
     /// `AES256`, `aws:kms`, `aws:kms:dsse`, or `sse-c`, whose key every client must bring.
-    pub method: String,
+    #[n(0)] pub method: String,
     /// The name of the key in the key service.
-    pub kms_key: Option<String>,
+    #[n(1)] pub kms_key: Option<String>,
     /// Whether to use a bucket key, if that is not left to the bucket.
-    pub uses_bucket_key: Option<bool>,
+    #[n(2)] pub uses_bucket_key: Option<bool>,
 }
 
 impl Encryption {

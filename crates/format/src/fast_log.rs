@@ -1,16 +1,18 @@
 //! Where a volume keeps its lanes, if not beside everything else.
 
 use crc_fast::{CrcAlgorithm, checksum};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// A place in a second, quicker bucket. The head names no endpoint and no keys for it: whoever can
 /// write a head must not be able to choose where another machine sends its signed requests.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct FastLog {
     /// The bucket and the prefix, as `s3://BUCKET/PREFIX`.
-    pub url: String,
+    #[n(0)] pub url: String,
     /// Random, so that no two logs under one prefix have a key in common.
-    pub nonce: u64,
+    #[n(1)] pub nonce: u64,
 }
 
 impl FastLog {

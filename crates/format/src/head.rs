@@ -1,135 +1,137 @@
 //! The head: the one object that is ever replaced, and the root of everything else.
 
+mod positional;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Damaged, Encryption, Epoch, FastLog, ForkId, Identity, Kinship, Manifest, ObjectId, Phase, Run,
-    Seat, StandIn, VolumeId, WriterId, frame,
+    BatchId, Damaged, Encryption, Epoch, FastLog, ForkId, Identity, KeyRange, Kinship, Level,
+    Levels, Manifest, ObjectId, Phase, Seat, StandIn, VolumeId, WriterId, frame, tagged,
 };
 
-/// The latest format that this build knows. It writes the earliest that can describe the volume.
-pub const FORMAT_VERSION: u32 = ENCRYPTION_VERSION;
-/// Each format after this one, except [`GENERATIONS_VERSION`], adds optional fields to the end of the head.
-const PLAIN_VERSION: u32 = 1;
-const FAST_LOG_VERSION: u32 = 2;
-const KINSHIP_VERSION: u32 = 3;
-const STRANDED_VERSION: u32 = 4;
-const UNEMPTIED_LOG_VERSION: u32 = 5;
-/// Adds keys to the index, and nothing to the head.
-const GENERATIONS_VERSION: u32 = 6;
-const TESTIMONY_VERSION: u32 = 7;
-const LONG_READ_LEASE_VERSION: u32 = 8;
-const ENCRYPTION_VERSION: u32 = 9;
-/// For each field after those of format 1, in order, the format that added it.
-const LATER_FIELDS: &[u32] = &[
-    FAST_LOG_VERSION,
-    KINSHIP_VERSION,
-    STRANDED_VERSION,
-    UNEMPTIED_LOG_VERSION,
-    TESTIMONY_VERSION,
-    LONG_READ_LEASE_VERSION,
-    // `Encryption` has two.
-    ENCRYPTION_VERSION,
-    ENCRYPTION_VERSION,
-];
-/// How postcard writes `None`, an empty set, zero, or `false`.
-const NONE: u8 = 0;
+/// The format of the heads that this build writes. It reads every earlier one too.
+pub const FORMAT_VERSION: u32 = 9;
 
 const MAGIC: &[u8; 4] = b"TARN";
+const UNDECODABLE: Damaged = Damaged("it does not decode");
 
 /// A volume's root. Only its steward replaces it, by compare-and-swap.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Head {
+    /// What may be stored in the volume, and what its mounts may expect each other to understand.
+    #[n(0)] pub level: Level,
     /// The volume's identity.
-    pub volume: VolumeId,
+    #[n(1)] pub volume: VolumeId,
     /// Rises with every swap. An ETag is a hash of the content, so the content must not repeat.
-    pub revision: u64,
+    #[n(2)] pub revision: u64,
     /// Random in every swap, so that two mounts never mistake each other's for their own.
-    pub nonce: u64,
+    #[n(3)] pub nonce: u64,
     /// Rises with every change of steward.
-    pub epoch: Epoch,
+    #[n(4)] pub epoch: Epoch,
     /// Who coordinates the mounts; nobody while the volume is paused.
-    pub steward: Option<Steward>,
+    #[n(5)] pub steward: Option<Steward>,
     /// The id that the next mount to register gets.
-    pub next_writer: WriterId,
+    #[n(6)] pub next_writer: WriterId,
     /// Every writer that may still write or answer from cache, or whose lane is not yet
     /// checkpointed.
-    pub members: Vec<Member>,
+    #[n(7)] pub members: Vec<Member>,
     /// Whether a mount that is no longer a live member may still be answering from cache.
-    pub stray_read_lease: bool,
+    #[n(8)] pub stray_read_lease: bool,
     /// All that has been checkpointed.
-    pub manifest: Manifest,
+    #[n(9)] pub manifest: Manifest,
     /// Objects that nothing refers to any more. Nothing else is ever deleted.
-    pub garbage: Garbage,
+    #[n(10)] pub garbage: Garbage,
     /// What mounts prove to each other.
-    pub secret: [u8; 32],
-    /// Where the lanes are, if not in the volume's own bucket. Format 1 ends before this field.
-    pub log: Option<FastLog>,
-    /// Set if it is a fork or has been forked. Format 2 ends before this field.
-    pub kinship: Option<Box<Kinship>>,
+    #[cbor(n(11), with = "minicbor::bytes")] pub secret: [u8; 32],
+    /// Where the lanes are, if not in the volume's own bucket.
+    #[n(12)] pub log: Option<FastLog>,
+    /// Set if it is a fork or has been forked.
+    #[n(13)] pub kinship: Option<Box<Kinship>>,
     /// The checkpointed segments that may still hold the only copy of a chunk, since it could not be
-    /// read. Format 3 ends before this field.
-    pub stranded: BTreeSet<ObjectId>,
+    /// read.
+    #[n(14)] pub stranded: BTreeSet<ObjectId>,
     /// Set in a retired head until its fast log has nothing left but the anchor. Until then, a log
-    /// that is not found has not been deleted. Format 4 ends before this field.
-    pub has_unemptied_log: bool,
-    /// What the steward knows about the suspended writers, as a
-    /// message to its successor. One that cannot read it does without. Format 6 ends before this field.
-    pub testimony: Vec<u8>,
+    /// that is not found has not been deleted.
+    #[n(15)] pub has_unemptied_log: bool,
+    /// What the steward knows about the suspended writers, if anything.
+    #[n(16)] pub testimony: Option<Box<Testimony>>,
     /// For how many milliseconds after this head was sent a read lease may last, or 0 if no longer than
-    /// usual. Format 7 ends before this field.
-    pub long_read_lease_ms: u32,
-    /// What every write to the volume asks of the store. Format 8 ends before this field.
-    pub encryption: Encryption,
+    /// usual.
+    #[n(17)] pub long_read_lease_ms: u32,
+    /// What every write to the volume asks of the store.
+    #[n(18)] pub encryption: Encryption,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Steward {
     /// Where it listens.
-    pub address: String,
+    #[n(0)] pub address: String,
     /// Its own entry among the members.
-    pub writer: WriterId,
+    #[n(1)] pub writer: WriterId,
 }
 
 /// A registered mount.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Member {
     /// Its id.
-    pub writer: WriterId,
+    #[n(0)] pub writer: WriterId,
     /// Its seat.
-    pub seat: Seat,
+    #[n(1)] pub seat: Seat,
     /// Where it listens.
-    pub address: String,
+    #[n(2)] pub address: String,
     /// The slots of its lane up to this one are in the index.
-    pub checkpointed_slot: u64,
+    #[n(3)] pub checkpointed_slot: u64,
     /// Its batches up to this one are in the index, whichever lane carried them.
-    pub checkpointed_sequence: u64,
+    #[n(4)] pub checkpointed_sequence: u64,
     /// Set once it has left or been sealed.
-    pub end: Option<LaneEnd>,
+    #[n(5)] pub end: Option<LaneEnd>,
+    /// What its build speaks.
+    #[serde(skip)]
+    #[n(6)] pub levels: Levels,
+}
+
+/// What a steward tells its successor about the suspended writers.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Testimony {
+    /// That steward's term.
+    #[n(0)] pub epoch: Epoch,
+    /// For each writer, the last batches of other sealed writers that it can rely on.
+    #[n(1)] pub cutoffs: Vec<(WriterId, Vec<BatchId>)>,
+    /// What has been granted of each one's leases. It is whole only once the steward has stopped granting.
+    #[n(2)] pub taken: Vec<(WriterId, Vec<KeyRange>)>,
+    /// Those whose processes are thought to have ended.
+    #[n(3)] pub crashed: Vec<WriterId>,
 }
 
 /// How a lane ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct LaneEnd {
     /// The last slot that is part of it.
-    pub last_slot: u64,
+    #[n(0)] pub last_slot: u64,
     /// Whether the slot after that holds a seal; otherwise its writer left in good order.
-    pub sealed: bool,
+    #[n(1)] pub sealed: bool,
 }
 
 /// Objects to delete.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Garbage {
     /// Stretches of lanes.
-    pub slots: Vec<(WriterId, Range<u64>)>,
+    #[n(0)] pub slots: Vec<(WriterId, Range<u64>)>,
     /// Anything else.
-    pub objects: Vec<ObjectId>,
+    #[n(1)] pub objects: Vec<ObjectId>,
 }
 
 /// Why a head cannot be used.
@@ -138,6 +140,12 @@ pub enum HeadError {
     /// A later version of Tarn wrote it.
     #[error("it has format {0}, and this build knows formats up to {FORMAT_VERSION}")]
     NewerFormat(u32),
+    /// The volume's level has been raised beyond this build.
+    #[error("it is at level {0}, and this build speaks {spoken}", spoken = Levels::SPOKEN)]
+    UnspokenLevel(Level),
+    /// Whoever wrote it has broken the rule of [`Level`], and this build would drop something by rewriting it.
+    #[error("its head holds something that this build does not know at level {0}")]
+    BeyondLevel(Level),
     /// It only stands in for one.
     #[error(transparent)]
     StandIn(StandIn),
@@ -152,6 +160,13 @@ pub enum HeadError {
     Damaged(#[from] Damaged),
 }
 
+impl HeadError {
+    /// Whether the head may be sound, and only this build is unable to tell.
+    pub fn needs_another_build(&self) -> bool {
+        matches!(self, Self::NewerFormat(_) | Self::UnspokenLevel(_) | Self::BeyondLevel(_))
+    }
+}
+
 impl Head {
     /// Its key under the volume's prefix.
     pub const KEY: &str = "head";
@@ -159,6 +174,7 @@ impl Head {
     /// The head of a volume that has never been mounted.
     pub fn new(volume: VolumeId, secret: [u8; 32], manifest: Manifest) -> Self {
         Self {
+            level: Levels::SPOKEN.lowest,
             volume,
             revision: 0,
             nonce: 0,
@@ -174,7 +190,7 @@ impl Head {
             kinship: None,
             stranded: BTreeSet::new(),
             has_unemptied_log: false,
-            testimony: Vec::new(),
+            testimony: None,
             long_read_lease_ms: 0,
             encryption: Encryption::default(),
         }
@@ -228,25 +244,18 @@ impl Head {
         self.kinship.as_ref().is_some_and(|kinship| kinship.holder_of(object).is_some())
     }
 
+    /// The level that it has once this build has written it.
+    pub fn written_level(&self) -> Level {
+        self.level.max(Level::FIRST)
+    }
+
     /// The stored form: a magic number, the format version, and a frame.
     pub fn encode(&self) -> Bytes {
-        let mut body = postcard::to_stdvec(self).expect("a head serialises");
-        let version = match (&self.log, &self.kinship) {
-            _ if self.encryption != Encryption::default() => ENCRYPTION_VERSION,
-            _ if self.long_read_lease_ms > 0 => LONG_READ_LEASE_VERSION,
-            _ if !self.testimony.is_empty() => TESTIMONY_VERSION,
-            _ if self.manifest.runs.iter().any(Run::marks_generations) => GENERATIONS_VERSION,
-            _ if self.has_unemptied_log => UNEMPTIED_LOG_VERSION,
-            _ if !self.stranded.is_empty() => STRANDED_VERSION,
-            (_, Some(_)) => KINSHIP_VERSION,
-            (Some(_), None) => FAST_LOG_VERSION,
-            (None, None) => PLAIN_VERSION,
-        };
-        for _ in fields_after(version) {
-            assert_eq!(body.pop(), Some(NONE));
+        if self.level != self.written_level() {
+            return Self { level: self.written_level(), ..self.clone() }.encode();
         }
-        let body = frame::encode(Identity::Head, &body);
-        [&MAGIC[..], &version.to_le_bytes(), &body].concat().into()
+        let body = frame::encode(Identity::Head, &tagged::encode(self));
+        [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &body].concat().into()
     }
 
     /// The head with this stored form, if its volume can be used.
@@ -265,32 +274,33 @@ impl Head {
             return Err(HeadError::StandIn(stand_in));
         }
         let (version, body) = split(bytes).ok_or(Damaged("it does not start as a head does"))?;
+        let content = || frame::decode(Identity::Head, &bytes.slice_ref(body));
         match version {
-            PLAIN_VERSION..=FORMAT_VERSION => {}
-            version if version > FORMAT_VERSION => return Err(HeadError::NewerFormat(version)),
-            _ => return Err(Damaged("its format never existed").into()),
-        }
-        let mut body = Vec::from(frame::decode(Identity::Head, &bytes.slice_ref(body))?);
-        body.extend(fields_after(version).map(|_| NONE));
-        // The checksum does not cover the version, so a wrong one shows as bytes left over.
-        match postcard::take_from_bytes(&body) {
-            Ok((head, [])) => Ok(head),
-            _ => Err(Damaged("it does not decode").into()),
+            0 => Err(Damaged("its format never existed").into()),
+            1..FORMAT_VERSION => Ok(positional::decode(version, &content()?).ok_or(UNDECODABLE)?),
+            FORMAT_VERSION => Self::decode_tagged(&content()?),
+            _ => Err(HeadError::NewerFormat(version)),
         }
     }
 
-    /// The kinship in a stored head. One whose format has none is not decoded.
+    fn decode_tagged(content: &[u8]) -> Result<Self, HeadError> {
+        /// The one field that every level has in common.
+        #[derive(Decode)]
+        struct Opening(#[n(0)] Level);
+
+        let Opening(level) = tagged::decode(content).ok_or(UNDECODABLE)?;
+        if !Levels::SPOKEN.contains(level) {
+            return Err(HeadError::UnspokenLevel(level));
+        }
+        let head: Self = tagged::decode(content).ok_or(UNDECODABLE)?;
+        // The decoder passes over unknown fields, at any depth. Only writing the head again shows them.
+        if tagged::encode(&head) == content { Ok(head) } else { Err(HeadError::BeyondLevel(level)) }
+    }
+
+    /// The kinship in a stored head.
     pub fn kinship_in(bytes: &Bytes) -> Option<Kinship> {
-        match split(bytes)? {
-            (PLAIN_VERSION..KINSHIP_VERSION, _) => Some(Kinship::default()),
-            _ => Some(*Self::decode_in_any_phase(bytes).ok()?.kinship.unwrap_or_default()),
-        }
+        Some(*Self::decode_in_any_phase(bytes).ok()?.kinship.unwrap_or_default())
     }
-}
-
-/// One item for each field that a head of format `version` lacks.
-fn fields_after(version: u32) -> impl Iterator<Item = &'static u32> {
-    LATER_FIELDS.iter().filter(move |added_by| **added_by > version)
 }
 
 /// A stored head's format version and frame.
@@ -300,6 +310,11 @@ fn split(bytes: &[u8]) -> Option<(u32, &[u8])> {
 }
 
 impl Member {
+    /// Whether it is at work, or is only suspended.
+    pub fn may_return(&self) -> bool {
+        self.end.is_none_or(|end| end.sealed)
+    }
+
     /// Whether its lane has ended, and all of it is in the index.
     pub fn is_checkpointed(&self) -> bool {
         self.end.is_some_and(|end| end.last_slot <= self.checkpointed_slot)

@@ -2,14 +2,16 @@
 
 use std::fmt;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 macro_rules! identifier {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
-        pub struct $name(pub $inner);
+        #[derive(Serialize, Deserialize, Encode, Decode)]
+        #[cbor(transparent)]
+        pub struct $name(#[n(0)] pub $inner);
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -43,6 +45,11 @@ identifier! {
     /// An inode number, which tells who created the inode. Inode 0 holds the pack table.
     Ino(u64)
 }
+identifier! {
+    /// A set of things that a volume may hold and that its mounts must understand. No build stores, or needs
+    /// another to heed, anything of a level above the volume's.
+    Level(u32)
+}
 
 impl Seat {
     /// How many writers the head can list at once.
@@ -55,22 +62,26 @@ impl Ino {
 }
 
 /// The `sequence`th batch of a writer, counted from 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct BatchId {
     /// Who made the changes.
-    pub writer: WriterId,
+    #[n(0)] pub writer: WriterId,
     /// Its position among that writer's batches.
-    pub sequence: u64,
+    #[n(1)] pub sequence: u64,
 }
 
 /// The name of a chunk's content, which stays the same when upkeep moves it.
 ///
 /// A move may also zero the bytes that no extent uses any more. So an extent must never be paired
 /// with a place that was looked up later than it was.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct ChunkId {
     /// Who wrote it.
-    pub writer: WriterId,
+    #[n(0)] pub writer: WriterId,
     /// Its position among that writer's chunks.
-    pub number: u64,
+    #[n(1)] pub number: u64,
 }

@@ -2,48 +2,53 @@
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, checksum};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Damaged, Epoch, ForkId, Identity, ObjectId, Run, VolumeId, WriterId, frame};
 
 /// The part of a head that only a fork has, or a volume that has been forked.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Kinship {
     /// Tells it from its relatives, which all have one volume id. It is zero if it is no fork.
-    pub id: ForkId,
+    #[n(0)] pub id: ForkId,
     /// Whether it can be used.
-    pub phase: Phase,
+    #[n(1)] pub phase: Phase,
     /// Whether whoever deletes its objects must look for pins first. It is never cleared.
-    pub has_pins: bool,
+    #[n(2)] pub has_pins: bool,
     /// The volumes that it descends from, oldest first. The last is its parent.
-    pub ancestors: Vec<Ancestor>,
+    #[n(3)] pub ancestors: Vec<Ancestor>,
     /// The digest of its pin on its parent, once it has been made.
-    pub pin: Option<u64>,
+    #[n(4)] pub pin: Option<u64>,
 }
 
 /// A fork's head passes through these in order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
 pub enum Phase {
     /// It only claims the URL, and says whom the fork is about to pin.
-    Forking,
+    #[n(0)] Forking,
     /// It is an ordinary volume.
     #[default]
-    Live,
+    #[n(1)] Live,
     /// It has been destroyed, and keeps only the objects that are pinned.
-    Retired,
+    #[n(2)] Retired,
 }
 
 /// A volume that holds some of a fork's objects. It is at the same endpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Ancestor {
     /// Where it is.
-    pub url: String,
+    #[n(0)] pub url: String,
     /// Its own [`Kinship::id`].
-    pub id: ForkId,
+    #[n(1)] pub id: ForkId,
     /// Its epoch when it was forked. Its descendants' epochs are all later.
-    pub last_epoch: Epoch,
+    #[n(2)] pub last_epoch: Epoch,
     /// Its next writer when it was forked. Its descendants number theirs from there.
-    pub next_writer: WriterId,
+    #[n(3)] pub next_writer: WriterId,
 }
 
 impl Kinship {

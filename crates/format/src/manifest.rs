@@ -1,18 +1,20 @@
 //! The top of the index, which the head holds.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, Place};
 
 /// The top of the index.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Manifest {
     /// The runs, oldest first. A later one overrides an earlier one.
-    pub runs: Vec<Run>,
+    #[n(0)] pub runs: Vec<Run>,
     /// What the volume holds.
-    pub totals: Totals,
+    #[n(1)] pub totals: Totals,
     /// What earlier resumes read.
-    pub hint: Option<Place>,
+    #[n(2)] pub hint: Option<Place>,
 }
 
 impl Manifest {
@@ -24,14 +26,15 @@ impl Manifest {
 }
 
 /// One sorted run of the index.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Run {
     /// Its table of contents, which ends the object.
-    pub contents: Place,
+    #[n(0)] pub contents: Place,
     /// Its lowest key.
-    pub first: Key,
+    #[n(1)] pub first: Key,
     /// Its highest key.
-    pub last: Key,
+    #[n(2)] pub last: Key,
 }
 
 impl Run {
@@ -42,23 +45,24 @@ impl Run {
 }
 
 /// Counts that are exact after a compaction, and what has happened since.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Totals {
     /// Inodes at the last compaction.
-    pub inodes: u64,
+    #[n(0)] pub inodes: u64,
     /// Stored bytes of chunks in use at the last compaction.
-    pub live_bytes: u64,
+    #[n(1)] pub live_bytes: u64,
     /// Bytes of all packs in the pack table.
-    pub stored_bytes: u64,
+    #[n(2)] pub stored_bytes: u64,
     /// An estimate of the bytes that have become useless since the last compaction.
-    pub freed_bytes: u64,
+    #[n(3)] pub freed_bytes: u64,
     /// Packs added since the last compaction.
-    pub new_packs: u64,
+    #[n(4)] pub new_packs: u64,
     /// Lanes sealed since the last compaction, each of which may have left packs behind.
-    pub sealed_lanes: u64,
+    #[n(5)] pub sealed_lanes: u64,
     /// Packs that the last compaction would have emptied, had it not done enough already. It is at
     /// least one if that compaction left any other work for the next.
-    pub postponed_packs: u64,
+    #[n(6)] pub postponed_packs: u64,
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, WriterId};
@@ -11,19 +12,22 @@ use crate::{Epoch, WriterId};
 const RANDOM_HINT: u64 = 1 << 63;
 
 /// An immutable object. Its `Display` form is its key under the volume's prefix.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
 #[expect(missing_docs, reason = "the fields are the parts of the key")]
+#[cbor(flat)]
+#[rustfmt::skip]
 pub enum ObjectId {
     /// One slot of a writer's lane, counted from 1: a segment, or a seal if it is empty.
-    Segment { writer: WriterId, slot: u64 },
+    #[n(0)] Segment { #[n(0)] writer: WriterId, #[n(1)] slot: u64 },
     /// Chunks of a large file, uploaded by its writer.
-    Pack { writer: WriterId, number: u64 },
+    #[n(1)] Pack { #[n(0)] writer: WriterId, #[n(1)] number: u64 },
     /// Chunks laid out by an import or by a steward's upkeep.
-    Repack { epoch: Epoch, number: u64 },
+    #[n(2)] Repack { #[n(0)] epoch: Epoch, #[n(1)] number: u64 },
     /// One sorted run of the index.
-    Run { epoch: Epoch, number: u64 },
+    #[n(3)] Run { #[n(0)] epoch: Epoch, #[n(1)] number: u64 },
     /// What earlier resumes read. Only ever a hint.
-    Hint { epoch: Epoch, number: u64 },
+    #[n(4)] Hint { #[n(0)] epoch: Epoch, #[n(1)] number: u64 },
 }
 
 impl ObjectId {
@@ -78,14 +82,16 @@ impl fmt::Display for ObjectId {
 }
 
 /// Where one frame lies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Place {
     /// The object that holds it.
-    pub object: ObjectId,
+    #[n(0)] pub object: ObjectId,
     /// Where it starts.
-    pub offset: u64,
+    #[n(1)] pub offset: u64,
     /// Its stored length.
-    pub length: u32,
+    #[n(2)] pub length: u32,
 }
 
 impl Place {

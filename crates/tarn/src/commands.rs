@@ -9,6 +9,7 @@ mod fork;
 mod fsck;
 mod fsmonitor;
 mod gc;
+mod level;
 mod mount;
 mod move_log;
 mod quota;
@@ -64,6 +65,8 @@ pub(crate) enum Command {
     MoveLog(move_log::Args),
     /// Give a paused volume another server-side encryption for what it writes from now on
     Rekey(rekey::Args),
+    /// Show or raise a volume's level, which decides what releases can mount it
+    Level(level::Args),
     /// Delete a volume and all its files, for good
     Destroy(destroy::Args),
     /// Run a local S3 service with a cloud's latency, limits and faults
@@ -94,6 +97,7 @@ impl Command {
             Self::Export(args) => export::run(args),
             Self::MoveLog(args) => move_log::run(args),
             Self::Rekey(args) => rekey::run(args),
+            Self::Level(args) => level::run(args),
             Self::Destroy(args) => destroy::run(args),
             Self::Store(args) => store::run(args),
             Self::Completions(args) => completions::run(args),

@@ -84,7 +84,7 @@ impl From<StoreError> for Failure {
 impl From<HeadError> for Failure {
     fn from(error: HeadError) -> Self {
         Self::new(&error).hint(match error {
-            HeadError::NewerFormat(_) => "Upgrade Tarn on this machine.",
+            HeadError::NewerFormat(_) | HeadError::UnspokenLevel(_) | HeadError::BeyondLevel(_) => "Upgrade Tarn on this machine.",
             HeadError::StandIn(StandIn { stage: Stage::Destroyed, .. }) => CHECK_URL,
             HeadError::StandIn(_) => "Wait for that to finish, or run it again if it failed.",
             HeadError::Forking => {
@@ -108,13 +108,14 @@ impl From<MountError> for Failure {
             MountError::NoVolume => CHECK_URL,
             MountError::StoreRefused(_) => CHECK_KEYS,
             MountError::HeadUnwritable(_) => "With keys that may only read, add --read-only.",
-            MountError::OtherProtocol { .. } => {
-                "Use the same version of Tarn as the other mounts, or unmount them first."
+            MountError::OtherProtocol(_) => {
+                "Unmount the other mounts first, or use their release. `tarn status` lists them."
             }
             MountError::StoreUnreachable(_) => CHECK_ENDPOINT,
             MountError::StewardUnreachable(_) => {
                 "Mounts must reach each other. Check the firewall, and their --listen and --advertise."
             }
+            MountError::MembersBehind(_) => "Upgrade them, or unmount them. `tarn level` lists them.",
             MountError::Full => "`tarn status` lists them. Unmount one first.",
             MountError::Stuck(_) => "`tarn status` lists its mounts, and `tarn fsck` shows whether it is damaged.",
         })

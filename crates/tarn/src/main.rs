@@ -20,14 +20,17 @@ mod volume;
 mod will;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
+use git_version::git_version;
+use tarn_format::{FORMAT_VERSION, Levels};
 
 use crate::failure::Failure;
 
 /// A shared POSIX filesystem that lives in an object store
 #[derive(Parser)]
-#[command(version, after_help = AFTER_HELP)]
+#[command(version = VERSION.as_str(), after_help = AFTER_HELP)]
 struct Tarn {
     #[command(subcommand)]
     command: commands::Command,
@@ -45,6 +48,13 @@ Examples:
   tarn mount s3://workspaces/ws-42 /mnt/ws-42
   tarn status /mnt/ws-42
   tarn umount /mnt/ws-42";
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let commit =
+        git_version!(args = ["--always", "--abbrev=8", "--exclude=*"], fallback = "unknown");
+    let (release, levels) = (env!("CARGO_PKG_VERSION"), Levels::SPOKEN);
+    format!("{release} (commit {commit}, protocol {levels}, format {FORMAT_VERSION})")
+});
 
 fn run() -> Result<(), Failure> {
     if mount_helper::is_called_for() {

@@ -23,10 +23,11 @@ const STORE_DEADLINE: Duration = Duration::from_secs(9);
 const WATCH_RETRY: Duration = Duration::from_secs(1);
 
 /// What can be asked. Every answer is a line of JSON.
+///
+/// The command may be a release ahead of the daemon, or behind. So names never change, and a new field is an `Option`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Question {
     /// A [`VolumeStatus`], or why there is none.
-    #[serde(rename = "Census")]
     Status,
     /// A [`Sample`].
     Sample,

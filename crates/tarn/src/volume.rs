@@ -7,7 +7,7 @@ use std::sync::Arc;
 use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
 use tarn_format::{Encryption, Head};
-use tarn_fs::Setup;
+use tarn_fs::{MountError, Setup};
 use tarn_host::{HostRef, Network};
 use tarn_s3::{S3Backend, S3Config, VolumeUrl};
 use tarn_store::{Backend, Store, StoreError};
@@ -117,14 +117,20 @@ impl Volume {
             tarn_volume::open_snapshot(&parent.store, &name),
             ask(&parent.store)
         );
-        match head {
-            Ok(Some(head)) if Head::decode(&head.bytes).is_ok() => Ok((literal, T::default())),
+        match head.map(|stored| stored.map(|it| Head::decode(&it.bytes))) {
+            Ok(Some(Ok(_))) => Ok((literal, T::default())),
+            Ok(Some(Err(error))) if error.needs_another_build() => Err(error.into()),
             // Keys that are confined to the parent may not look there.
             Ok(_) | Err(StoreError::Refused(_)) => {
                 Ok((Self { store: snapshot?, is_snapshot: true, ..literal }, answer?))
             }
             Err(error) => Err(error.into()),
         }
+    }
+
+    pub(crate) async fn head(&self) -> Result<Head, Failure> {
+        let stored = tarn_volume::read_first(&self.store, Head::KEY).await?;
+        Ok(Head::decode(&stored.ok_or(MountError::NoVolume)?.bytes)?)
     }
 
     /// A way to the volume's mounts for a command that only dials them, and can do without.

@@ -129,7 +129,7 @@ async fn a_newer_format() {
         S3Backend::new(&VOLUME.parse().unwrap(), &S3Config::from_variables(variables)).unwrap();
     let head = store.get(Head::KEY, None).await.unwrap();
     let mut newer = head.bytes.to_vec();
-    let version = 1_u32.to_le_bytes();
+    let version = tarn_format::FORMAT_VERSION.to_le_bytes();
     let position = newer.windows(4).position(|bytes| bytes == version).unwrap();
     newer[position] = 99;
     store.put(Head::KEY, newer.into(), Condition::Unchanged(head.version)).await.unwrap();

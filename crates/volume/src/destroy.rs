@@ -93,8 +93,7 @@ async fn writer_after_remains(store: &Store) -> Result<WriterId, VolumeError> {
 
 /// A member whose lane has been sealed is only suspended, and may yet resume.
 async fn unmounted(store: &Store, head: Head, stored: &Object) -> Result<Head, VolumeError> {
-    let mounts: Vec<_> =
-        head.members.iter().filter(|it| it.end.is_none_or(|end| end.sealed)).collect();
+    let mounts: Vec<_> = head.members.iter().filter(|it| it.may_return()).collect();
     check_gone(store, stored, mounts).await?;
     Ok(head)
 }

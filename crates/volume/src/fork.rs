@@ -97,7 +97,8 @@ impl Source {
         let kinship = Kinship { id, phase: Phase::Forking, ancestors, ..Kinship::default() };
         let empty = Head::new(self.head.volume, secret, Manifest::default());
         let encryption = self.store.encryption();
-        Ok(Head { next_writer, encryption, kinship: Some(Box::new(kinship)), ..empty })
+        let level = self.head.written_level();
+        Ok(Head { level, next_writer, encryption, kinship: Some(Box::new(kinship)), ..empty })
     }
 
     /// Reads the head again, and returns the one before.
@@ -283,6 +284,7 @@ impl Claim {
             pin: Some(moment.digest),
         };
         let head = Head {
+            level: moment.head.written_level(),
             epoch,
             next_writer: self.draft.next_writer.max(moment.head.next_writer),
             manifest: self.checkpoint(&source.store, &moment, epoch).await?,

@@ -40,7 +40,10 @@ pub(crate) async fn unpinned_ancestor(
             Err(StoreError::Refused(_)) => continue,
             stored => stored?,
         };
-        let head = stored.and_then(|stored| Head::decode_in_any_phase(&stored.bytes).ok());
+        let head = match stored.map(|stored| Head::decode_in_any_phase(&stored.bytes)) {
+            Some(Err(error)) if error.needs_another_build() => continue,
+            head => head.and_then(Result::ok),
+        };
         let Some(head) = head.filter(|head| head.fork_id() == ancestor.id) else {
             return Ok(Some(ancestor.url.clone()));
         };

@@ -104,14 +104,16 @@ pub async fn list_snapshots(store: &Store) -> Result<Vec<ListedSnapshot>, Volume
     }
     let describe = |name| async move {
         let named = Named::read(store, &name).await?.filter(Named::is_in_use);
-        Ok::<_, VolumeError>(named.map(|Named { head, .. }| {
-            let state = match &head {
-                None => SnapshotState::Damaged,
-                Some(head) if Head::decode(&head.bytes).is_ok() => SnapshotState::Complete,
-                Some(_) => SnapshotState::Unfinished,
-            };
-            ListedSnapshot { name, age: head.and_then(|head| head.age), state }
-        }))
+        let Some(Named { head, .. }) = named else { return Ok(None) };
+        let state = match head.as_ref().map(|head| Head::decode(&head.bytes)) {
+            None => SnapshotState::Damaged,
+            Some(Ok(_)) => SnapshotState::Complete,
+            Some(Err(error)) if error.needs_another_build() => {
+                return Err(VolumeError::from(error));
+            }
+            Some(Err(_)) => SnapshotState::Unfinished,
+        };
+        Ok(Some(ListedSnapshot { name, age: head.and_then(|head| head.age), state }))
     };
     let found: Vec<_> = stream::iter(names).map(describe).buffered(READS_MAX).try_collect().await?;
     Ok(found.into_iter().flatten().collect())

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::Bytes;
-use tarn_format::{ChunkId, Place};
+use tarn_format::{ChunkId, Place, tagged};
 
 use super::recorder::Report;
 use super::{BYTES_MAX, CHUNKS_MAX, Entry, Guide, LARGER_MAX};
@@ -26,7 +26,7 @@ pub(crate) struct Collector {
 
 impl Collector {
     pub(crate) fn note_report(&mut self, report: &[u8]) {
-        let Ok(Report { reporter, reads }) = postcard::from_bytes(report) else { return };
+        let Some(Report { reporter, reads }) = tagged::decode(report) else { return };
         for (id, place) in reads {
             if self.seen.len() < CHUNKS_MAX && self.seen.insert(id) {
                 let encoded = self.reads.entry(reporter).or_default();

@@ -3,22 +3,23 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tarn_format::{ChunkId, ObjectId, Place};
+use minicbor::{Decode, Encode};
+use tarn_format::{ChunkId, ObjectId, Place, tagged};
 
 use super::{CHUNKS_MAX, COPY_BYTES_MAX, LARGER_MAX};
 
 /// Chunks that one mount has read for the first time, in order.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
 pub(super) struct Report {
     /// Tells mounts apart, so that the reads of each stay together.
-    pub(super) reporter: u64,
-    pub(super) reads: Vec<(ChunkId, Place)>,
+    #[n(0)] pub(super) reporter: u64,
+    #[n(1)] pub(super) reads: Vec<(ChunkId, Place)>,
 }
 
 impl Report {
     pub(super) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("reports serialise").into()
+        tagged::encode(self).into()
     }
 }
 

@@ -133,7 +133,11 @@ async fn relay(
             biased;
             request = requests.recv() => link.outgoing.send(request?).ok()?,
             message = link.incoming.recv() => {
-                let (reply, body) = Reply::decode(&message?)?;
+                let message = message?;
+                let (reply, body) = match Reply::decode(&message) {
+                    None if tarn_format::tagged::is_unknown_variant::<Reply>(&message) => continue,
+                    reply => reply?,
+                };
                 let mut state = state.lock();
                 state.messages_heard += 1;
                 state.silent_since = None;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tarn_format::{Epoch, Identity, ObjectId, PackBuilder, frame};
+use tarn_format::{Epoch, Identity, ObjectId, PackBuilder, frame, tagged};
 use tarn_host::{Channel, Network};
-use tarn_nonsense::{abort_on_panic, messages};
+use tarn_nonsense::{abort_on_panic, messages, mutants};
 use tokio::time::sleep;
 
 use crate::fixture::{LATENCY, MEMORY, VOLUME, Volume, repack};
@@ -20,7 +20,9 @@ async fn requests_from_a_peer() {
     let (volume, switch) = (Volume::new(), Switch::default());
     let chunks = volume.pack(repack(0), 0..20, 4000);
     let (mount, stranger) = (switch.mount(&volume, 1, 1), switch.port(9));
-    for request in messages(1).take(50_000) {
+    let specimens =
+        [None, Some(1..9)].map(|excerpt| tagged::encode(&(1, (repack(0), 0, 1), true, excerpt)));
+    for request in mutants(1, specimens.into()).take(50_000) {
         let link = stranger.dial("1", Channel::Bulk).await.unwrap();
         link.outgoing.send(request.into()).unwrap();
         sleep(2 * LATENCY).await;
@@ -37,7 +39,9 @@ async fn replies_from_a_peer() {
         let (volume, switch) = (Volume::new(), Switch::default());
         let port = switch.port(2);
         tokio::spawn(async move {
-            let mut replies = messages(seed).filter(|reply| reply[0] < 4);
+            let headers = mutants(seed, (0..4).map(|kind| tagged::encode(&(kind, 0))).collect());
+            let mut replies =
+                headers.zip(messages(seed)).map(|(header, body)| [header, body].concat());
             loop {
                 let mut link = port.accept(Channel::Bulk).await;
                 while link.incoming.recv().await.is_some() {
@@ -60,7 +64,7 @@ async fn the_table_of_a_hint_and_reports_for_the_next() {
     abort_on_panic();
     let volume = Volume::new();
     let chunks = volume.pack(repack(0), 0..20, 50);
-    let (mut reports, mut saved) = (messages(2), 0);
+    let (mut reports, mut saved) = (mutants(2, vec![tagged::encode(&(1, &chunks))]), 0);
     for (number, table) in (0..).step_by(2).zip(messages(1)).take(2000) {
         let mut pack = PackBuilder::new(hint(number));
         let table = pack.push(&frame::encode(Identity::Block(VOLUME, hint(number), 0), &table));

@@ -81,7 +81,7 @@ pub(crate) fn fresh_chunks(volume: &Volume) -> Vec<Chunk> {
 
 /// A request as it is on the wire.
 fn request(number: u64, start: u64, end: u64) -> Bytes {
-    postcard::to_stdvec(&(number, repack(1), start, end, true, None::<()>)).unwrap().into()
+    tarn_format::tagged::encode(&(number, (repack(1), start, end), true)).into()
 }
 
 #[tokio::test(start_paused = true)]

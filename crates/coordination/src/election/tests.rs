@@ -123,7 +123,6 @@ fn the_head_tells_a_mount_whether_it_may_resume() {
     assert!(matches!(rig.run(LEASE), Some(Action::Expire(ME))));
 }
 
-/// Earlier builds give longer read leases, and do not say so.
 #[test]
 fn a_successor_waits_out_the_longest_read_lease_unless_its_predecessor_has_said_otherwise() {
     for (told_in, read_lease) in

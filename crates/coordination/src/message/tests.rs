@@ -1,79 +1,120 @@
-//! The decoders, on bytes that no mount would send, and on those of a later build.
+//! The messages' bytes, and the decoders on bytes that no mount would send, and on those of a later build.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fmt::Debug;
+use std::{env, fs};
 
-use bytes::Bytes;
 use futures::FutureExt;
+use tarn_format::{Level, Levels, tagged};
 use tarn_host::Link;
 use tokio::sync::mpsc::unbounded_channel;
 
-use super::{Greeting, Message, PROTOCOL_VERSION, ToMount, ToSteward, split};
+use super::specimens::{LEVELS, greetings, status_replies, to_mount, to_steward};
+use super::{Message, Refusal, ToMount, split};
 
-fn fuzz<M: Message + Debug>() {
-    let mut variants = BTreeSet::new();
-    for bytes in tarn_nonsense::messages(1).take(250_000) {
-        let Some(message) = M::decode(&bytes) else { continue };
-        // A few bytes must not be able to claim a great deal of memory.
-        let encoded = message.encode();
-        assert!(encoded.len() <= bytes.len(), "{message:?}");
-        let again = M::decode(&encoded).expect("what was accepted is accepted again");
-        assert_eq!(format!("{again:?}"), format!("{message:?}"));
-        variants.insert(encoded[0]);
+fn encoded(messages: &[impl Message]) -> Vec<Vec<u8>> {
+    messages.iter().map(tagged::encode).collect()
+}
+
+fn golden_lines(messages: &[impl Message + Debug]) -> String {
+    let line = |message| {
+        let name: String =
+            format!("{message:?}").chars().take_while(|it| it.is_alphabetic()).collect();
+        let digits: Vec<_> =
+            tagged::encode(&message).iter().map(|it| format!("{it:02x}")).collect();
+        format!("{name} {}\n", digits.concat())
+    };
+    messages.iter().map(line).collect()
+}
+
+/// `TARN_BLESS=1` writes the file afresh. A line that has been released must never change.
+#[test]
+fn every_message_has_its_golden_bytes() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/src/message/golden.txt");
+    let lines = [
+        golden_lines(&[LEVELS]),
+        golden_lines(&greetings()),
+        golden_lines(&status_replies()),
+        golden_lines(&to_steward()),
+        golden_lines(&to_mount()),
+    ]
+    .join("\n");
+    if env::var_os("TARN_BLESS").is_some() {
+        fs::write(path, &lines).unwrap();
     }
-    assert_eq!(variants.len(), tarn_nonsense::variants::<M>(), "only {variants:?} were reached");
+    let golden = fs::read_to_string(path).unwrap();
+    lines.lines().zip(golden.lines()).for_each(|(line, golden)| assert_eq!(line, golden));
+    assert_eq!(lines.len(), golden.len());
+}
+
+/// The numbers of all the variants of `M`.
+fn variants<M: Message>() -> BTreeSet<u8> {
+    let is_known = |number: &u8| !tagged::is_unknown_variant::<M>(&tagged::encode(&[number]));
+    (0..=u8::MAX).filter(is_known).collect()
+}
+
+fn fuzz<M: Message + Debug>(specimens: Vec<M>) {
+    let mut reached = BTreeSet::new();
+    for bytes in tarn_nonsense::mutants(1, encoded(&specimens)).take(250_000) {
+        let Some(message) = <M as Message>::decode(&bytes) else { continue };
+        // A few bytes must not be able to claim a great deal of memory.
+        let encoded = tagged::encode(&message);
+        assert!(encoded.len() <= bytes.len(), "{message:?}");
+        let again = <M as Message>::decode(&encoded).expect("what was accepted is accepted again");
+        assert_eq!(format!("{again:?}"), format!("{message:?}"));
+        reached.insert(tagged::decode(&encoded[1..]).unwrap());
+    }
+    assert_eq!(reached, variants::<M>(), "every kind of message needs a specimen");
 }
 
 #[test]
 fn any_bytes_are_refused_or_are_a_message() {
-    fuzz::<Greeting>();
-    fuzz::<ToSteward>();
-    fuzz::<ToMount>();
+    fuzz(greetings());
+    fuzz(to_steward());
+    fuzz(to_mount());
 }
 
-/// The longest message of each kind, of many at random.
-fn specimens<M: Message>() -> Vec<Vec<u8>> {
-    let messages = tarn_nonsense::messages(1).take(250_000).filter_map(|bytes| M::decode(&bytes));
-    let mut encoded: Vec<_> = messages.map(|message| message.encode().to_vec()).collect();
-    encoded.sort_by_key(|bytes| (bytes[0], Reverse(bytes.len())));
-    encoded.dedup_by_key(|bytes| bytes[0]);
-    encoded
-}
-
-/// What a receiver makes of a peer that sends `messages` and hangs up.
-fn receive<M: Message + Debug>(version: u32, messages: Vec<Vec<u8>>) -> Vec<String> {
+/// What a receiver makes of a peer that sends `opening` and `messages`, and hangs up.
+fn receive<M: Message + Debug>(opening: Vec<u8>, messages: Vec<Vec<u8>>) -> Vec<String> {
     let ((outgoing, _), (peer, incoming)) = (unbounded_channel(), unbounded_channel());
     let (_, mut receiver) = split(Link { outgoing, incoming, outlet: None });
-    for message in [version.encode()].into_iter().chain(messages.into_iter().map(Bytes::from)) {
-        peer.send(message).expect("the link is open");
+    for message in [opening].into_iter().chain(messages) {
+        peer.send(message.into()).expect("the link is open");
     }
     let next = || receiver.next::<M>().now_or_never().flatten().map(|it| format!("{it:?}"));
     std::iter::from_fn(next).collect()
 }
 
-fn hear_a_later_build<M: Message + Debug>() {
-    let today = specimens::<M>();
-    let new_kind = vec![tarn_nonsense::variants::<M>() as u8, 1, 2, 3];
-    let with_news = |bytes: &Vec<u8>| [new_kind.clone(), [&bytes[..], &[1, 200, 7]].concat()];
-    let later = today.iter().flat_map(with_news).collect();
-    let heard = receive::<M>(PROTOCOL_VERSION, later);
-    assert_eq!(heard.len(), today.len());
-    assert_eq!(heard, receive::<M>(PROTOCOL_VERSION, today.clone()));
-    assert!(receive::<M>(PROTOCOL_VERSION + 1, today).is_empty());
+fn hear_a_later_build<M: Message + Debug>(specimens: Vec<M>) {
+    let today = encoded(&specimens);
+    let (new_kind, new_field) = (tagged::encode(&(200, "new")), tagged::encode(&(1, [2, 3])));
+    // The first byte holds the number of fields.
+    let with_news =
+        |it: &Vec<u8>| [new_kind.clone(), [&[it[0] + 1], &it[1..], &new_field].concat()];
+    let next = Level(Levels::SPOKEN.highest.0 + 1);
+    let opening = |lowest| tagged::encode(&Levels { lowest, highest: next });
+    let heard =
+        receive::<M>(opening(Levels::SPOKEN.highest), today.iter().flat_map(with_news).collect());
+    assert_eq!(heard, specimens.iter().map(|it| format!("{it:?}")).collect::<Vec<_>>());
+    assert!(receive::<M>(opening(next), today.clone()).is_empty());
+    // That is how a build without levels begins.
+    assert!(receive::<M>(vec![15], today).is_empty());
 }
 
 #[test]
 fn the_new_fields_and_kinds_of_a_later_build_are_passed_over() {
-    hear_a_later_build::<ToSteward>();
-    hear_a_later_build::<ToMount>();
+    hear_a_later_build(greetings());
+    hear_a_later_build(to_steward());
+    hear_a_later_build(to_mount());
 }
 
 #[test]
-fn a_known_kind_of_message_that_is_cut_short_ends_the_link() {
-    let is_renewal =
-        |bytes: &Vec<u8>| matches!(ToMount::decode(bytes), Some(ToMount::Renewed { .. }));
-    let whole = specimens::<ToMount>().into_iter().find(is_renewal).expect("there is a specimen");
-    let heard = receive::<ToMount>(PROTOCOL_VERSION, vec![whole[..2].to_vec(), whole]);
-    assert!(heard.is_empty());
+fn a_known_kind_of_message_that_is_cut_short_or_holds_an_unknown_variant_ends_the_link() {
+    let whole = tagged::encode(&ToMount::Refused(Refusal::Unknown));
+    let renewal = to_mount().into_iter().find(|it| matches!(it, ToMount::Renewed { .. }));
+    for broken in [tagged::encode(&renewal)[..2].to_vec(), [&whole[..2], &[23]].concat()] {
+        let heard =
+            receive::<ToMount>(tagged::encode(&Levels::SPOKEN), vec![broken, whole.clone()]);
+        assert!(heard.is_empty());
+    }
 }

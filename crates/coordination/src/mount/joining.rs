@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Levels, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::copies::Copies;
@@ -102,6 +102,7 @@ impl Shared {
             may_store: self.setup.may_store,
             heartbeat,
             resumption,
+            levels: Levels::SPOKEN,
             read_leases_left: state
                 .read_leases_end
                 .map(|(revision, end)| (revision, end - state.now)),
@@ -124,7 +125,7 @@ impl Shared {
         if state.read_lease_max.is_none_or(|(epoch, _)| epoch != welcome.epoch) {
             state.note_earlier_losses(dropped);
         }
-        state.read_lease_max = welcome.read_lease_max.map(|longest| (welcome.epoch, longest));
+        state.read_lease_max = Some((welcome.epoch, welcome.read_lease_max));
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
         // The steward now has these on offer.

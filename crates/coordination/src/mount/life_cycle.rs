@@ -17,17 +17,17 @@ use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
 use super::state::State;
 use super::ticker;
-use super::{callers, supervisor};
+use super::{callers, conversion, supervisor};
 use crate::message::ToSteward;
 use crate::timing::{
     CLOSE_DEADLINE, LEASE, LEAVE_DEADLINE, MOUNT_DEADLINE, OPERATION_DEADLINE, READ_LEASE, TURN,
 };
-use crate::{MountError, Setup, Unavailable, head};
+use crate::{MountError, Setup, Unavailable};
 
 impl Mount {
     /// Joins the volume's steward, or becomes it, and returns once operations can run.
     pub async fn start(setup: Setup) -> Result<Self, MountError> {
-        let sighting = head::read_patiently(&setup).await?;
+        let sighting = conversion::read_usable_head(&setup).await?;
         let head = &sighting.0.head.clone();
         if setup.may_store || !head.is_all_checkpointed() {
             // Check this before registering: once a mount is listed in the head, its lane must be

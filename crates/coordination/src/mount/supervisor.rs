@@ -186,8 +186,8 @@ impl Supervisor {
             };
             sender.send(&Greeting::Join(Box::new(join)));
             shared.follow(joining, sender, &mut receiver).await;
-            if let Some(error) = receiver.mismatch() {
-                shared.tell_election(Event::Failed(error));
+            if let Some(theirs) = receiver.mismatch() {
+                shared.tell_election(Event::Failed(MountError::OtherProtocol(theirs)));
             }
             Ok(())
         });

@@ -4,8 +4,8 @@
 //! process that outlives the daemon can say that it is dead, once the kernel has dropped its pages. The *will* is all that this takes.
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
-use tarn_format::WriterId;
+use minicbor::{Decode, Encode};
+use tarn_format::{WriterId, tagged};
 use tarn_host::{Channel, Network, Secret};
 use tokio::time::timeout;
 
@@ -17,12 +17,13 @@ use crate::timing::FIRST_CONTACT;
 /// Takes each new will in place of the last. An empty one says that there is nobody to tell.
 pub type Executor = Box<dyn Fn(&[u8]) + Send + Sync>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
 struct Will {
-    secret: Secret,
-    writer: WriterId,
+    #[cbor(n(0), with = "minicbor::bytes")] secret: Secret,
+    #[n(1)] writer: WriterId,
     /// All of them are told, since any may be the next steward.
-    others: Vec<String>,
+    #[n(2)] others: Vec<String>,
 }
 
 impl Mount {
@@ -41,13 +42,13 @@ impl Shared {
             Will { secret: self.secret, writer, others: others.map(|(_, it)| it.clone()).collect() }
         });
         let will = will.filter(|will| !will.others.is_empty());
-        executor(&will.map_or(Vec::new(), |it| postcard::to_stdvec(&it).expect("it serialises")));
+        executor(&will.map_or(Vec::new(), |it| tagged::encode(&it)));
     }
 }
 
 /// Tells the other mounts that the one which left `will` is dead. Its daemon must have ended, and its kernel have no pages.
 pub async fn execute_will(network: &dyn Network, will: &[u8]) {
-    let Ok(Will { secret, writer, others }) = postcard::from_bytes(will) else { return };
+    let Some(Will { secret, writer, others }) = tagged::decode(will) else { return };
     network.trust(&secret);
     let tell = async |address: String| {
         let (sender, mut receiver) = split(network.dial(&address, Channel::Control).await.ok()?);
@@ -55,4 +56,14 @@ pub async fn execute_will(network: &dyn Network, will: &[u8]) {
         receiver.next::<bool>().await
     };
     let _ = timeout(FIRST_CONTACT, join_all(others.into_iter().map(tell))).await;
+}
+
+#[cfg(test)]
+#[test]
+fn a_will_has_its_golden_bytes() {
+    let will = Will { secret: [7; 32], writer: WriterId(3), others: vec!["a:1".into()] };
+    assert_eq!(
+        tagged::encode(&will),
+        [&b"\x83\x58\x20"[..], &[7; 32], b"\x03\x81\x63a:1"].concat()
+    );
 }

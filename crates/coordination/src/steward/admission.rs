@@ -4,6 +4,7 @@ use tarn_format::{BatchId, DurableBatch, WriterId};
 use tarn_host::Link;
 
 use super::job::{Applicant, Job};
+use super::level::admits;
 use super::outgoing::Outgoing;
 use super::peer::{Demand, Peer, PeerLink, Standing};
 use super::{End, Steward};
@@ -28,6 +29,9 @@ impl Steward {
             // Since sending this join, the mount may have taken leases or stored batches that it does
             // not mention.
             tracing::debug!("ignoring a stale join");
+            return Ok(());
+        }
+        if !admits(self.level, &applicant) {
             return Ok(());
         }
         // A newcomer has only just seen the last steward's head, which the others may have watched for a while.
@@ -122,6 +126,9 @@ impl Steward {
             is_long_in_arrears: peer.in_arrears && peer.recalled_at().is_some(),
             ..Peer::new(peer.record.clone(), now)
         };
+        if std::mem::replace(&mut peer.record.levels, join.levels) != join.levels {
+            self.renewal.record_in_time();
+        }
         let seat = peer.record.seat;
         // The declared leases can be believed: this writer has been listed without a break, so no
         // steward has given its keys to another.
@@ -162,11 +169,11 @@ impl Steward {
             previews: self.previews.to_vec(),
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
-            read_lease_max: Some(match head.long_read_lease_ms {
+            read_lease_max: match head.long_read_lease_ms {
                 0 => timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
                 // The head tells of the long ones, and only for as long as they last.
                 _ => timing::READ_LEASE_MAX,
-            }),
+            },
         };
         self.broadcast_roster();
         self.peers[writer].standing = Standing::Present;

@@ -36,6 +36,7 @@ impl Steward {
     pub(super) fn next_head(&self) -> Head {
         let is_sealed = self.peers.iter().any(|peer| peer.standing == Standing::Sealed);
         let mut head = Head {
+            level: self.level,
             next_writer: self.next_writer,
             members: self.peers.iter().map(|peer| peer.record.clone()).collect(),
             stray_read_lease: is_sealed || self.now < self.strays_until,

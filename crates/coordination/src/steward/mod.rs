@@ -17,6 +17,7 @@
 //! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, and
 //! [`authority`] and [`retirement`] keep and end its term. [`membership`] moves each writer through
 //! [`admission`], [`eviction`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`].
+//! The members decide how far the volume's [`level`] can rise.
 
 mod admission;
 mod authority;
@@ -30,6 +31,7 @@ mod holders;
 mod job;
 mod keeping;
 mod ledger;
+mod level;
 mod long_read_leases;
 mod membership;
 mod offers;
@@ -55,7 +57,7 @@ mod vacated;
 
 use std::collections::VecDeque;
 
-use tarn_format::WriterId;
+use tarn_format::{Level, WriterId};
 use tarn_host::Moment;
 
 use self::chores::{Chores, Context};
@@ -157,6 +159,8 @@ struct Steward {
     /// When a newcomer was last told that there is none.
     turned_away_at: Option<Moment>,
     next_writer: WriterId,
+    /// The volume's level, as the next head will have it.
+    level: Level,
     links_opened: u64,
     evictions: Evictions,
     holders: Holders,
@@ -204,6 +208,7 @@ impl Steward {
             lobby: VecDeque::new(),
             turned_away_at: None,
             next_writer: current.head.next_writer,
+            level: current.head.level,
             links_opened: 0,
             evictions: Evictions::default(),
             holders: Holders::default(),

@@ -1,31 +1,17 @@
 //! What the head tells the next steward about the suspended writers.
 
-use serde::{Deserialize, Serialize};
-use tarn_format::{BatchId, Epoch, KeyRange, WriterId};
+use tarn_format::Testimony;
 
 use super::Steward;
 use super::peer::Standing;
 use super::vacated::Vacated;
-use crate::message::PROTOCOL_VERSION;
 
 /// Longer lists of grants are left out of the head, which every mount reads before anything else.
 const TAKEN_RANGES_MAX: usize = 1024;
 
-#[derive(Serialize, Deserialize)]
-struct Testimony {
-    /// A writer of any other version cannot resume under this build.
-    version: u32,
-    epoch: Epoch,
-    /// Each writer's, as in `resumption.rs`.
-    cutoffs: Vec<(WriterId, Vec<BatchId>)>,
-    /// What has been granted of each one's leases. It is whole only once the steward has stopped granting.
-    taken: Vec<(WriterId, Vec<KeyRange>)>,
-    crashed: Vec<WriterId>,
-}
-
 impl Steward {
     /// For the next head.
-    pub(super) fn testimony(&self) -> Vec<u8> {
+    pub(super) fn testimony(&self) -> Option<Box<Testimony>> {
         let cut_off = self.peers.iter().filter(|peer| !peer.cutoffs.is_empty());
         let closing = self.peers.iter().filter(|_| self.is_closing_volume());
         let taken = closing.filter_map(|peer| {
@@ -33,24 +19,20 @@ impl Steward {
             (taken.len() <= TAKEN_RANGES_MAX).then_some((peer.record.writer, taken))
         });
         let testimony = Testimony {
-            version: PROTOCOL_VERSION,
             epoch: self.renewal.head().epoch,
             cutoffs: cut_off.map(|peer| (peer.record.writer, peer.cutoffs.clone())).collect(),
             taken: taken.collect(),
             crashed: self.peers.crashed(),
         };
         let Testimony { cutoffs, taken, crashed, .. } = &testimony;
-        match cutoffs.is_empty() && taken.is_empty() && crashed.is_empty() {
-            true => Vec::new(),
-            false => postcard::to_stdvec(&testimony).expect("it serialises"),
-        }
+        let is_empty = cutoffs.is_empty() && taken.is_empty() && crashed.is_empty();
+        (!is_empty).then(|| Box::new(testimony))
     }
 
     /// To be called once the head's members are peers.
     pub(super) fn hear_testimony(&mut self) {
         let head = self.renewal.head();
-        let testimony = postcard::from_bytes::<Testimony>(&head.testimony).ok();
-        let Some(testimony) = testimony.filter(|it| it.version == PROTOCOL_VERSION) else { return };
+        let Some(testimony) = head.testimony.clone() else { return };
         for (writer, cutoffs) in testimony.cutoffs {
             if let Some(peer) = self.peers.get_mut(writer) {
                 peer.cutoffs = cutoffs;

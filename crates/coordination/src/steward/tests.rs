@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tarn_format::{Epoch, Head, Ino, Key, Manifest, VolumeId};
+use tarn_format::{Epoch, Head, Ino, Key, Level, Levels, Manifest, VolumeId};
 use tarn_host::Link;
 use tarn_store::Version;
 
@@ -34,6 +34,8 @@ struct Rig {
     /// The answers that the store has yet to give.
     answers: Vec<Event>,
     sealed_at: BTreeMap<WriterId, Moment>,
+    /// What the next mount to join speaks.
+    levels: Levels,
 }
 
 impl Rig {
@@ -66,8 +68,16 @@ impl Rig {
             Term { current, sent: BEGAN, claim, shares_lane: false, deputy: Deputy::default() };
         let (links, silent, answers, sealed_at) = Default::default();
         let steward = Steward::new(facts(BEGAN), term, 0);
-        let mut rig =
-            Self { steward, now: BEGAN, links, silent, is_store_down: false, answers, sealed_at };
+        let mut rig = Self {
+            steward,
+            now: BEGAN,
+            links,
+            silent,
+            is_store_down: false,
+            answers,
+            sealed_at,
+            levels: Levels::SPOKEN,
+        };
         rig.join(HOST);
         rig.join(PROMPT);
         rig
@@ -98,6 +108,7 @@ impl Rig {
             lapse,
             resumption,
             read_leases_left: None,
+            levels: self.levels,
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);
@@ -332,4 +343,33 @@ fn a_yielding_mount_outlasts_one_broken_link_but_cannot_keep_a_token_by_joining_
             rig.join_with_leases(LATE, vec![kept]);
         }
     }
+}
+
+#[test]
+fn the_level_rises_only_on_command_and_once_every_member_speaks_it() {
+    let (today, next) = (Levels::SPOKEN.lowest, Level(Levels::SPOKEN.highest.0 + 1));
+    let raise = |rig: &mut Rig, level| {
+        rig.handle(vec![rig.said(PROMPT, ToSteward::RaiseLevel(level))]);
+        rig.run(READ_LEASE);
+        rig.steward.renewal.head().level
+    };
+    let mut rig = Rig::with_silent_holder();
+    rig.levels.highest = next;
+    [PREDECESSOR, HOST, PROMPT].into_iter().for_each(|writer| rig.join(writer));
+    assert_eq!(raise(&mut rig, next), today);
+    rig.ask_for_everything(PROMPT);
+    rig.run(3 * READ_LEASE);
+    assert_eq!(rig.steward.peers[LATE].standing, Standing::Suspended);
+    assert_eq!(raise(&mut rig, next), today);
+
+    rig.steward.peers[LATE].record.levels = rig.levels;
+    rig.run(READ_LEASE);
+    assert_eq!(rig.steward.renewal.head().level, today);
+    assert_eq!(rig.steward.renewal.head().member(HOST).unwrap().levels, rig.levels);
+    assert_eq!(raise(&mut rig, next), next);
+    assert_eq!(raise(&mut rig, today), next);
+
+    rig.levels = Levels::SPOKEN;
+    rig.join(PREDECESSOR);
+    assert!(matches!(rig.messages(PREDECESSOR)[..], [ToMount::UnspokenLevel(it)] if it == next));
 }

@@ -1,9 +1,9 @@
-//! What format 1 wrote must always read the same. A failure here means that the format has changed
-//! and needs a new `FORMAT_VERSION`. `TARN_BLESS=1` writes the files afresh.
+//! What has been stored must always read the same. A failure here means that the format has changed
+//! and needs a new level. `TARN_BLESS=1` writes the files afresh, except the heads of formats 1 to 8.
 //!
 //! The files are decoded rather than compared, because a newer zstd may compress differently.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use bytes::Bytes;
@@ -11,77 +11,74 @@ use tarn_format::*;
 
 use crate::samples::{self, CHUNK, SEGMENT, SETTLED_SLOT, VOLUME};
 
+fn path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/golden").join(name)
+}
+
 fn golden(name: &str, current: Bytes) -> [Bytes; 2] {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/golden").join(name);
+    let path = path(name);
     if env::var_os("TARN_BLESS").is_some() {
         fs::write(&path, &current).unwrap();
     }
     [fs::read(path).unwrap().into(), current]
 }
 
-#[test]
-fn the_head() {
-    for stored in golden("head", samples::head().encode()) {
-        assert_eq!(Head::decode(&stored).unwrap(), samples::head());
-    }
+/// Checks that the file `name`, of `format`, reads as `head`, and loses nothing by being written again.
+fn check_positional(name: &str, format: u8, mut head: Head) {
+    let stored = Bytes::from(fs::read(path(name)).unwrap());
+    assert_eq!(stored[..8], [b'T', b'A', b'R', b'N', format, 0, 0, 0]);
+    head.members.iter_mut().for_each(|member| member.levels = Levels::POSITIONAL);
+    let read = Head::decode_in_any_phase(&stored).unwrap();
+    assert_eq!(read, Head { level: Level::POSITIONAL, ..head.clone() });
+    let rewritten = Head::decode_in_any_phase(&read.encode()).unwrap();
+    assert_eq!(rewritten, Head { level: Level::FIRST, ..head });
 }
 
 #[test]
-fn only_a_head_with_a_fast_log_needs_format_2() {
+fn the_head_in_format_1() {
+    check_positional("head", 1, samples::head());
+}
+
+#[test]
+fn a_head_with_a_fast_log_in_format_2() {
     let log = FastLog { url: "s3://fast/logs".into(), nonce: 0xabc };
     assert_eq!(
         log.directory("s3://bucket/volume"),
         "s3://fast/logs/0000000000000abc-c2401e84419d5226"
     );
     let head = Head { log: Some(log), ..samples::head() };
-    for stored in golden("head-with-fast-log", head.encode()) {
-        assert_eq!(Head::decode(&stored).unwrap(), head);
-        assert!(stored.starts_with(b"TARN\x02\0\0\0"));
-    }
-    assert!(samples::head().encode().starts_with(b"TARN\x01\0\0\0"));
+    check_positional("head-with-fast-log", 2, head);
 }
 
 #[test]
-fn only_a_fork_or_a_volume_that_has_been_forked_needs_format_3() {
+fn a_fork_or_a_volume_that_has_been_forked_in_format_3() {
     let (url, id) = ("s3://bucket/parent".to_owned(), ForkId(7));
     let ancestors = vec![Ancestor { url, id, last_epoch: Epoch(1), next_writer: WriterId(2) }];
     let kinship =
         Kinship { id: ForkId(9), phase: Phase::Live, has_pins: true, ancestors, pin: Some(0xabc) };
     let head = Head { kinship: Some(Box::new(kinship)), ..samples::head() };
-    for stored in golden("head-of-a-fork", head.encode()) {
-        assert_eq!(Head::decode(&stored).unwrap(), head);
-        assert!(stored.starts_with(b"TARN\x03\0\0\0"));
-    }
+    check_positional("head-of-a-fork", 3, head);
 }
 
 #[test]
-fn only_a_volume_with_a_stranded_segment_needs_format_4() {
+fn a_volume_with_a_stranded_segment_in_format_4() {
     let head = Head { stranded: [SEGMENT].into(), ..samples::head() };
-    for stored in golden("head-with-stranded-segment", head.encode()) {
-        assert_eq!(Head::decode(&stored).unwrap(), head);
-        assert!(stored.starts_with(b"TARN\x04\0\0\0"));
-    }
+    check_positional("head-with-stranded-segment", 4, head);
 }
 
 #[test]
-fn only_a_retired_volume_whose_log_is_yet_to_be_emptied_needs_format_5() {
+fn a_retired_volume_whose_log_is_yet_to_be_emptied_in_format_5() {
     let log = Some(FastLog { url: "s3://fast/logs".into(), nonce: 0xabc });
     let kinship = Some(Box::new(Kinship { phase: Phase::Retired, ..Kinship::default() }));
     let head = Head { log, kinship, has_unemptied_log: true, ..samples::head() };
-    for stored in golden("head-with-unemptied-log", head.encode()) {
-        assert_eq!(Head::decode_in_any_phase(&stored).unwrap(), head);
-        assert!(stored.starts_with(b"TARN\x05\0\0\0"));
-    }
+    check_positional("head-with-unemptied-log", 5, head);
 }
 
 #[test]
-fn only_a_volume_whose_extents_may_have_generations_needs_format_6() {
+fn a_volume_whose_extents_may_have_generations_in_format_6() {
     let mut head = samples::head();
     head.manifest.runs[0].first = Key::generations_mark();
-    for stored in golden("head-with-generations", head.encode()) {
-        assert_eq!(Head::decode(&stored).unwrap(), head);
-        assert!(stored.starts_with(b"TARN\x06\0\0\0"));
-    }
+    check_positional("head-with-generations", 6, head);
     let parts = [Part::Generation, Part::Extent(i64::MAX as u64), Part::LaterExtent(1, 2)];
     let keys = parts.map(|part| Key::new(Ino(1), part));
     assert!(keys.is_sorted() && keys.iter().map(Key::part).eq(parts.map(Some)));
@@ -89,34 +86,56 @@ fn only_a_volume_whose_extents_may_have_generations_needs_format_6() {
 }
 
 #[test]
-fn only_a_volume_that_was_closed_with_a_suspended_writer_needs_format_7() {
-    let head = Head { testimony: vec![1, 2, 3], ..samples::head() };
-    for stored in golden("head-with-testimony", head.encode()) {
-        assert_eq!(Head::decode(&stored).unwrap(), head);
-        assert!(stored.starts_with(b"TARN\x07\0\0\0"));
-    }
+fn a_volume_that_was_closed_with_a_suspended_writer_in_format_7() {
+    check_positional("head-with-testimony", 7, samples::head());
 }
 
 #[test]
-fn only_a_volume_with_long_read_leases_needs_format_8() {
+fn a_volume_with_long_read_leases_in_format_8() {
     let head = Head { long_read_lease_ms: 5100, ..samples::head() };
-    for stored in golden("head-with-long-read-lease", head.encode()) {
-        assert_eq!(Head::decode(&stored).unwrap(), head);
-        assert!(stored.starts_with(b"TARN\x08\0\0\0"));
-    }
+    check_positional("head-with-long-read-lease", 8, head);
+}
+
+/// The content is compared too, since the last release refuses a head that it would write differently.
+#[test]
+fn a_head_with_every_field_of_level_1() {
+    let [stored, current] = golden("head-at-level-1", samples::full_head().encode());
+    assert!(stored.starts_with(b"TARN\x09\0\0\0"));
+    assert_eq!(Head::decode(&stored).unwrap(), samples::full_head());
+    assert_eq!(samples::head_content(&current), samples::head_content(&stored));
+    let phases = [Phase::Forking, Phase::Live, Phase::Retired];
+    assert_eq!(tagged::encode(&phases), [0x83, 0, 1, 2]);
 }
 
 #[test]
-fn a_volume_that_names_its_encryption_needs_format_9() {
-    let cipher = |key: &str| {
-        let (method, kms_key) = ("aws:kms".to_owned(), Some(key.to_owned()));
-        Some(Box::new(Cipher { method, kms_key, uses_bucket_key: Some(true) }))
-    };
-    let encryption = Encryption { objects: cipher("main"), log: cipher("log") };
-    let head = Head { encryption, ..samples::head() };
-    for stored in golden("head-with-encryption", head.encode()) {
-        assert_eq!(Head::decode(&stored).unwrap(), head);
-        assert!(stored.starts_with(b"TARN\x09\0\0\0"));
+fn a_head_with_no_optional_field() {
+    let head = Head { level: Level(1), ..Head::new(VOLUME, [0x5e; 32], Manifest::default()) };
+    let [stored, current] = golden("bare-head-at-level-1", head.encode());
+    assert_eq!(Head::decode(&stored).unwrap(), head);
+    assert_eq!(samples::head_content(&current), samples::head_content(&stored));
+}
+
+#[test]
+fn a_head_of_a_later_level_is_refused_whatever_else_it_holds() {
+    let next = Level(Levels::SPOKEN.highest.0 + 1);
+    let stored = samples::stored_head(9, &tagged::encode(&(next, "anything at all")));
+    assert!(matches!(Head::decode(&stored), Err(HeadError::UnspokenLevel(it)) if it == next));
+}
+
+#[test]
+fn a_head_with_a_field_that_this_build_would_drop_is_refused() {
+    let head = samples::full_head();
+    let content = tagged::encode(&head);
+    let parts =
+        [content.clone(), tagged::encode(&head.members[0]), tagged::encode(&head.testimony)];
+    for part in parts {
+        let start = content.windows(part.len()).position(|it| it == part).unwrap();
+        let mut longer = content.clone();
+        // The first byte holds the number of fields.
+        longer[start] += 1;
+        longer.insert(start + part.len(), 7);
+        let outcome = Head::decode(&samples::stored_head(9, &longer));
+        assert!(matches!(outcome, Err(HeadError::BeyondLevel(_))), "{outcome:?}");
     }
 }
 

@@ -7,7 +7,7 @@ use tarn_format::*;
 
 use crate::samples::{self, CHUNK, SEGMENT, VOLUME};
 
-const HEAD_PREAMBLE_BYTES: usize = 8;
+static POSITIONAL_HEAD: Bytes = Bytes::from_static(include_bytes!("golden/head"));
 const BLOCK: Identity = Identity::Block(VOLUME, SEGMENT, 0);
 
 /// `original` with a few stretches replaced, by bytes that favour huge lengths.
@@ -21,10 +21,6 @@ fn mutated(original: Bytes) -> impl Strategy<Value = Bytes> {
         }
         bytes.into()
     })
-}
-
-fn head_content() -> Bytes {
-    frame::decode(Identity::Head, &samples::head().encode().slice(HEAD_PREAMBLE_BYTES..)).unwrap()
 }
 
 fn segment_content() -> Bytes {
@@ -67,11 +63,27 @@ proptest! {
     }
 
     #[test]
-    fn a_forged_head_that_decodes_can_be_written_again(content in mutated(head_content())) {
-        let preamble = samples::head().encode().slice(..HEAD_PREAMBLE_BYTES);
-        let stored = [preamble, frame::encode(Identity::Head, &content)].concat();
-        if let Ok(head) = Head::decode(&stored.into()) {
+    fn a_forged_head_that_decodes_can_be_written_again(
+        content in mutated(samples::head_content(&samples::full_head().encode())),
+    ) {
+        if let Ok(head) = Head::decode(&samples::stored_head(FORMAT_VERSION, &content)) {
+            prop_assert_eq!(samples::head_content(&head.encode()), content);
             prop_assert_eq!(Head::decode(&head.encode()).unwrap(), head);
+        }
+    }
+
+    #[test]
+    fn a_damaged_positional_head_is_refused(bytes in mutated(POSITIONAL_HEAD.clone())) {
+        prop_assert_eq!(Head::decode(&bytes).is_ok(), bytes == POSITIONAL_HEAD);
+    }
+
+    #[test]
+    fn a_forged_positional_head_that_decodes_can_be_written_again(
+        content in mutated(samples::head_content(&POSITIONAL_HEAD)),
+    ) {
+        if let Ok(head) = Head::decode(&samples::stored_head(1, &content)) {
+            let again = Head::decode(&head.encode()).unwrap();
+            prop_assert_eq!(again, Head { level: Level::FIRST, ..head });
         }
     }
 

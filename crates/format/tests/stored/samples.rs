@@ -25,6 +25,7 @@ pub(crate) fn head() -> Head {
         checkpointed_slot: 290,
         checkpointed_sequence: 280,
         end,
+        levels: Levels { lowest: Level(1), highest: Level(2) },
     };
     let run = Run {
         contents: Place { object: run, offset: 5000, length: 60 },
@@ -42,6 +43,7 @@ pub(crate) fn head() -> Head {
     };
     let hint = Some(Place { object: hint, offset: 0, length: 77 });
     Head {
+        level: Level(1),
         revision: 41,
         nonce: 42,
         epoch: Epoch(17),
@@ -52,6 +54,41 @@ pub(crate) fn head() -> Head {
         garbage: Garbage { slots: vec![(WriterId(3), 280..291)], objects: objects().into() },
         ..Head::new(VOLUME, [0x5e; 32], Manifest { runs: vec![run], totals, hint })
     }
+}
+
+/// With the fields that format 1 lacked too.
+pub(crate) fn full_head() -> Head {
+    let (url, id) = ("s3://bucket/parent".to_owned(), ForkId(7));
+    let ancestors = vec![Ancestor { url, id, last_epoch: Epoch(1), next_writer: WriterId(2) }];
+    let kinship =
+        Kinship { id: ForkId(9), phase: Phase::Live, has_pins: true, ancestors, pin: Some(0xabc) };
+    let testimony = Testimony {
+        epoch: Epoch(16),
+        cutoffs: vec![(WriterId(3), vec![BatchId { writer: WriterId(2), sequence: 8 }])],
+        taken: vec![(WriterId(3), vec![Key::all_of(INO)])],
+        crashed: vec![WriterId(3)],
+    };
+    let cipher = |key: &str| {
+        let (method, kms_key) = ("aws:kms".to_owned(), Some(key.to_owned()));
+        Some(Box::new(Cipher { method, kms_key, uses_bucket_key: Some(true) }))
+    };
+    Head {
+        log: Some(FastLog { url: "s3://fast/logs".into(), nonce: 0xabc }),
+        kinship: Some(Box::new(kinship)),
+        stranded: [SEGMENT].into(),
+        testimony: Some(Box::new(testimony)),
+        long_read_lease_ms: 5100,
+        encryption: Encryption { objects: cipher("main"), log: cipher("log") },
+        ..head()
+    }
+}
+
+pub(crate) fn head_content(stored: &Bytes) -> Bytes {
+    frame::decode(Identity::Head, &stored.slice(8..)).unwrap()
+}
+
+pub(crate) fn stored_head(format: u32, content: &[u8]) -> Bytes {
+    [b"TARN", &format.to_le_bytes()[..], &frame::encode(Identity::Head, content)].concat().into()
 }
 
 /// A key of every kind, with a value of its type.

@@ -71,8 +71,7 @@ pub(crate) fn run(Args { dir, command: words }: Args) -> ! {
 /// A directory in a mount that cannot run a batch. The command is then only slower.
 struct Unbatched {
     directory: File,
-    /// `None` if the daemon is too old to count them.
-    losses_before: Option<u64>,
+    losses_before: u64,
 }
 
 impl Unbatched {
@@ -80,11 +79,9 @@ impl Unbatched {
     fn end(self) -> io::Result<()> {
         // Each close was durable, but a rename, a removal or an unmapping after the last one need not be yet.
         self.directory.sync_all()?;
-        match self.losses_before {
-            Some(before) if count_losses(&self.directory)? != before => {
-                Err(io::Error::from_raw_os_error(libc::EIO))
-            }
-            _ => Ok(()),
+        match count_losses(&self.directory)? == self.losses_before {
+            true => Ok(()),
+            false => Err(io::Error::from_raw_os_error(libc::EIO)),
         }
     }
 }
@@ -109,7 +106,9 @@ fn begin(path: &Path) -> Result<Result<Batch, Unbatched>, Failure> {
         _ => return Err(cannot_begin(Failure::at(path, error))),
     };
     eprintln!("Warning: every close will wait for the store, because {reason}.");
-    Ok(Err(Unbatched { losses_before: count_losses(&directory).ok(), directory }))
+    let losses_before =
+        count_losses(&directory).map_err(|it| cannot_begin(Failure::at(path, it)))?;
+    Ok(Err(Unbatched { losses_before, directory }))
 }
 
 fn exit(code: i32, failure: Failure) -> ! {

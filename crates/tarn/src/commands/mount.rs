@@ -13,7 +13,7 @@ use rustix::fs::{Mode, fchmod};
 use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
 use sd_notify::NotifyState;
-use tarn_format::Head;
+use tarn_format::{Head, Level};
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Mount, MountOptions};
 use tarn_s3::{S3Config, VolumeUrl};
@@ -284,7 +284,12 @@ async fn start(args: &Args) -> Result<Started, Failure> {
 
 /// Whether a read-only mount could serve as steward. If not, it needs no more than it reads.
 async fn may_store(store: Store) -> Result<bool, StoreError> {
-    let (may_write, _) = tokio::try_join!(store.may_write(), store.read_if_present(Head::KEY))?;
+    let (may_write, head) = tokio::try_join!(store.may_write(), store.read_if_present(Head::KEY))?;
+    // A steward would convert the volume, which merely reading it must not do.
+    if head.is_some_and(|it| Head::decode(&it.bytes).is_ok_and(|it| it.level == Level::POSITIONAL))
+    {
+        return Ok(false);
+    }
     // Only the head could say that there is a second bucket to ask, or an encryption that a policy demands.
     let has_learnt = (may_write && store.fast_log().is_some())
         || store.encryption() != store.chosen_encryption();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanCount};
-use tarn_format::Quota;
-use tarn_fs::{Errno, Filesystem, Options, Space, Timing};
+use tarn_format::{Level, Quota};
+use tarn_fs::{Errno, Filesystem, Options, Setup, Space, Timing};
 use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
@@ -64,7 +64,11 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 
 /// Joins the volume as one more mount, so it is safe beside any others.
 async fn visit(args: &Args) -> Result<Option<Space>, Failure> {
-    let setup = Volume::at(&args.url)?.setup(&args.network, None).await?;
+    let volume = Volume::at(&args.url)?;
+    // A steward would convert the volume, which merely looking at it must not do.
+    let is_change = args.bytes.is_some() || args.inodes.is_some();
+    let may_store = is_change || volume.head().await?.level != Level::POSITIONAL;
+    let setup = Setup { may_store, ..volume.setup(&args.network, None).await? };
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
     let outcome = update(&filesystem, args).await;
     let left = filesystem.unmount().await.map_err(unfinished);

@@ -74,11 +74,8 @@ fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
         Failure::relayed(&failure).hint(format!("This mount is {}.", describe_mount(&vitals)))
     })?;
     let rebuildable = Daemon::connect(&entry)?.ask(Question::Rebuildable)?;
-    // The daemon may be of another build, which does not know these questions.
-    let inert_marks = Daemon::connect(&entry)?.ask(Question::InertMarks).unwrap_or_default();
-    let sizes = Daemon::connect(&entry)?.ask(Question::Sizes);
-    let sizes =
-        sizes.unwrap_or_else(|_| Err("the daemon does not say, so give the URL".to_owned()));
+    let inert_marks = Daemon::connect(&entry)?.ask(Question::InertMarks)?;
+    let sizes = Daemon::connect(&entry)?.ask(Question::Sizes)?;
     Ok(Status {
         url: entry.source,
         volume,
@@ -96,9 +93,11 @@ impl Status {
         let status = json!({
             "url": url,
             "fast_log": volume.fast_log,
+            "level": volume.level,
             "epoch": volume.epoch,
             "steward": volume.steward,
             "steward_answered": volume.steward_answered,
+            "steward_speaks_only": volume.steward_speaks_only,
             "head_age_seconds": volume.head_age_seconds,
             "mounts": volume.mounts,
             "suspended": volume.suspended,
@@ -115,7 +114,7 @@ impl Status {
 
     fn text(&self) -> String {
         let Self { url, volume, sizes, this_mount, rebuildable, inert_marks } = self;
-        let mut lines = vec![("Volume", url.clone())];
+        let mut lines = vec![("Volume", url.clone()), ("Level", volume.level.to_string())];
         lines.extend(volume.fast_log.iter().map(|log| ("Log", log.clone())));
         let Encryption { objects, log } = &volume.encryption;
         lines.extend(objects.iter().map(|cipher| ("Encrypted", cipher.to_string())));
@@ -167,6 +166,9 @@ pub(super) fn describe_mount(vitals: &Vitals) -> String {
 fn describe_steward(volume: &VolumeStatus) -> String {
     let Some(steward) = &volume.steward else { return "none: the volume is paused".into() };
     let line = format!("writer {} at {}, epoch {}", steward.writer, steward.address, volume.epoch);
+    if let Some(levels) = volume.steward_speaks_only {
+        return format!("{line}, of another release, which speaks {levels}");
+    }
     match (volume.steward_answered, volume.head_age_seconds) {
         (true, _) => line,
         (false, None) => format!("{line}, NOT ANSWERING"),
@@ -174,7 +176,7 @@ fn describe_steward(volume: &VolumeStatus) -> String {
     }
 }
 
-fn describe_member(Mounted { writer, address, state, leases, lapse }: &Mounted) -> String {
+fn describe_member(Mounted { writer, address, state, leases, lapse, .. }: &Mounted) -> String {
     let mut parts = vec![format!("writer {writer} at {address}")];
     parts.push(String::from(match state {
         Some(MountState::Busy) => "busy",

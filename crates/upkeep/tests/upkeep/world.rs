@@ -42,6 +42,7 @@ impl World {
         let mut head = Head::new(VOLUME, [0; 32], Manifest::default());
         (head.epoch, head.next_writer) = (Epoch(2), WriterId(WRITER.0 + 1));
         head.members.push(Member {
+            levels: tarn_format::Levels::SPOKEN,
             writer: WRITER,
             seat: Seat(0),
             address: String::new(),

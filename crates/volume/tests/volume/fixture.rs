@@ -98,6 +98,7 @@ impl Fixture {
             head.next_writer.0 += 1;
             let (seat, address) = (Seat(writer.0 as u8), format!("worker-{writer}"));
             head.members.push(Member {
+                levels: tarn_format::Levels::SPOKEN,
                 writer,
                 seat,
                 address,

@@ -174,7 +174,7 @@ fn a_stalled_mount_carries_on_whatever_becomes_of_the_stewards_meanwhile() {
             assert_eq!(workload::sync(victim).await, Ok(()), "case {case}");
             assert_eq!(names(victim, Ino::ROOT).await, ["doomed", "outer"]);
             sleep(Duration::from_secs(2)).await;
-            assert!(world.head().await.testimony.is_empty());
+            assert!(world.head().await.testimony.is_none());
         });
         assert_sound(&outcome);
     }

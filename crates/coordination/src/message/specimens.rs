@@ -1,0 +1,195 @@
+//! One message of every kind. Neighbouring fields differ, so that a change of their numbers cannot go unnoticed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tarn_format::{Batch, ChunkId, InlineChunk, Key, KeyRange, Part};
+
+use super::*;
+use crate::lease::Mode;
+use crate::status::{Leases, MountState, Mounted, StatusReply, Suspension};
+
+const WRITER: WriterId = WriterId(3);
+const BATCH: BatchId = BatchId { writer: WRITER, sequence: 281 };
+const SEGMENT: ObjectId = ObjectId::Segment { writer: WRITER, slot: 300 };
+const INO: Ino = Ino(9);
+const WATERMARK: Watermark = Watermark { writer: WRITER, sequence: 280, slot: 290 };
+const HEARTBEAT: Heartbeat =
+    Heartbeat { sent: Duration::new(7, 8), in_use: true, hears_steward: false, grants_settled: 5 };
+
+pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };
+
+fn keys(ino: u64) -> KeyRange {
+    Key::all_of(Ino(ino))
+}
+
+fn claims() -> Vec<Claim> {
+    vec![Claim { needed: keys(1), wanted: keys(1).start..keys(2).end, mode: Mode::Exclusive }]
+}
+
+fn leases() -> Vec<Lease> {
+    vec![Lease { range: keys(1), mode: Mode::Shared }]
+}
+
+fn batch() -> Arc<Batch> {
+    let changes =
+        vec![(Key::first_of(INO), Some("value".into())), (Key::new(INO, Part::Locks), None)];
+    let chunks =
+        vec![InlineChunk { ino: INO, id: ChunkId { writer: WRITER, number: 70 }, length: 5 }];
+    Arc::new(Batch { id: BATCH, stamp: 1234, changes, chunks, freed_bytes: 56 })
+}
+
+fn loose() -> Vec<LooseBatch> {
+    vec![LooseBatch { batch: batch(), frames: vec!["frame".into()] }]
+}
+
+fn durable() -> Vec<DurableBatch> {
+    vec![DurableBatch { batch: batch(), segment: SEGMENT, payload_offset: 77 }]
+}
+
+fn news() -> News {
+    let previews = vec![Preview { batch: BATCH, key: Key::first_of(INO), tally: "tally".into() }];
+    News { previews, files: vec![INO], given_away: vec![Ino(10)] }
+}
+
+fn whereabouts() -> Whereabouts {
+    Whereabouts { epoch: Epoch(17), address: "there:1".into() }
+}
+
+fn roster() -> Roster {
+    Roster {
+        steward: WRITER,
+        members: vec![(WriterId(4), "here:1".into())],
+        suspended: vec![WriterId(5)],
+        revivable: vec![WriterId(6)],
+        has_strays: true,
+        crashed: vec![WriterId(7)],
+    }
+}
+
+pub(super) fn greetings() -> Vec<Greeting> {
+    let join = Join {
+        writer: Some(WRITER),
+        address: "here:1".into(),
+        epoch: Epoch(17),
+        number: 18,
+        segments: vec![Stored { slot: 300, batches: durable() }],
+        progress: Some(Progress { revision: 41, applied: [(WRITER, 280)].into() }),
+        leases: leases(),
+        offers: loose(),
+        kept: Vec::new(),
+        lapse: Some("why".into()),
+        may_store: true,
+        heartbeat: HEARTBEAT,
+        read_leases_left: Some((42, Duration::new(1, 2))),
+        resumption: Some(Resumption { slot: 299, carried: vec![BATCH] }),
+        levels: LEVELS,
+    };
+    vec![
+        Greeting::Join(Box::new(join)),
+        Greeting::Summons { writer: WRITER, steward: whereabouts() },
+        Greeting::Died(WRITER),
+        Greeting::Status,
+        Greeting::Checkpoint(vec![SEGMENT]),
+    ]
+}
+
+pub(super) fn to_steward() -> Vec<ToSteward> {
+    let ranges = vec![Surrender { range: keys(1), keep_shared: true }];
+    vec![
+        ToSteward::Heartbeat(HEARTBEAT),
+        ToSteward::Acquire { request: 5, claims: claims(), turn: Turn::First },
+        ToSteward::Acquire { request: 5, claims: Vec::new(), turn: Turn::Again },
+        ToSteward::Acquire { request: 5, claims: Vec::new(), turn: Turn::Continuing },
+        ToSteward::Release { recall: Some(5), ranges, grants_seen: 6 },
+        ToSteward::Stored(Stored { slot: 300, batches: durable() }),
+        ToSteward::Offer(loose()),
+        ToSteward::Keep(Keep { batches: loose(), receipt: Some(5) }),
+        ToSteward::Kept(5),
+        ToSteward::Died(WRITER),
+        ToSteward::Announce { sequence: 5, news: news() },
+        ToSteward::Previewed { round: 5 },
+        ToSteward::Spare(vec![INO]),
+        ToSteward::Suspect(WRITER),
+        ToSteward::AwaitingWelcome,
+        ToSteward::Stuck,
+        ToSteward::Willing { took: Duration::new(1, 2) },
+        ToSteward::CollectGarbage,
+        ToSteward::Reads("report".into()),
+        ToSteward::Leave,
+        ToSteward::Forfeit,
+        ToSteward::Revived,
+        ToSteward::Yielding { recall: 5 },
+        ToSteward::FinishReleases { holder: WRITER, ino: INO, question: 5 },
+        ToSteward::ReleasesFinished { asker: WRITER, question: 5 },
+        ToSteward::Held(vec![(INO, 4096)]),
+        ToSteward::RaiseLevel(Level(2)),
+    ]
+}
+
+pub(super) fn to_mount() -> Vec<ToMount> {
+    let welcome = Welcome {
+        epoch: Epoch(17),
+        writer: WRITER,
+        seat: Seat(13),
+        manifest: Manifest::default(),
+        watermarks: vec![WATERMARK],
+        keeps_view: true,
+        tail: durable(),
+        previews: news().previews,
+        roster: roster(),
+        share_lane: false,
+        read_lease_max: Duration::new(1, 2),
+    };
+    let [sent, read_lease, lease] = [1, 2, 3].map(Duration::from_secs);
+    vec![
+        ToMount::Welcome(Box::new(welcome)),
+        ToMount::Suspended,
+        ToMount::Expired,
+        ToMount::Refused(Refusal::Overtaken),
+        ToMount::Refused(Refusal::Unknown),
+        ToMount::Refused(Refusal::CarriedLost),
+        ToMount::Full,
+        ToMount::Unfit,
+        ToMount::RollCall,
+        ToMount::Renewed { sent, read_lease, lease, revision: 41 },
+        ToMount::Grant { request: 5, leases: leases() },
+        ToMount::Recall { recall: 5, claims: claims() },
+        ToMount::Carry(loose()),
+        ToMount::Keep(Keep { batches: loose(), receipt: None }),
+        ToMount::Kept(5),
+        ToMount::NewKeeper,
+        ToMount::Publish(durable()),
+        ToMount::Preview { round: 5, news: news() },
+        ToMount::Announced { sequence: 5 },
+        ToMount::Checkpointed { manifest: Manifest::default(), watermarks: vec![WATERMARK] },
+        ToMount::Roster(roster()),
+        ToMount::ShareLane(true),
+        ToMount::Condemn(vec![INO]),
+        ToMount::GarbageCollected { succeeded: true },
+        ToMount::Nominate,
+        ToMount::Succeed { head: "head".into(), version: "version".into() },
+        ToMount::Redirect(whereabouts()),
+        ToMount::Goodbye,
+        ToMount::FinishReleases { asker: WRITER, ino: INO, question: 5 },
+        ToMount::ReleasesFinished { question: 5 },
+        ToMount::HeldElsewhere(vec![(INO, 4096)]),
+        ToMount::UnknownReaders { first_new_writer: Some(WRITER) },
+        ToMount::UnspokenLevel(Level(2)),
+    ]
+}
+
+pub(super) fn status_replies() -> Vec<StatusReply> {
+    let mounted = |state| Mounted {
+        writer: WRITER,
+        address: "here:1".into(),
+        state: Some(state),
+        leases: Some(Leases { shared: 5, exclusive: 6, awaited: 7 }),
+        lapse: Some("why".into()),
+        levels: LEVELS,
+    };
+    let states = [MountState::Busy, MountState::Idle, MountState::Joining, MountState::Silent];
+    let (address, reason) = ("there:1".into(), Some("why".into()));
+    let sealed = vec![Suspension { writer: WRITER, address, reason, seconds_ago: Some(5) }];
+    vec![StatusReply { epoch: Epoch(17), mounts: states.map(mounted).into(), sealed }]
+}
