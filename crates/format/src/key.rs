@@ -187,6 +187,7 @@ impl Key {
     }
 
     /// The key with this stored form.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
     }
@@ -241,6 +242,7 @@ impl<C> Encode<C> for Key {
 }
 
 impl<C> Decode<'_, C> for Key {
+    #[inline]
     fn decode(from: &mut Decoder, _: &mut C) -> Result<Self, decode::Error> {
         from.bytes().map(Self::from_bytes)
     }

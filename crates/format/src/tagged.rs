@@ -67,6 +67,7 @@ pub mod shared {
         }
 
         /// A slice of the message would keep all of it in memory, for as long as one small value is in a view.
+        #[inline]
         fn read(from: &mut Decoder) -> Result<Self, Error> {
             from.bytes().map(Self::copy_from_slice)
         }
@@ -77,6 +78,7 @@ pub mod shared {
             to.encode(&**self)?.ok()
         }
 
+        #[inline]
         fn read(from: &mut Decoder) -> Result<Self, Error> {
             from.decode().map(Self::new)
         }
@@ -90,6 +92,7 @@ pub mod shared {
             }
         }
 
+        #[inline]
         fn read(from: &mut Decoder) -> Result<Self, Error> {
             match from.array()? {
                 Some(2) => Ok((from.decode()?, Some(Bytes::read(from)?))),
@@ -105,6 +108,7 @@ pub mod shared {
             self.iter().try_for_each(|item| item.write(to))
         }
 
+        #[inline]
         fn read(from: &mut Decoder) -> Result<Self, Error> {
             let length = from.array()?.ok_or_else(|| Error::message("it has no length"))?;
             let mut items = Self::with_capacity(length.min(TRUSTED_LENGTH_MAX) as usize);

@@ -57,9 +57,10 @@ fn fuzz<M: Message + Debug>(specimens: Vec<M>) {
     let mut reached = BTreeSet::new();
     for bytes in tarn_nonsense::mutants(1, encoded(&specimens)).take(250_000) {
         let Some(message) = <M as Message>::decode(&bytes) else { continue };
-        // A few bytes must not be able to claim a great deal of memory.
+        // A few bytes must not be able to claim a great deal of memory. Only a duration can grow at all,
+        // by 4 bytes if its nanoseconds carry into its seconds, and no message has more than three.
         let encoded = tagged::encode(&message);
-        assert!(encoded.len() <= bytes.len(), "{message:?}");
+        assert!(encoded.len() <= bytes.len() + 3 * 4, "{message:?}");
         let again = <M as Message>::decode(&encoded).expect("what was accepted is accepted again");
         assert_eq!(format!("{again:?}"), format!("{message:?}"));
         reached.insert(tagged::decode(&encoded[1..]).unwrap());
