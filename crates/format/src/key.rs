@@ -105,12 +105,6 @@ impl Key {
         }
     }
 
-    /// Is in the index before any file has a [`Part::Generation`], and stays. No key is lower, so the
-    /// head shows it as the first of a run.
-    pub fn generations_mark() -> Self {
-        Self::new(Ino(0), Part::Xattr(b""))
-    }
-
     /// The pack table's key for `object`.
     pub fn pack(object: ObjectId) -> Self {
         Self::new(Ino(0), Part::Pack(object))

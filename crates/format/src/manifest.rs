@@ -37,13 +37,6 @@ pub struct Run {
     #[n(2)] pub last: Key,
 }
 
-impl Run {
-    /// Whether it says that files may have [generations](crate::Part::Generation) of extents.
-    pub fn marks_generations(&self) -> bool {
-        self.first == Key::generations_mark()
-    }
-}
-
 /// Counts that are exact after a compaction, and what has happened since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[rustfmt::skip]

@@ -4,12 +4,9 @@
 //! upkeep drops the old generation. If it keeps too many to list as well, it first stores those in steps. No step
 //! changes a byte, since a generation does not count until the commit names it.
 
-use std::time::Duration;
-
 use rangemap::RangeSet;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Part};
-use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
 use crate::errno::require;
@@ -18,9 +15,6 @@ use crate::open::OpenFile;
 use crate::{Errno, Result, inode};
 
 const FRAGMENTS_PER_STEP: usize = 1 << 15;
-/// How long to wait for a checkpoint, which is due every ten seconds.
-const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(40);
-const CHECKPOINT_POLL: Duration = Duration::from_millis(50);
 
 /// How much of what a commit keeps is in the next generation.
 #[derive(Clone, Copy, Default)]
@@ -108,25 +102,4 @@ fn unused_generation(transaction: &mut Transaction<'_>, ino: Ino) -> Result<u64>
             None => return Ok(last + 1),
         }
     }
-}
-
-/// Waits until the head has the format that keeps away builds which would read the old generation.
-pub(crate) async fn allow_generations(context: &Context) -> Result<()> {
-    let is_allowed = || context.mount.glimpse(|it| Ok(it.has_generations()));
-    if is_allowed().await? {
-        return Ok(());
-    }
-    let marked = context.change(|transaction, _| {
-        transaction.put(Key::generations_mark(), &0u64);
-        Ok(())
-    });
-    marked.await?;
-    context.mount.flush().await?;
-    let checkpointed = async {
-        while !is_allowed().await? {
-            sleep(CHECKPOINT_POLL).await;
-        }
-        Ok(())
-    };
-    timeout(CHECKPOINT_PATIENCE, checkpointed).await.unwrap_or(Err(Errno(libc::EIO)))
 }

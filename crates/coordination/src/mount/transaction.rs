@@ -246,11 +246,6 @@ impl Transaction<'_> {
         self.view.index.run_count()
     }
 
-    /// Whether the head has the format in which files may have generations of extents.
-    pub fn has_generations(&self) -> bool {
-        self.view.index.runs().iter().any(|run| run.marks_generations())
-    }
-
     /// An inode number that has never been used; `None` after three billion from one mount.
     pub fn new_ino(&mut self) -> Option<Ino> {
         let ino = self.writer.fresh_ino(self.effects.inodes_created)?;

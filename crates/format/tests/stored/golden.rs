@@ -77,7 +77,7 @@ fn a_retired_volume_whose_log_is_yet_to_be_emptied_in_format_5() {
 #[test]
 fn a_volume_whose_extents_may_have_generations_in_format_6() {
     let mut head = samples::head();
-    head.manifest.runs[0].first = Key::generations_mark();
+    head.manifest.runs[0].first = Key::new(Ino(0), Part::Xattr(b""));
     check_positional("head-with-generations", 6, head);
     let parts = [Part::Generation, Part::Extent(i64::MAX as u64), Part::LaterExtent(1, 2)];
     let keys = parts.map(|part| Key::new(Ino(1), part));
