@@ -36,9 +36,14 @@ def run(rig):
     check_refusal("at work")
     for command in ["gc"], ["level", "--raise", "1"], ["quota", "--inodes", "9"]:
         rig.expect("another release" in later(command[0], rig.url, *command[1:]).stderr, f"tarn {command[0]} was not refused")
+    for command in ["fork", rig.url, "s3://b/fork"], ["snapshot", rig.url, "first"]:
+        done = later(*command)
+        rig.expect(done.returncode and "Unmount it everywhere" in done.stderr, f"a first {command[0]} was not refused: {done.stderr}")
     check_unharmed(a, "at work")
+    rig.tarn("fork", rig.url, "s3://b/earlier-fork", check=True)
     rig.expect(later("fork", rig.url, "s3://b/fork").returncode == 0, "it could not be forked")
     rig.expect((rig.mount("fork", url="s3://b/fork") / "file").read_text() == "at work", "the fork is wrong")
+    check_unharmed(b, "forked")
 
     rig.cut("later", store=False)
     check_refusal("out of reach")

@@ -20,13 +20,14 @@ use futures::future::{join, try_join};
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
-    Ancestor, Base, Damaged, DurableBatch, Epoch, ForkId, Head, Kinship, Manifest, ObjectId, Part,
-    Phase, Pin, PinKey, Place, Value, WriterId,
+    Ancestor, Base, Damaged, DurableBatch, Epoch, ForkId, Head, Kinship, Level, Manifest, ObjectId,
+    Part, Phase, Pin, PinKey, Place, Value, WriterId,
 };
 use tarn_host::Network;
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
 use tarn_upkeep::{Revision, Tails, Upkeep};
 
+use crate::abandonment::check_gone;
 use crate::create::check_vacant;
 use crate::head::{check_same_volume, read_head, swap_head};
 use crate::pins::lacks_pin;
@@ -73,7 +74,7 @@ fn bucket(url: &str) -> Option<&str> {
 pub(crate) struct Source {
     store: Store,
     head: Head,
-    version: Version,
+    stored: Object,
 }
 
 /// A moment of the parent that is pinned.
@@ -85,8 +86,8 @@ struct Moment {
 
 impl Source {
     pub(crate) async fn read(store: Store) -> Result<Self, VolumeError> {
-        let Object { bytes, version, .. } = read_head(&store).await?.ok_or(VolumeError::Missing)?;
-        Ok(Self { head: Head::decode(&bytes)?, version, store })
+        let stored = read_head(&store).await?.ok_or(VolumeError::Missing)?;
+        Ok(Self { head: Head::decode(&stored.bytes)?, stored, store })
     }
 
     /// The head that claims a fork's URL.
@@ -114,10 +115,18 @@ impl Source {
             if self.head.has_pins() {
                 return Ok(());
             }
+            // Before level 1 no steward set it, and its mounts could not read the marked head.
+            if self.head.level == Level::POSITIONAL {
+                let mounts: Vec<_> =
+                    self.head.members.iter().filter(|it| it.may_return()).collect();
+                check_gone(&self.store, &self.stored, mounts).await?;
+            }
             let mut marked = self.head.clone();
             marked.kinship.get_or_insert_default().has_pins = true;
             let body = marked.encode();
-            if self.store.replace(Head::KEY, &self.version, body.clone()).await? == Some(body) {
+            if self.store.replace(Head::KEY, &self.stored.version, body.clone()).await?
+                == Some(body)
+            {
                 self.head = marked;
             } else {
                 self.refresh().await?;
