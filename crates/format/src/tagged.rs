@@ -33,11 +33,12 @@ pub mod shared {
     use std::sync::Arc;
 
     use bytes::Bytes;
+    use minicbor::bytes::ByteSlice;
     use minicbor::decode::Error;
     use minicbor::encode::Write;
     use minicbor::{Decoder, Encoder};
 
-    use crate::{Batch, Change};
+    use crate::{Batch, Change, Key};
 
     type Written<W> = Result<(), minicbor::encode::Error<<W as Write>::Error>>;
 
@@ -84,38 +85,40 @@ pub mod shared {
         }
     }
 
-    impl Field for Change {
-        fn write<W: Write>(&self, to: &mut Encoder<W>) -> Written<W> {
-            match self {
-                (key, Some(value)) => value.write(to.array(2)?.encode(key)?),
-                (key, None) => to.array(1)?.encode(key)?.ok(),
-            }
-        }
-
-        #[inline]
-        fn read(from: &mut Decoder) -> Result<Self, Error> {
-            match from.array()? {
-                Some(2) => Ok((from.decode()?, Some(Bytes::read(from)?))),
-                Some(1) => Ok((from.decode()?, None)),
-                _ => Err(Error::message("it is not a change")),
-            }
-        }
-    }
-
-    impl<T: Field> Field for Vec<T> {
+    impl Field for Vec<Bytes> {
         fn write<W: Write>(&self, to: &mut Encoder<W>) -> Written<W> {
             to.array(self.len() as u64)?;
             self.iter().try_for_each(|item| item.write(to))
         }
 
-        #[inline]
         fn read(from: &mut Decoder) -> Result<Self, Error> {
-            let length = from.array()?.ok_or_else(|| Error::message("it has no length"))?;
-            let mut items = Self::with_capacity(length.min(TRUSTED_LENGTH_MAX) as usize);
-            for _ in 0..length {
-                items.push(T::read(from)?);
-            }
-            Ok(items)
+            (0..from.array()?.ok_or_else(no_length)?).map(|_| Bytes::read(from)).collect()
         }
+    }
+
+    /// A map, in which a deleted key has null.
+    impl Field for Vec<Change> {
+        fn write<W: Write>(&self, to: &mut Encoder<W>) -> Written<W> {
+            to.map(self.len() as u64)?;
+            self.iter().try_for_each(|(key, value)| match value {
+                Some(value) => to.bytes(key.as_bytes())?.bytes(value)?.ok(),
+                None => to.bytes(key.as_bytes())?.null()?.ok(),
+            })
+        }
+
+        fn read(from: &mut Decoder) -> Result<Self, Error> {
+            let length = from.map()?.ok_or_else(no_length)?;
+            let mut changes = Self::with_capacity(length.min(TRUSTED_LENGTH_MAX) as usize);
+            for _ in 0..length {
+                let key = Key::from_bytes(from.bytes()?);
+                let value: Option<&ByteSlice> = from.decode()?;
+                changes.push((key, value.map(|it| Bytes::copy_from_slice(it))));
+            }
+            Ok(changes)
+        }
+    }
+
+    fn no_length() -> Error {
+        Error::message("it has no length")
     }
 }
