@@ -67,6 +67,8 @@ pub struct Head {
     #[n(17)] pub long_read_lease_ms: u32,
     /// What every write to the volume asks of the store.
     #[n(18)] pub encryption: Encryption,
+    /// In a retired head, the endpoint at which its fast log was emptied, and so where its anchor is.
+    #[n(19)] pub log_endpoint: Option<String>,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -193,6 +195,7 @@ impl Head {
             testimony: None,
             long_read_lease_ms: 0,
             encryption: Encryption::default(),
+            log_endpoint: None,
         }
     }
 

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::open::OpenFile;
-use crate::{Errno, Result, inode};
+use crate::{Result, inode};
 
 const FRAGMENTS_PER_STEP: usize = 1 << 15;
 

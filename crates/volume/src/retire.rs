@@ -6,7 +6,7 @@
 //!
 //! A retired head names the fast log until that has been deleted, and stays for as long as it does.
 //! A log that has been deleted looks like one at another endpoint, so its anchor goes last, after the
-//! head has recorded that all else has gone, and has as its testimony the endpoint at which the anchor was seen.
+//! head has recorded that all else has gone, and the endpoint at which the anchor was seen.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
@@ -65,14 +65,14 @@ async fn discard_log(store: &Store) -> Result<Vec<Listed>, StoreError> {
     while let Some((mut head, stored)) = retired_head(store).await?
         && let Some(log) = head.log.clone()
     {
-        let endpoint = store.log_endpoint(&log)?.into_bytes();
+        let endpoint = store.log_endpoint(&log)?;
         // The heads of formats up to 8 name no endpoint.
-        if !head.has_unemptied_log && (head.testimony == endpoint || head.testimony.is_empty()) {
+        if !head.has_unemptied_log && head.log_endpoint.as_ref().is_none_or(|it| *it == endpoint) {
             deleted.extend(delete_log(store, &log).await?);
-            (head.log, head.testimony) = (None, Vec::new());
+            (head.log, head.log_endpoint) = (None, None);
         } else if let Some(objects) = empty_log(store, &log).await? {
             deleted.extend(objects);
-            (head.has_unemptied_log, head.testimony) = (false, endpoint);
+            (head.has_unemptied_log, head.log_endpoint) = (false, Some(endpoint));
         } else if read_head(store).await?.is_some_and(|later| later.bytes == stored.bytes) {
             return Err(StoreError::LogLost(log.url));
         } else {
@@ -90,7 +90,7 @@ async fn discard_log(store: &Store) -> Result<Vec<Listed>, StoreError> {
 pub(crate) async fn give_up_log(store: &Store) -> Result<Option<FastLog>, VolumeError> {
     let (mut head, stored) = retired_head(store).await?.ok_or(VolumeError::Overtaken)?;
     let log = head.log.take();
-    (head.has_unemptied_log, head.testimony) = (false, Vec::new());
+    (head.has_unemptied_log, head.log_endpoint) = (false, None);
     let found = store.replace(Head::KEY, &stored.version, head.encode()).await?;
     if found == Some(head.encode()) { Ok(log) } else { Err(VolumeError::Overtaken) }
 }

@@ -79,6 +79,7 @@ pub(crate) fn full_head() -> Head {
         testimony: Some(Box::new(testimony)),
         long_read_lease_ms: 5100,
         encryption: Encryption { objects: cipher("main"), log: cipher("log") },
+        log_endpoint: Some("https://192.0.2.9".into()),
         ..head()
     }
 }

@@ -114,12 +114,13 @@ impl Status {
 
     fn text(&self) -> String {
         let Self { url, volume, sizes, this_mount, rebuildable, inert_marks } = self;
-        let mut lines = vec![("Volume", url.clone()), ("Level", volume.level.to_string())];
+        let mut lines = vec![("Volume", url.clone())];
         lines.extend(volume.fast_log.iter().map(|log| ("Log", log.clone())));
         let Encryption { objects, log } = &volume.encryption;
         lines.extend(objects.iter().map(|cipher| ("Encrypted", cipher.to_string())));
         lines.extend(log.iter().map(|cipher| ("Encrypted", format!("{cipher}, in the log"))));
         lines.extend(this_mount.iter().map(|vitals| ("Here", describe_mount(vitals))));
+        lines.push(("Level", volume.level.to_string()));
         lines.push(("Steward", describe_steward(volume)));
         lines.extend(volume.mounts.iter().map(|mounted| ("Mount", describe_member(mounted))));
         lines.extend(
