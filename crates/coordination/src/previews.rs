@@ -22,7 +22,7 @@ pub(crate) struct News {
     /// The files whose bytes have changed, and that other mounts may have open (see
     /// `mount/alerts.rs`).
     #[n(1)] pub(crate) files: Vec<Ino>,
-    /// The same for the inodes that have a new owner or group.
+    /// The same for the inodes that have a new owner, group or mode.
     #[n(2)] pub(crate) given_away: Vec<Ino>,
 }
 

@@ -16,13 +16,14 @@ mod pid_file;
 mod ports;
 mod progress;
 mod runtime;
+mod unmounting;
 mod volume;
 mod will;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use git_version::git_version;
 use tarn_format::{FORMAT_VERSION, Levels};
 
@@ -62,7 +63,7 @@ fn run() -> Result<(), Failure> {
     }
     let command = Tarn::parse().command;
     logging::start(command.log_level());
-    command.run()
+    command.run(Tarn::command)
 }
 
 fn main() -> ExitCode {

@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_linux::request::WRITE_BYTES_MAX;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::intent::Source;
 use crate::kernel_cache::KernelCache;
+use crate::missing_requests::RequestMark;
 use crate::threads::{SystemCall, Thread};
 
 /// Flags of a thread in `/proc`, and a bit in its set of pending signals.
@@ -28,6 +29,8 @@ const SIGKILL_PENDING: u64 = 1 << (libc::SIGKILL - 1);
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_MAX: usize = 500;
+/// How many looks a missing request is given to turn up, since another thread may be reading it.
+const ARRIVAL_LOOKS: usize = 20;
 /// How long the end of a call waits for a look that is still paging its buffer in.
 const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -55,8 +58,19 @@ pub(crate) struct Unfinished {
     pub(super) total: u64,
     /// How many bytes are still to come.
     pub(super) rest: u64,
-    /// The first of those were seen to be at a good address, as the last piece was answered.
-    pub(super) could_go_on: bool,
+    pub(super) outlook: Outlook,
+}
+
+/// What was seen of a call as its last piece was answered.
+#[derive(Clone, Copy)]
+pub(super) enum Outlook {
+    Unknown,
+    /// Its next bytes were at a good address.
+    CouldGoOn(RequestMark),
+    /// The same, but they may be on the shared page of zeros, which a killed thread cannot pin.
+    Zeros,
+    /// Its thread had been killed, and so could never learn a count.
+    Killed,
 }
 
 /// What has become of a thread.
@@ -90,9 +104,9 @@ impl Unfinished {
         self.cache.filesystem.writes.release_savepoint(self.ino);
     }
 
-    /// Whether the bytes that come next can be read, if that can be seen. If they cannot, the call is kept.
+    /// The bytes that come next, if a look can be made in time. If they cannot be read, the call is kept.
     /// `writer` must be waiting for our reply.
-    pub(super) async fn can_go_on(self, writer: Thread) -> Option<bool> {
+    pub(super) async fn peek(self, writer: Thread) -> Option<Option<Vec<u8>>> {
         // The kernel gives up a whole page's worth if it copies them through its cache. A look that waits
         // for a page keeps the call even if we have given up on it by then.
         let runtime = tokio::runtime::Handle::current();
@@ -105,12 +119,32 @@ impl Unfinished {
         if next.is_none() {
             LATE_LOOKS.lock().insert(self.ino, LateLook { rest: self.rest, is_good });
         }
-        Some(next?.is_some())
+        next
     }
 
-    /// The bytes of the next piece. `writer` must be waiting for our reply.
+    /// The call as it stands once its `next` bytes have been read. `writer` must be waiting for our reply.
+    pub(super) fn before_reply_to(self, writer: Thread, next: &[u8]) -> Self {
+        let outlook = match writer.is_being_killed() {
+            true => Outlook::Killed,
+            false if next.iter().all(|byte| *byte == 0) => Outlook::Zeros,
+            false => Outlook::CouldGoOn(self.cache.missing_requests.mark()),
+        };
+        Self { outlook, ..self }
+    }
+
+    /// The bytes of the next piece. `writer` must be waiting for our reply. Like the kernel, this waits for
+    /// a slow page until `writer` is killed.
     pub(super) async fn fetch(self, writer: Thread) -> Option<Vec<u8>> {
         debug_assert!(!self.source.has_twins, "only a call that is certain is fetched");
+        let (tell, was_read) = oneshot::channel();
+        let report = move |was_read| _ = tell.send(was_read);
+        if let Some(bytes) = self.read_next(writer, WRITE_BYTES_MAX, report).await {
+            return bytes;
+        }
+        tokio::select! {
+            was_read = was_read => was_read.ok().filter(|it| *it)?,
+            () = writer.killed() => return None,
+        };
         self.read_next(writer, WRITE_BYTES_MAX, drop).await?
     }
 
@@ -161,20 +195,34 @@ impl Unfinished {
             // An `exec` can begin during the look, and then blocks it.
             None => (self.fate_in_exec(writer) != Some(Fate::Gone)).then_some(false),
         };
-        if let Some(is_killed) = verdict {
+        if let Some(is_killed) = verdict.or(matches!(self.outlook, Outlook::Killed).then_some(true))
+        {
             return is_killed;
         }
-        // The thread can no longer tell. But no thread is killed without the rest of its program,
-        // and nothing else stops a call that could go on. A look blocks if the process is in `exec`.
-        (self.could_go_on || late_look.is_some())
+        // The thread can no longer tell. But no thread is killed without the rest of its program.
+        // A look blocks if the process is in `exec`.
+        (!matches!(self.outlook, Outlook::Unknown) || late_look.is_some())
             && !is_broken_off
             && Thread::look_apart_for(self.user, move || Some(self.fate_of(self.leader))).await
                 != Some(Fate::Alive)
             && match late_look {
                 // It keeps the program's memory, and so can outlive the program.
                 Some(look) => matches!(timeout(LATE_LOOK_PATIENCE, look.is_good).await, Ok(Ok(()))),
-                None => true,
+                None => self.requests_allow_a_kill().await,
             }
+    }
+
+    /// A killed thread still queues its next piece if it can pin it, and the kernel then withdraws that.
+    /// One whose buffer has gone bad since our look queues nothing, and returns a short count.
+    async fn requests_allow_a_kill(self) -> bool {
+        let Outlook::CouldGoOn(mark) = self.outlook else { return true };
+        for _ in 0..ARRIVAL_LOOKS {
+            if !self.cache.missing_requests.any_since(mark) {
+                return false;
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+        true
     }
 
     /// The fate of the first thread, if its process is seen to be in `exec`. The rest of what it shows may be locked.
