@@ -8,7 +8,7 @@
 //!
 //! | module | what the kernel would do without it |
 //! | --- | --- |
-//! | `nodes`, `kernel_cache` | It would go by a file's old mode or size, or map its old pages. |
+//! | [`tarn_mirror`], through `driver` | It would go by a file's old mode or size, map its old pages, or use an unlinked inode that has been reclaimed. |
 //! | `sentinel` | It would go on mapping those pages once the daemon has been stopped or killed. |
 //! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
 //! | `cached_names` | It would walk through a directory that another mount has moved. |
@@ -17,7 +17,6 @@
 //! | `rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |
 //! | `missing_requests` | It would end a killed `write()` just as it ends one that returns a short count. |
-//! | `references` | It would go on using an unlinked inode that nobody has opened, after that was reclaimed. |
 //! | `replay` | It would raise no inotify events for other mounts' changes. |
 //!
 //! Those modules act on the kernel through `notifier` and `own_calls`, and see its callers through `threads`.
@@ -27,6 +26,8 @@ mod bulk_stat;
 mod bypass;
 mod cached_names;
 mod caller;
+mod database_names;
+mod driver;
 mod ioctls;
 mod kernel_cache;
 mod lost_locks;
@@ -34,13 +35,13 @@ mod meter;
 mod missing_requests;
 mod mount;
 mod namespace;
-mod nodes;
+mod open_inodes;
 mod permissions;
 mod read_calls;
-mod references;
 mod rename_race;
 mod replay;
 mod requests;
+mod twins;
 mod write_calls;
 
 pub use bulk_stat::{Stamp, bulk_stat};
@@ -48,8 +49,8 @@ pub use ioctls::{Batch, count_losses, set_rebuildable};
 pub use meter::Timings;
 pub use mount::{Mount, Serving};
 pub use mount_table::{MountEntry, Unmount, mount_points, resolve};
-pub use nodes::keep_twins_in;
 pub use sentinel::serve_if_sentinel;
 pub use tarn_linux::mount::{MountOptions, Place};
 pub use tarn_linux::mount_lock::MountLock;
 use tarn_linux::{dentry, device, mount_table, notifier, own_calls, sentinel, sharded, threads};
+pub use twins::keep_twins_in;
