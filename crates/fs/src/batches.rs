@@ -1,16 +1,21 @@
-//! The batches of `tarn batch`: commands whose closes do not wait for the store.
+//! The batches of `tarn batch` and `tarn run`: commands whose closes do not wait for the store.
 //!
 //! A batch lasts as long as the directory handle on which it was begun, so it cannot outlive the
 //! process that is to report its outcome. Its members carry its [`BatchTag`]. A close with any other
 //! tag, or with none, is durable as usual.
+//!
+//! A *run* is a batch whose closes nobody outside may learn of until they are durable. Its gate holds its output at
+//! [`Batches::barrier`], and [`Outsiders`](crate::Outsiders) does the same for the volume.
 //!
 //! These are not the batches of the log, which are groups of transactions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
+use tarn_coordination::Spell;
 
 use crate::context::Context;
 use crate::errno::require;
@@ -20,7 +25,7 @@ use crate::{Errno, Handle, Result};
 /// The number by which a process shows that it belongs to a batch.
 ///
 /// The mount draws it at random, so that nobody can begin a batch that takes in other people's processes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BatchTag(pub u64);
 
 impl BatchTag {
@@ -28,8 +33,19 @@ impl BatchTag {
     const RANGE: Range<u64> = 1 << 62..1 << 63;
 }
 
+/// Which command a batch is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchKind {
+    /// `tarn batch`.
+    Plain,
+    /// `tarn run`.
+    Run,
+}
+
 #[derive(Default)]
 struct Batch {
+    /// If it is a run, the spell with whose end it fails.
+    spell: Option<Spell>,
     /// `None` once it is ending.
     tag: Option<BatchTag>,
     /// The handles, open for writing, that members have closed and the kernel has not yet released.
@@ -41,29 +57,75 @@ struct Batch {
     has_lost_writes: bool,
 }
 
-/// The commands that are running under `tarn batch`.
+/// The commands that are running under `tarn batch` or `tarn run`.
 pub struct Batches {
     context: Arc<Context>,
     /// By the handle on which each was begun.
     running: Mutex<BTreeMap<Handle, Batch>>,
+    /// The tags of runs, and of the batches inside them, each with the handle of the run that gates it.
+    gated: RwLock<BTreeMap<BatchTag, Handle>>,
+    /// How many those are. It spares a mount with no run the lock.
+    gated_count: AtomicUsize,
 }
 
 impl Batches {
     pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self { context, running: Mutex::default() }
+        let (running, gated, gated_count) = Default::default();
+        Self { context, running, gated, gated_count }
     }
 
-    /// Begins a batch, which lasts until it is ended or `directory` is released.
-    pub fn begin(&self, directory: Handle) -> Result<BatchTag> {
-        require(self.context.open.handle(directory)?.is_directory, libc::ENOTDIR)?;
+    /// Begins a batch, which lasts until it is ended or `directory` is released. `outer` is its maker's own tag.
+    pub fn begin(&self, directory: Handle, kind: BatchKind, outer: BatchTag) -> Result<BatchTag> {
+        let open = self.context.open.handle(directory)?;
+        require(open.is_directory, libc::ENOTDIR)?;
+        let spell = (kind == BatchKind::Run).then(|| self.context.mount.spell()).transpose()?;
         let Range { start, end } = BatchTag::RANGE;
         let tag = BatchTag(start + self.context.host.random() % (end - start));
         let mut batches = self.running.lock();
         require(!batches.contains_key(&directory), libc::EBUSY)?;
         require(batches.len() < BATCHES_MAX, libc::EAGAIN)?;
-        let batch = Batch { tag: Some(tag), ..Batch::default() };
+        let batch = Batch { spell, tag: Some(tag), ..Batch::default() };
         batches.insert(directory, batch);
+        self.change_gated(|gated| {
+            let run = spell.map(|_| directory).or(gated.get(&outer).copied());
+            gated.extend(run.map(|run| (tag, run)));
+        });
+        if kind == BatchKind::Run {
+            self.context.open.openers(|openers| openers.note_run(directory, open.file.ino));
+        }
         Ok(tag)
+    }
+
+    fn change_gated(&self, change: impl FnOnce(&mut BTreeMap<BatchTag, Handle>)) {
+        let mut gated = self.gated.write();
+        change(&mut gated);
+        self.gated_count.store(gated.len(), Ordering::SeqCst);
+    }
+
+    /// Whether this mount has any run.
+    pub fn has_run(&self) -> bool {
+        self.gated_count.load(Ordering::SeqCst) > 0
+    }
+
+    /// Whether a process with `tag` is a member of a run on this mount.
+    pub fn is_gated(&self, tag: BatchTag) -> bool {
+        self.gated.read().contains_key(&tag)
+    }
+
+    fn spell_of(&self, run: Handle) -> Result<Spell> {
+        self.running.lock().get(&run).and_then(|run| run.spell).ok_or(Errno(libc::EINVAL))
+    }
+
+    /// Waits, through any outage, until all that this mount has made or applied is durable. It fails for good once any
+    /// such thing may have been lost since `run` began. It may be dropped.
+    pub async fn barrier(&self, run: Handle) -> Result<()> {
+        Ok(self.context.mount.barrier(self.spell_of(run)?).await?)
+    }
+
+    /// Fails as soon as [`Self::barrier`] would. It may be dropped.
+    pub async fn await_failure(&self, run: Handle) -> Result<()> {
+        self.context.mount.outlast(self.spell_of(run)?).await;
+        Err(Errno(libc::EIO))
     }
 
     /// Whether a close of `handle` belongs to a batch, which then answers for that handle's writes.
@@ -93,26 +155,36 @@ impl Batches {
         }
     }
 
-    /// The first step of ending a batch: its members' closes are durable again from now on.
+    /// The first step of ending a batch: its members' closes are durable again from now on. A run goes on.
     ///
     /// The caller must see the writes of the returned handles committed, and then confirm the batch.
     pub fn end(&self, directory: Handle) -> Result<Vec<Handle>> {
         let mut batches = self.running.lock();
         let batch = batches.get_mut(&directory).ok_or(Errno(libc::EINVAL))?;
-        batch.tag = None;
+        if let Some(tag) = batch.tag.take_if(|_| batch.spell.is_none()) {
+            self.change_gated(|gated| _ = gated.remove(&tag));
+        }
         Ok(batch.unreleased.iter().copied().collect())
     }
 
     /// Waits until all that an ended batch wrote is durable. EIO if any of it may have been lost.
     pub async fn confirm(&self, directory: Handle) -> Result<()> {
+        require(self.spell_of(directory).is_err(), libc::EINVAL)?;
         let life = self.context.open.handle(directory)?.opened_in;
         self.context.mount.flush().await?;
         self.context.mount.confirm_lease().await?;
         // Committed changes are lost only by a lapse, which lasts until the mount begins a new life.
         self.context.mount.check_life(life)?;
+        let outcome = self.require_no_loss(directory);
+        self.running.lock().remove(&directory);
+        outcome
+    }
+
+    /// EIO if writes that the members made have been lost before their commit.
+    pub fn require_no_loss(&self, directory: Handle) -> Result<()> {
         // Locked to the end, so that each handle is either still open or has told the batch.
-        let mut batches = self.running.lock();
-        let batch = batches.remove(&directory).ok_or(Errno(libc::EINVAL))?;
+        let batches = self.running.lock();
+        let batch = batches.get(&directory).ok_or(Errno(libc::EINVAL))?;
         let has_lost_writes = |handle: &Handle| {
             self.context.open.handle(*handle).is_ok_and(|it| it.losses.lock().has_lost_writes())
         };
@@ -129,7 +201,9 @@ impl Batches {
     /// Ends the batch that was begun on `handle`, and fails any that answers for writes that it lost.
     pub(crate) fn note_release(&self, handle: Handle, has_lost_writes: bool) {
         let mut batches = self.running.lock();
-        batches.remove(&handle);
+        if let Some(Batch { tag: Some(ended), .. }) = batches.remove(&handle) {
+            self.change_gated(|gated| gated.retain(|tag, run| *tag != ended && *run != handle));
+        }
         for batch in batches.values_mut() {
             let answers = batch.unreleased.remove(&handle) | batch.opened.remove(&handle);
             batch.has_lost_writes |= answers && has_lost_writes;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tarn_coordination::{Right, Unavailable};
+use tarn_coordination::{Party, Right, Unavailable};
 use tarn_format::{Ino, Key, Part};
 
 use crate::batches::Batches;
@@ -213,6 +213,10 @@ impl Handles {
         ino: Ino,
         saving: impl Future<Output = Result<()>>,
     ) -> Result<()> {
+        if self.context.mount.defer_if_member() {
+            self.context.mount.announce_early(ino);
+            return Ok(());
+        }
         if !self.context.options.async_close {
             // Finding out where the file is may need a lease, and must not make a durable close slower.
             tokio::select! {
@@ -226,10 +230,15 @@ impl Handles {
         Ok(())
     }
 
-    /// The second half of a close that does not wait: the file's changes go to the store shortly.
+    /// The second half of a close that does not wait: the file's changes go to the store shortly. In a run they
+    /// gather for as long as any change does, since whoever needs them hurries them.
     pub fn settle_later(&self, handle: Handle) -> Result<()> {
-        self.context.mount.hurry(ASYNC_CLOSE_DELAY);
         let open = self.context.open.handle(handle)?;
+        match Party::current() {
+            Party::Member if !open.is_writable() => {}
+            _ if self.context.mount.defer_if_member() => {}
+            _ => self.context.mount.hurry(ASYNC_CLOSE_DELAY),
+        }
         self.context.mount.announce_early(open.file.ino);
         open.losses.lock().check_close()?;
         Ok(self.context.mount.check_life(open.life())?)
@@ -319,6 +328,10 @@ impl Handles {
         }
         let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
         self.batches.note_release(handle, has_lost_writes);
+        if open.is_directory && self.context.open.openers(|it| it.is_members(handle)) {
+            // The kernel keeps a directory's locks itself, and this may have ended one.
+            self.context.mount.withhold(&Key::new(open.file.ino, Part::Locks));
+        }
         self.context.open.remove(handle);
         drop(turn);
         self.settle_account(open).await;

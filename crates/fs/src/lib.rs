@@ -11,6 +11,7 @@
 //! to the next mount, and `baseline` checks changes whose token was lost. `limits` and `write::crowding` bound the work of
 //! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
+//! `outsiders` has other programs wait for the closes of a run instead.
 
 mod attributes;
 mod baseline;
@@ -28,7 +29,9 @@ mod locks;
 mod losses;
 mod names;
 mod open;
+mod openers;
 mod orphans;
+mod outsiders;
 mod parking;
 mod permissions;
 mod pieces;
@@ -54,15 +57,15 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Call, CallerId, Executor, Feed, Leases, MountError, MountState, Mounted,
-    Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted,
-    unless_left_in_flight,
+    Alert, Alerts, Began, Call, CallerId, Executor, Feed, Learnt, Leases, Mark, MountError,
+    MountState, Mounted, Party, Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus,
+    execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_format::Totals;
 use tarn_host::Task;
 
 pub use attributes::{AttributeChanges, Inodes, SetTime};
-pub use batches::{BatchTag, Batches};
+pub use batches::{BatchKind, BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
 pub use errno::{Errno, Result};
@@ -73,6 +76,7 @@ pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use names::rename::RenameMode;
 pub use names::{Listed, Made, Names, NewNode};
+pub use outsiders::Outsiders;
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
@@ -109,6 +113,7 @@ pub struct Filesystem {
     pub xattrs: Arc<Xattrs>,
     pub changes: Arc<Changes>,
     pub rejoining: Rejoining,
+    pub outsiders: Outsiders,
 }
 
 impl Filesystem {
@@ -168,6 +173,7 @@ impl Filesystem {
         Ok(Arc::new(Self {
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
             handovers,
+            outsiders: Outsiders::new(context.clone()),
             context,
             quotas,
             commits,

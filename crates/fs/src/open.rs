@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, InUse, Life, Stake};
+use tarn_coordination::{Generation, InUse, Life, Party, Stake};
 use tarn_format::{Attributes, Ino, Kind, Time};
 
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
+use crate::openers::Openers;
 use crate::quota::{Account, Nameless};
 use crate::staged::Staged;
 use crate::streams::Stream;
@@ -93,6 +94,7 @@ struct Tables {
     handles: BTreeMap<Handle, Arc<OpenHandle>>,
     /// With the handles on each.
     files: BTreeMap<Ino, (Arc<OpenFile>, BTreeSet<Handle>)>,
+    openers: Openers,
     handles_issued: u64,
     /// Each [`Slot`] has a reference.
     slots: Arc<()>,
@@ -279,6 +281,7 @@ impl OpenFiles {
             _in_use: in_use,
             _slot: slot,
         };
+        tables.openers.add(handle, (ino, open.is_directory), Party::current() == Party::Member);
         tables.handles.insert(handle, Arc::new(open));
         Ok(handle)
     }
@@ -286,12 +289,17 @@ impl OpenFiles {
     pub(crate) fn remove(&self, handle: Handle) {
         let mut tables = self.tables.lock();
         let Some(open) = tables.handles.remove(&handle) else { return };
+        tables.openers.remove(handle, (open.file.ino, open.is_directory));
         open.file.rewriter.lock().take_if(|rewriter| *rewriter == handle);
         let (_, handles) = tables.files.get_mut(&open.file.ino).expect("a handle's file is open");
         handles.remove(&handle);
         if handles.is_empty() {
             tables.files.remove(&open.file.ino);
         }
+    }
+
+    pub(crate) fn openers<T>(&self, action: impl FnOnce(&mut Openers) -> T) -> T {
+        action(&mut self.tables.lock().openers)
     }
 
     /// The handles on `ino`.

@@ -54,8 +54,11 @@ impl Mount {
     }
 
     /// Waits until every change that this mount has made is durable, other than to locks. Free if
-    /// they are. It waits for no other mount, so the caller may be keeping a file's writers out.
+    /// they are. It waits for no other mount, so the caller may be keeping a file's writers out. A member of a run does not wait.
     pub async fn store_changes(&self) -> Result<(), Unavailable> {
+        if self.check_lease().is_ok() && self.defer_if_member() {
+            return Ok(());
+        }
         self.pass(|state| {
             if !state.lost.is_empty() {
                 return Err(Unavailable::Lapsed);
@@ -375,7 +378,10 @@ impl State {
         let Some(writer) = &mut self.writer else { return };
         let Some(batch) = writer.outbox.close(self.now, self.view.stamp + 1) else { return };
         self.view.note_applied(&batch);
-        Preview::all_in(&batch).into_iter().for_each(|preview| writer.previews.insert(preview));
+        // A preview brings no batch that its reader could wait for. A `stat` takes the leases that do.
+        if writer.outbox.pending_mark().is_none() {
+            Preview::all_in(&batch).into_iter().for_each(|it| writer.previews.insert(it));
+        }
     }
 
     /// Announces the gathered changes, and has them leave for the store at `due_at`.

@@ -25,9 +25,16 @@ impl Mount {
     /// Every key as this mount now believes it to be, and the batches that become durable from
     /// now on. The first few of those may already be part of what it believes.
     pub async fn follow(&self) -> Result<(Merge, Feed), ReadError> {
-        let (feed, runs, changes) = self.shared.with_state(|state| {
-            (self.tap(state), state.view.index.runs(), state.view.uncheckpointed())
+        let (mut feed, runs, changes, mark) = self.shared.with_state(|state| {
+            let mark = state.writer.as_ref().and_then(|writer| writer.outbox.pending_mark());
+            (self.tap(state), state.view.index.runs(), state.view.uncheckpointed(), mark)
         });
+        // The keys give their names to later changes, so none of them may still be withheld.
+        if let Some(mark) = mark
+            && self.await_mark(mark).await.is_err()
+        {
+            feed.batches = mpsc::unbounded_channel().1;
+        }
         Ok((Merge::open(&self.shared.reader, &runs, changes).await?, feed))
     }
 

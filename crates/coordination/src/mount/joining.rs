@@ -225,7 +225,7 @@ impl Writer {
         let batches = self.outbox.closed().map(|pending| &pending.loose.batch);
         for batch in batches.filter(|batch| batch.id.writer == self.id) {
             let news: &mut News = all.entry(batch.id.sequence).or_default();
-            if news.previews.is_empty() {
+            if news.previews.is_empty() && self.outbox.pending_mark().is_none() {
                 news.previews = Preview::all_in(batch);
             }
         }

@@ -86,6 +86,10 @@ impl Shared {
             let shown = carried.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino);
             let open = self.in_use.open_among(shown);
             state.dropped.extend(open);
+            let has_shown_any = |writer: &Writer| writer.outbox.pending_changes().is_some();
+            if self.setup.may_store && state.writer.as_ref().is_some_and(has_shown_any) {
+                state.spells.send_modify(|spells| *spells += 1);
+            }
             self.start_afresh(state);
         }
     }
@@ -103,6 +107,7 @@ impl Shared {
             if state.may_revive() { "has rejoined" } else { "is mounted again or told to rejoin" };
         tracing::error!("this mount has lapsed, and refuses writes until it {until}: {reason}");
         state.lapse = Some(reason.into());
+        state.spells.send_modify(|spells| *spells += 1);
         self.in_use.forfeit_stakes();
         state.alert_to_loss(None);
         for (ino, loss) in state.writer.iter().flat_map(|writer| writer.outbox.losses()) {

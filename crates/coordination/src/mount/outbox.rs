@@ -7,6 +7,7 @@
 //! gathers them in one open batch. Any other closes a batch for each, since its keeper must have a copy at once.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use tarn_host::Moment;
 
 use super::losses::Loss;
 use super::record::Record;
+use super::withheld::{Learnt, Mark, Party, Withheld};
 use crate::lease::is_leased;
 use crate::timing::UNSYNCED;
 
@@ -45,6 +47,15 @@ pub(super) struct Outbox {
     last_besides_locks: u64,
     /// This writer's last batch whose call has returned. It and all before it must survive, or the mount lapses.
     pub(super) promised: u64,
+    /// How many changes have come, other than those of locks. A carried batch counts as one.
+    changes: u64,
+    /// How many had come before the open batch.
+    open_after: u64,
+    /// How many had come by the last mark, by the last that spared a call its wait, and by the last that no batch has told of.
+    marked: u64,
+    deferred: u64,
+    untold_mark: u64,
+    withheld: Withheld,
 }
 
 pub(super) struct Pending {
@@ -60,6 +71,8 @@ pub(super) struct Pending {
     /// Whether the batch has been offered to the steward.
     pub(super) offered: bool,
     changes_paths: bool,
+    /// How many changes are durable once the batches before it are.
+    after: u64,
 }
 
 impl Outbox {
@@ -81,6 +94,12 @@ impl Outbox {
             last_own_ticket: 0,
             last_besides_locks: 0,
             promised: 0,
+            changes: 0,
+            open_after: 0,
+            marked: 0,
+            deferred: 0,
+            untold_mark: 0,
+            withheld: Withheld::default(),
         }
     }
 
@@ -93,6 +112,8 @@ impl Outbox {
         self.closed.iter_mut().for_each(|it| (it.in_lane, it.offered) = (false, true));
         (self.open_id.sequence, self.gathered_from, self.promised) = (last + 1, last + 1, last);
         self.last_besides_locks = self.last_besides_locks.min(last);
+        // The batch that told of it may be void.
+        self.untold_mark = self.marked;
     }
 
     pub(super) fn open_id(&self) -> BatchId {
@@ -103,9 +124,18 @@ impl Outbox {
         let bytes = record.metadata_bytes() + record.chunk_bytes();
         self.open_bytes += bytes;
         self.gathered_bytes += bytes;
-        if record.changes.keys().any(|key| key.part() != Some(Part::Locks)) {
-            self.last_besides_locks = self.open_id.sequence;
+        if self.open.changes.is_empty() {
+            self.open_after = self.changes;
         }
+        let (party, durable) = (Party::current(), self.durable_changes());
+        if record.changes.keys().any(is_besides_locks) {
+            self.last_besides_locks = self.open_id.sequence;
+            self.changes += 1;
+            if party == Party::Member {
+                (self.marked, self.untold_mark) = (self.changes, self.changes);
+            }
+        }
+        self.withheld.add(record.changes.keys(), party, (self.marked, durable));
         self.open_changes_paths |= record.changes.iter().any(|it| waypoint(it).is_some());
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
@@ -129,6 +159,7 @@ impl Outbox {
     /// Closes the open batch, if it holds anything. It stays among the gathered changes.
     pub(super) fn close(&mut self, now: Moment, stamp: u64) -> Option<Arc<Batch>> {
         let due_at = self.close_at.filter(|_| !self.open.changes.is_empty())?;
+        let is_marked = std::mem::take(&mut self.untold_mark) > self.durable_changes();
         let Record { changes, chunks, freed_bytes } = std::mem::take(&mut self.open);
         let (chunks, frames) = chunks.into_iter().unzip();
         let batch = Arc::new(Batch {
@@ -140,7 +171,8 @@ impl Outbox {
         });
         self.open_id.sequence += 1;
         (self.open_bytes, self.open_changes_paths) = (0, false);
-        self.push(now, LooseBatch { batch: batch.clone(), frames }).due_at = due_at;
+        let loose = LooseBatch { batch: batch.clone(), frames, is_marked };
+        self.push(now, loose, self.open_after).due_at = due_at;
         self.last_own_ticket = self.tickets_issued;
         Some(batch)
     }
@@ -166,7 +198,19 @@ impl Outbox {
         batch.writer == self.open_id.writer && batch.sequence >= self.gathered_from
     }
 
-    pub(super) fn push(&mut self, now: Moment, loose: LooseBatch) -> &mut Pending {
+    /// Takes in another mount's batch.
+    pub(super) fn carry(&mut self, now: Moment, loose: LooseBatch) {
+        let (after, durable) = (self.before_open_batch(), self.durable_changes());
+        let keys = loose.batch.changes.iter().map(|(key, _)| key);
+        self.changes += u64::from(keys.clone().any(is_besides_locks));
+        if loose.is_marked {
+            (self.marked, self.deferred) = (self.changes, self.changes);
+        }
+        self.withheld.add(keys, Party::Mount, (self.marked, durable));
+        self.push(now, loose, after);
+    }
+
+    fn push(&mut self, now: Moment, loose: LooseBatch, after: u64) -> &mut Pending {
         self.tickets_issued += 1;
         let (bytes, offered) = (loose.size(), loose.batch.id.writer != self.open_id.writer);
         self.closed_bytes += bytes;
@@ -184,6 +228,7 @@ impl Outbox {
             due_at: now,
             in_lane: false,
             offered,
+            after,
         });
         self.closed.back_mut().expect("just pushed")
     }
@@ -193,6 +238,7 @@ impl Outbox {
         let Some(ticket) = self.tickets.remove(&batch) else { return false };
         let removed = self.closed.remove(self.position_after(ticket - 1));
         self.closed_bytes -= removed.expect("each ticket has its batch").bytes;
+        self.withheld.prune((self.marked, self.durable_changes()));
         true
     }
 
@@ -293,6 +339,78 @@ impl Outbox {
             (key.ino(), if key.part() == Some(Part::Locks) { Loss::Lock } else { loss })
         })
     }
+}
+
+/// The marks of runs, and the keys that are [withheld](super::withheld) for them.
+impl Outbox {
+    /// Sets a mark in place of a member's wait for all that has come so far.
+    pub(super) fn defer(&mut self) {
+        let last = self.closed.back().map(|pending| &pending.loose);
+        let is_told = self.open.changes.is_empty()
+            && last.is_some_and(|it| it.is_marked && it.batch.id.writer == self.open_id.writer);
+        (self.marked, self.deferred) = (self.changes, self.changes);
+        self.untold_mark = if is_told { 0 } else { self.changes };
+    }
+
+    pub(super) fn withhold(&mut self, key: &Key) {
+        let counts = (self.marked, self.durable_changes());
+        self.withheld.add([key].into_iter(), Party::current(), counts);
+    }
+
+    /// Whether anything may be withheld from the running call.
+    pub(super) fn is_withholding(&self) -> bool {
+        !self.withheld.is_empty() && matches!(Party::current(), Party::Outsider(_))
+    }
+
+    /// Notes that the running call has read `range`.
+    pub(super) fn note_read(&self, range: impl RangeBounds<Key>) {
+        if self.is_withholding() {
+            self.withheld_within(range, Party::current()).note();
+        }
+    }
+
+    pub(super) fn withheld_within(&self, range: impl RangeBounds<Key>, reader: Party) -> Learnt {
+        self.withheld.within(range, reader, self.mark_at(self.durable_changes()))
+    }
+
+    /// How many of the changes are durable, with none missing among them.
+    pub(super) fn durable_changes(&self) -> u64 {
+        self.closed.front().map_or_else(|| self.before_open_batch(), |oldest| oldest.after)
+    }
+
+    /// Whether anything before `mark` is waiting for others to share its PUT.
+    pub(super) fn is_holding_back(&self, mark: Mark, now: Moment) -> bool {
+        let mut before = self.closed.iter().take_while(|pending| pending.after < mark.changes);
+        self.before_open_batch() < mark.changes || before.any(|pending| pending.due_at > now)
+    }
+
+    pub(super) fn pending_changes(&self) -> Option<Mark> {
+        self.if_pending(self.changes)
+    }
+
+    pub(super) fn pending_mark(&self) -> Option<Mark> {
+        self.if_pending(self.marked)
+    }
+
+    pub(super) fn pending_deferral(&self) -> Option<Mark> {
+        self.if_pending(self.deferred)
+    }
+
+    fn if_pending(&self, changes: u64) -> Option<Mark> {
+        (changes > self.durable_changes()).then(|| self.mark_at(changes))
+    }
+
+    fn mark_at(&self, changes: u64) -> Mark {
+        Mark { writer: self.open_id.writer, changes }
+    }
+
+    fn before_open_batch(&self) -> u64 {
+        if self.open.changes.is_empty() { self.changes } else { self.open_after }
+    }
+}
+
+fn is_besides_locks(key: &Key) -> bool {
+    key.part() != Some(Part::Locks)
 }
 
 /// The entry that a change makes, if a path can lead on through it.

@@ -48,6 +48,8 @@ pub(super) struct Pacing {
     last_sent: Moment,
     last_landed: Moment,
     last_awaited: Moment,
+    /// When the last barrier had its changes sent, by either route.
+    barrier_due: Moment,
     /// How many segments in a row have been sent back to back.
     streak: u32,
     /// How many of the latest segments of that streak found no other in flight.
@@ -112,6 +114,14 @@ impl Pacing {
 
     pub(super) fn note_awaited(&mut self, now: Moment) {
         self.last_awaited = now;
+    }
+
+    /// How long a barrier's changes wait to be sent, given that they leave at most once in each `pace`.
+    pub(super) fn delay_of_barrier(&mut self, now: Moment, pace: Duration) -> Duration {
+        if self.barrier_due < now {
+            self.barrier_due = now.max(self.barrier_due.max(self.last_sent) + pace);
+        }
+        self.barrier_due - now
     }
 
     pub(super) fn note_latency(&mut self, latency: Duration) {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
 use tarn_host::{Moment, Task};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::bursts::Bursts;
 use super::deputy::Kept;
@@ -63,6 +63,8 @@ pub(super) struct State {
     pub(super) lost: BTreeMap<Ino, Loss>,
     pub(super) revivals: Revivals,
     pub(super) life: Life,
+    /// How often this mount has lapsed, or given up changes that it carried.
+    pub(super) spells: watch::Sender<u64>,
     /// The inodes whose changes were lost in earlier lives.
     pub(super) lost_earlier: BTreeMap<Ino, EarlierLoss>,
     /// The open inodes with changes that this mount was carrying when its id expired, until its next welcome.
@@ -135,6 +137,7 @@ impl State {
             lost: BTreeMap::new(),
             revivals: Revivals::Never,
             life: Life::default(),
+            spells: watch::Sender::default(),
             lost_earlier: BTreeMap::new(),
             dropped: BTreeSet::new(),
             mount_failure: None,

@@ -113,8 +113,7 @@ impl Transaction<'_> {
 
     /// The latest value of `key` that this mount knows of. It takes no lease, so there may be a later one.
     pub fn glimpse<T: Value>(&mut self, key: &Key) -> Result<Option<T>, Incomplete> {
-        let bytes = self.view.get(key).map_err(|miss| self.missed(miss))?;
-        bytes.map(|bytes| self.decode(key, &bytes)).transpose()
+        self.read(key)?.map(|bytes| self.decode(key, &bytes)).transpose()
     }
 
     /// The value of `key`, undecoded.
@@ -123,6 +122,11 @@ impl Transaction<'_> {
             return Ok(written.clone());
         }
         self.lease(key, Mode::Shared);
+        self.read(key)
+    }
+
+    fn read(&mut self, key: &Key) -> Result<Option<Bytes>, Incomplete> {
+        self.writer.outbox.note_read(key..=key);
         self.view.get(key).map_err(|miss| self.missed(miss))
     }
 
@@ -144,6 +148,11 @@ impl Transaction<'_> {
             return Ok(found);
         }
         let found = self.view.scan(range, limit).map_err(|miss| self.missed(miss))?;
+        match found.last().filter(|_| found.len() == limit) {
+            Some((last, _)) => self.writer.outbox.note_read(&range.start..=last),
+            None if limit == 0 || range.is_empty() => {}
+            None => self.writer.outbox.note_read(&range.start..&range.end),
+        }
         if limit <= SHORT_SCAN_KEYS {
             let (range, is_whole) = (range.clone(), found.len() < limit);
             self.effects.last_scan = Some(ShortScan { range, found: found.clone(), is_whole });
@@ -318,9 +327,10 @@ impl Transaction<'_> {
         self.roster.may_resume(writer)
     }
 
-    /// The present tenure. A mount that polls the store holds no real leases, and has none.
+    /// The present tenure. A mount that polls the store holds no real leases, and has none. Nor has a call from
+    /// which anything is withheld, since it must read for itself whatever it relies on.
     pub fn tenure(&self) -> Option<Tenure> {
-        self.has_leases.then_some(self.holdings.tenure)
+        (self.has_leases && !self.writer.outbox.is_withholding()).then_some(self.holdings.tenure)
     }
 
     /// Has this transaction's changes end the present tenure.

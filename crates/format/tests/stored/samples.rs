@@ -156,7 +156,7 @@ pub(crate) fn batch() -> LooseBatch {
         chunks: frames.iter().map(inline).collect(),
         freed_bytes: 56,
     };
-    LooseBatch { batch: batch.into(), frames: frames.into() }
+    LooseBatch { batch: batch.into(), frames: frames.into(), is_marked: false }
 }
 
 pub(crate) fn segment() -> Bytes {

@@ -113,7 +113,8 @@ impl World {
             freed_bytes: freed as u64,
         });
         let object = ObjectId::Segment { writer: WRITER, slot: self.counter };
-        let (body, durable) = segment::encode(VOLUME, object, 0, &[LooseBatch { batch, frames }]);
+        let (body, durable) =
+            segment::encode(VOLUME, object, 0, &[LooseBatch { batch, frames, is_marked: false }]);
         self.backend.overwrite(&object.to_string(), body);
         self.uncheckpointed.extend(durable);
     }

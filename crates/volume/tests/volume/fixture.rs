@@ -175,7 +175,7 @@ impl Fixture {
         let extent = put(FILE, Part::Extent(8), &Extent { length: 8, chunk: id, skip: 0 });
         let mut batch = batch(writer, sequence, stamp, vec![extent]);
         batch.chunks.push(InlineChunk { ino: FILE, id, length: frame.len() as u32 });
-        LooseBatch { batch: batch.into(), frames: vec![frame] }
+        LooseBatch { batch: batch.into(), frames: vec![frame], is_marked: false }
     }
 }
 

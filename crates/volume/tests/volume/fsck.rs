@@ -12,7 +12,7 @@ async fn problems_after(changes: Vec<Change>) -> Vec<String> {
     let fixture = Fixture::sample().await;
     let writer = fixture.register();
     let batch = batch(writer, 1, 1, changes).into();
-    fixture.append(writer, 1, &[LooseBatch { batch, frames: Vec::new() }]);
+    fixture.append(writer, 1, &[LooseBatch { batch, frames: Vec::new(), is_marked: false }]);
     fixture.problems(Depth::Data).await
 }
 
@@ -106,7 +106,11 @@ async fn every_missing_truncated_swapped_or_flipped_object_is_named() {
     fixture.append(
         writer,
         1,
-        &[LooseBatch { batch: batch(writer, 1, 1, vec![]).into(), frames: vec![] }],
+        &[LooseBatch {
+            batch: batch(writer, 1, 1, vec![]).into(),
+            frames: vec![],
+            is_marked: false,
+        }],
     );
     fixture.append(writer, 2, &[]);
     let sound = fixture.backend.memory.snapshot();

@@ -1,0 +1,131 @@
+//! The waits that `tarn run` needs: the barrier of its gate, and that of a reply for what is [withheld](super::withheld).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tarn_format::Key;
+
+use super::shared::{Mount, Shared};
+use super::state::State;
+use super::withheld::{Learnt, Mark, Party};
+use crate::Unavailable;
+use crate::timing::TRIP;
+
+/// A barrier has a segment sent no sooner than this after the last, so that a program which prints a line for each file
+/// costs 20 PUTs a second. One that finds the mount quiet waits for a single PUT.
+const BARRIER_PACE: Duration = TRIP;
+
+/// The time until a mount next lapses, or gives up changes that it has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spell(u64);
+
+impl Mount {
+    /// The present spell. It fails if this mount has lapsed.
+    pub fn spell(&self) -> Result<Spell, Unavailable> {
+        self.shared.with_state(|state| match state.lapse {
+            None => Ok(Spell(*state.spells.borrow())),
+            Some(_) => Err(Unavailable::Lapsed),
+        })
+    }
+
+    /// Waits until `spell` is over. It may be dropped.
+    pub async fn outlast(&self, spell: Spell) {
+        let mut spells = self.shared.with_state(|state| state.spells.subscribe());
+        let _ = spells.wait_for(|present| *present != spell.0).await;
+    }
+
+    /// Waits, for however long it takes, until all that this mount has made or carried is durable, other than changes of
+    /// locks. It fails if `spell` is over. It may be dropped.
+    pub async fn barrier(&self, spell: Spell) -> Result<(), Unavailable> {
+        let (shared, mut mark) = (&self.shared, None);
+        let mut check = |state: &mut State| {
+            if *state.spells.borrow() != spell.0 {
+                return Some(Err(Unavailable::Lapsed));
+            }
+            let mark = *mark.get_or_insert_with(|| {
+                let writer = state.writer.as_mut().filter(|_| shared.setup.may_store)?;
+                let mark = writer.outbox.pending_changes()?;
+                let delay = writer.lane.pacing.delay_of_barrier(state.now, BARRIER_PACE);
+                shared.hurry_to(state, mark, delay);
+                Some(mark)
+            });
+            // A writer that has ended within the spell had nothing left to store.
+            mark.is_none_or(|mark| state.fate_of(mark).is_some()).then_some(Ok(()))
+        };
+        if let Some(outcome) = shared.with_state(&mut check) {
+            return outcome;
+        }
+        let _waiting = shared.waiting();
+        shared.until(check).await
+    }
+
+    /// Whether the caller is a member of a run. If so it need not wait for the store, since whoever could
+    /// learn of its call now waits instead.
+    pub fn defer_if_member(&self) -> bool {
+        let is_member = Party::current() == Party::Member;
+        if is_member {
+            self.shared.with_state(|it| it.writer.iter_mut().for_each(|it| it.outbox.defer()));
+        }
+        is_member
+    }
+
+    /// The mark of the last wait that a member has been spared, unless it is durable.
+    pub fn deferred(&self) -> Option<Mark> {
+        self.shared.state.read().writer.as_ref()?.outbox.pending_deferral()
+    }
+
+    /// Withholds `key` as if it had been written. Call it before changing anything outside the view that `key` stands for.
+    pub fn withhold(&self, key: &Key) {
+        let has_mark = |state: &State| state.writer.as_ref()?.outbox.pending_mark();
+        if has_mark(&self.shared.state.read()).is_some() {
+            self.shared
+                .with_state(|it| it.writer.iter_mut().for_each(|it| it.outbox.withhold(key)));
+        }
+    }
+
+    /// Has the running call, even a member's, learn what any outsider would from `key`.
+    pub fn show(&self, key: &Key) {
+        if let Some(writer) = &self.shared.state.read().writer {
+            Learnt::note(writer.outbox.withheld_within(key..=key, Party::Outsider(None)));
+        }
+    }
+
+    /// Hurries everything before `mark` to the store, and waits until it is durable. It may be dropped.
+    pub async fn await_mark(&self, mark: Mark) -> Result<(), Unavailable> {
+        // All that a read-only mount shows is durable already.
+        if !self.shared.setup.may_store {
+            return Ok(());
+        }
+        self.shared.with_state(|state| {
+            if let (Party::Member, Some(writer)) = (Party::current(), &mut state.writer) {
+                // It waits as a close outside a run does, and must be no slower.
+                writer.lane.pacing.note_awaited(state.now);
+            }
+            self.shared.hurry_to(state, mark, Duration::ZERO);
+        });
+        let _waiting = self.shared.waiting();
+        self.shared.wait(|state| state.fate_of(mark)).await?
+    }
+}
+
+impl Shared {
+    /// Has everything before `mark` sent within `delay`.
+    fn hurry_to(self: &Arc<Self>, state: &mut State, mark: Mark, delay: Duration) {
+        let writer = state.writer.as_mut().filter(|writer| writer.id == mark.writer);
+        if let Some(writer) = writer.filter(|it| it.outbox.is_holding_back(mark, state.now)) {
+            writer.outbox.close_within(state.now, delay);
+            writer.outbox.send_by(state.now + delay);
+            self.dispatch(state);
+        }
+    }
+}
+
+impl State {
+    /// `None` while `mark` may yet become durable.
+    fn fate_of(&self, mark: Mark) -> Option<Result<(), Unavailable>> {
+        match self.writer.as_ref().filter(|writer| writer.id == mark.writer) {
+            Some(writer) => (mark.changes <= writer.outbox.durable_changes()).then_some(Ok(())),
+            None => Some(Err(Unavailable::Lapsed)),
+        }
+    }
+}

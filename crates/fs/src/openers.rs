@@ -1,0 +1,68 @@
+//! Which inodes the members of runs have open, and which the other programs have.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tarn_format::Ino;
+
+use crate::Handle;
+
+#[derive(Default)]
+pub(crate) struct Openers {
+    /// The handles that members have opened.
+    of_members: BTreeSet<Handle>,
+    counts: BTreeMap<Ino, Counts>,
+    /// The directories that both have open.
+    shared_directories: BTreeSet<Ino>,
+    /// The handles on which runs were begun, which count for neither.
+    of_runs: BTreeSet<Handle>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Counts {
+    members: isize,
+    outsiders: isize,
+}
+
+impl Openers {
+    pub(crate) fn add(&mut self, handle: Handle, inode: (Ino, bool), is_member: bool) {
+        self.of_members.extend(is_member.then_some(handle));
+        self.count(inode, is_member, 1);
+    }
+
+    pub(crate) fn remove(&mut self, handle: Handle, inode: (Ino, bool)) {
+        if !self.of_runs.remove(&handle) {
+            let is_member = self.of_members.remove(&handle);
+            self.count(inode, is_member, -1);
+        }
+    }
+
+    pub(crate) fn note_run(&mut self, handle: Handle, directory: Ino) {
+        self.remove(handle, (directory, true));
+        self.of_runs.insert(handle);
+    }
+
+    fn count(&mut self, (ino, is_directory): (Ino, bool), is_member: bool, change: isize) {
+        let counts = self.counts.entry(ino).or_default();
+        *if is_member { &mut counts.members } else { &mut counts.outsiders } += change;
+        match is_directory && counts.members > 0 && counts.outsiders > 0 {
+            true => self.shared_directories.insert(ino),
+            false => self.shared_directories.remove(&ino),
+        };
+        if *counts == Counts::default() {
+            self.counts.remove(&ino);
+        }
+    }
+
+    pub(crate) fn is_members(&self, handle: Handle) -> bool {
+        self.of_members.contains(&handle)
+    }
+
+    pub(crate) fn has_outsider(&self, ino: Ino) -> bool {
+        self.counts.get(&ino).is_some_and(|counts| counts.outsiders > 0)
+    }
+
+    pub(crate) fn share_directory(&self, ino: Option<Ino>) -> bool {
+        let shared = &self.shared_directories;
+        ino.map_or(!shared.is_empty(), |ino| shared.contains(&ino))
+    }
+}
