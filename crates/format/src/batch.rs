@@ -47,6 +47,8 @@ pub struct LooseBatch {
     #[cbor(n(0), with = "tagged::shared")] pub batch: Arc<Batch>,
     /// The frames of its chunks, one for each.
     #[cbor(n(1), with = "tagged::shared")] pub frames: Vec<Bytes>,
+    /// Whether it has a change by a member of a run, or is the first after such a member's close. This is not stored.
+    #[n(2)] pub is_marked: bool,
 }
 
 /// A batch in the gap-free prefix of some lane.

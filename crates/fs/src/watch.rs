@@ -72,7 +72,7 @@ impl Changes {
 
     /// Starts watching. Whatever is changed after this returns will be reported.
     pub async fn watch(&self) -> Result<Watcher, ReadError> {
-        let (mut keys, feed) = self.context.mount.follow().await?;
+        let (mut keys, feed) = self.context.mount.follow_openly().await?;
         let mut names = NameTable::default();
         while let Some((key, value)) = keys.next_live().await? {
             if is_name(&key) {

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
 
 use rustix::ioctl::opcode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -22,6 +23,13 @@ pub(crate) const END_BATCH: u32 = opcode::write::<u64>(GROUP, 0x11) as _;
 pub(crate) const MARK_REBUILDABLE: u32 = opcode::write::<Name>(GROUP, 0x12) as _;
 pub(crate) const UNMARK_REBUILDABLE: u32 = opcode::write::<Name>(GROUP, 0x13) as _;
 pub(crate) const COUNT_LOSSES: u32 = opcode::read::<u64>(GROUP, 0x14) as _;
+pub(crate) const BEGIN_RUN: u32 = opcode::read::<u64>(GROUP, 0x15) as _;
+pub(crate) const SETTLE_RUN: u32 = opcode::none(GROUP, 0x16) as _;
+pub(crate) const BARRIER: u32 = opcode::none(GROUP, 0x17) as _;
+pub(crate) const AWAIT_FAILURE: u32 = opcode::none(GROUP, 0x18) as _;
+
+/// How long a run rests before it tries again to commit what an outage has held up.
+const OUTAGE_REST: Duration = Duration::from_millis(200);
 
 /// The resource limit that carries a process's [`BatchTag`].
 ///
@@ -41,8 +49,12 @@ impl Batch {
     /// Fails with ENOTTY if that is not Tarn, with EPERM if its daemon cannot see this process, and with
     /// ESRCH if it cannot read this process's limits.
     pub fn begin(directory: File) -> io::Result<Self> {
+        Self::begin_by(BEGIN_BATCH, directory)
+    }
+
+    fn begin_by(number: u32, directory: File) -> io::Result<Self> {
         let mut tag = 0u64;
-        request(&directory, BEGIN_BATCH, &mut tag)?;
+        request(&directory, number, &mut tag)?;
         Ok(Self { directory, tag: BatchTag(tag) })
     }
 
@@ -57,6 +69,54 @@ impl Batch {
     /// Returns once all that the members have written is durable, or fails if that cannot be.
     pub fn end(mut self) -> io::Result<()> {
         request(&self.directory, END_BATCH, &mut self.tag.0)
+    }
+}
+
+/// A batch whose closes no program outside a run learns of, through the volume, until they are durable. Its owner must hold
+/// all else that leaves its members at [`Self::barrier`]. Dropping it makes their closes durable again.
+pub struct Run(Batch);
+
+impl Run {
+    /// Begins a run on the mount that `directory` is in. It fails as [`Batch::begin`] does, and with EIO if the mount has lapsed.
+    pub fn begin(directory: File) -> io::Result<Self> {
+        Batch::begin_by(BEGIN_RUN, directory).map(Self)
+    }
+
+    /// See [`Batch::joiner`].
+    pub fn joiner(&self) -> impl Fn() + use<> {
+        self.0.joiner()
+    }
+
+    /// Blocks, through any outage, until all that the mount had made or applied at the call is durable.
+    ///
+    /// An error is final: the mount has lapsed or ended, so a close that had returned may be lost.
+    pub fn barrier(&self) -> io::Result<()> {
+        self.wait(BARRIER)
+    }
+
+    /// Blocks until [`Self::barrier`] would fail.
+    pub fn await_failure(&self) -> io::Error {
+        self.wait(AWAIT_FAILURE).err().unwrap_or_else(|| io::ErrorKind::InvalidData.into())
+    }
+
+    /// Commits what members have left in files that they have closed, and passes the barrier. It fails if any of their
+    /// writes has been lost, as [`Batch::end`] does. The run goes on.
+    pub fn settle(&self) -> io::Result<()> {
+        let committed = self.wait(SETTLE_RUN);
+        self.barrier().and(committed)
+    }
+
+    /// The daemon gives up a wait at any signal, so that its caller can be killed.
+    fn wait(&self, number: u32) -> io::Result<()> {
+        loop {
+            match request(&self.0.directory, number, &mut ()) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    std::thread::sleep(OUTAGE_REST);
+                }
+                outcome => return outcome,
+            }
+        }
     }
 }
 

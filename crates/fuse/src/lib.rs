@@ -45,7 +45,7 @@ mod twins;
 mod write_calls;
 
 pub use bulk_stat::{Stamp, bulk_stat};
-pub use ioctls::{Batch, count_losses, set_rebuildable};
+pub use ioctls::{Batch, Run, count_losses, set_rebuildable};
 pub use meter::Timings;
 pub use mount::{Mount, Serving};
 pub use mount_table::{MountEntry, Unmount, mount_points, resolve};

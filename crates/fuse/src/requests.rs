@@ -27,6 +27,7 @@ use self::replies::{Page, Reply};
 use crate::adapter::{Locking, Read, Write};
 use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
+use crate::ioctls::{AWAIT_FAILURE, BARRIER};
 use crate::meter::Operation;
 
 impl Dispatcher {
@@ -262,6 +263,10 @@ impl Dispatcher {
             }
             FUSE_IOCTL => {
                 let fuse_ioctl_in { fh, cmd, in_size, .. } = request.take()?;
+                if matches!(cmd, BARRIER | AWAIT_FAILURE) {
+                    let wait = adapter.ioctls.wait(request.id(), Handle(fh), cmd);
+                    return self.answer_whenever(request.id(), wait.map_ok(Reply::of_ioctl));
+                }
                 let argument = Bytes::copy_from_slice(request.take_bytes(in_size)?);
                 let work = adapter.ioctls.ioctl(caller, (node, Handle(fh)), cmd, argument);
                 self.answer(id, Operation::Stat, work.map_ok(Reply::of_ioctl))
@@ -321,7 +326,9 @@ impl Dispatcher {
                 self.answer(id, Operation::Lock, work)
             }
             FUSE_INTERRUPT => {
-                adapter.locks.interrupt(request.take::<fuse_interrupt_in>()?.unique);
+                let fuse_interrupt_in { unique } = request.take()?;
+                adapter.locks.interrupt(unique);
+                adapter.ioctls.waits.interrupt(unique);
                 Ok(None)
             }
 

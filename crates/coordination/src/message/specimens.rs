@@ -40,7 +40,7 @@ fn batch() -> Arc<Batch> {
 }
 
 fn loose() -> Vec<LooseBatch> {
-    vec![LooseBatch { batch: batch(), frames: vec!["frame".into()] }]
+    vec![LooseBatch { batch: batch(), frames: vec!["frame".into()], is_marked: true }]
 }
 
 fn durable() -> Vec<DurableBatch> {

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use super::listeners::Tap;
 use super::shared::Mount;
 use super::state::State;
+use super::withheld::Mark;
 
 /// Durable batches, with none left out. It ends rather than skip one.
 pub struct Feed {
@@ -25,14 +26,26 @@ impl Mount {
     /// Every key as this mount now believes it to be, and the batches that become durable from
     /// now on. The first few of those may already be part of what it believes.
     pub async fn follow(&self) -> Result<(Merge, Feed), ReadError> {
+        self.follow_after(|_| None).await
+    }
+
+    /// The same for a reader that tells outsiders of the keys, and so waits until none is withheld.
+    pub async fn follow_openly(&self) -> Result<(Merge, Feed), ReadError> {
+        self.follow_after(|state| state.writer.as_ref()?.outbox.pending_mark()).await
+    }
+
+    async fn follow_after(
+        &self,
+        find: fn(&State) -> Option<Mark>,
+    ) -> Result<(Merge, Feed), ReadError> {
         let (mut feed, runs, changes, mark) = self.shared.with_state(|state| {
-            let mark = state.writer.as_ref().and_then(|writer| writer.outbox.pending_mark());
+            let mark = find(state);
             (self.tap(state), state.view.index.runs(), state.view.uncheckpointed(), mark)
         });
-        // The keys give their names to later changes, so none of them may still be withheld.
         if let Some(mark) = mark
             && self.await_mark(mark).await.is_err()
         {
+            // The feed ends, as it does when the link is lost.
             feed.batches = mpsc::unbounded_channel().1;
         }
         Ok((Merge::open(&self.shared.reader, &runs, changes).await?, feed))

@@ -85,7 +85,7 @@ impl Changes {
 
     /// Reads all the names. The table may already hold the next few batches of an earlier [`Feed`].
     pub async fn entry_table(&self) -> Result<EntryTable, ReadError> {
-        let (mut keys, _) = self.context.mount.follow().await?;
+        let (mut keys, _) = self.context.mount.follow_openly().await?;
         let mut table = EntryTable::default();
         while let Some((key, value)) = keys.next_live().await? {
             if is_name(&key) {

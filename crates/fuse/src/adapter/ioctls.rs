@@ -4,16 +4,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_format::Ino;
-use tarn_fs::{BatchTag, Errno, Filesystem, Handle, Result};
+use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Result};
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
+use super::lock_waits::LockWaits;
 use super::open_files::OpenFiles;
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::ioctls::{
-    BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, TAG_LIMIT, UNMARK_REBUILDABLE,
+    BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, SETTLE_RUN,
+    TAG_LIMIT, UNMARK_REBUILDABLE,
 };
 use crate::kernel_cache::KernelCache;
 use crate::mount_table::MountEntry;
@@ -28,12 +30,13 @@ pub(crate) struct Ioctls {
     mount: &'static MountEntry,
     nodes: &'static Nodes,
     files: &'static OpenFiles,
+    pub(crate) waits: LockWaits,
 }
 
 impl Ioctls {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
         let KernelCache { filesystem, nodes, own_calls, .. } = cache;
-        Self { filesystem, mount: &own_calls.mount, nodes, files }
+        Self { filesystem, mount: &own_calls.mount, nodes, files, waits: LockWaits::default() }
     }
 
     /// Returns what the kernel is to copy back to the caller.
@@ -45,14 +48,24 @@ impl Ioctls {
         argument: Bytes,
     ) -> Result<Bytes> {
         match number {
-            // If we cannot see the caller's limits, we could recognise none of the batch's members,
-            // and the batch would only mislead its user.
-            BEGIN_BATCH if batch_tag(caller.thread).is_none() => return Err(Errno(libc::ESRCH)),
-            BEGIN_BATCH => {
-                let BatchTag(tag) = self.filesystem.batches.begin(handle)?;
+            BEGIN_BATCH | BEGIN_RUN => {
+                // If we cannot see the caller's limits, we could recognise none of the batch's members,
+                // and the batch would only mislead its user.
+                let outer = batch_tag(caller.thread).ok_or(Errno(libc::ESRCH))?;
+                let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
+                let BatchTag(tag) = self.filesystem.batches.begin(handle, kind, outer)?;
                 return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
             }
-            END_BATCH => self.end_batch(handle).await?,
+            END_BATCH => {
+                self.commit_leftovers(handle).await?;
+                self.filesystem.batches.confirm(handle).await?;
+            }
+            SETTLE_RUN => match self.commit_leftovers(handle).await {
+                Err(Errno(libc::EIO)) if self.filesystem.is_in_outage() => {
+                    return Err(Errno(libc::EAGAIN));
+                }
+                committed => committed.and(self.filesystem.batches.require_no_loss(handle))?,
+            },
             COUNT_LOSSES => {
                 let count = self.filesystem.batches.count_losses();
                 return Ok(Bytes::copy_from_slice(&count.to_ne_bytes()));
@@ -78,7 +91,21 @@ impl Ioctls {
         Ok(Bytes::new())
     }
 
-    async fn end_batch(&'static self, directory: Handle) -> Result<()> {
+    /// Answers the request `id`, which is a BARRIER or an AWAIT_FAILURE. Only a signal to its caller cuts that short.
+    pub(crate) async fn wait(&self, id: u64, run: Handle, number: u32) -> Result<Bytes> {
+        let batches = &self.filesystem.batches;
+        let wait = async {
+            if number == BARRIER {
+                batches.barrier(run).await
+            } else {
+                batches.await_failure(run).await
+            }
+        };
+        self.waits.interruptibly(id, wait).await.map(|()| Bytes::new())
+    }
+
+    /// Commits what the members of the batch on `directory` have left in the handles that they have closed.
+    async fn commit_leftovers(&'static self, directory: Handle) -> Result<()> {
         for handle in self.filesystem.batches.end(directory)? {
             while self.filesystem.commits.has_staged(handle) {
                 // The kernel releases a file in the background, so that may be under way just now.
@@ -97,7 +124,7 @@ impl Ioctls {
                 }
             }
         }
-        self.filesystem.batches.confirm(directory).await
+        Ok(())
     }
 
     async fn set_rebuildable(

@@ -1,4 +1,4 @@
-//! The requests that are waiting for a lock, which a signal to their caller ends.
+//! The requests that are waiting for a lock or a barrier, which a signal to their caller ends.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 const EARLY_INTERRUPTS_MAX: usize = 1024;
 
 #[derive(Default)]
-pub(super) struct LockWaits(Mutex<Waits>);
+pub(crate) struct LockWaits(Mutex<Waits>);
 
 #[derive(Default)]
 struct Waits {
@@ -41,7 +41,7 @@ impl LockWaits {
         outcome.unwrap_or(Err(Errno(libc::EINTR)))
     }
 
-    pub(super) fn interrupt(&self, id: u64) {
+    pub(crate) fn interrupt(&self, id: u64) {
         let mut waits = self.0.lock();
         if waits.by_request.remove(&id).is_some() {
             return;

@@ -112,7 +112,11 @@ impl Dispatcher {
         let arrival = filesystem.begin_waiting();
         // A write-back that fails loses its stores, so it is not hurried.
         let began = heading.is_part_of_call.then(|| self.queues.start_of(heading, arrival, nodes));
-        let work = CallerId(heading.thread.0).run(work);
+        let party = match self.adapter.is_in_run(heading.thread) {
+            true => tarn_fs::Party::Member,
+            false => tarn_fs::Party::Mount,
+        };
+        let work = CallerId(heading.thread.0).run(party.run(work));
         let mut work = Box::pin(match began {
             Some(began) => began.run(work).left_future(),
             None => work.right_future(),
@@ -168,6 +172,20 @@ impl Dispatcher {
     ) -> Result<Option<Reply>> {
         let lost = |errno| if errno == Errno(libc::ESTALE) { Errno(libc::EIO) } else { errno };
         self.answer(heading, operation, work.map_err(lost))
+    }
+
+    /// Answers a request that may wait for ever, and so has no deadline and is not timed.
+    pub(super) fn answer_whenever(
+        &'static self,
+        id: u64,
+        wait: impl Future<Output = Result<Reply>> + Send + 'static,
+    ) -> Result<Option<Reply>> {
+        let mut wait = Box::pin(wait);
+        if let Some(outcome) = wait.as_mut().now_or_never() {
+            return outcome.map(Some);
+        }
+        self.runtime.spawn(async move { self.answer_late(id, wait.await) });
+        Ok(None)
     }
 
     /// Nobody waits for a release, so its reply does not wait for the work.

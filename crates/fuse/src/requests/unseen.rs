@@ -11,7 +11,7 @@ use fuse_abi::linux::{fuse_ioctl_in, fuse_lk_in, fuse_write_in};
 use tarn_fs::{Errno, Result};
 
 use super::{Dispatcher, Request};
-use crate::ioctls::{BEGIN_BATCH, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
+use crate::ioctls::{BEGIN_BATCH, BEGIN_RUN, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
 use crate::kernel_cache::KernelCache;
 
 impl Dispatcher {
@@ -49,7 +49,7 @@ fn changes_or_locks(request: &Request<'_>) -> bool {
             request.peek::<fuse_lk_in>(kind).is_some_and(|it| it.lk.type_ != libc::F_UNLCK as u32)
         }
         Ok(FUSE_IOCTL) => request.peek::<fuse_ioctl_in>(FUSE_IOCTL).is_some_and(|it| {
-            matches!(it.cmd, BEGIN_BATCH | MARK_REBUILDABLE | UNMARK_REBUILDABLE)
+            matches!(it.cmd, BEGIN_BATCH | BEGIN_RUN | MARK_REBUILDABLE | UNMARK_REBUILDABLE)
         }),
         _ => request.is_change(),
     }
