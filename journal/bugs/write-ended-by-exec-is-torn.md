@@ -20,3 +20,5 @@ then taken back unless its last piece was broken off. If that look blocks, or th
 
 `status` needs no lock, and shows no code mapped between two programs. That is now looked at first, and again if the other look blocks. That alone still hung on 6.12.100: to find whose share of threads a look
 counts against, the daemon read the link `ns/user` on its own thread, and by all signs that kernel guards the link with the same lock. The user is now noted when the call begins. The case then held on 6.12.100. 6.18.44 was not at hand.
+
+On Debian's 6.18.15, under emulation, a8b8603e left 1 and 2 MiB in its one run, and 58f9eee7 held in three of three. `stat-drops-mapped-zeros` held there with both builds, so those runs say nothing of its fix.
