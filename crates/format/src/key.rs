@@ -4,6 +4,8 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Range;
 
+use minicbor::encode::Write;
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
@@ -103,12 +105,6 @@ impl Key {
         }
     }
 
-    /// Is in the index before any file has a [`Part::Generation`], and stays. No key is lower, so the
-    /// head shows it as the first of a run.
-    pub fn generations_mark() -> Self {
-        Self::new(Ino(0), Part::Xattr(b""))
-    }
-
     /// The pack table's key for `object`.
     pub fn pack(object: ObjectId) -> Self {
         Self::new(Ino(0), Part::Pack(object))
@@ -185,6 +181,7 @@ impl Key {
     }
 
     /// The key with this stored form.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
     }
@@ -225,6 +222,23 @@ impl Serialize for Key {
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         <&[u8]>::deserialize(deserializer).map(Self::from_bytes)
+    }
+}
+
+impl<C> Encode<C> for Key {
+    fn encode<W: Write>(
+        &self,
+        to: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        to.bytes(&self.0)?.ok()
+    }
+}
+
+impl<C> Decode<'_, C> for Key {
+    #[inline]
+    fn decode(from: &mut Decoder, _: &mut C) -> Result<Self, decode::Error> {
+        from.bytes().map(Self::from_bytes)
     }
 }
 
