@@ -12,6 +12,7 @@
 //! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 
+mod account;
 mod attributes;
 mod baseline;
 mod batches;
@@ -43,6 +44,7 @@ mod spilled;
 mod staged;
 mod streams;
 mod usage;
+mod wanted;
 mod watch;
 mod wholesale;
 mod write;
@@ -61,7 +63,7 @@ pub use tarn_coordination::{
 use tarn_format::Totals;
 use tarn_host::Task;
 
-pub use attributes::{AttributeChanges, Inodes, SetTime};
+pub use attributes::Inodes;
 pub use batches::{BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
@@ -71,8 +73,7 @@ pub use handles::{Handles, OpenMode};
 pub use handover::BetweenCalls;
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
-pub use names::rename::RenameMode;
-pub use names::{Listed, Made, Names, NewNode};
+pub use names::{Listed, Made, Names};
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
@@ -81,6 +82,7 @@ pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;
 pub use staged::{Author, Position};
+pub use wanted::{AttributeChanges, NewNode, RenameMode, SetTime};
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
 pub use write::Writes;

@@ -5,7 +5,7 @@ pub(crate) mod rename;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Life, Stake, Transaction};
+use tarn_coordination::{Life, Stake, Tenure, Transaction};
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Usage};
 
 use crate::commit::Commits;
@@ -15,27 +15,10 @@ use crate::limits::require_room_in_index;
 use crate::open::Slot;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
-use crate::{Errno, Permissions, Place, Result, Stat, Tenure, inode, usage};
+use crate::{Errno, NewNode, Permissions, Place, Result, Stat, inode, usage};
 
 /// What a directory claims as its size. Some programs distrust zero.
 const DIRECTORY_SIZE: u64 = 4096;
-
-/// An inode to create.
-#[derive(Clone, Debug)]
-pub struct NewNode {
-    /// Its type.
-    pub kind: Kind,
-    /// Its mode, with the umask applied.
-    pub mode: u16,
-    /// Its owner.
-    pub uid: u32,
-    /// Its group, unless the directory is set-group-id.
-    pub gid: u32,
-    /// A device's number.
-    pub device: u32,
-    /// A symbolic link's target.
-    pub target: Vec<u8>,
-}
 
 /// A new file, with all that [`Handles::open_made`](crate::Handles::open_made) needs.
 pub struct Made {

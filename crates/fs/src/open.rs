@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use tarn_coordination::{Generation, InUse, Life, Stake};
 use tarn_format::{Attributes, Ino, Kind, Time};
 
+use crate::account::Account;
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
-use crate::quota::{Account, Nameless};
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::{Errno, Handle, Result, Stat};
@@ -37,7 +37,7 @@ pub(crate) struct OpenFile {
     pub(crate) rewriter: Mutex<Option<Handle>>,
     /// What it adds to the volume. The lock of `staged` comes first.
     pub(crate) account: Mutex<Account>,
-    pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
+    pub(crate) nameless: Mutex<Option<Arc<dyn Send + Sync>>>,
     /// Whether a read has found bytes of it damaged or missing.
     pub(crate) is_damaged: AtomicBool,
 }

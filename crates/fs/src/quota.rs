@@ -6,7 +6,7 @@
 //! ever committed for the quota's sake. The other mounts learn of charges through a *reservation*. None
 //! of this takes a lease, so mounts that fill a volume together can overshoot a little.
 //!
-//! **Only a commit frees room** (`charges`). On a volume that is over its limit, a file keeps its room even then,
+//! **Only a commit frees room** (`account.rs`). On a volume that is over its limit, a file keeps its room even then,
 //! until the handle that shrank it is closed. It could otherwise not be filled again (`journal/quotas.md`).
 
 mod charges;
@@ -23,9 +23,7 @@ use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Ino, Key, Quota, QuotaKey};
 use tokio::sync::Notify;
 
-pub(crate) use self::charges::Account;
 use self::charges::{growth_after, is_over_data};
-pub(crate) use self::nameless::Nameless;
 use self::nameless::{NamelessFiles, OutlastReleases};
 use self::reservations::{Told, charge_of};
 use crate::context::Context;

@@ -13,8 +13,7 @@ use tarn_format::{Ino, Key, WriterId};
 use tarn_host::Moment;
 
 use super::copies::Urge;
-use super::losses::Loss;
-use super::outbox::Pending;
+use super::outbox::{Loss, OFFER_BYTES_MAX, Pending};
 use super::pacing::Role;
 use super::shared::{Mount, Shared};
 use super::state::State;
@@ -25,9 +24,6 @@ use crate::message::ToSteward;
 use crate::previews::{News, Preview};
 use crate::timing::FLUSH;
 
-/// The most that is normally offered at once. More would hold up the lease messages that queue
-/// behind it on the link.
-pub(super) const OFFER_BYTES_MAX: usize = 256 << 10;
 const SLOW_OFFER_BYTES_MAX: usize = 4 << 20;
 const SEGMENT_BYTES_MAX: usize = 4 << 20;
 

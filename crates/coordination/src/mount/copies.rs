@@ -3,34 +3,18 @@
 //! The others may go on without a mount that stalls, but not without the changes that it has returned. So each is in the
 //! keeper's socket before its call returns, and the call waits for the answer too, unless it is one of a [burst](super::bursts).
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tarn_format::BatchId;
-use tarn_host::Moment;
 
-use super::commit::OFFER_BYTES_MAX;
-use super::in_flight::Flight;
+use super::flights::Flight;
+use super::outbox::OFFER_BYTES_MAX;
+use super::session::Copies;
 use super::state::State;
 use crate::keeper::Keeper;
 use crate::lease::{Lease, Mode};
 use crate::message::{Keep, ToMount, ToSteward, WeakSender};
 use crate::timing::{BURST_LEAD, MOMENT};
-
-/// How far one keeper has got, in tickets of the outbox.
-#[derive(Default)]
-pub(super) struct Copies {
-    /// As in [`Keeper::At`].
-    number: u64,
-    sent: u64,
-    asked: u64,
-    /// Since when an answer has been due.
-    asked_at: Moment,
-    pub(super) kept: u64,
-    /// The ticket, the time and the size of each copy that was sent after that.
-    unanswered: VecDeque<(u64, Moment, usize)>,
-    unanswered_bytes: usize,
-}
 
 /// Why copies are being sent.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,12 +23,6 @@ pub(super) enum Urge {
     Routine,
     /// The steward must have all of them now, however long they hold up the link.
     Offer,
-}
-
-impl Copies {
-    fn lag(&self, now: Moment) -> Duration {
-        self.unanswered.front().map(|(_, sent, _)| now - *sent).unwrap_or_default()
-    }
 }
 
 impl State {

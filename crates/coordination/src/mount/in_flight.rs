@@ -5,21 +5,18 @@
 //! view is put off until it may return ([`Mount::transact_then`](super::Mount::transact_then)).
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::future::{poll_fn, ready};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
 
-use tarn_format::{BatchId, KeyRange};
-use tarn_host::Moment;
 use tokio::time::timeout;
 
+use super::flights::Flight;
 use super::shared::Shared;
 use super::state::State;
 use crate::Unavailable;
 use crate::keeper::Keeper;
-use crate::lease::overlap;
 use crate::message::ToSteward;
 use crate::timing::MOMENT;
 
@@ -28,57 +25,12 @@ tokio::task_local! {
     static FLIGHTS: Cell<u32>;
 }
 
-/// One writer's calls in flight, by the tickets of their batches.
-#[derive(Default)]
-pub(super) struct InFlight {
-    calls: BTreeMap<u64, Call>,
-    /// Rises whenever one ends.
-    pub(super) ended: u64,
-}
-
-struct Call {
-    sequence: u64,
-    written: Vec<KeyRange>,
-}
-
-/// What a call knows of its own change.
-#[derive(Clone, Copy)]
-pub(super) struct Flight {
-    pub(super) batch: BatchId,
-    pub(super) ticket: u64,
-    pub(super) began: Moment,
-}
-
 /// Ends a call in flight, even if its future is dropped.
 struct Landing<'a, T, U, F: FnMut(T) -> U> {
     shared: &'a Shared,
     flight: Flight,
     value: Option<T>,
     finish: F,
-}
-
-impl InFlight {
-    pub(super) fn add(&mut self, flight: Flight, written: Vec<KeyRange>) {
-        self.calls.insert(flight.ticket, Call { sequence: flight.batch.sequence, written });
-    }
-
-    pub(super) fn last_ticket(&self) -> u64 {
-        self.calls.last_key_value().map_or(0, |(ticket, _)| *ticket)
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.calls.is_empty()
-    }
-
-    pub(super) fn has_written(&self, range: &KeyRange) -> bool {
-        self.calls.values().flat_map(|call| &call.written).any(|written| overlap(written, range))
-    }
-
-    /// Voids the changes in the batches after `sequence`.
-    pub(super) fn void_after(&mut self, sequence: u64) {
-        self.calls.retain(|_, call| call.sequence <= sequence);
-        self.ended += 1;
-    }
 }
 
 /// Runs `work` until `interrupt` ends, but does not drop it while it has a change in flight, which would then take effect
@@ -181,11 +133,10 @@ impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
         let value = self.value.take().expect("a call ends once");
         let writer = state.writer.as_mut().filter(|writer| writer.id == batch.writer);
         let writer = writer.ok_or(Unavailable::Lapsed)?;
-        if writer.in_flight.calls.remove(&ticket).is_none() {
+        if !writer.in_flight.end(ticket) {
             tracing::debug!("a suspension has voided a change, whose call will run again");
             return Ok(None);
         }
-        writer.in_flight.ended += 1;
         writer.outbox.promised = writer.outbox.promised.max(batch.sequence);
         state.bursts.excuse(state.now - began);
         self.shared.progress.notify_waiters();

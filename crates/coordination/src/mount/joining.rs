@@ -10,10 +10,9 @@ use futures::FutureExt;
 use tarn_format::{BatchId, DurableBatch, Levels, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
-use super::copies::Copies;
 use super::deputy::Kept;
 use super::holdings::Holdings;
-use super::session::Session;
+use super::session::{Copies, Session};
 use super::shared::Shared;
 use super::state::State;
 use super::view::View;

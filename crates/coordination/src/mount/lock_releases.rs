@@ -7,17 +7,13 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use tarn_format::{Ino, WriterId};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::shared::{Mount, Shared};
+use super::shared::{FinishReleases, Mount, Shared};
 use crate::message::ToSteward;
 use crate::timing::{OPERATION_DEADLINE, RESPITE};
-
-/// Ends once the locks on an inode whose files have been closed so far have been given up.
-pub type FinishReleases = Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send + Sync>;
 
 impl Mount {
     /// Says how this mount answers [`Self::await_releases`]. Call it at most once.

@@ -8,6 +8,7 @@ use tarn_format::WriterId;
 use tarn_host::Moment;
 
 use super::deputy::Kept;
+use super::outbox::Loss;
 use super::own_lane::OwnLane;
 use super::shared::Shared;
 use super::state::State;
@@ -15,16 +16,6 @@ use super::writer::Writer;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
-
-/// What kind of change to an inode a lapse has taken, from the slightest to the gravest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Loss {
-    /// One to its locks, which leaves the inode as it was.
-    Lock,
-    /// Another mount's, which that mount has most likely stored.
-    Carried,
-    Own,
-}
 
 impl Shared {
     /// Gives up the link, or stops polling. What is not durable now goes to this mount's own lane.

@@ -9,16 +9,13 @@ use parking_lot::Mutex;
 use tarn_format::{Epoch, Ino, WriterId};
 use tarn_host::Moment;
 use tokio::sync::Notify;
-use tokio::time::sleep;
 
-use super::shared::Mount;
 use crate::message::{HELD_PER_MESSAGE, Roster, Sender, ToSteward};
-use crate::timing::HOLDING_DELAY;
 
 #[derive(Default)]
 pub(super) struct Nameless {
     table: Mutex<Table>,
-    has_news: Notify,
+    pub(super) has_news: Notify,
 }
 
 #[derive(Default)]
@@ -45,44 +42,26 @@ struct Held {
     elsewhere: u64,
 }
 
-impl Mount {
-    /// Notes that this mount holds the nameless file `ino`, which has `bytes`. To let go of it, pass 0.
-    pub fn hold_nameless(&self, ino: Ino, bytes: u64) {
-        let Nameless { table, has_news } = &self.shared.nameless;
-        let mut table = table.lock();
+impl Nameless {
+    pub(super) fn hold(&self, ino: Ino, bytes: u64) {
+        let mut table = self.table.lock();
         let held = table.update(ino, |held| held.here = bytes);
         if held.here == held.told {
             table.untold.remove(&ino);
         } else {
             table.untold.insert(ino);
-            has_news.notify_one();
+            self.has_news.notify_one();
         }
     }
 
-    /// The bytes of all the nameless files that any mount is known to hold.
-    pub fn nameless_bytes(&self) -> u64 {
-        self.shared.nameless.table.lock().bytes
+    pub(super) fn bytes(&self) -> u64 {
+        self.table.lock().bytes
     }
 
-    /// Keeps the other mounts informed of [`Self::hold_nameless`]. It never ends.
-    pub async fn tell_of_nameless(&self) {
-        let Nameless { table, has_news } = &self.shared.nameless;
-        loop {
-            has_news.notified().await;
-            sleep(HOLDING_DELAY).await;
-            let files = table.lock().take_untold();
-            if files.iter().any(|(_, bytes)| *bytes > 0) {
-                // Until the others have a file's removal, they count its bytes among those with a name.
-                let _ = self.store_changes().await;
-            }
-            self.shared.with_state(|state| {
-                state.session.iter().for_each(|session| tell(&session.sender, &files))
-            });
-        }
+    pub(super) fn take_untold(&self) -> Vec<(Ino, u64)> {
+        self.table.lock().take_untold()
     }
-}
 
-impl Nameless {
     pub(super) fn note_held_elsewhere(&self, files: Vec<(Ino, u64)>) {
         let mut table = self.table.lock();
         for (ino, bytes) in files {
@@ -153,6 +132,6 @@ impl Table {
     }
 }
 
-fn tell(sender: &Sender, files: &[(Ino, u64)]) {
+pub(super) fn tell(sender: &Sender, files: &[(Ino, u64)]) {
     files.chunks(HELD_PER_MESSAGE).for_each(|files| sender.send(&ToSteward::Held(files.to_vec())));
 }

@@ -14,10 +14,23 @@ use bytes::Bytes;
 use tarn_format::{Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value};
 use tarn_host::Moment;
 
-use super::losses::Loss;
 use super::record::Record;
 use crate::lease::is_leased;
 use crate::timing::UNSYNCED;
+
+/// The most that is normally offered at once. More would hold up the lease messages that queue
+/// behind it on the link.
+pub(super) const OFFER_BYTES_MAX: usize = 256 << 10;
+
+/// What kind of change to an inode a lapse has taken, from the slightest to the gravest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    /// One to its locks, which leaves the inode as it was.
+    Lock,
+    /// Another mount's, which that mount has most likely stored.
+    Carried,
+    Own,
+}
 
 /// Changes are gathered up to this size, so that a segment or a message stays modest.
 const BATCH_BYTES_MAX: usize = 2 << 20;

@@ -8,26 +8,12 @@ use std::collections::BTreeSet;
 use tarn_format::Ino;
 
 use super::in_use::{Call, Registry};
-use super::losses::Loss;
+use super::outbox::Loss;
 use super::shared::Mount;
-use super::state::State;
+use super::state::{EarlierLoss, Revivals, State};
 use super::writer::Life;
 use crate::Unavailable;
 use crate::message::ToSteward;
-
-/// How often a lapse may end.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Revivals {
-    Never,
-    Once,
-    Always,
-}
-
-/// The last life in which an inode lost changes.
-pub(super) struct EarlierLoss {
-    life: Life,
-    is_reported: bool,
-}
 
 impl Mount {
     /// From now on a lapse lasts only until this mount has a lease as a new writer.

@@ -10,8 +10,8 @@ use tarn_index::{Index, Miss};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::flights::Flight;
 use super::holdings::Tenure;
-use super::in_flight::Flight;
 use super::polling;
 use super::session::Request;
 use super::shared::{Mount, Shared};

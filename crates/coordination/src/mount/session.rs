@@ -1,14 +1,35 @@
 //! The leases that a mount has from one steward, and its requests for more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use tarn_host::Moment;
 use tokio::sync::oneshot;
 
-use super::copies::Copies;
 use super::holdings::Holdings;
 use crate::lease::Claim;
 use crate::message::Sender;
+
+/// How far one keeper has got, in tickets of the outbox.
+#[derive(Default)]
+pub(super) struct Copies {
+    /// As in [`Keeper::At`].
+    pub(super) number: u64,
+    pub(super) sent: u64,
+    pub(super) asked: u64,
+    /// Since when an answer has been due.
+    pub(super) asked_at: Moment,
+    pub(super) kept: u64,
+    /// The ticket, the time and the size of each copy that was sent after that.
+    pub(super) unanswered: VecDeque<(u64, Moment, usize)>,
+    pub(super) unanswered_bytes: usize,
+}
+
+impl Copies {
+    pub(super) fn lag(&self, now: Moment) -> Duration {
+        self.unanswered.front().map(|(_, sent, _)| now - *sent).unwrap_or_default()
+    }
+}
 
 /// The state that belongs to one link to a steward, and is dropped with that link.
 pub(super) struct Session {

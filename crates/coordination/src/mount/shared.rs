@@ -3,21 +3,27 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tarn_chunks::Reader;
+use tarn_format::Ino;
 use tarn_host::{Secret, Task};
 use tokio::sync::{Notify, mpsc};
 
 use super::in_use::Registry;
 use super::liveness::Liveness;
-use super::lock_releases::FinishReleases;
 use super::nameless::Nameless;
 use super::state::State;
-use super::will::Executor;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
 use crate::{Setup, steward};
+
+/// Ends once the locks on an inode whose files have been closed so far have been given up.
+pub type FinishReleases = Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// Takes each new will in place of the last. An empty one says that there is nobody to tell.
+pub type Executor = Box<dyn Fn(&[u8]) + Send + Sync>;
 
 /// A mount's view of the volume, and its right to change it. Dropping it is a crash.
 pub struct Mount {

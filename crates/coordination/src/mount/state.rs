@@ -15,8 +15,7 @@ use super::deputy::Kept;
 use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
-use super::losses::Loss;
-use super::revival::{EarlierLoss, Revivals};
+use super::outbox::Loss;
 use super::session::Session;
 use super::view::View;
 use super::writer::{Life, Writer};
@@ -24,6 +23,20 @@ use crate::MountError;
 use crate::keeper::Deputy;
 use crate::message::{Roster, ToSteward};
 use crate::timing::drift_over;
+
+/// How often a lapse may end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Revivals {
+    Never,
+    Once,
+    Always,
+}
+
+/// The last life in which an inode lost changes.
+pub(super) struct EarlierLoss {
+    pub(super) life: Life,
+    pub(super) is_reported: bool,
+}
 
 pub(super) struct State {
     /// The time when the lock was taken.

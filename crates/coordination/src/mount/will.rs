@@ -9,13 +9,10 @@ use tarn_format::{WriterId, tagged};
 use tarn_host::{Channel, Network, Secret};
 use tokio::time::timeout;
 
-use super::shared::{Mount, Shared};
+use super::shared::{Executor, Mount, Shared};
 use super::state::State;
 use crate::message::{Greeting, split};
 use crate::timing::FIRST_CONTACT;
-
-/// Takes each new will in place of the last. An empty one says that there is nobody to tell.
-pub type Executor = Box<dyn Fn(&[u8]) + Send + Sync>;
 
 #[derive(Encode, Decode)]
 #[rustfmt::skip]

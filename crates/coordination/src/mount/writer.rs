@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use tarn_format::{BatchId, Ino, Key, KeyRange, Seat, WriterId};
 
+use super::flights::InFlight;
 use super::holdings::Holdings;
-use super::in_flight::InFlight;
 use super::outbox::Outbox;
 use super::own_lane::OwnLane;
 use crate::election::Identity;

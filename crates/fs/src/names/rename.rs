@@ -6,18 +6,7 @@ use tarn_format::{Entry, Ino, Key, Kind, Time};
 use super::Names;
 use crate::errno::require;
 use crate::limits::ANCESTORS_MAX;
-use crate::{Errno, Permissions, Place, Result, inode};
-
-/// What a rename does about a name that is taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RenameMode {
-    /// Replace it.
-    Replace,
-    /// Fail.
-    NoReplace,
-    /// Swap the two.
-    Exchange,
-}
+use crate::{Errno, Permissions, Place, RenameMode, Result, inode};
 
 /// How one transaction of a rename ended.
 enum Attempt {

@@ -1,52 +1,11 @@
-//! The room that one open file has been given, beyond what is tallied for it.
-//!
-//! A charge only grows until the file's next commit, since a crash would bring back whatever a staged
-//! truncation has removed. So the file can always be filled again up to its committed size.
-
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+//! How much room a write needs.
 
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino};
 
 use crate::limits::FRAGMENTS_PER_PAGE;
 use crate::staged::{Position, Staged};
-use crate::{Handle, Result, extents};
-
-/// An open file's standing with the quota.
-#[derive(Default)]
-pub(crate) struct Account {
-    charge: u64,
-    /// The sum of its mount's charges, which this one is part of.
-    total: Option<Arc<AtomicU64>>,
-    /// The handles through which it has been truncated, or given a hole.
-    pub(super) rewriters: BTreeSet<Handle>,
-}
-
-impl Account {
-    pub(super) fn charge(&self) -> u64 {
-        self.charge
-    }
-
-    pub(super) fn set_charge(&mut self, total: &Arc<AtomicU64>, charge: u64) {
-        let change = charge.wrapping_sub(std::mem::replace(&mut self.charge, charge));
-        self.total.get_or_insert_with(|| total.clone()).fetch_add(change, Relaxed);
-    }
-
-    pub(super) fn release(&mut self) {
-        if let Some(total) = &self.total {
-            total.fetch_sub(std::mem::take(&mut self.charge), Relaxed);
-        }
-    }
-}
-
-impl Drop for Account {
-    fn drop(&mut self) {
-        self.release();
-    }
-}
+use crate::{Result, extents};
 
 /// At most how many bytes a commit would add to the file, with one more write staged. That is exact for
 /// a file without holes. In any other, a write that only replaces bytes counts too.

@@ -12,14 +12,12 @@ use tarn_format::{Attributes, Batch, Ino, Part, Value};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::{Nameless, Quotas};
+use super::Quotas;
+use super::nameless::{HOLDING_POLL, Nameless};
 use crate::usage;
 
 /// How long to wait after a gap in the feed, which may be followed by another.
 const GAP_REST: Duration = Duration::from_millis(50);
-/// How often to ask whether a file that another mount has unlinked is still held. The kernel takes it
-/// for a file with a name, and so keeps it cached, and says nothing when programs let go of it.
-pub(super) const HOLDING_POLL: Duration = Duration::from_millis(200);
 
 /// The files that other mounts may have unlinked, until it is known whether they are held here.
 #[derive(Default)]

@@ -7,14 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tarn_format::{Attributes, Ino, Kind};
 use tokio::time::sleep;
 
 use super::Quotas;
-use super::following::HOLDING_POLL;
 use crate::open::OpenFile;
+
+/// How often to ask whether a file that another mount has unlinked is still held. The kernel takes it
+/// for a file with a name, and so keeps it cached, and says nothing when programs let go of it.
+pub(super) const HOLDING_POLL: Duration = Duration::from_millis(200);
 
 pub(super) type OutlastReleases = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
@@ -25,7 +29,7 @@ pub(super) struct NamelessFiles {
 }
 
 /// Its open file and its [`References`](crate::References) share it, and it counts until all let go.
-pub(crate) struct Nameless {
+pub(super) struct Nameless {
     ino: Ino,
     quotas: Weak<Quotas>,
     /// It has been seen to be held without a handle. Otherwise the kernel may be about to let go.
@@ -43,7 +47,7 @@ impl Quotas {
     pub(crate) async fn charge_if_unlinked(&self, ino: Ino) {
         let charge = self.count_if_nameless(ino).await;
         if let Some(file) = self.context.open.file(ino).filter(|_| charge.is_some()) {
-            *file.nameless.lock() = charge.clone();
+            *file.nameless.lock() = charge.clone().map(|it| it as _);
             self.note_unlinked(&file);
         }
         self.context.note_unlinked(ino, charge.map(|it| it as _));

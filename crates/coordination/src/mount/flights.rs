@@ -1,0 +1,60 @@
+//! The table of a writer's calls that are [in flight](super::in_flight).
+
+use std::collections::BTreeMap;
+
+use tarn_format::{BatchId, KeyRange};
+use tarn_host::Moment;
+
+use crate::lease::overlap;
+
+/// One writer's calls in flight, by the tickets of their batches.
+#[derive(Default)]
+pub(super) struct InFlight {
+    calls: BTreeMap<u64, Call>,
+    /// Rises whenever one ends.
+    pub(super) ended: u64,
+}
+
+struct Call {
+    sequence: u64,
+    written: Vec<KeyRange>,
+}
+
+/// What a call knows of its own change.
+#[derive(Clone, Copy)]
+pub(super) struct Flight {
+    pub(super) batch: BatchId,
+    pub(super) ticket: u64,
+    pub(super) began: Moment,
+}
+
+impl InFlight {
+    pub(super) fn add(&mut self, flight: Flight, written: Vec<KeyRange>) {
+        self.calls.insert(flight.ticket, Call { sequence: flight.batch.sequence, written });
+    }
+
+    /// Returns false if that call's change has been voided.
+    pub(super) fn end(&mut self, ticket: u64) -> bool {
+        let stands = self.calls.remove(&ticket).is_some();
+        self.ended += u64::from(stands);
+        stands
+    }
+
+    pub(super) fn last_ticket(&self) -> u64 {
+        self.calls.last_key_value().map_or(0, |(ticket, _)| *ticket)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub(super) fn has_written(&self, range: &KeyRange) -> bool {
+        self.calls.values().flat_map(|call| &call.written).any(|written| overlap(written, range))
+    }
+
+    /// Voids the changes in the batches after `sequence`.
+    pub(super) fn void_after(&mut self, sequence: u64) {
+        self.calls.retain(|_, call| call.sequence <= sequence);
+        self.ended += 1;
+    }
+}

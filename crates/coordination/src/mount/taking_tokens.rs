@@ -1,0 +1,70 @@
+//! Getting a [token](super::tokens), and its lease if need be.
+
+use tarn_format::{Ino, Key};
+use tokio::sync::mpsc;
+
+use super::shared::Mount;
+use super::state::State;
+use super::tokens::{Right, Token};
+use super::transaction::{Incomplete, Transaction};
+use crate::Unavailable;
+use crate::lease::Mode;
+
+impl Mount {
+    /// Gives a duplicate of each token that another mount begins to wait for. To drop either gives the token up,
+    /// which the caller must do within a few seconds. Call it at most once.
+    pub fn recalled_tokens(&self) -> mpsc::UnboundedReceiver<Token> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let _ = self.shared.in_use.tokens.recalled.set(sender);
+        receiver
+    }
+
+    /// The token, if this mount has its lease already and no other is waiting for that.
+    pub fn try_token(&self, ino: Ino, right: Right) -> Option<Token> {
+        let (state, key) = (self.shared.state.read(), right.key(ino));
+        let session = state.session.as_ref()?;
+        let mut recalled = session.recalls.iter().flat_map(|(_, claims)| claims);
+        let is_free = session.holdings.covers(&key.alone(), right.mode())
+            && !recalled.any(|claim| claim.needed.contains(&key));
+        is_free.then(|| {
+            session.holdings.note_reads(std::iter::once(key));
+            self.shared.in_use.tokens.issue(ino, right)
+        })
+    }
+
+    /// Waits for the token, behind the mounts that are waiting already. The caller must hold none of that file.
+    /// The future may be dropped.
+    pub async fn token(&self, ino: Ino, right: Right) -> Result<Token, Unavailable> {
+        let shared = &self.shared;
+        shared.with_state(|state| shared.answer_recalls(state));
+        // Leases move without the store, so an outage is no reason to write without a token.
+        let is_ready = |state: &State| state.has_read_lease() || state.is_in_touch();
+        // It is asked for alone. With the file's attributes, it would queue ahead of the holder's own commit.
+        let take = |it: &mut Transaction<'_>| {
+            it.take_token(ino, right).map_err(|_| Unavailable::Unreachable)
+        };
+        let token = shared.run(is_ready, take, |token| token).await?;
+        if right == Right::Change {
+            // This brings that commit, even to a mount that has no read lease and goes by what it knows.
+            let catch_up = |it: &mut Transaction<'_>| {
+                it.need(Key::first_of(ino).alone(), Mode::Shared);
+                Ok(())
+            };
+            shared.run::<_, _, Unavailable>(is_ready, catch_up, drop).await?;
+        }
+        Ok(token)
+    }
+
+    /// Whether the steward has been answering, even if it has had no read lease to give.
+    pub fn is_in_touch(&self) -> bool {
+        self.shared.with_state(|state| state.is_in_touch())
+    }
+}
+
+impl Transaction<'_> {
+    /// Confirms the attempt, and takes a token.
+    pub fn take_token(&mut self, ino: Ino, right: Right) -> Result<Token, Incomplete> {
+        self.need(right.key(ino).alone(), right.mode());
+        self.confirm().map(|()| self.in_use.tokens.issue(ino, right))
+    }
+}
