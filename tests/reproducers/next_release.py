@@ -44,6 +44,7 @@ def run(rig):
     today, following, log = rig.binary, os.environ["NEXT_TARN"], []
     rig.start(latency="2")
     first, top = level(), json.loads(tarn(following, "level", rig.url, "--json").stdout)["can_rise_to"]
+    rig.expect(f"protocol levels {first} to {top}, format 9" in tarn(following, "--version").stdout, "its version lacks its levels")
 
     old, new = mount(today, "old"), mount(following, "new")
     share(old, new, "under today's steward")

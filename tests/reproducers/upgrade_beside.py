@@ -34,6 +34,7 @@ def run(rig):
     status = later("status", rig.url).stdout
     rig.expect("of another release" in status and "NOT ANSWERING" not in status, f"the status is wrong: {status}")
     check_refusal("at work")
+    check_refusal("read-only", "--read-only")
     for command in ["gc"], ["level", "--raise", "1"], ["quota", "--inodes", "9"]:
         rig.expect("another release" in later(command[0], rig.url, *command[1:]).stderr, f"tarn {command[0]} was not refused")
     for command in ["fork", rig.url, "s3://b/fork"], ["snapshot", rig.url, "first"]:

@@ -60,3 +60,9 @@ impl Recorder {
         (!report.reads.is_empty()).then(|| report.encode())
     }
 }
+
+#[cfg(test)]
+#[test]
+fn a_report_has_its_golden_bytes() {
+    assert_eq!(Report { reporter: 7, reads: Vec::new() }.encode()[..], [0x82, 7, 0x80]);
+}
