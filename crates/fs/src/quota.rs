@@ -67,7 +67,7 @@ impl Drop for Tallied {
 pub struct Quotas {
     context: Arc<Context>,
     this: Weak<Self>,
-    /// The sum of the open files' [`Account`]s.
+    /// The sum of the open files' [accounts](crate::account).
     charges: Arc<AtomicU64>,
     /// The sum of the [`Tallied`].
     tallied: Arc<AtomicU64>,

@@ -13,7 +13,7 @@ use crate::message::Sender;
 /// How far one keeper has got, in tickets of the outbox.
 #[derive(Default)]
 pub(super) struct Copies {
-    /// As in [`Keeper::At`].
+    /// As in [`Keeper::At`](crate::keeper::Keeper::At).
     pub(super) number: u64,
     pub(super) sent: u64,
     pub(super) asked: u64,
