@@ -13,6 +13,7 @@
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 //! `outsiders` has other programs wait for the closes of a run instead.
 
+mod account;
 mod attributes;
 mod baseline;
 mod batches;
@@ -46,6 +47,7 @@ mod spilled;
 mod staged;
 mod streams;
 mod usage;
+mod wanted;
 mod watch;
 mod wholesale;
 mod write;
@@ -64,7 +66,7 @@ pub use tarn_coordination::{
 use tarn_format::Totals;
 use tarn_host::Task;
 
-pub use attributes::{AttributeChanges, Inodes, SetTime};
+pub use attributes::Inodes;
 pub use batches::{BatchKind, BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
@@ -74,8 +76,7 @@ pub use handles::{Handles, OpenMode};
 pub use handover::BetweenCalls;
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
-pub use names::rename::RenameMode;
-pub use names::{Listed, Made, Names, NewNode};
+pub use names::{Listed, Made, Names};
 pub use outsiders::Outsiders;
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
@@ -85,6 +86,7 @@ pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;
 pub use staged::{Author, Position};
+pub use wanted::{AttributeChanges, NewNode, RenameMode, SetTime};
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
 pub use write::Writes;
