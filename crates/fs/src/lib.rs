@@ -11,7 +11,9 @@
 //! to the next mount, and `baseline` checks changes whose token was lost. `limits` and `write::crowding` bound the work of
 //! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
+//! `outsiders` has other programs wait for the closes of a run instead.
 
+mod account;
 mod attributes;
 mod baseline;
 mod batches;
@@ -28,7 +30,9 @@ mod locks;
 mod losses;
 mod names;
 mod open;
+mod openers;
 mod orphans;
+mod outsiders;
 mod parking;
 mod permissions;
 mod pieces;
@@ -43,6 +47,7 @@ mod spilled;
 mod staged;
 mod streams;
 mod usage;
+mod wanted;
 mod watch;
 mod wholesale;
 mod write;
@@ -54,15 +59,15 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Call, CallerId, Executor, Feed, Leases, MountError, MountState, Mounted,
-    Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted,
-    unless_left_in_flight,
+    Alert, Alerts, Began, Call, CallerId, Executor, Feed, Learnt, Leases, Mark, MountError,
+    MountState, Mounted, Party, Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus,
+    execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_format::Totals;
 use tarn_host::Task;
 
-pub use attributes::{AttributeChanges, Inodes, SetTime};
-pub use batches::{BatchTag, Batches};
+pub use attributes::Inodes;
+pub use batches::{BatchKind, BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
 pub use errno::{Errno, Result};
@@ -71,8 +76,8 @@ pub use handles::{Handles, OpenMode};
 pub use handover::BetweenCalls;
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
-pub use names::rename::RenameMode;
-pub use names::{Listed, Made, Names, NewNode};
+pub use names::{Listed, Made, Names};
+pub use outsiders::Outsiders;
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
@@ -81,6 +86,7 @@ pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;
 pub use staged::{Author, Position};
+pub use wanted::{AttributeChanges, NewNode, RenameMode, SetTime};
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
 pub use write::Writes;
@@ -109,6 +115,7 @@ pub struct Filesystem {
     pub xattrs: Arc<Xattrs>,
     pub changes: Arc<Changes>,
     pub rejoining: Rejoining,
+    pub outsiders: Outsiders,
 }
 
 impl Filesystem {
@@ -168,6 +175,7 @@ impl Filesystem {
         Ok(Arc::new(Self {
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
             handovers,
+            outsiders: Outsiders::new(context.clone()),
             context,
             quotas,
             commits,

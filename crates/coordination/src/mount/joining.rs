@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Levels, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
-use super::copies::Copies;
 use super::deputy::Kept;
 use super::holdings::Holdings;
-use super::session::Session;
+use super::session::{Copies, Session};
 use super::shared::Shared;
 use super::state::State;
 use super::view::View;
@@ -103,6 +102,7 @@ impl Shared {
             may_store: self.setup.may_store,
             heartbeat,
             resumption,
+            levels: Levels::SPOKEN,
             read_leases_left: state
                 .read_leases_end
                 .map(|(revision, end)| (revision, end - state.now)),
@@ -125,7 +125,7 @@ impl Shared {
         if state.read_lease_max.is_none_or(|(epoch, _)| epoch != welcome.epoch) {
             state.note_earlier_losses(dropped);
         }
-        state.read_lease_max = welcome.read_lease_max.map(|longest| (welcome.epoch, longest));
+        state.read_lease_max = Some((welcome.epoch, welcome.read_lease_max));
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
         // The steward now has these on offer.
@@ -224,7 +224,7 @@ impl Writer {
         let batches = self.outbox.closed().map(|pending| &pending.loose.batch);
         for batch in batches.filter(|batch| batch.id.writer == self.id) {
             let news: &mut News = all.entry(batch.id.sequence).or_default();
-            if news.previews.is_empty() {
+            if news.previews.is_empty() && self.outbox.pending_mark().is_none() {
                 news.previews = Preview::all_in(batch);
             }
         }

@@ -8,6 +8,7 @@ use tarn_format::WriterId;
 use tarn_host::Moment;
 
 use super::deputy::Kept;
+use super::outbox::Loss;
 use super::own_lane::OwnLane;
 use super::shared::Shared;
 use super::state::State;
@@ -15,16 +16,6 @@ use super::writer::Writer;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
-
-/// What kind of change to an inode a lapse has taken, from the slightest to the gravest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Loss {
-    /// One to its locks, which leaves the inode as it was.
-    Lock,
-    /// Another mount's, which that mount has most likely stored.
-    Carried,
-    Own,
-}
 
 impl Shared {
     /// Gives up the link, or stops polling. What is not durable now goes to this mount's own lane.
@@ -86,6 +77,10 @@ impl Shared {
             let shown = carried.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino);
             let open = self.in_use.open_among(shown);
             state.dropped.extend(open);
+            let has_shown_any = |writer: &Writer| writer.outbox.pending_changes().is_some();
+            if self.setup.may_store && state.writer.as_ref().is_some_and(has_shown_any) {
+                state.spells.send_modify(|spells| *spells += 1);
+            }
             self.start_afresh(state);
         }
     }
@@ -103,6 +98,7 @@ impl Shared {
             if state.may_revive() { "has rejoined" } else { "is mounted again or told to rejoin" };
         tracing::error!("this mount has lapsed, and refuses writes until it {until}: {reason}");
         state.lapse = Some(reason.into());
+        state.spells.send_modify(|spells| *spells += 1);
         self.in_use.forfeit_stakes();
         state.alert_to_loss(None);
         for (ino, loss) in state.writer.iter().flat_map(|writer| writer.outbox.losses()) {

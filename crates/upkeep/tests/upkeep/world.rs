@@ -42,6 +42,7 @@ impl World {
         let mut head = Head::new(VOLUME, [0; 32], Manifest::default());
         (head.epoch, head.next_writer) = (Epoch(2), WriterId(WRITER.0 + 1));
         head.members.push(Member {
+            levels: tarn_format::Levels::SPOKEN,
             writer: WRITER,
             seat: Seat(0),
             address: String::new(),
@@ -112,7 +113,8 @@ impl World {
             freed_bytes: freed as u64,
         });
         let object = ObjectId::Segment { writer: WRITER, slot: self.counter };
-        let (body, durable) = segment::encode(VOLUME, object, 0, &[LooseBatch { batch, frames }]);
+        let (body, durable) =
+            segment::encode(VOLUME, object, 0, &[LooseBatch { batch, frames, is_marked: false }]);
         self.backend.overwrite(&object.to_string(), body);
         self.uncheckpointed.extend(durable);
     }
