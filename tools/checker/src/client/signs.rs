@@ -43,7 +43,7 @@ pub(crate) fn look(errand: Errand, mount: &Path, tarn: &Path) -> Result<()> {
         // A lock that has gone altogether tells nothing, since its holder may have died.
         Sign::Lock => poll(|_| Ok(lock(&counter, libc::F_GETLK, libc::F_RDLCK, 0)?.l_start as u8)),
         Sign::Inotify => watch_by_inotify(),
-        Sign::Watch => watch_by_command(tarn),
+        Sign::Watch => watch_by_command(errand, mount, tarn),
     }
 }
 
@@ -79,13 +79,16 @@ fn watch_by_inotify() -> Result<()> {
     }
 }
 
-fn watch_by_command(tarn: &Path) -> Result<()> {
+fn watch_by_command(errand: Errand, mount: &Path, tarn: &Path) -> Result<()> {
     let mut command = Command::new("setpriv");
-    command.args(["--pdeathsig", "KILL"]).arg(tarn).args(["watch", "--json", "."]);
+    command.args(["--pdeathsig", "KILL"]).arg(tarn).args(["watch", "--json"]).arg(mount);
     let mut watch = command.stdout(Stdio::piped()).spawn()?;
     for line in BufReader::new(watch.stdout.take().expect("stdout is a pipe")).lines() {
         let event: serde_json::Value = serde_json::from_str(&line?)?;
-        println!("{}", number_in(event["path"].as_str().unwrap_or("")));
+        match event["path"].as_str() {
+            Some(path) if !path.starts_with(&(errand.signs() + "/")) => {}
+            path => println!("{}", number_in(path.unwrap_or(""))),
+        }
     }
     bail!("`tarn watch` ended ({})", watch.wait()?)
 }

@@ -85,9 +85,7 @@ fn open(errand: Errand, observer: String) -> Result<Teller> {
                 _ => Err(io::Error::last_os_error()),
             })
         }
-        Channel::Here(sign) | Channel::There(sign) | Channel::Relayed(sign) => {
-            show(sign, errand.signs())?
-        }
+        Channel::Here(sign) | Channel::There(sign) | Channel::Relayed(sign) => show(errand, sign)?,
     };
     announce("");
     Ok(teller)
@@ -97,7 +95,8 @@ fn lines(mut stream: impl Write + 'static) -> Teller {
     Box::new(move |number| stream.write_all(format!("{number}\n").as_bytes()))
 }
 
-fn show(sign: Sign, directory: String) -> io::Result<Teller> {
+fn show(errand: Errand, sign: Sign) -> io::Result<Teller> {
+    let directory = errand.signs();
     fs::create_dir_all(&directory)?;
     let counter = File::create_new(format!("{directory}/{COUNTER}"))?;
     if sign != Sign::Size {
@@ -108,8 +107,16 @@ fn show(sign: Sign, directory: String) -> io::Result<Teller> {
         Sign::Lookup | Sign::Listing | Sign::Inotify | Sign::Watch => {
             Box::new(move |number| fs::create_dir(format!("{directory}/{number}")))
         }
-        Sign::Size => Box::new(move |_| (&counter).write_all(&[0])),
-        Sign::Read | Sign::Mapping => Box::new(move |number| counter.write_all_at(&[number], 0)),
+        Sign::Size | Sign::Read | Sign::Mapping => Box::new(move |number| {
+            let offset = if sign == Sign::Size { number - 1 } else { 0 };
+            counter.write_all_at(&[number], offset.into())?;
+            // Its own mount shows a write at once, and the others only after a close.
+            if errand.channel == Channel::Here(sign) {
+                Ok(())
+            } else {
+                counter.try_clone().map(drop)
+            }
+        }),
         Sign::Lock => {
             signs::lock(&counter, libc::F_SETLK, libc::F_WRLCK, 0)?;
             Box::new(move |it| signs::lock(&counter, libc::F_SETLK, libc::F_UNLCK, it).map(drop))
