@@ -42,7 +42,7 @@ enum Work {
     Listen(Socket),
     Accept,
     Reach(Vec<PathBuf>),
-    Pass,
+    Signal,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,7 +55,8 @@ enum Kind {
 }
 
 impl Supervisor {
-    /// Answers calls until the last process that can make them has ended.
+    /// Answers calls until the last process that can make them has ended. A signal can interrupt a call
+    /// until it has been taken, so nothing slow is done here.
     fn supervise(self: Arc<Self>, listener: OwnedFd) {
         for call in Calls::new(listener) {
             match self.judge(&call) {
@@ -89,10 +90,10 @@ impl Supervisor {
                 let has_path = socket.domain()? == Domain::UNIX
                     && socket.local_addr()?.as_pathname().is_some();
                 let screened =
-                    has_path && socket.is_listener()? && self.sides.namespace.contains(&socket)?;
+                    has_path && socket.is_listener()? && !self.sides.namespace.is_hosts(&socket)?;
                 Ok(screened.then_some(Work::Accept))
             }
-            _ => Ok((!signals::stays_inside(call)).then_some(Work::Pass)),
+            _ => Ok((!signals::is_for_own_process(call)).then_some(Work::Signal)),
         }
     }
 
@@ -163,7 +164,8 @@ impl Supervisor {
             }
             Work::Listen(socket) => self.inbound.listen(&socket).await.map(|()| Answer::Done),
             Work::Accept => accept::accept(&call, &self.unix).await,
-            Work::Pass => self.sides.pass().await.map(|()| Answer::GoAhead),
+            Work::Signal if signals::stays_inside(&call) => Ok(Answer::GoAhead),
+            Work::Signal => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Reach(paths) => {
                 // A path may lead through a filesystem that is slow to answer.
                 tokio::task::spawn_blocking(move || {

@@ -56,6 +56,7 @@ pub(super) struct Namespace {
     resident: Resident,
     routing: Mutex<Routing>,
     cookie: u64,
+    hosts_cookie: u64,
     /// Binding a lower port takes privilege.
     pub(super) first_open_port: u16,
     pub(super) has_ipv6: bool,
@@ -76,8 +77,16 @@ impl Namespace {
         addresses.into_iter().try_for_each(|address| routing.adopt(address))?;
         let first_open_port =
             fs::read_to_string(FIRST_OPEN_PORT)?.trim().parse().map_err(io::Error::other)?;
+        let hosts_cookie = cookie(&Socket::new(Domain::UNIX, Type::DGRAM, None)?)?;
         let cookie = cookie(&routing.netlink)?;
-        Ok(Namespace { resident, routing: Mutex::new(routing), cookie, first_open_port, has_ipv6 })
+        Ok(Namespace {
+            resident,
+            routing: Mutex::new(routing),
+            cookie,
+            hosts_cookie,
+            first_open_port,
+            has_ipv6,
+        })
     }
 
     pub(super) fn open(&self) -> io::Result<File> {
@@ -91,6 +100,11 @@ impl Namespace {
 
     pub(super) fn contains(&self, socket: &Socket) -> io::Result<bool> {
         Ok(cookie(socket)? == self.cookie)
+    }
+
+    /// A member has such a socket only if it was exempted.
+    pub(super) fn is_hosts(&self, socket: &Socket) -> io::Result<bool> {
+        Ok(cookie(socket)? == self.hosts_cookie)
     }
 
     /// Whether the address is this machine's, so that a member might be the one who answers there.
@@ -201,7 +215,7 @@ fn host_addresses() -> io::Result<Vec<IpAddr>> {
 }
 
 /// Identifies the namespace that a socket is in.
-fn cookie(socket: &Socket) -> io::Result<u64> {
+pub(super) fn cookie(socket: &Socket) -> io::Result<u64> {
     let (mut cookie, mut length) = (0u64, 8);
     let (socket, value) = (std::os::fd::AsRawFd::as_raw_fd(socket), (&raw mut cookie).cast());
     // SAFETY: the kernel writes the eight bytes of `cookie`.

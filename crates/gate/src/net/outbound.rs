@@ -141,17 +141,18 @@ impl Outbound {
     pub(super) async fn connect(&self, flow: Flow) {
         let connected = async {
             let outside = self.dial_outside(flow).await?;
+            let coming = self.sides.coming_relay();
             // The peer must not take a connection that was never made for one that was empty.
             let inside = self
                 .admit(flow)
                 .await
                 .inspect_err(|_| _ = outside.set_linger(Some(Duration::ZERO)))?;
-            io::Result::Ok((inside, outside))
+            io::Result::Ok((inside, outside, coming))
         };
         let connected = connected.await;
         let Some(Attempt { syn, .. }) = self.state.lock().attempts.remove(&flow) else { return };
         _ = match connected.map_err(|error| Errno::from_io_error(&error)) {
-            Ok((inside, outside)) => self.sides.join(inside, outside),
+            Ok((inside, outside, _coming)) => self.sides.join(inside, outside),
             // The member has given up, or soon will.
             Err(None | Some(Errno::TIMEDOUT)) => Ok(()),
             Err(Some(error)) => self.sides.packets.refuse(&Packet::Syn(flow, syn), error),

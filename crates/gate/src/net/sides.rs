@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::io::Errno;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 
 use super::census::Census;
 use super::namespace::Namespace;
@@ -75,6 +75,11 @@ impl Sides {
             }
         });
         Ok(())
+    }
+
+    /// Counts as a relay while it is held, since a member may write and exit before its relay has begun.
+    pub(super) fn coming_relay(&self) -> TaskTrackerToken {
+        self.relays.token()
     }
 
     pub(super) async fn finish_relays(&self) {

@@ -13,6 +13,7 @@ use rustix::fs::{AtFlags, StatxFlags, fstat, stat, statx};
 use rustix::io::Errno;
 use socket2::{Domain, SockAddr, Socket, Type};
 
+use super::namespace::cookie;
 use super::sides::Sides;
 use super::sockets::User;
 
@@ -94,7 +95,7 @@ impl UnixSockets {
         let _alone = self.accepting.lock();
         while poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default()))? > 0 {
             let (accepted, peer) = listener.accept()?;
-            match self.screen(accepted.try_clone()?) {
+            match self.screen(listener, accepted.try_clone()?) {
                 Ok(socket) => return Ok(Some((socket, peer))),
                 Err(_) => self.sides.gate.on_passing(move || drop(accepted)),
             }
@@ -104,9 +105,9 @@ impl UnixSockets {
 
     /// What a member gets for a connection to its listener: the connection itself if a member made it,
     /// and otherwise a relay, with the outsider's user and group. It fails for one that cannot be relayed.
-    fn screen(&self, accepted: Socket) -> io::Result<Socket> {
+    fn screen(&self, listener: &Socket, accepted: Socket) -> io::Result<Socket> {
         // The kernel makes both ends in the namespace of whoever connects.
-        if self.sides.namespace.contains(&accepted)? {
+        if self.sides.namespace.contains(&accepted)? || cookie(&accepted)? == cookie(listener)? {
             return Ok(accepted);
         } else if accepted.r#type()? != Type::STREAM {
             return Err(Errno::PROTOTYPE.into());

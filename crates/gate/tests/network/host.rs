@@ -9,7 +9,7 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tarn_gate::{Gate, Network, NetworkOptions, User};
@@ -43,18 +43,23 @@ pub(crate) struct Host {
     barrier: Arc<(Mutex<Barrier>, Condvar)>,
     gate: Gate,
     directory: tempfile::TempDir,
+    _turn: Option<MutexGuard<'static, ()>>,
 }
 
 impl Host {
     /// Moves the calling thread into a new host.
     pub(crate) fn new() -> Host {
+        // Between its fork and its exec, another test's child would keep this one's ports open.
+        static TURN: Mutex<()> = Mutex::new(());
+        let turn = TURN.lock();
         // SAFETY: it leaves the table of descriptors shared.
         unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.expect("these tests need root");
         output(Command::new("sh").args(["-ec", LAYOUT]));
         let mut descriptors = getrlimit(Resource::Nofile);
+        descriptors.maximum = descriptors.maximum.map(|most| most.max(16_384));
         descriptors.current = descriptors.maximum;
         setrlimit(Resource::Nofile, descriptors).unwrap();
-        Host::another_run(None)
+        Host { _turn: Some(turn), ..Host::another_run(None) }
     }
 
     /// Starts a run on the host that the thread is in. The socket `exempt` in its directory is exempt.
@@ -82,7 +87,7 @@ impl Host {
         };
         let gate = runtime.block_on(async { Gate::new(wait) });
         let network = runtime.block_on(Network::start(gate.clone(), options)).unwrap();
-        Host { network, gate, runtime, refusals, barrier, directory }
+        Host { network, gate, runtime, refusals, barrier, directory, _turn: None }
     }
 
     pub(crate) fn hold(&self) {

@@ -75,3 +75,39 @@ fn what_cannot_be_held_is_refused() {
     let ping = "socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_ICMP).sendto(bytes(8), ('198.51.100.7', 0))";
     assert_eq!(member.ask(ping), "EACCES");
 }
+
+#[test]
+fn bad_arguments_give_the_errors_that_they_do_outside() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    let prepare = "c = ctypes.CDLL(None, use_errno=True); \
+        to = struct.pack('=H2s4s8x', socket.AF_INET, b'PP', socket.inet_aton('127.0.0.1'))";
+    member.run(prepare);
+    outsider.run(prepare);
+    let calls = [
+        "connect(s, 1, 16)",
+        "connect(s, to, 3)",
+        "bind(s, 1, 16)",
+        "bind(s, to, 3)",
+        "bind(s, to, -1)",
+        "bind(s, to, 16)",
+        "listen(s, -1)",
+        "accept(s, 0, 0)",
+        "sendmsg(s, 1, 0)",
+        "sendmmsg(s, 1, 0, 0)",
+    ];
+    for call in calls {
+        let valid = !call.contains(", 1, ") && !call.contains("to, -1");
+        let bad = ["-1", "999", "os.open('.', 0)"].into_iter().filter(|_| valid);
+        for descriptor in
+            bad.chain(["socket.socket().detach()", "socket.socket(type=UDP).detach()"])
+        {
+            let ask = format!(
+                "s = {descriptor}; c.{call} and errno.errorcode[ctypes.get_errno()], c.close(s)"
+            );
+            let expected = outsider.ask(&ask);
+            assert!(expected.starts_with('('), "{ask}");
+            assert_eq!(member.ask(&ask), expected, "{ask}");
+        }
+    }
+}

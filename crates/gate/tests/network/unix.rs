@@ -75,3 +75,16 @@ fn a_signal_interrupts_accept() {
     outsider.run(&format!("silent(); os.kill({pid}, signal.SIGUSR1)"));
     assert_eq!(member.answer(), "EBADF");
 }
+
+#[test]
+fn a_server_in_a_namespace_of_its_own_is_held_too() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    member.run(&format!(
+        "assert ctypes.CDLL(None).unshare({}) == 0; l = listening('socket')",
+        libc::CLONE_NEWNET
+    ));
+    outsider.run("c = connected('socket')");
+    host.assert_held(&mut member, "l.accept()[0].send(b'hello')", &mut outsider, "c");
+    assert_eq!(outsider.ask("read_all(c)"), "b'hello'");
+}

@@ -150,7 +150,8 @@ impl Call {
             caller => caller,
         }?;
         self.ensure_waiting()?;
-        Ok(pidfd_getfd(caller, self.arguments()[0] as i32, PidfdGetfdFlags::empty())?)
+        let number = i32::try_from(self.arguments()[0] as u32).map_err(|_| Errno::BADF)?;
+        Ok(pidfd_getfd(caller, number, PidfdGetfdFlags::empty())?)
     }
 
     pub(super) fn socket(&self) -> io::Result<Socket> {
@@ -178,8 +179,8 @@ impl Call {
     /// Reads a socket's address, unless it is of a kind that cannot lead outside, or the kernel will reject it.
     pub(super) fn address(&self, at: u64, length: u64) -> io::Result<Option<Address>> {
         let mut bytes = [0; size_of::<libc::sockaddr_storage>()];
-        let length = bytes.len().min(length as u32 as usize);
-        if at == 0 || length == 0 {
+        let length = length as u32 as usize;
+        if at == 0 || length == 0 || length > bytes.len() {
             return Ok(None);
         }
         self.read(at, &mut bytes[..length])?;
@@ -211,7 +212,10 @@ impl Call {
         for header in headers.chunks(size_of::<libc::mmsghdr>()) {
             let name = u64::from_ne_bytes(part(header, offset_of!(libc::msghdr, msg_name)));
             let length = u32::from_ne_bytes(part(header, offset_of!(libc::msghdr, msg_namelen)));
-            addresses.extend(self.address(name, length.into())?);
+            // Here the kernel shortens a length that it would reject elsewhere.
+            addresses.extend(
+                self.address(name, length.min(size_of::<libc::sockaddr_storage>() as u32).into())?,
+            );
         }
         addresses.dedup();
         Ok(addresses)

@@ -9,14 +9,16 @@ pub(super) fn stays_inside(call: &Call) -> bool {
         }
         (libc::SYS_kill, 0) => group_of(call.thread()).is_some_and(is_members_group),
         (libc::SYS_kill, group @ ..=-2) => is_members_group(group.wrapping_neg()),
-        (_, process) => is_thread_of(call.thread(), process) || is_member(process),
+        (_, process) => is_member(process),
     }
 }
 
 /// Runtimes such as Go's signal their own threads all the time, so this is asked without reading /proc.
-fn is_thread_of(thread: i32, process: i32) -> bool {
+pub(super) fn is_for_own_process(call: &Call) -> bool {
+    let (thread, process) = (call.thread(), call.arguments()[0] as i32);
     // SAFETY: the arguments are numbers, and signal 0 is not sent.
-    unsafe { libc::syscall(libc::SYS_tgkill, process, thread, 0) == 0 }
+    let found = unsafe { libc::syscall(libc::SYS_tgkill, process, thread, 0) };
+    found == 0 && call.number() != libc::SYS_pidfd_send_signal
 }
 
 fn target_of_pidfd(call: &Call) -> Option<i32> {
