@@ -151,9 +151,7 @@ struct Routing {
 impl Routing {
     fn raise_loopback(&self) -> io::Result<()> {
         let link = [0, LOOPBACK, libc::IFF_UP as u32, libc::IFF_UP as u32].map(u32::to_ne_bytes);
-        // Otherwise the datagrams of one call with UDP_SEGMENT, as QUIC makes, would be seen as one.
-        let segments = attribute(libc::IFLA_GSO_MAX_SEGS, &1u32.to_ne_bytes());
-        request(&self.netlink, libc::RTM_SETLINK, 0, &[link.as_flattened(), &segments]).map(drop)
+        request(&self.netlink, libc::RTM_SETLINK, 0, &[link.as_flattened()]).map(drop)
     }
 
     /// Makes a whole family local. It forbids ICMP, or the kernel would answer pings for the whole world,

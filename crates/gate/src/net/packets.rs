@@ -25,6 +25,10 @@ const PROTOCOL: i32 = libc::SKF_AD_OFF + libc::SKF_AD_PROTOCOL;
 const TCP_FLAGS: i32 = 13;
 const SYN: u32 = 0x02;
 const ACK: u32 = 0x10;
+/// The tap puts a `virtio_net_hdr` before each frame, with the size of its segments at this offset.
+const SEGMENT_SIZE: usize = 4;
+const VIRTIO_HEADER: usize = 10;
+const LINK_HEADER: i32 = 14;
 const HOPS: u8 = 64;
 const TAP_BYTES: i32 = 8 << 20;
 
@@ -43,7 +47,8 @@ pub(super) struct Packets {
 impl Packets {
     pub(super) fn new(namespace: &Namespace) -> io::Result<Packets> {
         let everything = (libc::ETH_P_ALL as u16).to_be().into();
-        let tap = namespace.socket(Domain::PACKET, Type::DGRAM, everything)?;
+        let tap = namespace.socket(Domain::PACKET, Type::RAW, everything)?;
+        set_option(&tap, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)?;
         // The loopback device shows each packet as it goes, and again as it comes.
         set_option(&tap, libc::SOL_PACKET, libc::PACKET_IGNORE_OUTGOING, 1)?;
         // Only root may go past the host's limit.
@@ -56,21 +61,34 @@ impl Packets {
         };
         Ok(Packets {
             tap: register(tap)?,
-            buffer: Mutex::new(vec![0; 1 << 16]),
+            buffer: Mutex::new(vec![0; 65 << 10]),
             raw_v4: raw(Domain::IPV4)?,
             raw_v6: namespace.has_ipv6.then(|| raw(Domain::IPV6)).transpose()?,
         })
     }
 
     pub(super) async fn next(&self, handle: impl Fn(Packet)) -> io::Result<()> {
-        self.tap.async_io(Interest::READABLE, |_| self.take(&handle)).await
+        match self.tap.async_io(Interest::READABLE, |_| self.take(&handle)).await {
+            // The kernel has dropped a packet whose segments it cannot describe.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            taken => taken,
+        }
     }
 
     /// Handles a packet, if one is waiting.
     pub(super) fn take(&self, handle: impl Fn(Packet)) -> io::Result<()> {
         let mut buffer = self.buffer.lock();
         let length = self.tap.get_ref().read(&mut buffer)?;
-        parse(&buffer[..length]).into_iter().for_each(handle);
+        let segment = u16::from_ne_bytes([buffer[SEGMENT_SIZE], buffer[SEGMENT_SIZE + 1]]);
+        match buffer.get(VIRTIO_HEADER + LINK_HEADER as usize..length).and_then(parse) {
+            // The datagrams of one call with UDP_SEGMENT, as QUIC makes, travel as one packet.
+            Some(Packet::Datagram(flow, payload)) if segment > 0 => {
+                payload
+                    .chunks(segment.into())
+                    .for_each(|payload| handle(Packet::Datagram(flow, payload)));
+            }
+            packet => packet.into_iter().for_each(handle),
+        }
         Ok(())
     }
 
@@ -172,19 +190,24 @@ fn if_keepers(outcome: u32) -> Program {
 }
 
 fn syns_and_datagrams() -> [Program; 5] {
-    let by_transport = |protocol_at, load_flags| {
+    let by_transport = |protocol_at: i32, load_flags| {
         let tcp = [load_flags, mask(SYN | ACK), when(SYN, &[verdict(KEEP)]), verdict(DROP)];
         let udp = when(libc::IPPROTO_UDP as u32, &[verdict(KEEP)]);
-        [load_byte(protocol_at), udp, when(libc::IPPROTO_TCP as u32, &tcp), verdict(DROP)]
+        [
+            load_byte(LINK_HEADER + protocol_at),
+            udp,
+            when(libc::IPPROTO_TCP as u32, &tcp),
+            verdict(DROP),
+        ]
     };
-    let skip_header = step(libc::BPF_LDX | libc::BPF_B | libc::BPF_MSH, 0);
-    let v4_flags =
-        [skip_header, step(libc::BPF_LD | libc::BPF_B | libc::BPF_IND, TCP_FLAGS as u32)];
+    let skip_header = step(libc::BPF_LDX | libc::BPF_B | libc::BPF_MSH, LINK_HEADER as u32);
+    let flags = LINK_HEADER + TCP_FLAGS;
+    let v4_flags = [skip_header, step(libc::BPF_LD | libc::BPF_B | libc::BPF_IND, flags as u32)];
     [
         if_keepers(DROP),
         load_word(PROTOCOL),
         when(libc::ETH_P_IP as u32, &by_transport(9, v4_flags.concat())),
-        when(libc::ETH_P_IPV6 as u32, &by_transport(6, load_byte(40 + TCP_FLAGS))),
+        when(libc::ETH_P_IPV6 as u32, &by_transport(6, load_byte(40 + flags))),
         verdict(DROP),
     ]
 }
