@@ -34,8 +34,20 @@ impl Calls {
                 SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP,
             )
         };
+        hurry_this_thread();
         Calls(Arc::new(listener))
     }
+}
+
+/// Asks for the shortest time slice, which is run soonest after waking, and so leaves signals less time to
+/// interrupt a call. It takes no privilege, and kernels before 6.12 ignore it.
+fn hurry_this_thread() {
+    // SAFETY: it consists of numbers.
+    let mut wish: libc::sched_attr = unsafe { std::mem::zeroed() };
+    wish.sched_nice = rustix::process::getpriority_process(None).unwrap_or(0);
+    wish.sched_runtime = 100_000;
+    // SAFETY: the kernel reads a `sched_attr`.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &mut wish, 0) };
 }
 
 impl Iterator for Calls {
