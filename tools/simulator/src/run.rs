@@ -72,12 +72,25 @@ pub(crate) fn simulate_for(
     seed: u64,
     script: impl AsyncFnOnce(&Arc<World>),
 ) -> Outcome {
+    let mut chronicle = enact(deadline, plan, seed, script);
+    let mut violations = judge::judge(&chronicle);
+    violations.append(&mut chronicle.violations);
+    Outcome { violations, chronicle }
+}
+
+/// Runs `script` in a new world, and leaves the judging to the caller.
+pub(crate) fn enact(
+    deadline: Duration,
+    plan: &Plan,
+    seed: u64,
+    script: impl AsyncFnOnce(&Arc<World>),
+) -> Chronicle {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
         .build()
         .expect("a runtime with no I/O always starts");
-    let mut chronicle = runtime.block_on(async {
+    runtime.block_on(async {
         chronicle::begin();
         let world = World::new(plan.clone(), Dice::new(seed)).await;
         if timeout(deadline, script(&world)).await.is_err() {
@@ -87,10 +100,7 @@ pub(crate) fn simulate_for(
         world.dismantle();
         sleep(Duration::from_millis(1)).await;
         chronicle
-    });
-    let mut violations = judge::judge(&chronicle);
-    violations.append(&mut chronicle.violations);
-    Outcome { violations, chronicle }
+    })
 }
 
 pub(crate) async fn work_under_faults(world: &Arc<World>) {

@@ -15,6 +15,7 @@ mod newcomers;
 mod operations;
 mod orphans;
 mod polling;
+mod runs;
 mod seals;
 mod slow_stores;
 mod stalls;
