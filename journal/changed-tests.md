@@ -480,3 +480,9 @@ These were judged from their descriptions, and the first from its diff too.
 | --- | --- |
 | `aside/small.py` gives its old descriptor a write that the lapse loses | **As strict as the new rule**, by which a descriptor that has lost nothing works again. |
 | A lapse needs a burst or two faults, and a returned change binds through one kill | **Stricter**, but for a mount that writes only its own files, which may now lapse after a cut in a burst, as the documents say. |
+
+## When a crashed session's volume was measured later
+
+| Change | Verdict |
+| --- | --- |
+| `a_volume_whose_sessions_are_brief_and_end_in_a_crash_stays_small` measured the store after the crash and the pause, not before them (a0ce6e50). It had failed with 12 files' worth against a bound of 11. | **Looser, and it hid a fault. Restored.** A later measurement can miss a peak, and the test's reason, that the deletions had been sent, held by 2 ms. The steward began to delete inherited garbage as writes began, but lists the pins first. So the session's first change returned at 342.505 s, the deletions left at 342.575 s, and it was killed at 342.577 s. A slightly briefer session would have added a file and deleted nothing. After a crash, writes now wait for the deletion of inherited packs, for 0.5 s at most, and the old test passes. |

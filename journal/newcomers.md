@@ -32,7 +32,7 @@ caused 14 changes of steward, and mounts were refused only after 26 to 57 s.
 
 - At twice, it starts at once, and gives up the mounts that are known to be dead.
 - At three times, if the volume has crashed before and no mount has survived, writes wait for the compaction, for 20 s at most. Nothing else makes a session last long enough. One crash after a large removal does not cause this.
-- Garbage that it inherits is deleted when the old read leases end, which is also when writes begin. It used to wait 2 s more, and so could outlive every session.
+- Garbage that it inherits is deleted when the old read leases end, which is also when writes begin. It used to wait 2 s more, and so could outlive every session. If it includes packs, writes [wait for it](changed-tests.md#when-a-crashed-sessions-volume-was-measured-later).
 
 **A wrong guess.** We first gave up only mounts that had certainly died, and the load grew as before: each of its sessions is on another address, and comes within 30 s of the last. Writes could wait out the dead mounts' leases, but
 that is over 20 s of a call's 40. Orphans that are older than every listed mount could be reclaimed, but the index does not say how old one is. So in this one case, and when no seat is left, a closed port does count, if the

@@ -76,7 +76,7 @@ impl Chores {
             neglect: Neglect::of(now, head, claim.succession),
             collections: Collections::default(),
             requests: Requests::default(),
-            garbage: GarbageList::inherited(head, claim.inherited_read_lease),
+            garbage: GarbageList::inherited(head, claim),
             has_failed: false,
         }
     }
@@ -115,7 +115,8 @@ impl Chores {
     }
 
     pub(super) fn holds_writes(&self, now: Moment, peers: &Peers) -> bool {
-        self.is_overdue(now, peers) && self.compaction_is_due(peers)
+        now < self.garbage.holds_writes_until
+            || (self.is_overdue(now, peers) && self.compaction_is_due(peers))
     }
 
     /// Whether a checkpoint or a compaction may start from the committed index.

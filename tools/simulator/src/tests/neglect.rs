@@ -22,12 +22,9 @@ fn a_volume_whose_sessions_are_brief_and_end_in_a_crash_stays_small() {
         let mut largest = 0;
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             make_file(&mount(world).await, "0").await;
-            let crash = async || {
+            for session in 1..16 {
                 world.living().iter().for_each(|node| world.kill(node));
                 sleep(Duration::from_secs(pause)).await;
-            };
-            crash().await;
-            for session in 1..16 {
                 let address = (!is_same_machine).then(|| format!("machine-{session}:1"));
                 let client =
                     world.mount(&world.add_node(Role::Writer, address)).await.unwrap().unwrap();
@@ -36,8 +33,6 @@ fn a_volume_whose_sessions_are_brief_and_end_in_a_crash_stays_small() {
                 client.edit(ino, edits, async {}, Finish::Close).await.unwrap();
                 client.call(Call::Unlink((Ino::ROOT, (session - 1).to_string()))).await.unwrap();
                 workload::sync(&client).await.unwrap();
-                // Deletions that it has sent still land.
-                crash().await;
                 let stored = world.bucket.objects.snapshot().values().map(|it| it.len()).sum();
                 largest = largest.max(stored);
             }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use tarn_format::{Garbage, Head, ObjectId, WriterId};
 use tarn_host::Moment;
 
+use crate::election::Claim;
 use crate::steward::job::{Actions, Job, Running};
 use crate::steward::peers::Peers;
 use crate::timing;
@@ -22,6 +23,8 @@ pub(in crate::steward) struct GarbageList {
     /// Packs of listed writers that a fork or a snapshot still needs. The head goes on listing them, since a later
     /// steward could not tell them from packs whose commit is on its way. It finds all else again, as leaks.
     pinned: BTreeSet<ObjectId>,
+    /// Until when writes wait for the first deletion to end.
+    pub(super) holds_writes_until: Moment,
 }
 
 struct Lot {
@@ -34,9 +37,15 @@ struct Lot {
 
 impl GarbageList {
     /// What the last steward listed has had its reprieve when that steward's read leases end, which is
-    /// when writes can begin. So even the briefest session that adds to the volume deletes it.
-    pub(super) fn inherited(head: &Head, due: Moment) -> Self {
-        let mut list = Self { lots: VecDeque::new(), deleting: None, pinned: BTreeSet::new() };
+    /// when writes can begin. After a crash they wait a moment more if it includes packs, so that even the briefest
+    /// session that adds to the volume deletes those.
+    pub(super) fn inherited(head: &Head, claim: Claim) -> Self {
+        let (due, (lots, deleting, pinned)) = (claim.inherited_read_lease, Default::default());
+        let is_pack = |it: &ObjectId| matches!(it, ObjectId::Pack { .. } | ObjectId::Repack { .. });
+        let is_awaited =
+            claim.succession.is_by_a_newcomer() && head.garbage.objects.iter().any(is_pack);
+        let holds_writes_until = if is_awaited { due + timing::HICCUP } else { Moment::default() };
+        let mut list = Self { lots, deleting, pinned, holds_writes_until };
         list.add(head.revision, head.garbage.clone());
         list.lots.iter_mut().for_each(|lot| lot.due = Some(due));
         list
@@ -93,6 +102,7 @@ impl GarbageList {
     pub(super) fn deleted(&mut self, spared: Vec<ObjectId>, peers: &Peers) {
         let (_, count) = self.deleting.take().expect("a deletion was started");
         self.lots.drain(..count);
+        self.holds_writes_until = Moment::default();
         let is_listed =
             |pack: &ObjectId| writer_of(*pack).is_some_and(|it| peers.get(it).is_some());
         let room = PINNED_MAX - self.pinned.len();
