@@ -12,6 +12,8 @@
 
 **The rule.** A steward is *unfit* when it has evidence that another mount would do better. It then suspends nobody, tells the mounts, and hands over (`steward/fitness.rs`).
 Its successor is not judged for 30 s, so a fault that strikes everybody costs one handover in that time. The unfit mount lets the others take over first for as long.
+At first that excuse was unconditional, so a successor whose own links then failed stayed for the rest of it, and suspended healthy mounts (`second-unfit-steward-stays`).
+Its links are now judged again as soon as at most one of them has had a mishap in 3 s, which a fault that strikes everybody does not allow.
 
 ## Bad links
 

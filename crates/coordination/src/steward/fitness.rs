@@ -29,6 +29,8 @@ pub(super) struct Fitness {
     /// A fault that strikes every mount alike must not pass the office round and round. So a steward is not
     /// judged for a while if it has relieved an unfit one, or if nobody would relieve it.
     excused_until: Moment,
+    /// Whether its links have worked for a while since it was excused, so that trouble on them is a new fault.
+    have_links_worked: bool,
     /// Until this, a message may be late only because this process has been short of processor time.
     distracted_until: Moment,
     links: BTreeMap<WriterId, LinkRecord>,
@@ -142,6 +144,7 @@ impl Fitness {
             // A successor cannot be named while a swap is out.
             if now - since > IDLE_ABSTENTION && renewal.swap_sent_at().is_none() {
                 (self.verdict, self.excused_until) = (None, now + LEASE);
+                self.have_links_worked = false;
             }
             return;
         }
@@ -149,12 +152,16 @@ impl Fitness {
             let from = if is_log_swamped { Some(since) } else { renewal.swap_sent_at() };
             from.is_some_and(|from| renewal.watched(now, from.max(since)) >= SLOW_REQUEST)
         };
-        let flaw = if now < self.excused_until {
+        let is_excused = now < self.excused_until;
+        // The one troubled link may be its predecessor's.
+        self.have_links_worked |= self.excused_until - now < LEASE - LINGER
+            && self.links.values().filter(|link| !link.mishaps.is_empty()).count() <= 1;
+        let flaw = if is_excused && !self.have_links_worked {
             return;
         } else if self.are_most_links_bad(now, peers) {
             tracing::warn!("the steward stands aside, since its links keep stalling or breaking");
             Flaw::Links
-        } else if let Some(quick) = self.trial.advance(now, peers, is_slow_since) {
+        } else if !is_excused && let Some(quick) = self.trial.advance(now, peers, is_slow_since) {
             tracing::warn!(
                 "the steward stands aside, since the store answers another mount sooner"
             );

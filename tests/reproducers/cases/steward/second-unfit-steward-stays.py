@@ -1,8 +1,4 @@
-"""A steward that has just relieved an unfit one stays for 30 s though its own links keep being reset, and suspends healthy mounts meanwhile.
-
-A successor is not judged for that long, so that a fault which strikes everybody costs only one handover (journal/fitness.md).
-It could be judged at once if its links have first been seen to work.
-"""
+"""A steward that has just relieved an unfit one hands over in its turn, if its own links have worked and then keep being reset."""
 import subprocess
 import time
 
