@@ -137,7 +137,7 @@ all mounts for 20 s lapsed 2 of 12 in one run of the checker. To wait for the ma
 Somebody who wrote none of this ran these at ead46306, on one machine with a load average of 70 to 320.
 
 **The simulator** ran 37,000 plain seeds (from 815000000), 31,000 with a fast log (from 816000000) and 46,000 contested (from 817000000): 227 million calls.
-The last 51,000 or so ran at e47196f5. Eight failed, none by a loss of confirmed data or a wrong read. All are among the known issues.
+The last 51,000 or so ran at e47196f5. Eight failed, none by a loss of confirmed data or a wrong read. [All have been mended since](bugs/eight-seeds-after-the-second-copy.md).
 
 | Seeds | What happened |
 | --- | --- |
@@ -146,7 +146,9 @@ The last 51,000 or so ran at e47196f5. Eight failed, none by a loss of confirmed
 | Fast log 816006197 and 816030386 | A read-only mount waited 15 or 16 s for the only writer, whose store was crawling. That writer was taking over in the first, and suspending that mount in the second. |
 | Fast log 816002682 | An unmount ran out of its 10 s: 5.8 s to take over on a crawling store, and the rest in a wait for mounts that had lost power. It has no test, since no other run of its plan was seen to fail. |
 
-The contested seeds 7360601, 7362171, 7362574, 7362627 and 7362934, which failed on an earlier build, pass. That does not explain the last two's wrong reads, since a seed means something else on each build.
+The contested seeds 7360601, 7362171, 7362574, 7362627 and 7362934, which failed on an earlier build, pass. A seed means something else on each build, so we built that one, 86da62a9, to trace the last two's wrong reads.
+**Both were faults of the reference**, which replayed a stalled mount's edits on the file as others had since left it. In 7362934 it punched two holes that had lain beyond the end when they were made, and so had done nothing.
+In 7362627 it put an append at the end of a file that had been cut to 7 bytes, and let a later write cover it, which had not touched it. Tarn kept both. With only the reference of 193f7334 put into that build, both seeds give the same transcripts, and pass.
 
 **The history checker** ran with seed 580272, and with the narrower excuses of 924c8aaf.
 

@@ -385,7 +385,8 @@ impl Election {
             .map(|steward| Whereabouts { epoch: head.epoch, address: steward.address.clone() });
         let is_unattended = steward.is_none()
             || (grounds.is_some() && watch.nobody_took_over(facts))
-            || watch.steward_gives_no_read_lease(facts);
+            || watch.steward_gives_no_read_lease(facts)
+            || watch.welcome_is_overdue(facts);
         match (grounds, steward) {
             _ if !self.may_store && is_unattended => {
                 (self.link, self.next_read_at) = (None, now);

@@ -110,6 +110,8 @@ pub(crate) const PIN: Duration = scaled(TRIP, 4, 1);
 pub(crate) const PIN_MAX: Duration = GRACE.saturating_sub(HICCUP);
 /// A mount that has sat on a recall for this long gets no new read lease until it answers.
 pub(crate) const RECALL_PATIENCE: Duration = EXCHANGE.saturating_add(TRIP);
+/// How long a mount whose link keeps breaking is believed to be about to give up a recalled token.
+pub(crate) const YIELDING: Duration = scaled(GRACE, 4, 1);
 /// How long a reader's grant may wait for batches to become durable, so that it need not carry them.
 pub(crate) const POSTPONEMENT: Duration = scaled(TRIP, 5, 2);
 /// A key counts as in use for between one and two of these.
@@ -175,7 +177,7 @@ pub(crate) const FIRST_SILENCE: Duration = scaled(LEASE, 2, 3);
 pub(crate) const MOUNT_DEADLINE: Duration = scaled(LEASE, 5, 6);
 /// How long `mount` waits for its turn at a store that is throttling.
 pub(crate) const TURN: Duration = scaled(LEASE, 4, 1);
-/// How long a mount with nothing left to save tries to leave in good order.
+/// How long a mount with nothing left to save tries to leave in good order, under any one steward.
 pub(crate) const LEAVE_DEADLINE: Duration = scaled(LEASE, 1, 3);
 /// How long a steward tries to leave in good order. It may have to checkpoint and compact the
 /// volume first.

@@ -218,6 +218,15 @@ impl Watch {
         is_answering && !has_long_one && facts.now - self.began > 2 * (READ_LEASE + FLUSH)
     }
 
+    /// For a read-only mount that has been served before: whether the steward has taken its call, but is too slow
+    /// with the store to welcome it.
+    pub(super) fn welcome_is_overdue(&self, facts: &Facts) -> bool {
+        let is_overdue = |since| facts.now - since > 2 * (READ_LEASE + FLUSH);
+        !facts.is_mounting
+            && facts.heard_at.is_none()
+            && self.connected_at.is_some_and(|at| is_overdue(at.max(facts.answered_at)))
+    }
+
     fn has_reached_successor(&self, facts: &Facts) -> bool {
         let is_successor = facts.read_lease_max.is_some_and(|(epoch, _)| epoch < facts.epoch);
         is_successor && self.connected_at.is_some()

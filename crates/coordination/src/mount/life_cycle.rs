@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::try_join;
@@ -117,8 +118,7 @@ impl Mount {
         });
         self.shared.quicken.notify_one();
         self.shared.rearm.notify_one();
-        let left = self.shared.until(|state| state.writer.is_none().then_some(()));
-        if timeout(deadline, left).await.is_err() {
+        if timeout(CLOSE_DEADLINE, self.await_goodbye(deadline)).await != Ok(true) {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
             if self.depends_on_fast_log() {
                 tracing::error!(
@@ -128,6 +128,18 @@ impl Mount {
             }
         }
         saved
+    }
+
+    /// Waits for `patience`, and for as long again whenever a steward has taken over meanwhile, since that must first recover.
+    async fn await_goodbye(&self, patience: Duration) -> bool {
+        loop {
+            let epoch = self.shared.state.read().epoch;
+            let left = self.shared.until(|state| state.writer.is_none().then_some(()));
+            let has_left = timeout(patience, left).await.is_ok();
+            if has_left || self.shared.state.read().epoch == epoch {
+                return has_left;
+            }
+        }
     }
 
     fn depends_on_fast_log(&self) -> bool {

@@ -107,6 +107,7 @@ impl Steward {
             recovery.last_answered_at = Some(now);
         }
         let peer = &mut self.peers[writer];
+        let in_arrears_since = peer.recalled_at().map(|_| peer.in_arrears_since.unwrap_or(now));
         *peer = Peer {
             standing: Standing::Joined,
             recorded_in: peer.recorded_in,
@@ -118,8 +119,9 @@ impl Steward {
             lapse: join.lapse,
             may_store: join.may_store,
             valid_until: peer.valid_until,
-            in_arrears: peer.recalled_at().is_some(),
-            is_long_in_arrears: peer.in_arrears && peer.recalled_at().is_some(),
+            in_arrears_since,
+            is_long_in_arrears: in_arrears_since
+                .is_some_and(|since| now - since > timing::YIELDING),
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;

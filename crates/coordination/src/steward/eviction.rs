@@ -38,12 +38,12 @@ impl Steward {
             // If its process has been stopped for longer than a lease, it finds that out by itself.
             return (peer.is_long_silent, peer.job) = (false, None);
         }
-        peer.seems_dead = matches!(outcome, Summoned::Died | Summoned::Gone);
+        peer.seems_dead = matches!(outcome, Summoned::Died);
+        peer.is_disowned = matches!(outcome, Summoned::Gone);
         // A mount that has joined this steward may only have missed its welcome, and not know its id. And any steward
         // but a newcomer hears from a dead mount's sentinel, so it need not stake locks on what its machine seems to show.
         peer.is_dead |= peer.last_join == 0
-            && (matches!(outcome, Summoned::Gone)
-                || (peer.seems_dead && self.succession.is_by_a_newcomer()));
+            && (peer.is_disowned || (peer.seems_dead && self.succession.is_by_a_newcomer()));
         // A closed port is probably a dead mount, but may be a firewall that has cut us off.
         let is_gone = !matches!(outcome, Summoned::Coming);
         match (peer.standing, outcome) {
@@ -81,7 +81,7 @@ impl Steward {
     pub(super) fn evict_if_overdue(&mut self, writer: WriterId) {
         let peer = &self.peers[writer];
         let is_late = |since| self.renewal.watched(self.now, since) > timing::HICCUP;
-        if peer.in_arrears && peer.recalled_at().is_some_and(is_late) {
+        if peer.in_arrears_since.is_some() && peer.recalled_at().is_some_and(is_late) {
             // The mount has just joined again, so neither the network nor the steward is at fault.
             return self.seal(writer, "it joined again, and still did not give back a lease");
         }

@@ -130,7 +130,8 @@ impl Steward {
     pub(super) fn may_give_up_early(&self, peer: &Peer) -> bool {
         let has_deserted = self.succession.is_by_a_newcomer() && peer.last_join == 0;
         let is_at_a_limit = !self.lobby.is_empty() || self.chores.is_overdue(self.now, &self.peers);
-        peer.seems_dead
+        peer.is_disowned
+            || (peer.seems_dead && is_at_a_limit)
             || (peer.is_gone && (peer.is_long_silent || (has_deserted && is_at_a_limit)))
     }
 
@@ -147,6 +148,7 @@ impl Steward {
             last_join: peer.last_join,
             is_gone: peer.is_gone,
             seems_dead: peer.seems_dead,
+            is_disowned: peer.is_disowned,
             is_dead: peer.is_dead,
             is_long_silent: peer.is_long_silent,
             resumption: peer.resumption.take(),

@@ -38,11 +38,11 @@ pub(super) struct Peer {
     pub(super) valid_until: Moment,
     /// What the steward has asked of the writer and is still waiting for, and since when.
     pub(super) demands: BTreeMap<Demand, Moment>,
-    /// Whether the writer joined again with a recall unanswered, and has answered none since. Each
+    /// When the writer first joined again with a recall unanswered, if it has answered none since. Each
     /// join restarts its grace, so a mount that can dial but not answer would otherwise never run
     /// out of time.
-    pub(super) in_arrears: bool,
-    /// Whether it has done so twice running. It is then no longer believed that it is yielding.
+    pub(super) in_arrears_since: Option<Moment>,
+    /// Whether it has kept doing so for longer than yielding a token takes. It is then no longer believed that it is.
     pub(super) is_long_in_arrears: bool,
     /// Whether it has answered a summons, and has yet to join.
     pub(super) is_coming: bool,
@@ -50,8 +50,10 @@ pub(super) struct Peer {
     pub(super) is_presumed_dead: bool,
     /// Whether its process is thought to have ended.
     pub(super) is_gone: bool,
-    /// Whether there is more to show it than a closed port.
+    /// Whether this machine seems to show that too. Another machine may advertise the same host, though.
     pub(super) seems_dead: bool,
+    /// Whether the mount at its address denies being this writer.
+    pub(super) is_disowned: bool,
     /// Whether that is certain, or it has forfeited its id, so that its locks end at once.
     pub(super) is_dead: bool,
     /// Whether it has said that it is not taking in the steward's messages.
@@ -156,12 +158,13 @@ impl Peer {
             heard_at: now,
             valid_until: Moment::default(),
             demands: BTreeMap::new(),
-            in_arrears: false,
+            in_arrears_since: None,
             is_long_in_arrears: false,
             is_coming: false,
             is_presumed_dead: false,
             is_gone: false,
             seems_dead: false,
+            is_disowned: false,
             is_dead: false,
             is_stuck: false,
             is_said_gone: false,

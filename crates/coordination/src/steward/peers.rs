@@ -88,7 +88,7 @@ impl Peers {
             let is_predecessor = succession == Succession::Silence(peer.record.writer);
             peer.is_live()
                 && peer.may_store
-                && !peer.in_arrears
+                && peer.in_arrears_since.is_none()
                 && !peer.is_stuck
                 && (peer.accounted_for || !is_predecessor)
         })

@@ -155,3 +155,26 @@ fn a_successor_with_a_slow_route_to_the_log_holds_nobody_up_for_longer() {
         assert!(waited.as_millis() <= 5000, "seed {seed}: the healthy mount waited for {waited:?}");
     }
 }
+
+/// The store is down for most of the time that a mount allows for leaving, and all the others have lost power.
+#[test]
+fn an_unmount_outlasts_a_takeover_that_comes_late() {
+    let plan = Plan { fast_log: Some(Side::Main), ..Plan::calm() };
+    let outcome = simulate(&plan, 0, async |world| {
+        let mut clients = super::mounts(world, 4).await;
+        let last = clients.pop().unwrap();
+        super::make_file(&last, "file").await;
+        for client in &clients {
+            super::harm(client);
+            world.switch.cut(Cut { process: client.process.id, kind: CutKind::Both });
+            world.crash(client);
+        }
+        let node = world.node(last.process.id).unwrap();
+        let outage = async {
+            world.outage((None, Outage::Silent), Duration::from_secs(8)).await;
+            chronicle::record(chronicle::NOBODY, Fact::Disturbed);
+        };
+        futures::join!(outage, world.leave(&node));
+    });
+    assert_sound(&outcome);
+}

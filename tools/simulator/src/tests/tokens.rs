@@ -177,9 +177,8 @@ fn a_contested_file_loses_nothing_confirmed_under_random_faults() {
     assert!(refusals > 5, "{refusals}");
 }
 
-/// A known issue. The steward takes it for a mount that can dial but not answer, and suspends it.
+/// The steward must not take it for a mount that can dial but not answer.
 #[test]
-#[should_panic(expected = "the rewrite was refused")]
 fn a_rewrite_keeps_its_recalled_token_though_its_link_breaks_twice() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let [_, writer, rival] = &super::mounts(world, 3).await[..] else { unreachable!() };

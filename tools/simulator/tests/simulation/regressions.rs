@@ -392,9 +392,8 @@ fn a_mount_that_hears_no_steward_is_slow_to_depose_the_next() {
     assert_eq!(failed, [0; 0]);
 }
 
-/// A known issue. The only mount that can take over recovers at the pace of its own store.
+/// The only mount that can take over recovers at the pace of its own store.
 #[test]
-#[should_panic(expected = "an unharmed mount stalled")]
 fn a_read_only_mount_does_not_wait_for_a_successor_whose_store_crawls() {
     Scenario::new()
         .with(|plan| (plan.mounts, plan.read_only_mounts, plan.fast_log) = (2, 1, Some(Side::Any)))
@@ -403,9 +402,8 @@ fn a_read_only_mount_does_not_wait_for_a_successor_whose_store_crawls() {
         .reaches(&[]);
 }
 
-/// A known issue. Its port is closed, and it advertises the steward's host but cannot be found there.
+/// Its port is closed, and it advertises the steward's host but cannot be found there.
 #[test]
-#[should_panic(expected = "one short fault has cost")]
 fn a_mount_that_passes_for_dead_outlasts_a_collection() {
     Scenario::new()
         .doing(&[Create, Rewrite, Unlink, Collect])
