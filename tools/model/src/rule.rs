@@ -122,7 +122,11 @@ pub enum Rule {
     LapseWithoutARecord,
     /// The record that a closed volume's head holds is good for the next epoch alone.
     LeaveRecordsToOneEpoch,
-    /// It lapses if a batch that it carried was lost.
+    /// A lost batch that it carried goes back on offer only if its key has not been granted since its maker's seal.
+    SalvageOnlyUnusedKeys,
+    /// So do the batches that it may depend on, even those whose calls had not returned.
+    SalvageEarlierBatchesToo,
+    /// It lapses if a batch that it carried was lost, and cannot be salvaged.
     LapseOverLostCarriedBatches,
     /// To tell that, the head notes for each sealed mount how far a resumed writer's old numbers stand.
     CutOffOnResuming,

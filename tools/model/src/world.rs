@@ -142,6 +142,9 @@ impl World {
             steward.reopen(env, &self.mounts[mount]);
             return self.join(mount, host);
         };
+        if refusal == Refusal::CarriedBatchIsLost && steward.salvage(env, &self.mounts[mount]) {
+            return;
+        }
         steward.give_up(mount);
         self.mounts[mount].stage = Stage::Lapsed;
         let history = &mut env.history;

@@ -84,6 +84,8 @@ fn consequence(rule: Rule) -> (&'static str, Promise) {
         StrangersMayHaveHeldAnything => ("records", Punctual),
         LapseWithoutARecord => ("records", Punctual),
         LeaveRecordsToOneEpoch => ("records", Punctual),
+        SalvageOnlyUnusedKeys => ("two-stalls", Punctual),
+        SalvageEarlierBatchesToo => ("salvage", Ordered),
         LapseOverLostCarriedBatches => ("two-stalls", Punctual),
         CutOffOnResuming => ("reused-numbers", Punctual),
         CutOffOnDismissal => ("two-stalls", Punctual),

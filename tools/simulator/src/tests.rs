@@ -6,6 +6,7 @@ mod double_faults;
 mod fast_log;
 mod fitness;
 mod forks;
+mod freezes;
 mod handovers;
 mod holders;
 mod joins;

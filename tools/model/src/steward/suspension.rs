@@ -3,6 +3,7 @@
 //! Locks are an ordinary key, [`LOCKS`], and every mount holds one from the start. So any write to
 //! that key by a mount which disregards another's lock stands for taking it.
 
+use super::copies::NOBODY;
 use super::{Standing, Steward};
 use crate::environment::Environment;
 use crate::history::Batches;
@@ -114,6 +115,31 @@ impl Steward {
                 is_refused.then_some(Refusal::KeysWereUsed(used))
             }
         }
+    }
+
+    /// Puts the lost batches that `mount` carries back on offer, and returns whether it may.
+    pub(crate) fn salvage(&mut self, env: &Environment, mount: &Mount) -> bool {
+        let (history, cutoffs) = (&env.history, self.peer(mount.id).record.cutoffs);
+        let cut_off =
+            history.matching(|it| cutoffs[it.writer].is_some_and(|last| last < it.sequence));
+        let is_lost = |id: &u8| self.has_survived(env, mount.id, *id) == Some(false);
+        let last = mount.carried(env).iter().filter(is_lost).max();
+        let brought = match env.obeys(Rule::SalvageEarlierBatchesToo) {
+            true => mount.outbox,
+            false => mount.carried(env),
+        };
+        let lost: Batches = brought.iter().filter(|id| Some(*id) <= last && is_lost(id)).collect();
+        let is_unused = |id| {
+            let batch = history.batch(id);
+            let record = self.peers[batch.writer].and_then(|maker| maker.vacated);
+            record.is_some_and(|it| it.held[batch.key] && !it.taken[batch.key])
+        };
+        let may_salvage = !mount.carried(env).overlaps(cut_off)
+            && (lost.iter().all(is_unused) || !env.obeys(Rule::SalvageOnlyUnusedKeys));
+        if may_salvage {
+            self.take_offers(env, NOBODY, lost);
+        }
+        may_salvage
     }
 
     /// The seal becomes garbage, with everything else below the lane's new beginning.
