@@ -127,10 +127,33 @@ At four times its load, on 25 hosts at 0.3 ms that share the whole machine with 
 
 **It kept up in none of three runs, and a8b8603e in two.** That load is near a8b8603e's limit here too, so 25 machines would be a fairer test. It was not run, and the highest load at which the new build keeps up is not known.
 
-## What is left
+## When a maker and its keeper stall together
 
-A mount lapses as soon as the maker of a batch that it carried is suspended without it, though that maker may yet come back and store it. So a freeze of
-all mounts for 20 s lapsed 2 of 12 in one run of the checker. To wait for the maker would save most, but two mounts that carry each other's batches would wait for ever, and the model has not tried it.
+At first a mount lapsed as soon as the maker of a batch that it carried was suspended without it. So a freeze of all mounts for 20 s lapsed 2 of 12 in one run of the checker,
+and a pause of the steward with one other mount lapsed a mount that had only read. a8b8603e did neither.
+
+| Option | Verdict |
+| --- | --- |
+| The carrier waits for the maker | Not built. The steward's mount and its deputy usually carry each other's batches, so each would wait for the other, and a dead maker would cost 30 s. |
+| **The carrier brings the batches back** | Chosen. It has them, with all that they depend on. They become offers on the maker's own condition, that nobody has had their keys since its seal. |
+| **A carrier with nothing to lose starts afresh** | Chosen. It is what such a mount does after 30 s away. |
+| **A mount's own pause does not count as its steward's silence** | Chosen. The steward already allowed as much for the mounts. After a common freeze it had 0.45 s to show itself, and now has the usual 1.1 s, and then the usual time to join. |
+| A third copy | Not built. It would mend the rest, but add to the cost of every change. |
+
+The model came first. It breaks a promise in 10 steps if the keys are not checked, and in 12 if the carrier's own earlier batches are left out because their calls had not returned.
+Its scenario `salvage` also passed once with both mounts coming back, in 53 million states.
+
+Five simulated mounts at random work on shared names were paused for 8 s, with 40 seeds for each row. The three chosen options went in together. Takeovers depend on the last of them alone, and the other two mend only lapses over a carried batch.
+
+| Paused | Takeovers: before | after | Lapses over a carried batch: before | after | Over their own: before | after |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| All, waking together | 0 | 0 | 0 | 0 | 0 | 0 |
+| All, waking within 1 s | 3 | 0 | 0 | 0 | 0 | 0 |
+| All, within 3 s | 19 | 17 | 1 | 0 | 0 | 0 |
+| All, within 10 s | 28 | 27 | 5 | 1 | 5 | 4 |
+| The steward and one other | 40 | 40 | 8 | 1 | 10 | 10 |
+
+**What is left.** If the rest go on, and use a key whose change only the two had, they have answered without it. Its maker must then lapse, and so must a carrier that has something to lose.
 
 ## The checks
 

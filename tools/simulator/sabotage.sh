@@ -212,7 +212,7 @@ without "fix for a deadline that overflows" a_request_outlasts \
 without "a lost burst comes back only if its keys are unused" a_lost_burst_comes_back \
     coordination 's/is_leased(key) && vacated.is_taken(key)/false \&\& &/'
 without "a mount that carried a lost batch lapses" only_if_the_file_survives \
-    coordination 's/return Some(Err(Refusal::CarriedLost));/continue;/'
+    coordination 's/return Some(Err(Refusal::CarriedLost));//'
 without "a voided call runs again" a_call_in_flight_takes_effect_once \
     coordination 's/self.in_flight.void_after(last);//'
 without "a keeper stores what it keeps" the_others_see_all_that_it_has_returned \

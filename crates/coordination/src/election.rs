@@ -116,6 +116,8 @@ pub(crate) struct Facts {
     pub(crate) heard_at: Option<Moment>,
     /// When the last heartbeat that any steward answered had been sent.
     pub(crate) answered_at: Moment,
+    /// Since when this process has been running without a pause.
+    pub(crate) awake_since: Moment,
     pub(crate) read_lease_end: Moment,
 }
 
@@ -465,7 +467,7 @@ impl Election {
             succession: why,
             // If the swap wins, no renewal has followed the one that was seen.
             inherited_read_lease: seen + read_lease + drift_over(read_lease),
-            silent_since: watch.began().min(facts.answered_at + HEARTBEAT),
+            silent_since: watch.began().min(facts.answered_at + HEARTBEAT).max(facts.awake_since),
             failed_handovers: if undoes_handover { self.failed_handovers + 1 } else { 0 },
             is_first_successor: told.is_some(),
             relieved: predecessor.filter(|_| facts.now < self.relieves_until),

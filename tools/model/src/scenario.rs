@@ -271,15 +271,7 @@ pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "salvage",
         is_large: false,
-        bounds: Bounds {
-            mounts: 3,
-            heir: Some(2),
-            grants: 3,
-            seals: 2,
-            suspensions: 2,
-            takeovers: 1,
-            ..STALL
-        },
+        bounds: Bounds { mounts: 3, heir: Some(2), grants: 3, seals: 2, takeovers: 1, ..STALL },
         milestones: &[BuiltOnCarriedBatch, Lapse],
     },
     // The store is read with no lease, as by a fork, while a lost batch comes back.

@@ -133,8 +133,8 @@ impl Watch {
             // that has died and whose port this one now has.
             return Some(if facts.is_mounting { Succession::Crash } else { Succession::Vacancy });
         }
-        // Silence counts only while the store is answering.
-        let answering_since = self.answering_since;
+        // Silence counts only while the store is answering, and this mount is running.
+        let answering_since = self.answering_since.max(facts.awake_since);
         // A live steward renews the head briskly only while it has reason to: a listed mount is in
         // use or has gone silent, or a newcomer has asked to join. So a head that stands still
         // proves nothing until this mount has given it such a reason.

@@ -34,6 +34,8 @@ pub(super) struct Liveness {
     /// When a wait last ran out, and the end of the last read lease to come after a time without one.
     gave_up_at: Option<Moment>,
     regained_at: Moment,
+    /// When this process last woke from a pause, during which the steward may have been paused too.
+    woke_at: Moment,
 }
 
 struct Contact {
@@ -52,6 +54,8 @@ struct Contact {
     /// Since when a message has been seen to wait there, with none taken in.
     unread_since: Option<Moment>,
     has_said_stuck: bool,
+    /// When it was last seen whether a heartbeat was due.
+    checked_at: Moment,
 }
 
 /// The steward's next message. A mount that is still `unwelcomed` shows meanwhile that it is waiting.
@@ -83,6 +87,7 @@ impl Liveness {
             look_term_end: Moment::default(),
             gave_up_at: None,
             regained_at: Moment::default(),
+            woke_at: Moment::default(),
         }
     }
 
@@ -137,6 +142,7 @@ impl Liveness {
             inbox: Inbox::default(),
             unread_since: None,
             has_said_stuck: false,
+            checked_at: now,
         });
     }
 
@@ -215,7 +221,9 @@ impl Liveness {
 
     /// Sends a heartbeat if one is due, and returns when to be called again.
     pub(super) fn beat_if_due(&mut self, now: Moment) -> Option<Moment> {
+        self.woke_at = self.awake_since(now);
         let contact = self.contact.as_mut()?;
+        contact.checked_at = now;
         if !contact.inbox.is_empty() {
             contact.unread_since.get_or_insert(now);
         }
@@ -308,9 +316,15 @@ impl Liveness {
             in_use_since: self.is_in_use(now).then_some(self.in_use_since),
             heard_at: self.contact.as_ref().map(|contact| contact.heard_at),
             answered_at: self.answered_at,
+            awake_since: self.awake_since(now),
             read_lease_end: self.read_lease_end,
             ..Facts::default()
         }
+    }
+
+    fn awake_since(&self, now: Moment) -> Moment {
+        let has_overslept = |it: &Contact| now - it.checked_at > IDLE_HEARTBEAT + HICCUP;
+        if self.contact.as_ref().is_some_and(has_overslept) { now } else { self.woke_at }
     }
 
     fn interval(&self, now: Moment) -> Duration {

@@ -71,16 +71,20 @@ impl Shared {
 
     /// Carries on as a new writer, since the id of `writer` is no longer kept for it.
     pub(super) fn expire(&self, state: &mut State, writer: WriterId) {
-        if state.writer_id() != Some(writer) {
-            return;
+        if state.writer_id() == Some(writer) {
+            self.lose_id(state, "it was suspended, and did not come back within its lease");
         }
-        // Within its lease, a mount expires only if it was taken for dead. Changes that it has
-        // already stored then do not make it lapse; only what it still holds does.
+    }
+
+    /// Carries on as a new writer, which has lapsed for `reason` if the old one had anything to lose.
+    pub(super) fn lose_id(&self, state: &mut State, reason: &str) {
+        // Within its lease, changes that a mount has already stored do not make it lapse; only what it still holds does.
         let renewed_at = self.liveness.lock().renewed_at();
         let as_of = renewed_at.filter(|at| state.now - *at > LEASE).unwrap_or(state.now + LEASE);
         if self.holds_write_lease(state, as_of) {
-            self.lapse(state, "it was suspended, and did not come back within its lease");
+            self.lapse(state, reason);
         } else {
+            let writer = state.writer_id().unwrap_or_default();
             tracing::info!(%writer, "this mount's lane has ended, and it had nothing to lose");
             let carried = state.writer.iter().flat_map(|writer| writer.outbox.losses());
             let shown = carried.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino);

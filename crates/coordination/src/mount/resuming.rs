@@ -6,10 +6,14 @@
 use std::collections::BTreeMap;
 
 use tarn_format::{BatchId, LooseBatch};
+use tarn_host::Link;
 
 use super::own_lane::OwnLane;
 use super::writer::Writer;
 use crate::message::{Resumption, Watermark, Welcome};
+
+/// The same message brings this mount's own batches again, as offers.
+const OUTBOX_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 4;
 
 impl Writer {
     /// What to ask of a steward, and the batches to offer it.
@@ -24,7 +28,10 @@ impl Writer {
             }
         }
         let (slot, carried) = (self.lane.settled_slot(), carried.into_values().collect());
-        (Resumption { slot, carried }, offers)
+        let brought = self.outbox.closed().filter(|_| self.outbox.bytes() <= OUTBOX_BYTES_MAX);
+        let mut outbox = Vec::from_iter(brought.map(|pending| pending.loose.clone()));
+        while outbox.pop_if(|last| last.batch.id.writer == self.id).is_some() {}
+        (Resumption { slot, carried, outbox }, offers)
     }
 
     /// Carries on from where the head says that this writer's lane stands.

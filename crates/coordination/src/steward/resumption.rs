@@ -3,10 +3,13 @@
 //! Its own batches that did not survive become offers, if nobody has had their keys (`vacated.rs`). Those whose calls had
 //! not returned are void, and their numbers are used again. So when a sealed writer's numbering becomes final, every other
 //! sealed writer is given a *cutoff*: the last of those batches that it can rely on.
+//!
+//! A batch that it carries may have been lost with a maker that is still away. That is *salvaged* on the same condition.
 
-use tarn_format::{BatchId, DurableBatch, QuotaKey, WriterId};
+use tarn_format::{BatchId, DurableBatch, LooseBatch, QuotaKey, WriterId};
 
 use super::Steward;
+use super::peer::Peer;
 use super::peers::Peers;
 use crate::lease::is_leased;
 use crate::message::{Join, Refusal, Resumption};
@@ -20,21 +23,17 @@ impl Steward {
         join: &Join,
     ) -> Option<Result<u64, Refusal>> {
         let Resumption { carried, .. } = join.resumption.as_ref()?;
-        let (peer, mut is_undecided) = (&self.peers[writer], false);
-        for batch in carried {
-            let is_cut_off =
-                |last: &BatchId| last.writer == batch.writer && last.sequence < batch.sequence;
-            let is_stored = self.ledger.is_published(*batch);
-            let is_stranded = || {
-                self.peers[batch.writer].holds_nothing() && !self.offers.has_any_of(batch.writer)
-            };
-            if peer.cutoffs.iter().any(is_cut_off) || (!is_stored && is_stranded()) {
-                return Some(Err(Refusal::CarriedLost));
-            }
-            is_undecided |= !is_stored;
-        }
-        if is_undecided {
+        let peer = &self.peers[writer];
+        let unstored = || carried.iter().filter(|batch| !self.ledger.is_published(**batch));
+        let is_on_its_way = |batch: &BatchId| {
+            !self.peers[batch.writer].holds_nothing() || self.offers.has_any_of(batch.writer)
+        };
+        let is_cut_off = carried.iter().any(|batch| peer.is_cut_off_from(*batch));
+        if !is_cut_off && unstored().any(is_on_its_way) {
             return None;
+        }
+        if is_cut_off || unstored().next().is_some() {
+            return Some(Err(Refusal::CarriedLost));
         }
         let mut last = self.ledger.watermark(writer).sequence;
         for loose in &join.offers {
@@ -53,6 +52,25 @@ impl Steward {
         Some(Ok(last))
     }
 
+    /// The batches to put back on offer, so that none which the resuming `writer` carries is lost. They include its own
+    /// earlier ones, returned or not, on which those may depend.
+    pub(super) fn salvage(&self, writer: WriterId, join: &Join) -> Option<Vec<LooseBatch>> {
+        let Resumption { carried, outbox, .. } = join.resumption.as_ref()?;
+        let mut lost = outbox.clone();
+        lost.retain(|loose| !self.ledger.is_published(loose.batch.id));
+        lost.truncate(lost.iter().rposition(|loose| loose.batch.id.writer != writer)? + 1);
+        let is_unseen = |LooseBatch { batch, .. }: &LooseBatch| {
+            let vacated = self.table.vacated.get(&self.peers[batch.id.writer].record.seat);
+            let mut keys = batch.changes.iter().map(|(key, _)| key).filter(|key| is_leased(key));
+            vacated.is_some_and(|vacated| keys.all(|key| vacated.is_untouched(key)))
+        };
+        let may_salvage = !carried.iter().any(|batch| self.peers[writer].is_cut_off_from(*batch))
+            && lost.iter().all(is_unseen)
+            // With nobody to store them, the offers would only be dropped again.
+            && self.peers.iter().any(|peer| peer.is_live() && peer.may_store);
+        may_salvage.then_some(lost)
+    }
+
     /// Every change reads the quota, with no lease. One that was made without a quota would be missing from its count.
     pub(super) fn note_unleased_changes(&mut self, published: &[DurableBatch]) {
         let mut changes = published.iter().flat_map(|durable| &durable.batch.changes);
@@ -60,6 +78,12 @@ impl Steward {
         if !self.table.vacated.is_empty() && changes.any(|(key, _)| *key == limits) {
             self.table.vacated.clear();
         }
+    }
+}
+
+impl Peer {
+    fn is_cut_off_from(&self, batch: BatchId) -> bool {
+        self.cutoffs.iter().any(|last| last.writer == batch.writer && *last < batch)
     }
 }
 

@@ -54,6 +54,11 @@ impl Steward {
             match is_certain.then(|| self.judge_resumption(writer, &applicant.join)).flatten() {
                 Some(Ok(last)) => self.resume(writer, last)?,
                 Some(Err(refusal)) => {
+                    if let Some(lost) = self.salvage(writer, &applicant.join) {
+                        tracing::info!(%writer, "salvaging the batches that a suspended mount carries");
+                        self.take_offers(None, lost);
+                        return Ok(());
+                    }
                     tracing::info!(%writer, "a suspended mount may not resume: {refusal}");
                     applicant.sender.send(&ToMount::Refused(refusal));
                     self.give_up(writer);

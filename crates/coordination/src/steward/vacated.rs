@@ -44,6 +44,10 @@ impl Vacated {
         self.taken.contains(key)
     }
 
+    pub(super) fn is_untouched(&self, key: &Key) -> bool {
+        self.held.contains(key) && !self.is_taken(key)
+    }
+
     pub(super) fn taken(&self) -> Vec<KeyRange> {
         self.taken.iter().cloned().collect()
     }

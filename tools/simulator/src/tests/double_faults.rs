@@ -21,7 +21,7 @@ use crate::{Activity, Fault, Plan, Strike, Target, chronicle, run, workload};
 const EIO: Errno = Errno(libc::EIO);
 
 /// Mounts five, of which the first two store nothing. They are the steward and its deputy.
-async fn maker_and_keeper(world: &World) -> (Vec<Client>, Ino) {
+pub(super) async fn maker_and_keeper(world: &World) -> (Vec<Client>, Ino) {
     let clients = mounts(world, 5).await;
     let bait = make_file(&clients[1], "bait").await;
     for client in &clients[..2] {
@@ -32,10 +32,13 @@ async fn maker_and_keeper(world: &World) -> (Vec<Client>, Ino) {
 }
 
 /// Nobody else has the file when its maker and its opener are both suspended. The opener's fsync succeeds
-/// only if the maker has brought the file back.
+/// only if one of them has brought the file back, which they cannot once another mount has looked for it.
 #[test]
 fn an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives() {
-    for (maker_is_first, maker_dies) in [(false, false), (true, false), (false, true)] {
+    for (maker_is_first, maker_dies, is_missed) in
+        [(false, false, false), (true, false, false), (false, true, false), (false, false, true)]
+    {
+        let survives = !maker_dies && !is_missed;
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let (clients, bait) = maker_and_keeper(world).await;
             let [maker, opener, other, ..] = &clients[..] else { unreachable!() };
@@ -46,6 +49,9 @@ fn an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives
                 sleep(Duration::from_millis(10)).await;
                 [maker, opener].iter().for_each(|client| client.process.pause());
                 other.call(Call::Stat(bait)).await.unwrap();
+                if is_missed {
+                    other.call(Call::Lookup(root("file"))).await.unwrap_err();
+                }
                 sleep(Duration::from_secs(3)).await;
                 world.bucket.outages.lock().clear();
                 if maker_is_first {
@@ -58,16 +64,13 @@ fn an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives
                 } else if !maker_is_first {
                     sleep(Duration::from_secs(20)).await;
                     maker.process.resume();
-                    workload::sync(maker).await.unwrap();
+                    assert_eq!(workload::sync(maker).await.is_ok(), survives);
                 }
             };
             let synced = join(opener.sync(file, 0), stall).await.0;
-            assert_eq!(synced, if maker_is_first { Ok(()) } else { Err(EIO) });
-            assert_eq!(
-                (opener.sync(file, 0).await, opener.has_lapsed()),
-                (synced, !maker_is_first)
-            );
-            assert_eq!(other.call(Call::Lookup(root("file"))).await.is_ok(), !maker_dies);
+            assert_eq!(synced, if survives { Ok(()) } else { Err(EIO) });
+            assert_eq!((opener.sync(file, 0).await, opener.has_lapsed()), (synced, !survives));
+            assert_eq!(other.call(Call::Lookup(root("file"))).await.is_ok(), survives);
         });
         assert_sound(&outcome);
     }
@@ -80,6 +83,8 @@ fn a_mount_that_carried_a_void_batch_lapses() {
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let (clients, bait) = maker_and_keeper(world).await;
             let [carrier, maker, other, ..] = &clients[..] else { unreachable!() };
+            // With nothing to lose, it would start afresh instead.
+            carrier.open(make_file(other, "log").await, true).await.unwrap();
             // The steward's mount carries whatever is on offer, and the maker's call is never answered.
             let deaf = Cut { process: maker.process.id, kind: CutKind::Deaf };
             world.switch.cut(deaf);

@@ -9,10 +9,11 @@ use tarn_fs::Errno;
 use tarn_store::Backend;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{assert_sound, make_file, mount};
+use super::{assert_sound, harm, make_file, mount, mounts};
 use crate::client::{Client, Finish};
 use crate::fault::Side;
 use crate::history::{Call, Data, Edit, Fact};
+use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::workload::Role;
@@ -161,11 +162,11 @@ fn a_successor_with_a_slow_route_to_the_log_holds_nobody_up_for_longer() {
 fn an_unmount_outlasts_a_takeover_that_comes_late() {
     let plan = Plan { fast_log: Some(Side::Main), ..Plan::calm() };
     let outcome = simulate(&plan, 0, async |world| {
-        let mut clients = super::mounts(world, 4).await;
+        let mut clients = mounts(world, 4).await;
         let last = clients.pop().unwrap();
-        super::make_file(&last, "file").await;
+        make_file(&last, "file").await;
         for client in &clients {
-            super::harm(client);
+            harm(client);
             world.switch.cut(Cut { process: client.process.id, kind: CutKind::Both });
             world.crash(client);
         }

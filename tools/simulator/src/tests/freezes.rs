@@ -3,11 +3,17 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use tarn_format::{Ino, Kind};
 use tokio::time::sleep;
 
-use super::assert_sound;
+use super::copies::{names, rename};
+use super::double_faults::maker_and_keeper;
+use super::{assert_sound, make_file, mounts, root};
+use crate::client::Client;
+use crate::history::{Answer, Call};
 use crate::run::{audit, end_mounts, simulate, work_under_faults};
-use crate::{Fault, Outcome, Plan};
+use crate::world::World;
+use crate::{Fault, Outcome, Plan, workload};
 
 /// Of five mounts at random work, the steward and the `others` after the next `skipped` are paused for 8 s. They wake within `spread_ms`.
 fn freeze(seed: u64, skipped: usize, others: usize, spread_ms: u64) -> Outcome {
@@ -34,22 +40,72 @@ fn freeze(seed: u64, skipped: usize, others: usize, spread_ms: u64) -> Outcome {
 }
 
 #[test]
-fn measure_freezes() {
-    for (others, spread) in [(4, 0), (4, 1000), (4, 3000), (4, 10000), (1, 0)] {
-        let mut why = std::collections::BTreeMap::<String, u32>::new();
-        for seed in 0..40 {
-            let outcome =
-                freeze(seed, if others == 1 { seed as usize % 4 } else { 0 }, others, spread);
+fn random_work_survives_a_freeze_of_the_steward_with_one_or_all_others() {
+    let mut salvages = 0;
+    for seed in 0..40 {
+        for outcome in [freeze(seed, seed as usize % 4, 1, 0), freeze(seed, 0, 4, 10_000)] {
             assert_sound(&outcome);
-            for line in &outcome.chronicle.lines {
-                if line.text.starts_with("this mount has lapsed")
-                    || line.text.contains("now the steward epoch=2")
-                        && line.at < Duration::from_secs(16)
-                {
-                    *why.entry(line.text.rsplit(": ").next().unwrap().into()).or_default() += 1;
-                }
-            }
+            salvages += outcome.mentions("salvaging");
         }
-        println!("MEASURE {others} {spread} {why:?}");
     }
+    assert!(salvages > 0);
+}
+
+/// Neither has stored anything, and each has built on the other's change.
+#[test]
+fn a_steward_and_its_deputy_that_carry_each_others_changes_both_resume() {
+    for first in [0, 1] {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let (clients, bait) = maker_and_keeper(world).await;
+            clients[0].call(Call::Make(root("a"), Kind::File)).await.unwrap();
+            clients[1].call(rename("a", "b")).await.unwrap();
+            clients[0].call(rename("b", "c")).await.unwrap();
+            stall_both(world, &clients, Call::SetMode(bait, 0o600)).await.unwrap();
+            for client in [&clients[first], &clients[1 - first]] {
+                client.process.resume();
+                workload::sync(client).await.unwrap();
+            }
+            workload::sync(&clients[2]).await.unwrap();
+            assert_eq!(names(&clients[2], Ino::ROOT).await, ["bait", "c"]);
+        });
+        assert_sound(&outcome);
+    }
+}
+
+#[test]
+fn a_mount_that_has_only_read_a_lost_change_does_not_lapse_with_its_maker() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (clients, _) = maker_and_keeper(world).await;
+        let [maker, reader, ..] = &clients[..] else { unreachable!() };
+        maker.call(Call::Make(root("file"), Kind::File)).await.unwrap();
+        reader.call(Call::Lookup(root("file"))).await.unwrap();
+        stall_both(world, &clients, Call::Lookup(root("file"))).await.unwrap_err();
+        [maker, reader].iter().for_each(|client| client.process.resume());
+        make_file(reader, "later").await;
+        workload::sync(maker).await.unwrap_err();
+    });
+    assert_sound(&outcome);
+}
+
+/// Pauses the first two, until a third has taken over and made `call`.
+async fn stall_both(world: &World, clients: &[Client], call: Call) -> tarn_fs::Result<Answer> {
+    clients[..2].iter().for_each(|client| client.process.pause());
+    let answer = clients[2].call(call).await;
+    world.bucket.outages.lock().clear();
+    answer
+}
+
+#[test]
+fn a_steward_that_wakes_a_little_after_the_others_is_not_replaced() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let clients = mounts(world, 3).await;
+        join_all(clients.iter().zip([8800, 8000, 8000]).map(async |(client, millis)| {
+            let node = world.node(client.process.id).unwrap();
+            world.inflict(&node, Fault::Pause, Duration::from_millis(millis)).await;
+            client.call(Call::List(Ino::ROOT)).await.unwrap();
+        }))
+        .await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("now the steward"), 1, "{}", outcome.transcript());
 }
