@@ -186,7 +186,7 @@ pub static SCENARIOS: &[Scenario] = &[
         },
         milestones: &[CarriedBatchCutOff, CallRunAgain],
     },
-    // Two mounts that have built on each other's batches stall together.
+    // Two mounts that have built on each other's batches stall together, and nothing is stored.
     Scenario {
         name: "salvage",
         is_large: false,

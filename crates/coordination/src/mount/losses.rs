@@ -4,7 +4,7 @@
 //! on keys, and cannot store its changes until it has resumed. If it lapses, it loses those changes,
 //! and with them its right to write.
 
-use tarn_format::WriterId;
+use tarn_format::{Ino, WriterId};
 use tarn_host::Moment;
 
 use super::deputy::Kept;
@@ -24,6 +24,13 @@ pub(super) enum Loss {
     /// Another mount's, which that mount has most likely stored.
     Carried,
     Own,
+}
+
+impl State {
+    fn unsaved_inodes(&self) -> impl Iterator<Item = Ino> {
+        let losses = self.writer.iter().flat_map(|writer| writer.outbox.losses());
+        losses.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino)
+    }
 }
 
 impl Shared {
@@ -86,12 +93,17 @@ impl Shared {
         } else {
             let writer = state.writer_id().unwrap_or_default();
             tracing::info!(%writer, "this mount's lane has ended, and it had nothing to lose");
-            let carried = state.writer.iter().flat_map(|writer| writer.outbox.losses());
-            let shown = carried.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino);
-            let open = self.in_use.open_among(shown);
+            let open = self.in_use.open_among(state.unsaved_inodes());
             state.dropped.extend(open);
             self.start_afresh(state);
         }
+    }
+
+    /// Whether a program may yet sync a file that it has reached through a change which this mount carries. Working
+    /// directories are not known, so any change of paths counts.
+    pub(super) fn may_rely_on_carried(&self, state: &State) -> bool {
+        state.writer.as_ref().is_some_and(|writer| writer.outbox.last_change_of_paths().is_some())
+            || !self.in_use.open_among(state.unsaved_inodes()).is_empty()
     }
 
     /// Whether this mount has a write lease to lose: it has unsaved changes, locks or files open

@@ -1,5 +1,6 @@
 //! Several mounts that are paused together, as on a host that freezes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -16,7 +17,7 @@ use crate::world::World;
 use crate::{Fault, Outcome, Plan, workload};
 
 /// Of five mounts at random work, the steward and the `others` after the next `skipped` are paused for 8 s. They wake within `spread_ms`.
-fn freeze(seed: u64, skipped: usize, others: usize, spread_ms: u64) -> Outcome {
+fn freeze(seed: u64, skipped: usize, others: usize, spread_ms: u64, is_rest_idle: bool) -> Outcome {
     let mut plan =
         Plan { mounts: 5, has_bursts: true, aftermath: Duration::from_secs(16), ..Plan::calm() };
     plan.workload.rest_max_ms = 200;
@@ -26,8 +27,15 @@ fn freeze(seed: u64, skipped: usize, others: usize, spread_ms: u64) -> Outcome {
             let steward = world.steward().await.unwrap();
             let members = world.living().into_iter();
             let members = members.filter(|node| node.process.id != steward.process.id);
-            let victims = members.skip(skipped).take(others).chain([steward.clone()]);
-            join_all(victims.map(async |node| {
+            let victims =
+                Vec::from_iter(members.skip(skipped).take(others).chain([steward.clone()]));
+            let mut idle = world.living();
+            idle.retain(|node| is_rest_idle && !victims.iter().any(|it| Arc::ptr_eq(it, node)));
+            join_all(idle.iter().map(|node| node.stop_programs())).await;
+            if is_rest_idle {
+                sleep(Duration::from_secs(1)).await;
+            }
+            join_all(victims.into_iter().map(async |node| {
                 let time = world.dice.millis(8000, 8000 + spread_ms);
                 world.inflict(&node, Fault::Pause, time).await
             }))
@@ -43,7 +51,9 @@ fn freeze(seed: u64, skipped: usize, others: usize, spread_ms: u64) -> Outcome {
 fn random_work_survives_a_freeze_of_the_steward_with_one_or_all_others() {
     let mut salvages = 0;
     for seed in 0..40 {
-        for outcome in [freeze(seed, seed as usize % 4, 1, 0), freeze(seed, 0, 4, 10_000)] {
+        for outcome in
+            [freeze(seed, seed as usize % 4, 1, 0, true), freeze(seed, 0, 4, 10_000, false)]
+        {
             assert_sound(&outcome);
             salvages += outcome.mentions("salvaging");
         }
@@ -63,9 +73,11 @@ fn a_steward_and_its_deputy_that_carry_each_others_changes_both_resume() {
             stall_both(world, &clients, Call::SetMode(bait, 0o600)).await.unwrap();
             for client in [&clients[first], &clients[1 - first]] {
                 client.process.resume();
+                sleep(Duration::from_secs(2)).await;
+            }
+            for client in &clients {
                 workload::sync(client).await.unwrap();
             }
-            workload::sync(&clients[2]).await.unwrap();
             assert_eq!(names(&clients[2], Ino::ROOT).await, ["bait", "c"]);
         });
         assert_sound(&outcome);
