@@ -136,22 +136,24 @@ and a pause of the steward with one other mount lapsed a mount that had only rea
 | --- | --- |
 | The carrier waits for the maker | Not built. The steward's mount and its deputy usually carry each other's batches, so each would wait for the other, and a dead maker would cost 30 s. |
 | **The carrier brings the batches back** | Chosen. It has them, with all that they depend on. They become offers on the maker's own condition, that nobody has had their keys since its seal. |
-| **A carrier with nothing to lose starts afresh** | Chosen. It is what such a mount does after 30 s away. |
+| **A carrier with nothing to lose starts afresh** | Chosen. It is what such a mount does after 30 s away. We first asked only whether it had changes, locks or files open for writing. Two reproducers then had an `fsync` succeed for a file that was not at its path. So it must also carry no change of paths, and none to a file that it has open. |
 | **A mount's own pause does not count as its steward's silence** | Chosen. The steward already allowed as much for the mounts. After a common freeze it had 0.45 s to show itself, and now has the usual 1.1 s, and then the usual time to join. |
 | A third copy | Not built. It would mend the rest, but add to the cost of every change. |
 
 The model came first. It breaks a promise in 10 steps if the keys are not checked, and in 12 if the carrier's own earlier batches are left out because their calls had not returned.
-Its scenario `salvage` also passed once with both mounts coming back, in 53 million states.
+Its scenario `salvage` stores nothing, to stay small. It also passed once with PUTs, in 53 million states.
 
-Five simulated mounts at random work on shared names were paused for 8 s, with 40 seeds for each row. The three chosen options went in together. Takeovers depend on the last of them alone, and the other two mend only lapses over a carried batch.
+Five simulated mounts at random work on shared names were paused for 8 s, with 40 seeds for each row. The three chosen options went in together, and a seed means something else on each build, so the last two columns differ only by chance.
+Takeovers depend on the third option alone. The lapses here were saved by starting afresh: the mounts that went on had always used the keys, so nothing was brought back.
+With those mounts idle, batches were brought back in 4 of 40 pauses of two, and nobody lapsed.
 
 | Paused | Takeovers: before | after | Lapses over a carried batch: before | after | Over their own: before | after |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
 | All, waking together | 0 | 0 | 0 | 0 | 0 | 0 |
 | All, waking within 1 s | 3 | 0 | 0 | 0 | 0 | 0 |
 | All, within 3 s | 19 | 17 | 1 | 0 | 0 | 0 |
-| All, within 10 s | 28 | 27 | 5 | 1 | 5 | 4 |
-| The steward and one other | 40 | 40 | 8 | 1 | 10 | 10 |
+| All, within 10 s | 28 | 29 | 5 | 2 | 5 | 7 |
+| The steward and one other | 40 | 40 | 8 | 1 | 10 | 6 |
 
 **What is left.** If the rest go on, and use a key whose change only the two had, they have answered without it. Its maker must then lapse, and so must a carrier that has something to lose.
 

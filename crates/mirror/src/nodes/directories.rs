@@ -1,0 +1,367 @@
+//! Where the kernel has each directory, and by which node.
+//!
+//! The kernel allows a directory node one name. To move that name it needs locks which it only tries
+//! to take, and if anybody holds one the call fails with ESTALE. So no program is ever shown a node in
+//! a new place. A lookup that finds a moved directory makes a new node, a *stand-in*, and then
+//! `namespace/moves.rs` tries to bring the directory's *main node* there instead. The same keeps the
+//! kernel from taking the source and the target of a rename for one directory, which would let two mounts
+//! win that rename.
+//!
+//! A stand-in that a program uses becomes the main node, unless the directory is open by another
+//! (`open_directories.rs`). The old one goes on working for those inside it.
+
+#![expect(missing_docs, reason = "the text above covers them")]
+
+use std::collections::{HashMap, HashSet};
+use std::iter::successors;
+use std::sync::atomic::Ordering::SeqCst;
+
+use tarn_format::{Ino, Kind};
+use tarn_fs::{RenameMode, Stat};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::NAME_BYTES;
+
+use super::Nodes;
+use crate::node::Node;
+use crate::order::ReplyMark;
+use crate::place::{Position, Standing};
+use crate::timing::{STORING_TIME, UNSETTLED};
+
+/// A directory's second and later nodes are numbered from here. No inode has so high a number,
+/// since that would take two billion mounts.
+const FIRST_ALIAS: u64 = 1 << 63;
+/// The parent that the kernel is given for a directory whose true one is out of reach. It is a node of the
+/// root, through which no program may pass.
+pub const LIMBO: NodeId = NodeId(FIRST_ALIAS);
+
+#[derive(Default)]
+pub(crate) struct Directories {
+    /// The node that the kernel was last shown at each dentry. That node knows its dentry too.
+    pub(crate) by_dentry: HashMap<Dentry, NodeId>,
+    /// The main nodes that are not their directories' first.
+    pub(crate) main: HashMap<Ino, NodeId>,
+    aliases_made: u64,
+}
+
+impl Nodes {
+    /// The inode that `node` stands for.
+    pub fn ino(&self, node: NodeId) -> Ino {
+        let alias = || self.nodes.get(&node).map(|node| node.ino);
+        (node.0 >= FIRST_ALIAS).then(alias).flatten().unwrap_or(Ino(node.0))
+    }
+
+    /// Follows a rename on this mount, which the kernel applies to its own names.
+    pub fn note_renamed(&self, from: &Dentry, to: &Dentry, mode: RenameMode) {
+        let directories = &mut self.directories.lock();
+        let [source, target] = [from, to].map(|dentry| self.vacate(directories, dentry));
+        if target.is_some() {
+            [from, to].into_iter().for_each(|dentry| self.note_replaced(dentry));
+        }
+        if let Some(source) = source {
+            self.put(directories, source, to.clone());
+        }
+        if let (Some(target), RenameMode::Exchange) = (target, mode) {
+            self.put(directories, target, from.clone());
+        }
+    }
+
+    /// Sees to it that `directory`'s inode gets a new node, since the kernel takes this one for removed.
+    pub fn note_dead(&self, directory: NodeId) {
+        self.void_claims(directory);
+        let directories = &mut self.directories.lock();
+        self.dentry_of(directory).map(|dentry| self.vacate(directories, &dentry));
+        self.with(directory, |node| {
+            (node.place.is_dead, node.place.is_stand_in) = (true, false);
+            if directories.main.get(&node.ino) == Some(&directory) {
+                directories.main.remove(&node.ino);
+            }
+        });
+    }
+
+    /// Sees to it that `directory` is not shown at `dentry` again.
+    pub fn displace(&self, directory: NodeId, dentry: &Dentry) {
+        let directories = &mut self.directories.lock();
+        if directories.by_dentry.get(dentry) == Some(&directory) {
+            self.vacate(directories, dentry);
+        }
+    }
+
+    /// The directory that the kernel has at `dentry`, whatever is there now.
+    pub fn directory_at(&self, dentry: &Dentry) -> Option<NodeId> {
+        self.directories.lock().by_dentry.get(dentry).copied()
+    }
+
+    /// Like [`Self::directory_at`], unless a lookup has told the kernel that no directory is there any more.
+    pub fn directory_found_at(&self, dentry: &Dentry) -> Option<NodeId> {
+        self.directory_at(dentry).filter(|node| !self.with(*node, |node| node.place.is_missed))
+    }
+
+    /// Notes a lookup that has found nothing at `dentry`, or something other than a directory.
+    pub fn note_no_directory_at(&self, dentry: &Dentry) {
+        if let Some(directory) = self.directories.lock().by_dentry.get(dentry) {
+            self.with(*directory, |node| node.place.is_missed = true);
+        }
+    }
+
+    /// The node that a lookup of `dentry` will show if it finds `stat`, unless it has to make a new one.
+    pub fn likely_node(&self, dentry: &Dentry, stat: &Stat) -> NodeId {
+        let first = NodeId::from(stat.ino);
+        if stat.attributes.kind != Kind::Directory || self.is_at(first, dentry) {
+            return first;
+        }
+        self.directory_at(dentry).filter(|node| self.ino(*node) == stat.ino).unwrap_or(first)
+    }
+
+    /// The name that the kernel has for `directory`, even if it has dropped that.
+    pub fn last_name_of(&self, directory: NodeId) -> Option<Vec<u8>> {
+        self.with(directory, |node| {
+            Some(node.place.dentry.as_ref().or(node.place.last_name.as_ref())?.name.clone())
+        })
+    }
+
+    /// The directories that the kernel has in any of `parents`. This looks at all that it has anywhere.
+    pub fn directories_in(&self, parents: &HashSet<NodeId>) -> Vec<(Dentry, NodeId)> {
+        let directories = self.directories.lock();
+        let found = directories.by_dentry.iter().filter(|(at, _)| parents.contains(&at.directory));
+        found.map(|(dentry, node)| (dentry.clone(), *node)).collect()
+    }
+
+    /// Where the kernel has `directory`, its parent and so on, as far as that is known.
+    pub fn dentries_of(&self, directory: NodeId) -> Vec<Dentry> {
+        let directories = self.directories.lock();
+        let dentries =
+            successors(self.dentry_of(directory), |child| self.dentry_of(child.directory));
+        // Dentries that are out of date can make a loop.
+        dentries.take(directories.by_dentry.len()).collect()
+    }
+
+    /// Whether a program's path from the root can lead to `directory`.
+    pub fn has_path(&self, directory: NodeId) -> bool {
+        let dentries = self.dentries_of(directory);
+        dentries.last().is_some_and(|top| top.directory == NodeId::ROOT)
+            && dentries.iter().all(|dentry| dentry.name.len() < NAME_BYTES)
+    }
+
+    /// The nearest of `directory` and its ancestors that has no name. That is usually the root.
+    pub fn top_of(&self, directory: NodeId) -> NodeId {
+        self.dentries_of(directory).last().map_or(directory, |top| top.directory)
+    }
+
+    /// Runs `action` on the node by which the kernel is to know the directory `ino` at `dentry`.
+    pub(super) fn with_directory_node<T>(
+        &self,
+        dentry: &Dentry,
+        ino: Ino,
+        action: impl FnOnce(&mut Node) -> T,
+    ) -> (NodeId, T) {
+        let first = NodeId::from(ino);
+        if let Some(mut node) =
+            self.nodes.get_mut(&first).filter(|it| it.place.dentry.as_deref() == Some(dentry))
+        {
+            node.place.is_missed = false;
+            return (first, action(&mut node));
+        }
+        let directories = &mut self.directories.lock();
+        let known = self.vacate(directories, dentry);
+        if known.is_some_and(|known| self.ino(known) != ino) {
+            self.note_replaced(dentry);
+        }
+        let id = match known {
+            Some(known) if self.ino(known) == ino => known,
+            _ if self.nodes.contains_key(&first) => {
+                directories.aliases_made += 1;
+                NodeId(FIRST_ALIAS + directories.aliases_made)
+            }
+            _ => first,
+        };
+        let has_main = self.main_in(directories, ino).is_some();
+        let is_stand_in =
+            Some(id) != known && has_main && self.is_main_in(directories, dentry.directory);
+        if !has_main && id != first && self.is_dead(first) {
+            directories.main.insert(ino, id);
+        }
+        let outcome = {
+            let mut node = self.entry(id, ino);
+            node.place.is_stand_in |= is_stand_in;
+            action(&mut node)
+        };
+        self.put(directories, id, dentry.clone());
+        (id, outcome)
+    }
+
+    /// The node by which programs know the directory `ino`, if the kernel holds one.
+    pub fn main_node(&self, ino: Ino) -> Option<NodeId> {
+        self.main_in(&self.directories.lock(), ino)
+    }
+
+    /// Notes that a program uses `directory`, so that the main node, if that is another, misses its events.
+    pub fn note_used(&self, directory: NodeId) {
+        if let Some(main) = self.main_node(self.ino(directory)).filter(|it| *it != directory) {
+            self.with(main, |node| node.place.bypassed_at = Some(self.observer.now()));
+        }
+    }
+
+    /// Whether a change that has just been stored may have been made by another node of `directory`.
+    pub fn may_be_bypassed(&self, directory: NodeId) -> bool {
+        self.main_node(self.ino(directory)).is_some_and(|main| main != directory)
+            || self.with(directory, |node| {
+                node.place.bypassed_at.is_some_and(|at| self.observer.now() < at + STORING_TIME)
+            })
+    }
+
+    pub fn is_stand_in(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.place.is_stand_in)
+    }
+
+    /// Makes a stand-in the main node, unless it has given way already or has a rival.
+    pub fn promote(&self, stand_in: NodeId) {
+        if self.rival_of(stand_in).is_some() {
+            return;
+        }
+        let directories = &mut self.directories.lock();
+        self.with(stand_in, |node| {
+            if std::mem::take(&mut node.place.is_stand_in) && node.place.dentry.is_some() {
+                directories.main.insert(node.ino, stand_in);
+            }
+        });
+    }
+
+    pub fn make_main(&self, directory: NodeId) {
+        let directories = &mut self.directories.lock();
+        self.with(directory, |node| {
+            if !node.place.is_dead {
+                node.place.is_stand_in = false;
+                if directories.main.insert(node.ino, directory).is_some_and(|it| it != directory) {
+                    node.place.bypassed_at = Some(self.observer.now());
+                }
+            }
+        });
+    }
+
+    /// Whether `node` may take the dentry of `other`.
+    pub fn outranks(&self, node: NodeId, other: NodeId) -> bool {
+        self.ino(node) == self.ino(other)
+            && (self.is_stand_in(other) || (node != other && self.is_open(node)))
+    }
+
+    pub fn position(&self, directory: NodeId) -> Option<Position> {
+        self.nodes.get(&directory).map(|node| node.place.position)
+    }
+
+    pub fn standing(&self, directory: NodeId) -> Standing {
+        self.with(directory, |node| node.place.standing())
+    }
+
+    /// Notes that `parent` is the true one of `directory`. Returns false if its node has left that.
+    pub fn confirm_position(&self, directory: NodeId, parent: NodeId) -> bool {
+        self.with(directory, |node| {
+            let is_there = node.place.position.parent == parent;
+            node.place.confirmations = node.place.confirmations.wrapping_add(is_there.into());
+            is_there
+        })
+    }
+
+    /// Takes `directory` from its dentry, which it returns, unless it has lost its `position` or its `standing`.
+    pub fn begin_move(
+        &self,
+        directory: NodeId,
+        position: Position,
+        standing: Option<Standing>,
+    ) -> Option<Option<Dentry>> {
+        let directories = &mut self.directories.lock();
+        let dentry = self.with(directory, |node| {
+            (node.place.position == position
+                && standing.is_none_or(|it| it == node.place.standing()))
+            .then(|| {
+                node.place.position.parent = NodeId::default();
+                node.place.lose_dentry()
+            })
+        })?;
+        dentry.as_ref().map(|dentry| directories.by_dentry.remove(dentry));
+        Some(dentry)
+    }
+
+    /// Notes that the kernel has `directory` in `parent`. It is to be shown at `dentry` from now on,
+    /// unless another node has a better right to that.
+    pub fn end_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
+        let directories = &mut self.directories.lock();
+        self.with(directory, |node| node.place.position.parent = parent);
+        let Some(dentry) = dentry.filter(|_| !self.is_dead(directory)) else { return };
+        if directories.by_dentry.get(&dentry).is_none_or(|other| self.outranks(directory, *other)) {
+            self.vacate(directories, &dentry);
+            self.dentry_of(directory).map(|former| self.vacate(directories, &former));
+            self.put(directories, directory, dentry);
+        }
+    }
+
+    /// Like [`Self::introduce`], for [`LIMBO`].
+    pub fn introduce_limbo(&self, dentry: Dentry, root: &Stat, mark: ReplyMark) {
+        let directories = &mut self.directories.lock();
+        self.name(&mut self.entry(LIMBO, root.ino), root, mark);
+        self.put(directories, LIMBO, dentry);
+    }
+
+    /// Notes that overlayfs uses `directory`, and returns whether that is news.
+    pub fn note_layer(&self, directory: NodeId) -> bool {
+        let is_known = self.is_in_layer(directory);
+        self.has_had_layer.store(true, SeqCst);
+        self.with(directory, |node| node.place.is_layer = true);
+        !is_known
+    }
+
+    /// Whether overlayfs may hold `directory`. It would follow the node if that moved, under its old path.
+    pub fn is_in_layer(&self, directory: NodeId) -> bool {
+        self.has_had_layer.load(SeqCst)
+            && self.lineage(directory).any(|node| self.with(node, |node| node.place.is_layer))
+    }
+
+    /// `directory`, the parent that the kernel has for it, and so on.
+    pub fn lineage(&self, directory: NodeId) -> impl Iterator<Item = NodeId> {
+        // As in `dentries_of`, there can be a loop.
+        let depth_max = self.directories.lock().by_dentry.len() + 2;
+        successors(Some(directory), |child| Some(self.position(*child)?.parent)).take(depth_max)
+    }
+
+    /// Whether one directory has lately taken the name of another in `parent`.
+    pub fn is_unsettled(&self, parent: NodeId) -> bool {
+        self.with(parent, |node| {
+            node.place.replaced_in_at.is_some_and(|at| self.observer.now() < at + UNSETTLED)
+        })
+    }
+
+    /// Makes the directory that holds `dentry` count as unsettled for a while.
+    pub fn note_replaced(&self, dentry: &Dentry) {
+        self.with(dentry.directory, |parent| {
+            parent.place.replaced_in_at = Some(self.observer.now())
+        });
+    }
+
+    fn main_in(&self, directories: &Directories, ino: Ino) -> Option<NodeId> {
+        let first = Some(ino.into()).filter(|first| self.has(*first) && !self.is_dead(*first));
+        directories.main.get(&ino).copied().or(first)
+    }
+
+    pub fn is_dead(&self, directory: NodeId) -> bool {
+        self.with(directory, |node| node.place.is_dead)
+    }
+
+    fn is_main_in(&self, directories: &Directories, node: NodeId) -> bool {
+        self.main_in(directories, self.ino(node)).is_none_or(|main| main == node)
+    }
+
+    fn put(&self, directories: &mut Directories, directory: NodeId, dentry: Dentry) {
+        self.with(directory, |node| {
+            (node.place.position.parent, node.place.is_missed) = (dentry.directory, false);
+            node.place.position.replies = node.place.position.replies.wrapping_add(1);
+            node.place.dentry = Some(Box::new(dentry.clone()));
+        });
+        directories.by_dentry.insert(dentry, directory);
+    }
+
+    /// Returns the node that was at `dentry`, which then has none.
+    fn vacate(&self, directories: &mut Directories, dentry: &Dentry) -> Option<NodeId> {
+        let directory = directories.by_dentry.remove(dentry)?;
+        self.with(directory, |node| node.place.lose_dentry());
+        Some(directory)
+    }
+}
