@@ -48,7 +48,8 @@ impl Namespace {
         directory: NodeId,
         permit: GuardPermit,
     ) -> Option<Guard> {
-        let try_guard = || self.own_calls.guard(self.cache.target(directory), caller, &permit);
+        let try_guard =
+            || self.own_calls.guard(self.cache.mirror.driver.target(directory), caller, &permit);
         let mut guard = try_guard().await;
         for _ in 0..TRIES_MAX {
             if guard.is_some() || self.nodes.rival_of(directory).is_none() {
