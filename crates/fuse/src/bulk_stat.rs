@@ -12,10 +12,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tarn_format::{Attributes, Ino, Time};
 use tarn_fs::{Errno, Filesystem, Stat};
+use tarn_linux::mount_table::MountEntry;
 
 use self::covered::covered;
 use crate::caller::Caller;
-use crate::mount_table::MountEntry;
 
 /// The most that the number of an `ioctl` can describe on every architecture.
 const BUFFER_BYTES: usize = (1 << 13) - 1;

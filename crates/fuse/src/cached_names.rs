@@ -23,34 +23,32 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::{SystemCall, Thread};
 use tarn_mirror::timing::NAME_LIFE;
 use tarn_mirror::{CachedName, Nodes, Observer, Owed, Unsent};
 use tokio::time::sleep;
 
 use crate::caller::{Caller, Rights};
-use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
-use crate::threads::{SystemCall, Thread};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A withdrawal that takes this long is probably waiting for a lock whose holder waits at the gate.
 const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(50);
 
 pub(crate) struct CachedNames {
-    cache: &'static KernelCache,
-    nodes: &'static Nodes,
-    observer: &'static dyn Observer,
+    cache: Arc<KernelCache>,
+    nodes: Arc<Nodes>,
     receipts: Owed,
     /// These must not be cached for the present.
     barred: Mutex<Vec<Dentry>>,
 }
 
 impl CachedNames {
-    pub(crate) fn new(cache: &'static KernelCache) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
-            cache,
-            nodes: &cache.nodes,
-            observer: &*cache.nodes.observer,
+            nodes: cache.nodes.clone(),
+            cache: cache.clone(),
             receipts: Owed::default(),
             barred: Mutex::default(),
         }
@@ -99,11 +97,11 @@ impl CachedNames {
         {
             return None;
         }
-        let (receipt, unsent) = self.receipts.expect(thread, self.observer);
+        let (receipt, unsent) = self.receipts.expect(thread, self.observer());
         let name = Arc::new(CachedName::new(dentry.clone(), node, self.nodes.ino(node), receipt));
         if !self
             .nodes
-            .family(dentry.directory, |family| family.try_add(name.clone(), self.observer))
+            .family(dentry.directory, |family| family.try_add(name.clone(), self.observer()))
         {
             self.live_names(dentry.directory);
             return None;
@@ -122,7 +120,7 @@ impl CachedNames {
     ///
     /// Names cannot change during a tenure, so each is checked at most once in each.
     pub(crate) async fn confirm(&self, thread: Thread, directory: NodeId) -> Result<()> {
-        self.receipts.note_request(thread, self.observer);
+        self.receipts.note_request(thread, self.observer());
         let Some(confirmed) = self.nodes.confirmation(directory) else { return Ok(()) };
         let tenure = self.cache.filesystem.names.tenure().await?;
         if tenure.is_some() && tenure == confirmed {
@@ -165,8 +163,9 @@ impl CachedNames {
     pub(crate) async fn await_receipts(&self, dentries: [&Dentry; 2]) -> Result<()> {
         for name in dentries.into_iter().flat_map(|dentry| self.names_at(dentry)) {
             name.note_lock_taken();
-            while name.is_condemned() && name.probe_is_live(self.observer) && !name.has_receipt() {
-                if name.is_overdue(self.observer) {
+            while name.is_condemned() && name.probe_is_live(self.observer()) && !name.has_receipt()
+            {
+                if name.is_overdue(self.observer()) {
                     return Err(Errno(libc::ESTALE));
                 }
                 sleep(POLL_INTERVAL).await;
@@ -188,7 +187,7 @@ impl CachedNames {
                 self.names_at(from).into_iter().map(move |name| (name, to))
             }));
         let (receipt, unsent) =
-            (!moved.is_empty()).then(|| self.receipts.expect(thread, self.observer))?;
+            (!moved.is_empty()).then(|| self.receipts.expect(thread, self.observer()))?;
         for (name, destination) in moved {
             name.note_removal(receipt.clone());
             // The kernel moves a name together with the rest of its life. As in `admit`, the record comes first.
@@ -197,7 +196,7 @@ impl CachedNames {
             tokio::select! {
                 biased;
                 Ok(true) = self.is_true(&moved) => {}
-                () = expiry(&moved, self.observer) => {}
+                () = expiry(&moved, self.observer()) => {}
             }
         }
         Some(unsent)
@@ -228,10 +227,10 @@ impl CachedNames {
     ) -> Option<T> {
         *self.barred.lock() = dentries.to_vec();
         let has_expired = |name: Arc<CachedName>| {
-            while name.probe_is_live(self.observer) && !name.is_overdue(self.observer) {
+            while name.probe_is_live(self.observer()) && !name.is_overdue(self.observer()) {
                 std::thread::sleep(POLL_INTERVAL);
             }
-            !name.probe_is_live(self.observer)
+            !name.probe_is_live(self.observer())
         };
         let outcome = dentries.iter().flat_map(|at| self.names_at(at)).all(has_expired).then(call);
         self.barred.lock().clear();
@@ -246,13 +245,13 @@ impl CachedNames {
             Ok(())
         };
         // The check may need a lease from a mount that has stalled, and then expiry is quicker.
-        tokio::select! { biased; outcome = withdraw_if_false => outcome, () = expiry(name, self.observer) => Ok(()) }
+        tokio::select! { biased; outcome = withdraw_if_false => outcome, () = expiry(name, self.observer()) => Ok(()) }
     }
 
     /// A caller that computes without ever sleeping gives no receipt. The kernel is then told to drop the
     /// name, after which a late reply revives nothing. That needs the directory's lock, so it is the last resort.
     async fn withdraw_once_overdue(&self, thread: Thread, name: &CachedName) -> Result<()> {
-        while !name.is_overdue(self.observer) {
+        while !name.is_overdue(self.observer()) {
             sleep(POLL_INTERVAL).await;
         }
         // Showing the node there again would bring the dropped name back.
@@ -280,6 +279,10 @@ impl CachedNames {
         }
     }
 
+    fn observer(&self) -> &dyn Observer {
+        &*self.nodes.observer
+    }
+
     async fn is_true(&self, name: &CachedName) -> Result<bool> {
         let parent = self.nodes.ino(name.dentry.directory);
         Ok(self.cache.filesystem.names.resolve(parent, &name.dentry.name).await? == Some(name.ino))
@@ -287,16 +290,17 @@ impl CachedNames {
 
     /// Looks for receipts that are late, and forgets the names that have expired.
     fn live_names(&self, directory: NodeId) -> Vec<Arc<CachedName>> {
-        let mut names = self.nodes.family(directory, |family| family.live(self.observer).to_vec());
+        let mut names =
+            self.nodes.family(directory, |family| family.live(self.observer()).to_vec());
         // This can read `/proc`, so it must not hold the lock on the nodes.
-        names.retain(|name| name.probe_is_live(self.observer));
+        names.retain(|name| name.probe_is_live(self.observer()));
         names
     }
 
     fn names_at(&self, dentry: &Dentry) -> Vec<Arc<CachedName>> {
         self.nodes.family(dentry.directory, |family| {
             family
-                .live(self.observer)
+                .live(self.observer())
                 .iter()
                 .filter(|name| name.dentry == *dentry)
                 .cloned()

@@ -22,9 +22,8 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::database_names::is_named_after_database;
+use crate::detours::reach;
 use crate::open_inodes::OpenInodes;
-
-const DETOUR_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) type Mirror = tarn_mirror::Mirror<Linux>;
 
@@ -47,12 +46,8 @@ struct Proc {
 pub(crate) struct KernelReferences(pub(crate) Weak<Mirror>);
 
 impl Linux {
-    pub(crate) fn mirror(
-        filesystem: Arc<Filesystem>,
-        notifier: Arc<Notifier>,
-        own_calls: Arc<OwnCalls>,
-        open_inodes: Arc<OpenInodes>,
-    ) -> Arc<Mirror> {
+    /// An empty record, set up for this kernel and this daemon's privileges.
+    pub(crate) fn nodes(notifier: &Notifier) -> Arc<Nodes> {
         let settings = Settings {
             needs_names: !notifier.can_prune(),
             keeps_last_names: !capabilities(None)
@@ -60,8 +55,17 @@ impl Linux {
             keeps_name: is_named_after_database,
         };
         let tick = duration(clock_getres(ClockId::MonotonicCoarse));
-        let (nodes, directory_waiters) =
-            (Arc::new(Nodes::new(settings, Arc::new(Proc { tick }))), Shares::of(64));
+        Arc::new(Nodes::new(settings, Arc::new(Proc { tick })))
+    }
+
+    pub(crate) fn mirror(
+        filesystem: Arc<Filesystem>,
+        nodes: Arc<Nodes>,
+        notifier: Arc<Notifier>,
+        own_calls: Arc<OwnCalls>,
+        open_inodes: Arc<OpenInodes>,
+    ) -> Arc<Mirror> {
+        let directory_waiters = Shares::of(64);
         Mirror::new(
             nodes.clone(),
             Self { filesystem, nodes, notifier, own_calls, open_inodes, directory_waiters },
@@ -80,33 +84,6 @@ impl Linux {
     pub(crate) fn drop_all_pages(&self, nodes: Vec<NodeId>) -> JoinHandle<Vec<Receiver<()>>> {
         let notifier = self.notifier.clone();
         tokio::spawn(async move { notifier.drop_all_pages_at_once(nodes).await })
-    }
-
-    /// Has a thread of ours make a `call` on `target`. A daemon without privilege reaches a file through the root's
-    /// lock, which a `link`, `rename` or `unlink` that waits for this may hold. But that call keeps the file's own name cached,
-    /// or has a descriptor of it, and neither needs a lock. So those ways are tried too if the first is slow.
-    pub(crate) async fn reach<T, Call: Future<Output = Option<T>>>(
-        &self,
-        node: NodeId,
-        target: Target,
-        caller: Option<Thread>,
-        call: impl Fn(Target) -> Call,
-    ) -> Option<T> {
-        let by_name = async {
-            sleep(DETOUR_DELAY).await;
-            let path = self.nodes.last_path_of(node).filter(|_| caller.is_some())?;
-            call(Target::FileAt(node, path)).await
-        };
-        let by_descriptor = async {
-            sleep(2 * DETOUR_DELAY).await;
-            self.nodes.last_path_of(node).and(caller.filter(|it| it.is_visible()))?;
-            call(Target::HeldFile(node)).await
-        };
-        tokio::select! {
-            outcome = call(target) => outcome,
-            Some(outcome) = by_name => Some(outcome),
-            Some(outcome) = by_descriptor => Some(outcome),
-        }
     }
 
     async fn impose(&self, errand: Errand, Locking { node, caller, user }: Locking) {
@@ -145,7 +122,7 @@ impl Driver for Linux {
                         return;
                     };
                     let caller = caller.unwrap_or_else(Thread::current);
-                    write_calls.pass_lock(self.own_calls.lock_from(node, caller, user)).await;
+                    write_calls.pass_lock(self.own_calls.lock(node, caller, user)).await;
                 }
             }
         })
@@ -159,7 +136,7 @@ impl Driver for Linux {
         Box::pin(async move {
             let (target, refresh) =
                 (self.target(node), |it| self.own_calls.refresh_attributes(it, caller));
-            match self.reach(node, target.clone(), caller, refresh).await {
+            match reach(&self.nodes, node, target.clone(), caller, refresh).await {
                 Some(true) => Refresh::Taken,
                 Some(false) => Refresh::Discarded,
                 None if target != self.target(node) => Refresh::Moved,
@@ -170,7 +147,7 @@ impl Driver for Linux {
 
     fn change_time(&self, node: NodeId, caller: Option<Thread>) -> BoxFuture<'_, Option<Time>> {
         let look = move |target| self.own_calls.cached_change_time(target, caller);
-        self.reach(node, self.target(node), caller, look).boxed()
+        reach(&self.nodes, node, self.target(node), caller, look).boxed()
     }
 
     fn holding(&self, node: NodeId) -> impl Send {

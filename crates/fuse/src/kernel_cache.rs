@@ -7,17 +7,17 @@ use std::sync::Arc;
 
 use tarn_format::Ino;
 use tarn_fs::Filesystem;
+use tarn_linux::notifier::Notifier;
+use tarn_linux::own_calls::OwnCalls;
+use tarn_linux::sentinel::Sentinel;
+use tarn_linux::threads::{Looks, Thread};
 use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::driver::{KernelReferences, Linux, Mirror};
-use crate::missing_requests::MissingRequests;
-use crate::notifier::Notifier;
 use crate::open_inodes::OpenInodes;
-use crate::own_calls::OwnCalls;
-use crate::sentinel::Sentinel;
-use crate::threads::Thread;
-pub(crate) use tarn_linux::sentinel::REVOCATION_TIME;
+use crate::twins::TwinRoom;
+use crate::write_calls::Oversight;
 
 /// What the kernel has cached of a filesystem, and the two means of changing that: notifications, and
 /// calls on our own mount.
@@ -25,11 +25,11 @@ pub(crate) struct KernelCache {
     pub(crate) filesystem: Arc<Filesystem>,
     pub(crate) mirror: Arc<Mirror>,
     pub(crate) nodes: Arc<Nodes>,
+    pub(crate) oversight: Arc<Oversight>,
     pub(crate) open_inodes: Arc<OpenInodes>,
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
-    pub(crate) missing_requests: MissingRequests,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
     stopping: SetOnce<()>,
@@ -43,29 +43,43 @@ impl KernelCache {
         notifier: Arc<Notifier>,
         own_calls: Arc<OwnCalls>,
         sentinel: Sentinel,
+        twin_room: TwinRoom,
     ) -> Self {
-        let open_inodes = Arc::new(OpenInodes::new());
+        let nodes = Linux::nodes(&notifier);
+        let oversight = Arc::new(Oversight::new(
+            filesystem.clone(),
+            nodes.clone(),
+            notifier.clone(),
+            own_calls.clone(),
+        ));
+        let open_inodes = Arc::new(OpenInodes::new(oversight.clone(), Arc::new(twin_room)));
         let mirror = Linux::mirror(
             filesystem.clone(),
+            nodes.clone(),
             notifier.clone(),
             own_calls.clone(),
             open_inodes.clone(),
         );
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
-        let (missing_requests, revocations, stopping, withdrawal) = Default::default();
+        let (revocations, stopping, withdrawal) = Default::default();
         Self {
             filesystem,
-            nodes: mirror.nodes.clone(),
+            nodes,
+            oversight,
             mirror,
             open_inodes,
             notifier,
             own_calls,
             sentinel,
-            missing_requests,
+
             revocations,
             stopping,
             withdrawal,
         }
+    }
+
+    pub(crate) fn looks(&self) -> &Looks {
+        &self.oversight.looks
     }
 
     /// Ends a handle on a file that has been open `since` then.

@@ -27,6 +27,7 @@ mod bypass;
 mod cached_names;
 mod caller;
 mod database_names;
+mod detours;
 mod driver;
 mod ioctls;
 mod kernel_cache;
@@ -44,13 +45,12 @@ mod requests;
 mod twins;
 mod write_calls;
 
+pub use tarn_linux::mount::{MountOptions, Place};
+pub use tarn_linux::mount_lock::MountLock;
+pub use tarn_linux::mount_table::{MountEntry, Unmount, mount_points, resolve};
+pub use tarn_linux::sentinel::serve_if_sentinel;
+
 pub use bulk_stat::{Stamp, bulk_stat};
 pub use ioctls::{Batch, count_losses, set_rebuildable};
 pub use meter::Timings;
 pub use mount::{Mount, Serving};
-pub use mount_table::{MountEntry, Unmount, mount_points, resolve};
-pub use sentinel::serve_if_sentinel;
-pub use tarn_linux::mount::{MountOptions, Place};
-pub use tarn_linux::mount_lock::MountLock;
-use tarn_linux::{dentry, device, mount_table, notifier, own_calls, sentinel, sharded, threads};
-pub use twins::keep_twins_in;

@@ -7,53 +7,70 @@
 
 use std::collections::BTreeSet;
 use std::iter::successors;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
 use tarn_host::blocking;
+use tarn_linux::mount_table::MountEntry;
+use tarn_linux::threads::{Shares, Thread, field};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::caller::Caller;
-use crate::mount_table::MountEntry;
-use crate::threads::{Shares, Thread, field};
 
 /// A look at a process waits while that is in `exec`, which may in turn be waiting for the caller.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// The threads that may be looking at once. A look takes as long as its caller likes, so each user has a share.
-static LOOKS: Semaphore = Semaphore::const_new(64);
-static SHARES: Shares = Shares::of(2);
-
-/// Fails if `caller` may be relying on a lock on one of the files `lost`, which are on `mount`.
-pub(crate) async fn require_none_held(
-    caller: Caller,
-    lost: BTreeSet<Ino>,
-    mount: &'static MountEntry,
-) -> Result<()> {
-    let look = async {
-        let (places, lost) =
-            ((SHARES.take(caller.thread).await, LOOKS.acquire().await), lost.clone());
-        let look = move || (is_clear(caller.thread, &lost, mount), places).0;
-        blocking::Thread::wait_for_one().await.run(look).await
-    };
-    let is_clear = timeout(PATIENCE, look).await.ok().flatten();
-    if is_clear.is_none() {
-        name_once(lost);
-    }
-    if is_clear == Some(true) { Ok(()) } else { Err(Errno(libc::EIO)) }
+pub(crate) struct LostLocks {
+    mount: MountEntry,
+    /// The threads that may be looking at once. A look takes as long as its caller likes, so each user has a share.
+    places: Arc<Semaphore>,
+    shares: Shares,
+    /// The files that the log has named.
+    named: Mutex<BTreeSet<Ino>>,
 }
 
-/// Tells the operator which files stand in the way, since the programs that are refused may have nothing to do with them.
-fn name_once(lost: BTreeSet<Ino>) {
-    static NAMED: Mutex<BTreeSet<Ino>> = Mutex::new(BTreeSet::new());
-    let named = std::mem::replace(&mut *NAMED.lock(), lost.clone());
-    for ino in lost.difference(&named) {
-        tracing::warn!(
-            "callers that cannot be inspected can change nothing until the lost lock on inode {ino} is given up"
-        );
+impl LostLocks {
+    pub(crate) fn new(mount: MountEntry) -> Self {
+        Self {
+            mount,
+            places: Arc::new(Semaphore::new(64)),
+            shares: Shares::of(2),
+            named: Mutex::default(),
+        }
+    }
+
+    /// Fails if `caller` may be relying on a lock on one of the files `lost`.
+    pub(crate) async fn require_none_held(
+        &self,
+        caller: Caller,
+        lost: BTreeSet<Ino>,
+    ) -> Result<()> {
+        let look = async {
+            let places =
+                (self.shares.take(caller.thread).await, self.places.clone().acquire_owned().await);
+            let (lost, mount) = (lost.clone(), self.mount.clone());
+            let look = move || (is_clear(caller.thread, &lost, &mount), places).0;
+            blocking::Thread::wait_for_one().await.run(look).await
+        };
+        let is_clear = timeout(PATIENCE, look).await.ok().flatten();
+        if is_clear.is_none() {
+            self.name_once(lost);
+        }
+        if is_clear == Some(true) { Ok(()) } else { Err(Errno(libc::EIO)) }
+    }
+
+    /// Tells the operator which files stand in the way, since the programs that are refused may have nothing to do with them.
+    fn name_once(&self, lost: BTreeSet<Ino>) {
+        let named = std::mem::replace(&mut *self.named.lock(), lost.clone());
+        for ino in lost.difference(&named) {
+            tracing::warn!(
+                "callers that cannot be inspected can change nothing until the lost lock on inode {ino} is given up"
+            );
+        }
     }
 }
 

@@ -10,15 +10,17 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
 use tarn_linux::mount::{Attachment, MountOptions, Place};
+use tarn_linux::mount_table::MountEntry;
+use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::readers::Readers;
+use tarn_linux::sentinel::Sentinel;
 
 use crate::adapter::Adapter;
+use crate::kernel_cache::KernelCache;
 use crate::meter::Timings;
-use crate::mount_table::MountEntry;
-use crate::own_calls::OwnCalls;
 use crate::replay;
 use crate::requests::Dispatcher;
-use crate::sentinel::Sentinel;
+use crate::twins::TwinRoom;
 
 /// A mount whose requests wait, since it has no filesystem yet. Dropping it unmounts it.
 ///
@@ -27,14 +29,15 @@ pub struct Mount {
     device: File,
     attachment: Attachment,
     sentinel: Sentinel,
+    twin_room: TwinRoom,
     is_read_only: bool,
 }
 
 /// A mount that is answering requests.
 pub struct Serving {
     attachment: Attachment,
-    dispatcher: &'static Dispatcher,
-    readers: Arc<Readers<&'static Dispatcher>>,
+    dispatcher: Arc<Dispatcher>,
+    readers: Arc<Readers<Dispatcher>>,
 }
 
 impl Mount {
@@ -43,10 +46,17 @@ impl Mount {
     /// The caller holds the directory's [`MountLock`], or a rival's mount could be taken for this one.
     /// The mount stops working when the calling thread ends. The program must have called
     /// [`serve_if_sentinel`](crate::serve_if_sentinel).
-    pub fn attach(directory: &Path, options: MountOptions) -> io::Result<Self> {
+    ///
+    /// `scratch` is an empty, private file outside the mount, for the copies of mapped pages. Without one, large mappings are slow.
+    pub fn attach(
+        directory: &Path,
+        options: MountOptions,
+        scratch: Option<File>,
+    ) -> io::Result<Self> {
         let (attachment, device) = Attachment::new(directory, &options)?;
         let sentinel = attachment.post_sentinel(&options)?;
-        Ok(Self { device, attachment, sentinel, is_read_only: options.read_only })
+        let twin_room = TwinRoom::new(scratch);
+        Ok(Self { device, attachment, sentinel, twin_room, is_read_only: options.read_only })
     }
 
     /// A file in memory, which the sentinel hands back to this program after the daemon's death.
@@ -66,38 +76,35 @@ impl Mount {
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        let Self { device, attachment, sentinel, is_read_only } = self;
+        let Self { device, attachment, sentinel, twin_room, is_read_only } = self;
         let Attachment { entry, notifier, .. } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = Arc::new(OwnCalls::new(entry.clone(), devices));
-        let adapter = Adapter::new(filesystem, notifier.clone(), own_calls, sentinel);
-        // A process serves one mount until it exits, so requests may borrow all this for good.
-        let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, entry.clone(), device)?));
-        let locks = &dispatcher.adapter.cache.filesystem.locks;
-        locks.finish_releases_with(Box::new(|ino| Box::pin(dispatcher.finish_releases(ino))));
-        let quotas = &dispatcher.adapter.cache.filesystem.quotas;
-        quotas.outlast_releases_with(Box::new(|| dispatcher.channel.catch_up().boxed()));
+        let cache = KernelCache::new(filesystem, notifier.clone(), own_calls, sentinel, twin_room);
+        let adapter = Adapter::new(Arc::new(cache));
+        let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device)?);
+        dispatcher.report_releases();
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
         if !is_read_only {
-            tokio::spawn(replay::follow_changes(dispatcher.adapter.replay, &entry.device));
+            tokio::spawn(replay::follow_changes(dispatcher.adapter.replay.clone(), &entry.device));
         }
-        Ok(Serving { readers: Readers::start(Arc::new(dispatcher))?, dispatcher, attachment })
+        Ok(Serving { readers: Readers::start(dispatcher.clone())?, dispatcher, attachment })
     }
 }
 
 impl Serving {
     /// Returns a function that gives the timings of the requests so far.
     pub fn timings(&self) -> impl Fn() -> Vec<Timings> + use<> {
-        let dispatcher = self.dispatcher;
-        || dispatcher.meter.read()
+        let dispatcher = self.dispatcher.clone();
+        move || dispatcher.meter.read()
     }
 
     /// Returns a function that makes the kernel forget every inode that is not in use, and gives
     /// the number that are left.
     pub fn shedder(&self) -> impl Fn() -> BoxFuture<'static, usize> + use<> {
-        let namespace = self.dispatcher.adapter.namespace;
-        || namespace.shed_inodes().boxed()
+        let namespace = self.dispatcher.adapter.namespace.clone();
+        move || namespace.clone().shed_inodes().boxed()
     }
 
     /// Serves until somebody unmounts, or until `stop` ends, which unmounts even a busy mount.

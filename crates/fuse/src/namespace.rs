@@ -14,6 +14,10 @@ use std::time::Duration;
 
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::notifier::Notifier;
+use tarn_linux::own_calls::{GuardPermits, NAME_BYTES, OwnCalls};
+use tarn_linux::threads::{Shares, Thread};
 use tarn_mirror::{Nodes, Unsent};
 
 pub(crate) use self::changes::LOCK_FILE_SUFFIX;
@@ -21,12 +25,8 @@ use self::contests::Contests;
 use self::moves::Moves;
 use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
-use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
-use crate::notifier::Notifier;
-use crate::own_calls::{NAME_BYTES, OwnCalls};
 use crate::rename_race::{Sightings, Verdict};
-use crate::threads::Thread;
 
 /// How long to wait for the FORGET requests that follow an eviction.
 const FORGETTING_TIME: Duration = Duration::from_millis(200);
@@ -44,36 +44,40 @@ pub(crate) struct Found(pub(crate) Entry, pub(crate) Option<Unsent>);
 
 /// Answers the requests that look up, make, move or remove a name.
 pub(crate) struct Namespace {
-    cache: &'static KernelCache,
-    filesystem: &'static Filesystem,
-    nodes: &'static Nodes,
-    notifier: &'static Arc<Notifier>,
-    own_calls: &'static Arc<OwnCalls>,
+    cache: Arc<KernelCache>,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    notifier: Arc<Notifier>,
+    own_calls: Arc<OwnCalls>,
     pub(crate) sightings: Sightings,
     pub(crate) cached_names: CachedNames,
     moves: Moves,
+    /// The threads that wait for a directory's lock, which a user can keep for as long as they like.
+    waiters: Shares,
+    guard_permits: GuardPermits,
     contests: Contests,
     restarts: Restarts,
 }
 
 impl Namespace {
-    pub(crate) fn new(cache: &'static KernelCache) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
-            cache,
-            filesystem,
-            nodes,
-            notifier,
-            own_calls,
+            cache: cache.clone(),
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            notifier: cache.notifier.clone(),
+            own_calls: cache.own_calls.clone(),
             sightings: Sightings::new(),
             cached_names: CachedNames::new(cache),
             moves: Moves::default(),
+            waiters: Shares::of(32),
+            guard_permits: GuardPermits::default(),
             contests: Contests::new(),
             restarts: Restarts::default(),
         }
     }
 
-    pub(crate) async fn lookup(&'static self, thread: Thread, dentry: &Dentry) -> Result<Found> {
+    pub(crate) async fn lookup(self: &Arc<Self>, thread: Thread, dentry: &Dentry) -> Result<Found> {
         let mut _holding = self.notifier.holding(dentry.directory);
         let sought = self.own_calls.node_of(thread);
         if let Some(sought) = sought {
@@ -125,7 +129,7 @@ impl Namespace {
     }
 
     /// Has the kernel forget the inodes that are not in use, and gives the number that are left.
-    pub(crate) async fn shed_inodes(&self) -> usize {
+    pub(crate) async fn shed_inodes(self: Arc<Self>) -> usize {
         let mut left = usize::MAX;
         // A directory can go only after all that is in it, which may take another pass.
         loop {
@@ -139,7 +143,7 @@ impl Namespace {
     }
 
     pub(crate) async fn look_up_name(
-        &'static self,
+        self: &Arc<Self>,
         thread: Thread,
         dentry: &Dentry,
     ) -> Result<Entry> {

@@ -10,16 +10,17 @@ use tarn_mirror::Access;
 use tokio::sync::Notify;
 
 use crate::bypass::Bypass;
-use crate::twins::Twins;
-use crate::write_calls::WriteCalls;
+use crate::twins::{TwinRoom, Twins};
+use crate::write_calls::{Oversight, WriteCalls};
 
 pub(crate) struct OpenInodes {
+    oversight: Arc<Oversight>,
+    pub(crate) twin_room: Arc<TwinRoom>,
     inodes: Sharded<Ino, OpenInode>,
     /// Told of each release of a handle.
     released: Notify,
 }
 
-#[derive(Default)]
 struct OpenInode {
     handles: usize,
     /// How many of them could be mapped for writing.
@@ -34,12 +35,25 @@ struct OpenInode {
 }
 
 impl OpenInodes {
-    pub(crate) fn new() -> Self {
-        Self { inodes: sharded(), released: Notify::new() }
+    pub(crate) fn new(oversight: Arc<Oversight>, twin_room: Arc<TwinRoom>) -> Self {
+        Self { oversight, twin_room, inodes: sharded(), released: Notify::new() }
     }
 
     pub(crate) fn open(&self, ino: Ino, access: Access) -> (Arc<WriteCalls>, Arc<Bypass>) {
-        let mut open = self.inodes.entry(ino).or_default();
+        let mut open = self.inodes.entry(ino).or_insert_with(|| {
+            let twins = Twins::new(self.twin_room.clone());
+            let (handles, storing_handles, bypass, last_writer, last_rewriter) = Default::default();
+            let write_calls = Arc::new(WriteCalls::new(self.oversight.clone(), ino));
+            OpenInode {
+                handles,
+                storing_handles,
+                twins,
+                bypass,
+                last_writer,
+                last_rewriter,
+                write_calls,
+            }
+        });
         open.handles += 1;
         open.storing_handles += usize::from(access.can_store());
         (open.write_calls.clone(), open.bypass.clone())
@@ -50,7 +64,7 @@ impl OpenInodes {
             open.handles -= 1;
             open.storing_handles -= usize::from(access.can_store());
             if open.storing_handles == 0 {
-                open.twins = Twins::default();
+                open.twins = Twins::new(self.twin_room.clone());
             }
             open.handles == 0
         });

@@ -22,23 +22,23 @@ use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{
     AttributeChanges, Errno, NewNode, Permissions, Place, RenameMode, Result, SetTime, Stat,
 };
+use tarn_linux::dentry::NodeId;
 use tarn_mirror::{Nodes, Protection};
 
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use crate::adapter::bits_lost;
 use crate::caller::{Caller, Rights};
-use crate::dentry::NodeId;
 
 /// The check of one request. Drop it before the reply lets the kernel check another call on the same nodes.
-pub(crate) struct Check {
-    nodes: &'static Nodes,
+pub(crate) struct Check<'a> {
+    nodes: &'a Nodes,
     pub(crate) caller: Caller,
     /// The nodes that the request names. Its caller holds their locks exclusively.
     locked: [NodeId; 2],
 }
 
-impl Drop for Check {
+impl Drop for Check<'_> {
     fn drop(&mut self) {
         for node in self.locked {
             self.nodes.copy(node, |copy| copy.note_check_ended());
@@ -46,9 +46,9 @@ impl Drop for Check {
     }
 }
 
-impl Check {
+impl<'a> Check<'a> {
     /// A request that names only one node gives it twice.
-    pub(crate) fn new(nodes: &'static Nodes, caller: Caller, locked: [NodeId; 2]) -> Self {
+    pub(crate) fn new(nodes: &'a Nodes, caller: Caller, locked: [NodeId; 2]) -> Self {
         Self { nodes, caller, locked }
     }
 
@@ -115,7 +115,7 @@ impl Check {
     }
 }
 
-impl Permissions for Check {
+impl Permissions for Check<'_> {
     fn make(&self, directory: &Stat, node: &NewNode) -> Result<u16> {
         let right = if node.kind == Kind::Socket { Right::Bind } else { Right::ChangeNames };
         self.require(right, directory)?;

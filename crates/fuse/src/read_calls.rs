@@ -10,8 +10,8 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::Layout;
+use tarn_linux::threads::{Buffers, Looks, Thread};
 
-use crate::threads::{Buffers, Thread};
 use crate::write_calls::is_short_piece;
 
 /// The calls that have more pieces to send. One that fails stays until its thread reads again, or has ended.
@@ -47,6 +47,7 @@ pub(crate) fn may_have_sequel(length: usize) -> bool {
 /// All the bytes of `ino` that `thread`'s call asks for, unless it cannot be seen. This may also give
 /// nothing for a call's only piece, which it tells by its `length`, but never if that `may_continue` a call.
 pub(crate) async fn bytes_asked(
+    looks: &Looks,
     thread: Thread,
     ino: Ino,
     length: usize,
@@ -59,7 +60,7 @@ pub(crate) async fn bytes_asked(
     if is_only_piece {
         return None;
     }
-    let call = thread.look_apart(move || thread.reading(ino.0)).await?;
+    let call = looks.at(thread, move || thread.reading(ino.0)).await?;
     let asked = call.buffers.iter().map(|it| it.end - it.start).fold(0, u64::saturating_add);
     Some(call.offset..call.offset.saturating_add(asked))
 }

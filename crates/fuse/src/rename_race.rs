@@ -16,10 +16,10 @@ mod trails;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tarn_format::Ino;
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::Thread;
 
 use self::trails::Trails;
-use crate::dentry::{Dentry, NodeId};
-use crate::threads::Thread;
 
 /// System calls that cannot be a rename, and whose lookups are never refused: those that make a
 /// name, which the kernel does not restart after ESTALE, and the commonest others.

@@ -21,6 +21,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::Filesystem;
+use tarn_linux::notifier::Notifier;
+use tarn_linux::own_calls::OwnCalls;
+use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 
 pub(crate) use self::follow::follow_changes;
@@ -29,22 +32,19 @@ pub(crate) use self::scene::Phantom;
 use self::scene::Scene;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::notifier::Notifier;
 use crate::open_inodes::OpenInodes;
-use crate::own_calls::OwnCalls;
-use crate::threads::Thread;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What requests share with the replay.
 pub(crate) struct Replay {
-    filesystem: &'static Filesystem,
-    nodes: &'static Nodes,
-    open_inodes: &'static OpenInodes,
-    notifier: &'static Arc<Notifier>,
-    own_calls: &'static Arc<OwnCalls>,
-    namespace: &'static Namespace,
-    callers: Callers,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    open_inodes: Arc<OpenInodes>,
+    notifier: Arc<Notifier>,
+    own_calls: Arc<OwnCalls>,
+    namespace: Arc<Namespace>,
+    callers: Arc<Callers>,
     /// The id of the replaying thread, or 0 while there is none.
     thread: AtomicU32,
     scene: Mutex<Scene>,
@@ -54,17 +54,16 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub(crate) fn new(cache: &'static KernelCache, namespace: &'static Namespace) -> Self {
-        let KernelCache { filesystem, nodes, open_inodes, notifier, own_calls, .. } = cache;
+    pub(crate) fn new(cache: &Arc<KernelCache>, namespace: &Arc<Namespace>) -> Self {
         let (thread, scene, phantoms_made, writing) = Default::default();
         Self {
-            filesystem,
-            nodes,
-            open_inodes,
-            notifier,
-            own_calls,
-            namespace,
-            callers: Callers::new(),
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            open_inodes: cache.open_inodes.clone(),
+            notifier: cache.notifier.clone(),
+            own_calls: cache.own_calls.clone(),
+            namespace: namespace.clone(),
+            callers: Arc::new(Callers::new()),
             thread,
             scene,
             phantoms_made,

@@ -17,23 +17,22 @@ use fuse_abi::linux::*;
 use futures::TryFutureExt;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, NewNode, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::request::Request;
 use tarn_mirror::LIMBO;
 
 use self::arguments::*;
 pub(crate) use self::dispatcher::Dispatcher;
-use self::heading::Heading;
+use self::dispatcher::Exchange;
 use self::replies::{Page, Reply};
 use crate::adapter::{Locking, Read, Write};
 use crate::caller::Caller;
-use crate::dentry::{Dentry, NodeId};
 use crate::meter::Operation;
 
-impl Dispatcher {
+impl Exchange<'_> {
     /// Returns the reply, if there is one to send now.
-    fn decode_and_start(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
-        let (adapter, id, node, caller) =
-            (&self.adapter, Heading::of(&request), request.node(), request.caller());
+    fn decode_and_start(mut self, mut request: Request<'_>) -> Result<Option<Reply>> {
+        let (adapter, node, caller) = (&self.scope.get().adapter, request.node(), self.caller);
         // A file's node id is its inode number. Only a directory can have a node with another id.
         let (file, thread) = (Ino(node.0), caller.thread);
         if adapter.replay.is_made_by(thread) && request.is_part_of_call() {
@@ -54,7 +53,7 @@ impl Dispatcher {
             // Lookups and attributes.
             FUSE_LOOKUP => {
                 let dentry = request.take_dentry()?;
-                self.answer(id, Operation::Lookup, async move {
+                self.answer(Operation::Lookup, async move {
                     adapter.namespace.lookup(thread, &dentry).await
                 })
             }
@@ -72,7 +71,7 @@ impl Dispatcher {
             FUSE_GETATTR => {
                 let fuse_getattr_in { getattr_flags, fh, .. } = request.take()?;
                 let handle = (getattr_flags & FUSE_GETATTR_FH != 0).then_some(Handle(fh));
-                self.answer(id, Operation::Stat, adapter.attributes.stat(thread, node, handle))
+                self.answer(Operation::Stat, adapter.attributes.stat(thread, node, handle))
             }
             FUSE_SETATTR => {
                 let set: fuse_setattr_in = request.take()?;
@@ -83,7 +82,7 @@ impl Dispatcher {
                 let (changes, drops_privileges) =
                     (attribute_changes(&set), set.valid & FATTR_KILL_SUIDGID != 0);
                 let check = adapter.check(caller, [node; 2]);
-                self.answer(id, Operation::SetAttr, async move {
+                self.answer(Operation::SetAttr, async move {
                     adapter
                         .attributes
                         .set_attributes(&check, node, handle, changes, drops_privileges)
@@ -91,9 +90,9 @@ impl Dispatcher {
                 })
             }
             FUSE_READLINK => {
-                self.answer(id, Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
+                self.answer(Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
             }
-            FUSE_STATFS => self.answer(id, Operation::Stat, async move {
+            FUSE_STATFS => self.answer(Operation::Stat, async move {
                 adapter.namespace.cached_names.note_statfs(caller, node).await?;
                 let filesystem = &adapter.cache.filesystem;
                 Ok((filesystem.totals(), filesystem.quotas.space().await?))
@@ -103,38 +102,38 @@ impl Dispatcher {
             FUSE_MKNOD => {
                 let fuse_mknod_in { mode, rdev, .. } = request.take()?;
                 let new = NewNode { device: rdev, ..new_node(caller, mode)? };
-                self.make(id, caller, request.take_dentry()?, new)
+                self.make(caller, request.take_dentry()?, new)
             }
             FUSE_MKDIR => {
                 let new = new_node(
                     caller,
                     request.take::<fuse_mkdir_in>()?.mode & 0o7777 | libc::S_IFDIR,
                 )?;
-                self.make(id, caller, request.take_dentry()?, new)
+                self.make(caller, request.take_dentry()?, new)
             }
             FUSE_SYMLINK => {
                 let (dentry, target) = (request.take_dentry()?, request.take_name()?);
                 let new = NewNode { target, ..new_node(caller, libc::S_IFLNK | 0o777)? };
-                self.make(id, caller, dentry, new)
+                self.make(caller, dentry, new)
             }
             FUSE_LINK => {
                 let linked = Ino(request.take::<fuse_link_in>()?.oldnodeid);
                 let (dentry, check) =
                     (request.take_dentry()?, adapter.check(caller, [node, linked.into()]));
-                self.answer(id, Operation::Create, async move {
+                self.answer(Operation::Create, async move {
                     adapter.namespace.link(&check, linked, dentry).await
                 })
             }
             FUSE_UNLINK => {
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
-                self.answer(id, Operation::Remove, async move {
+                self.answer(Operation::Remove, async move {
                     adapter.namespace.unlink(&check, dentry).await
                 })
             }
             FUSE_RMDIR => {
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
-                let directories = [adapter.cache.nodes.directory_found_at(&dentry), None];
-                self.answer(Heading { directories, ..id }, Operation::Remove, async move {
+                self.heading.directories = [adapter.cache.nodes.directory_found_at(&dentry), None];
+                self.answer(Operation::Remove, async move {
                     let hand_over = adapter.locks.hand_over_guarded_database(caller, &dentry);
                     adapter.namespace.remove_directory(&check, dentry.clone(), hand_over).await
                 })
@@ -145,8 +144,9 @@ impl Dispatcher {
                 let (from, to) =
                     (request.take_dentry()?, Dentry { directory, name: request.take_name()? });
                 let (mode, check) = (rename_mode(flags)?, adapter.check(caller, [node, directory]));
-                let directories = [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
-                self.answer(Heading { directories, ..id }, Operation::Rename, async move {
+                self.heading.directories =
+                    [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
+                self.answer(Operation::Rename, async move {
                     adapter.namespace.rename(&check, &from, &to, mode).await
                 })
             }
@@ -155,7 +155,6 @@ impl Dispatcher {
             FUSE_OPEN => {
                 let fuse_open_in { flags, open_flags } = request.take()?;
                 self.answer(
-                    id,
                     Operation::Open,
                     adapter.handles.open(file, open(caller, flags, open_flags)),
                 )
@@ -165,7 +164,7 @@ impl Dispatcher {
                 let (new, how) = (new_node(caller, mode)?, open(caller, flags, open_flags));
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
                 let work = async move { adapter.handles.create(&check, dentry, new, how).await };
-                self.answer(id, Operation::Create, work.map_ok(Reply::of_created))
+                self.answer(Operation::Create, work.map_ok(Reply::of_created))
             }
             FUSE_READ => {
                 let fuse_read_in { fh, offset, size, read_flags, .. } = request.take()?;
@@ -178,7 +177,7 @@ impl Dispatcher {
                 let work = adapter.reads.read(handle, thread, read).map_err(move |error| {
                     if caller.is_some() { adapter.reads.error_for(handle, error) } else { error }
                 });
-                self.answer_for_open_file(id, Operation::Read, work)
+                self.answer_for_open_file(Operation::Read, work)
             }
             FUSE_WRITE => {
                 let fuse_write_in { fh, offset, size, write_flags, lock_owner, flags, .. } =
@@ -197,7 +196,6 @@ impl Dispatcher {
                     open_flags: flags as i32,
                 };
                 self.answer_for_open_file(
-                    id,
                     Operation::Write,
                     adapter.writes.write(Handle(fh), write).map_ok(Reply::of_written),
                 )
@@ -205,7 +203,6 @@ impl Dispatcher {
             FUSE_FALLOCATE => {
                 let fuse_fallocate_in { fh, offset, length, mode, .. } = request.take()?;
                 self.answer_for_open_file(
-                    id,
                     Operation::Write,
                     adapter.writes.allocate(caller, Handle(fh), offset, length, mode as i32),
                 )
@@ -216,38 +213,34 @@ impl Dispatcher {
                 let (source, target) = ((Handle(fh_in), off_in), (Handle(fh_out), off_out));
                 let work =
                     adapter.writes.copy(caller, source, target, len.try_into().unwrap_or(u32::MAX));
-                self.answer_for_open_file(id, Operation::Write, work.map_ok(Reply::of_written))
+                self.answer_for_open_file(Operation::Write, work.map_ok(Reply::of_written))
             }
             FUSE_LSEEK => {
                 let fuse_lseek_in { fh, offset, whence, .. } = request.take()?;
                 let work = adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE);
-                self.answer_for_open_file(
-                    id,
-                    Operation::Read,
-                    work.map_ok(|offset| Reply::of(&offset)),
-                )
+                self.answer_for_open_file(Operation::Read, work.map_ok(|offset| Reply::of(&offset)))
             }
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
                 let close = adapter.handles.close(Handle(fh), thread, lock_owner);
-                self.answer_for_open_file(id, Operation::Close, close)
+                self.answer_for_open_file(Operation::Close, close)
             }
             FUSE_FSYNC => {
                 let sync = adapter.writes.sync(Handle(request.take()?), thread);
-                self.answer_for_open_file(id, Operation::Fsync, sync)
+                self.answer_for_open_file(Operation::Fsync, sync)
             }
-            FUSE_SYNCFS => self.answer(id, Operation::Fsync, adapter.handles.sync_all()),
+            FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all()),
             FUSE_RELEASE => self.acknowledge(adapter.handles.release(Handle(request.take()?))),
 
             // Open directories.
-            FUSE_OPENDIR => self.answer(id, Operation::Open, async move {
+            FUSE_OPENDIR => self.answer(Operation::Open, async move {
                 let claim = adapter.namespace.claim(caller, node).await?;
                 adapter.listings.open_directory(node, claim).await
             }),
             FUSE_READDIR => {
                 let fuse_read_in { fh, offset, size, .. } = request.take()?;
-                self.answer(id, Operation::List, async move {
+                self.answer(Operation::List, async move {
                     let mut page = Page::new(size);
                     adapter
                         .listings
@@ -258,13 +251,13 @@ impl Dispatcher {
             }
             FUSE_FSYNCDIR => {
                 let sync = adapter.listings.sync_directory(node, Handle(request.take()?));
-                self.answer(id, Operation::Fsync, sync)
+                self.answer(Operation::Fsync, sync)
             }
             FUSE_IOCTL => {
                 let fuse_ioctl_in { fh, cmd, in_size, .. } = request.take()?;
                 let argument = Bytes::copy_from_slice(request.take_bytes(in_size)?);
                 let work = adapter.ioctls.ioctl(caller, (node, Handle(fh)), cmd, argument);
-                self.answer(id, Operation::Stat, work.map_ok(Reply::of_ioctl))
+                self.answer(Operation::Stat, work.map_ok(Reply::of_ioctl))
             }
             FUSE_RELEASEDIR => {
                 self.acknowledge(adapter.listings.release_directory(Handle(request.take()?)))
@@ -279,37 +272,35 @@ impl Dispatcher {
                     adapter.namespace.cached_names.note_xattr(caller, node, &name).await?;
                     Reply::of_xattr(adapter.xattrs.get_xattr(node, name).await?, size)
                 };
-                self.answer(id, Operation::Xattr, work)
+                self.answer(Operation::Xattr, work)
             }
             FUSE_LISTXATTR => {
                 let fuse_getxattr_in { size, .. } = request.take()?;
                 let work = async move {
                     Reply::of_xattr(adapter.xattrs.list_xattrs(caller, node).await?, size)
                 };
-                self.answer(id, Operation::Xattr, work)
+                self.answer(Operation::Xattr, work)
             }
             FUSE_SETXATTR => {
                 // This is the short form of the structure, since we do not ask for the long one.
                 let ([size, flags], name) = (request.take()?, request.take_name()?);
                 let (value, mode) = (request.take_bytes(size)?.to_vec(), xattr_mode(flags)?);
                 let check = adapter.check(caller, [node; 2]);
-                self.answer(id, Operation::Xattr, async move {
+                self.answer(Operation::Xattr, async move {
                     adapter.xattrs.set_xattr(&check, node, name, value, mode).await
                 })
             }
             FUSE_REMOVEXATTR => {
                 let (name, check) = (request.take_name()?, adapter.check(caller, [node; 2]));
-                self.answer(id, Operation::Xattr, async move {
+                self.answer(Operation::Xattr, async move {
                     adapter.xattrs.remove_xattr(&check, node, name).await
                 })
             }
 
             // Locks.
-            FUSE_GETLK => self.answer(
-                id,
-                Operation::Lock,
-                adapter.locks.test_lock(file, lock(&request.take()?)),
-            ),
+            FUSE_GETLK => {
+                self.answer(Operation::Lock, adapter.locks.test_lock(file, lock(&request.take()?)))
+            }
             kind @ (FUSE_SETLK | FUSE_SETLKW) => {
                 let set: fuse_lk_in = request.take()?;
                 let locking = match kind {
@@ -318,7 +309,7 @@ impl Dispatcher {
                     _ => Locking::Try,
                 };
                 let work = adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking);
-                self.answer(id, Operation::Lock, work)
+                self.answer(Operation::Lock, work)
             }
             FUSE_INTERRUPT => {
                 adapter.locks.interrupt(request.take::<fuse_interrupt_in>()?.unique);
@@ -331,16 +322,12 @@ impl Dispatcher {
         }
     }
 
-    fn make(
-        &'static self,
-        id: Heading,
-        caller: Caller,
-        dentry: Dentry,
-        new: NewNode,
-    ) -> Result<Option<Reply>> {
-        let check = self.adapter.check(caller, [dentry.directory; 2]);
-        self.answer(id, Operation::Create, async move {
-            self.adapter.namespace.make(&check, dentry, new).await
-        })
+    fn make(self, caller: Caller, dentry: Dentry, new: NewNode) -> Result<Option<Reply>> {
+        let adapter = &self.scope.get().adapter;
+        let check = adapter.check(caller, [dentry.directory; 2]);
+        self.answer(
+            Operation::Create,
+            async move { adapter.namespace.make(&check, dentry, new).await },
+        )
     }
 }

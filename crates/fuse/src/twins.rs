@@ -14,12 +14,13 @@ mod scratch;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use rustix::param::page_size;
 use tarn_fs::{Errno, Result};
 
-pub use self::scratch::keep_twins_in;
 use self::scratch::{Scratch, Slot};
 
 /// Twins go to the scratch file once they take this much memory.
@@ -31,14 +32,21 @@ const MEMORY_BYTES_MAX: usize = 256 << 20;
 /// The twins of this many bytes of pages are crowded. It bounds the scratch file, and the memory that lists them.
 const CROWDED_BYTES: usize = 1536 << 20;
 
-/// A process serves one mount.
-static MEMORY_BYTES: AtomicUsize = AtomicUsize::new(0);
-static COUNT: AtomicUsize = AtomicUsize::new(0);
-static COHORT: AtomicU32 = AtomicU32::new(0);
-
-/// A file's twins, by where their pages begin.
+/// What all of a mount's twins take up.
 #[derive(Default)]
-pub(crate) struct Twins(BTreeMap<u64, Twin>);
+pub(crate) struct TwinRoom {
+    scratch: Option<Arc<Scratch>>,
+    memory_bytes: AtomicUsize,
+    count: AtomicUsize,
+    cohort: AtomicU32,
+}
+
+/// A file's twins.
+pub(crate) struct Twins {
+    room: Arc<TwinRoom>,
+    /// By where their pages begin.
+    twins: BTreeMap<u64, Twin>,
+}
 
 /// The twins of the pages that were read between two attempts to make room.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,31 +62,42 @@ struct Twin {
 
 /// A page without the zeros at its end.
 enum Kept {
-    InMemory(Box<[u8]>),
+    InMemory(Box<[u8]>, Arc<TwinRoom>),
     InScratch(Slot),
     /// The scratch file did not give it back.
     Lost,
 }
 
-impl Twins {
-    pub(crate) fn are_crowded() -> bool {
-        COUNT.load(Ordering::Relaxed) > CROWDED_BYTES / page_size() || Self::are_short_of_memory()
+impl TwinRoom {
+    pub(crate) fn new(scratch: Option<File>) -> Self {
+        Self { scratch: scratch.map(Scratch::new), ..Self::default() }
+    }
+
+    pub(crate) fn are_crowded(&self) -> bool {
+        self.count.load(Ordering::Relaxed) > CROWDED_BYTES / page_size()
+            || self.are_short_of_memory()
     }
 
     /// Whether pages will soon be refused, unless room is made.
-    pub(crate) fn are_short_of_memory() -> bool {
-        MEMORY_BYTES.load(Ordering::Relaxed) > MEMORY_BYTES_SHORT
+    pub(crate) fn are_short_of_memory(&self) -> bool {
+        self.memory_bytes.load(Ordering::Relaxed) > MEMORY_BYTES_SHORT
     }
 
     /// Returns the cohort of the pages that have been read so far, and begins the next.
-    pub(crate) fn end_cohort() -> Cohort {
-        Cohort(COHORT.fetch_add(1, Ordering::SeqCst))
+    pub(crate) fn end_cohort(&self) -> Cohort {
+        Cohort(self.cohort.fetch_add(1, Ordering::SeqCst))
+    }
+}
+
+impl Twins {
+    pub(crate) fn new(room: Arc<TwinRoom>) -> Self {
+        Self { room, twins: BTreeMap::new() }
     }
 
     /// Notes that the kernel has dropped the file's pages since `cohort` ended.
     pub(crate) fn forget(&mut self, cohort: Cohort) {
-        let forgotten = self.0.extract_if(.., |_, twin| twin.cohort <= cohort).count();
-        COUNT.fetch_sub(forgotten, Ordering::Relaxed);
+        let forgotten = self.twins.extract_if(.., |_, twin| twin.cohort <= cohort).count();
+        self.room.count.fetch_sub(forgotten, Ordering::Relaxed);
     }
 
     /// Notes that the kernel is given `bytes` for the pages from `start`, and that its size is at
@@ -86,10 +105,10 @@ impl Twins {
     pub(crate) fn note_read(&mut self, start: u64, bytes: &[u8], size: u64) -> Result<()> {
         for (start, page) in pages(start, bytes) {
             let beyond_size = size.saturating_sub(start).min(page_size() as u64) as usize;
-            let kept = Kept::new(page, MEMORY_BYTES_MAX).ok_or(Errno(libc::EIO))?;
-            let cohort = Cohort(COHORT.load(Ordering::SeqCst));
-            if self.0.insert(start, Twin { kept, beyond_size, cohort }).is_none() {
-                COUNT.fetch_add(1, Ordering::Relaxed);
+            let kept = Kept::new(&self.room, page, MEMORY_BYTES_MAX).ok_or(Errno(libc::EIO))?;
+            let cohort = Cohort(self.room.cohort.load(Ordering::SeqCst));
+            if self.twins.insert(start, Twin { kept, beyond_size, cohort }).is_none() {
+                self.room.count.fetch_add(1, Ordering::Relaxed);
             }
         }
         Ok(())
@@ -98,7 +117,7 @@ impl Twins {
     /// Notes that the stores in `bytes`, which the kernel has written back from `start`, are staged.
     pub(crate) fn note_written_back(&mut self, start: u64, bytes: &[u8]) {
         for (start, page) in pages(start, bytes) {
-            let Some(twin) = self.0.get_mut(&start) else { continue };
+            let Some(twin) = self.twins.get_mut(&start) else { continue };
             // The kernel writes back only what is within its size.
             let with_rest = |old: Cow<'_, [u8]>| {
                 Cow::from([page, old.get(page.len()..).unwrap_or_default()].concat())
@@ -110,7 +129,9 @@ impl Twins {
             twin.beyond_size = twin.beyond_size.max(page.len());
             // This frees its room first. The kernel has the page already, so no limit can refuse it.
             twin.kept = Kept::Lost;
-            twin.kept = whole.and_then(|whole| Kept::new(&whole, usize::MAX)).unwrap_or(Kept::Lost);
+            twin.kept = whole
+                .and_then(|whole| Kept::new(&self.room, &whole, usize::MAX))
+                .unwrap_or(Kept::Lost);
         }
     }
 
@@ -124,7 +145,7 @@ impl Twins {
         let mut has_all = true;
         for ((start, page), is_stored) in pages(start, bytes).zip(is_stored.chunks_mut(page_size()))
         {
-            let Some(twin) = self.0.get(&start) else { continue };
+            let Some(twin) = self.twins.get(&start) else { continue };
             let Some(old) = twin.kept.bytes() else {
                 is_stored.fill(false);
                 has_all = false;
@@ -142,28 +163,28 @@ impl Twins {
 
 impl Drop for Twins {
     fn drop(&mut self) {
-        COUNT.fetch_sub(self.0.len(), Ordering::Relaxed);
+        self.room.count.fetch_sub(self.twins.len(), Ordering::Relaxed);
     }
 }
 
 impl Kept {
     /// `None` if the scratch file cannot take `page`, and memory would have over `memory_bytes_max`.
-    fn new(page: &[u8], memory_bytes_max: usize) -> Option<Self> {
+    fn new(room: &Arc<TwinRoom>, page: &[u8], memory_bytes_max: usize) -> Option<Self> {
         let page = trimmed(page);
-        let in_memory = |room: usize| {
+        let in_memory = |limit: usize| {
             let take =
-                |used| Some(used + page.len()).filter(|used| *used <= room || page.is_empty());
-            let taken = MEMORY_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take);
-            taken.ok().map(|_| Self::InMemory(page.into()))
+                |used| Some(used + page.len()).filter(|used| *used <= limit || page.is_empty());
+            let taken = room.memory_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take);
+            taken.ok().map(|_| Self::InMemory(page.into(), room.clone()))
         };
         in_memory(MEMORY_BYTES_USUAL)
-            .or_else(|| Scratch::of_mount()?.put(page).map(Self::InScratch))
+            .or_else(|| room.scratch.as_ref()?.put(page).map(Self::InScratch))
             .or_else(|| in_memory(memory_bytes_max))
     }
 
     fn bytes(&self) -> Option<Cow<'_, [u8]>> {
         match self {
-            Self::InMemory(bytes) => Some(Cow::Borrowed(bytes)),
+            Self::InMemory(bytes, _) => Some(Cow::Borrowed(bytes)),
             Self::InScratch(slot) => slot.read().ok().map(Cow::Owned),
             Self::Lost => None,
         }
@@ -172,8 +193,8 @@ impl Kept {
 
 impl Drop for Kept {
     fn drop(&mut self) {
-        if let Self::InMemory(bytes) = self {
-            MEMORY_BYTES.fetch_sub(bytes.len(), Ordering::Relaxed);
+        if let Self::InMemory(bytes, room) = self {
+            room.memory_bytes.fetch_sub(bytes.len(), Ordering::Relaxed);
         }
     }
 }
@@ -198,7 +219,7 @@ mod tests {
 
     #[test]
     fn a_store_is_what_differs_from_the_page_as_it_was_last_read_or_written_back() {
-        let mut twins = Twins::default();
+        let mut twins = Twins::new(Arc::default());
         assert_eq!(stores(&twins, b"ab"), [0, 1]);
         twins.note_read(0, b"abc", 3).unwrap();
         assert_eq!(stores(&twins, b"a\0c\0e"), [1, 4]);
@@ -208,12 +229,12 @@ mod tests {
 
     #[test]
     fn a_page_whose_twin_cannot_be_read_loses_only_its_own_stores_and_says_so() {
-        let (size, mut twins) = (page_size(), Twins::default());
+        let (size, mut twins) = (page_size(), Twins::new(Arc::default()));
         let (mut bytes, mut is_stored) = (vec![b'.'; 2 * size], vec![true; 2 * size]);
         twins.note_read(0, &bytes, 2 * size as u64).unwrap();
         let forgetful = std::fs::File::options().read(true).write(true).open("/dev/null").unwrap();
-        let slot = Box::leak(Box::new(Scratch::new(forgetful))).put(&bytes[..size]).unwrap();
-        twins.0.get_mut(&0).unwrap().kept = Kept::InScratch(slot);
+        let slot = Scratch::new(forgetful).put(&bytes[..size]).unwrap();
+        twins.twins.get_mut(&0).unwrap().kept = Kept::InScratch(slot);
         (bytes[0], bytes[size]) = (b'm', b'm');
         assert!(!twins.find_stores(0, &bytes, &mut is_stored));
         assert!((0..2 * size).filter(|at| is_stored[*at]).eq([size]));
@@ -221,7 +242,7 @@ mod tests {
 
     #[test]
     fn zeros_beyond_the_kernels_size_are_no_stores_until_it_has_shown_a_larger_one() {
-        let mut twins = Twins::default();
+        let mut twins = Twins::new(Arc::default());
         twins.note_read(0, b"abcd", 2).unwrap();
         assert_eq!(stores(&twins, b"a\0\0x"), [1, 3]);
         twins.note_written_back(0, b"abc");

@@ -7,11 +7,10 @@
 //! get stuck is given a table of its own, from which it removes the connection.
 
 use std::fs::File;
-use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use parking_lot::Mutex;
 use rustix::mount::{
@@ -54,10 +53,8 @@ pub enum Errand {
 }
 
 impl Errand {
-    /// The name of its threads, and the places that are free for them.
-    fn threads(self) -> (&'static str, &'static Semaphore) {
-        static PLACES: [Semaphore; 10] = [const { Semaphore::const_new(THREADS_MAX) }; 10];
-        let name = match self {
+    fn thread_name(self) -> &'static str {
+        match self {
             Self::Lock
             | Self::Call
             | Self::LockingCall
@@ -66,19 +63,13 @@ impl Errand {
             | Self::Attempt => "own-call",
             Self::ManyCalls => "own-calls",
             Self::Notification | Self::LockingNotification | Self::Raising => "notification",
-        };
-        (name, &PLACES[self as usize])
-    }
-
-    /// Whether all its threads are taken.
-    pub fn is_crowded(self) -> bool {
-        self.threads().1.available_permits() == 0
+        }
     }
 }
 
 /// Opens a second descriptor of the same connection, which unlike a `dup` closes independently of
 /// the first.
-pub fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
+pub(crate) fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
     let (clone, number) =
         (File::options().read(true).write(true).open("/dev/fuse")?, device.as_raw_fd());
     // SAFETY: it reads one 32-bit number.
@@ -90,33 +81,50 @@ pub fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
 
 /// A thread's own copies of the connection's descriptors. The thread must drop them before it makes
 /// any call that may wait for a request.
-pub struct Copies<const N: usize>([RawFd; N]);
+pub(crate) struct Copies<const N: usize>([RawFd; N]);
 
-/// Starts `work` on a new thread with its own table of descriptors, once its errand's limit allows
-/// and the machine can spare a thread. The receiver gives an error if `work` returns `None`.
-pub async fn apart<T: Send + 'static, const N: usize>(
+/// Starts the threads for errands, within their limits.
+pub(crate) struct Errands<const N: usize> {
+    /// The descriptors of the connection that such a thread must not keep.
     devices: [RawFd; N],
-    errand: Errand,
-    work: impl FnOnce(Copies<N>) -> Option<T> + Send + 'static,
-) -> Receiver<T> {
-    // Yielding moves the caller from a reader thread to the runtime. A thread that a follower
-    // started would inherit the follower's low priority.
-    tokio::task::yield_now().await;
-    let (name, places) = errand.threads();
-    let place = places.acquire().await;
-    let (end, ended) = oneshot::channel();
-    let job = Arc::new(Mutex::new(Some(move || {
-        // SAFETY: it closes nothing, and only gives this thread a table of descriptors of its own.
-        unsafe { close_apart(u32::MAX) };
-        work(Copies(devices)).map(|outcome| end.send(outcome));
-        drop(place);
-    })));
-    loop {
-        let job = job.clone();
-        let run = move || job.lock().take().map(|job| job());
-        match thread::Builder::new().name(name.into()).spawn(run) {
-            Ok(_) => return ended,
-            Err(_) => sleep(RETRY_INTERVAL).await,
+    places: [Arc<Semaphore>; Errand::Raising as usize + 1],
+}
+
+impl<const N: usize> Errands<N> {
+    pub(crate) fn new(devices: [RawFd; N]) -> Self {
+        Self { devices, places: std::array::from_fn(|_| Arc::new(Semaphore::new(THREADS_MAX))) }
+    }
+
+    pub(crate) fn is_crowded(&self, errand: Errand) -> bool {
+        self.places[errand as usize].available_permits() == 0
+    }
+
+    /// Starts `work` on a new thread with its own table of descriptors, once its errand's limit allows
+    /// and the machine can spare a thread. The receiver gives an error if `work` returns `None`.
+    pub(crate) async fn start<T: Send + 'static>(
+        &self,
+        errand: Errand,
+        work: impl FnOnce(Copies<N>) -> Option<T> + Send + 'static,
+    ) -> Receiver<T> {
+        // Yielding moves the caller from a reader thread to the runtime. A thread that a follower
+        // started would inherit the follower's low priority.
+        tokio::task::yield_now().await;
+        let (name, devices) = (errand.thread_name(), self.devices);
+        let place = self.places[errand as usize].clone().acquire_owned().await;
+        let (end, ended) = oneshot::channel();
+        let job = Arc::new(Mutex::new(Some(move || {
+            // SAFETY: it closes nothing, and only gives this thread a table of descriptors of its own.
+            unsafe { close_apart(u32::MAX) };
+            work(Copies(devices)).map(|outcome| end.send(outcome));
+            drop(place);
+        })));
+        loop {
+            let job = job.clone();
+            let run = move || job.lock().take().map(|job| job());
+            match thread::Builder::new().name(name.into()).spawn(run) {
+                Ok(_) => return ended,
+                Err(_) => sleep(RETRY_INTERVAL).await,
+            }
         }
     }
 }
@@ -124,7 +132,7 @@ pub async fn apart<T: Send + 'static, const N: usize>(
 impl<const N: usize> Copies<N> {
     /// Mounts the connection a second time, outside the directory tree, and returns that mount's
     /// root. Only root may do this.
-    pub fn mount_again(&self) -> Option<OwnedFd> {
+    pub(crate) fn mount_again(&self) -> Option<OwnedFd> {
         let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC).ok()?;
         fsconfig_set_string(&context, "fd", self.0[0].to_string()).ok()?;
         fsconfig_create(&context).ok()?;

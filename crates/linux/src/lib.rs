@@ -3,7 +3,7 @@
 //! | module | its one idea |
 //! | --- | --- |
 //! | [`mount`], [`mount_table`], [`mount_lock`] | Making, finding and removing mounts. |
-//! | [`channel`], [`request`], [`readers`] | Taking the kernel's requests to a [`readers::Server`], and sending its replies. |
+//! | [`channel`], [`request`], [`readers`], [`scope`] | Taking the kernel's requests to a [`readers::Server`], and sending its replies. |
 //! | [`caller`], [`threads`] | What `/proc` shows of whoever made a request. |
 //! | [`notifier`], [`own_calls`] | Acting on the kernel: by notifications, and by system calls on our own mount. |
 //! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
@@ -21,6 +21,7 @@ pub mod notifier;
 pub mod own_calls;
 pub mod readers;
 pub mod request;
+pub mod scope;
 pub mod sentinel;
 pub mod sharded;
 pub mod threads;

@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::dentry::{Dentry, NodeId};
-use crate::device::{self, Errand};
+use crate::device::{self, Errand, Errands};
 use crate::sharded::{Sharded, sharded};
 use crate::threads::OwnThread;
 
@@ -38,8 +38,7 @@ const PAGES_PATIENCE: Duration = Duration::from_millis(250);
 /// Sends one connection's notifications.
 pub struct Notifier {
     device: File,
-    /// The session's descriptor, through which all requests are read.
-    session: RawFd,
+    errands: Errands<1>,
     /// How many open requests may hold each directory's lock, or locks on each file's pages.
     holders: Sharded<NodeId, usize>,
 }
@@ -54,7 +53,11 @@ impl Notifier {
         // Where only `fusermount3` may open the device, there is no second descriptor, and the
         // sentinel is the only protection against a thread that cannot be killed.
         let device = device::reopen(session).or_else(|_| session.try_clone_to_owned())?;
-        Ok(Self { device: device.into(), session: session.as_raw_fd(), holders: sharded() })
+        Ok(Self {
+            device: device.into(),
+            errands: Errands::new([session.as_raw_fd()]),
+            holders: sharded(),
+        })
     }
 
     /// The descriptor through which the notifications go.
@@ -93,7 +96,7 @@ impl Notifier {
     pub async fn raise_size(self: &Arc<Self>, node: NodeId, sizes: Range<u64>) {
         let length = (sizes.end - sizes.start).min(STORE_BYTES_MAX);
         let (this, (begin, begun)) = (self.clone(), oneshot::channel());
-        let sent = device::apart([self.session], Errand::Raising, move |copies| {
+        let sent = self.errands.start(Errand::Raising, move |copies| {
             drop(copies);
             let words = [node.0, sizes.end - length].map(u64::to_ne_bytes);
             let body = [&words.concat()[..], &(length as u32).to_ne_bytes(), &[0; 4]].concat();
@@ -137,7 +140,7 @@ impl Notifier {
         while !left.lock().is_empty() {
             let (this, left, (begin, begun)) =
                 (self.clone(), left.clone(), oneshot::channel::<()>());
-            let started = device::apart([self.session], Errand::Notification, move |copies| {
+            let started = self.errands.start(Errand::Notification, move |copies| {
                 drop(copies);
                 let mut begin = Some(begin);
                 while let Some(node) = { left.lock().pop() } {
@@ -192,7 +195,7 @@ impl Notifier {
             INVALIDATE_ENTRY => Errand::LockingNotification,
             _ => Errand::Notification,
         };
-        let sent = device::apart([self.session], errand, move |copies| {
+        let sent = self.errands.start(errand, move |copies| {
             drop(copies);
             this.send(code, &body);
             Some(())

@@ -24,24 +24,17 @@ use tokio::sync::oneshot::{self, Receiver, Sender};
 use tokio::time::timeout;
 
 use self::attempt::attempt;
-pub use self::directory_lock::{Guard, GuardPermit};
+pub use self::directory_lock::{Guard, GuardPermit, GuardPermits};
 pub use self::target::{NAME_BYTES, Target, node_of, open_by_number, step};
-use crate::caller::Caller;
 use crate::dentry::NodeId;
-use crate::device::{self, Errand};
+use crate::device::{self, Errand, Errands};
 use crate::mount_table::MountEntry;
 use crate::sharded::{Sharded, sharded};
 use crate::threads::{Shares, Thread};
 
 const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
 
-/// The threads that wait for a writer's lock. It can keep that for as long as it likes.
-static LOCK_SHARES: Shares = Shares::of(128);
-/// Those that wait for any inode's lock, to impose its attributes. They count against its owner.
-static IMPOSING_SHARES: Shares<(Errand, Option<u32>)> = Shares::of(64);
-/// One thread waits for each such lock, however many requests do.
-static IMPOSING_TURNS: Shares<NodeId> = Shares::of(1);
-/// How long such a call waits for a thread. A precaution is then done without, and any other is only attempted.
+/// How long a call that imposes attributes waits for a thread. A precaution is then done without, and any other is only attempted.
 const THREAD_PATIENCE: Duration = Duration::from_millis(250);
 const DOUBLINGS_MAX: u32 = 8;
 
@@ -49,8 +42,13 @@ const DOUBLINGS_MAX: u32 = 8;
 pub struct OwnCalls {
     /// The mount on which they are made.
     pub mount: MountEntry,
-    /// All our descriptors of the connection to the kernel.
-    devices: [RawFd; 2],
+    errands: Errands<2>,
+    /// The threads that wait for a writer's lock. It can keep that for as long as it likes.
+    lock_shares: Shares,
+    /// Those that wait for any inode's lock, to impose its attributes. They count against its owner.
+    imposing_shares: Shares<(Errand, Option<u32>)>,
+    /// One thread waits for each such lock, however many requests do.
+    imposing_turns: Shares<NodeId>,
     /// A descriptor of the root, which is opened only once we are unmounting, since it keeps the
     /// mount busy.
     held_root: OnceLock<OwnedFd>,
@@ -78,7 +76,15 @@ pub struct FileLock {
 impl OwnCalls {
     /// `devices` are all our descriptors of the connection.
     pub fn new(mount: MountEntry, devices: [RawFd; 2]) -> Self {
-        Self { mount, devices, held_root: OnceLock::new(), running: sharded() }
+        Self {
+            mount,
+            errands: Errands::new(devices),
+            lock_shares: Shares::of(128),
+            imposing_shares: Shares::of(64),
+            imposing_turns: Shares::of(1),
+            held_root: OnceLock::new(),
+            running: sharded(),
+        }
     }
 
     /// The mount's device number, as the mount table has it.
@@ -91,22 +97,21 @@ impl OwnCalls {
         self.open_root().map(|root| self.held_root.set(root));
     }
 
-    /// Takes the kernel's lock on a file that `writer` is writing to. Like the other calls here, it
-    /// gives `None` if there is no way to reach the inode.
-    pub async fn lock(self: &Arc<Self>, node: NodeId, writer: Caller) -> Option<FileLock> {
-        let user = writer.thread.namespace_owner().unwrap_or(writer.user);
-        self.lock_from(node, writer.thread, Some(user)).await
+    /// Whether all the threads for `errand` are taken.
+    pub fn is_crowded(&self, errand: Errand) -> bool {
+        self.errands.is_crowded(errand)
     }
 
-    /// The same for a file that `caller` is using, at the cost of `user`'s share of the threads.
-    pub async fn lock_from(
+    /// Takes the kernel's lock on a file that `caller` is using, at the cost of `user`'s share of the threads.
+    /// Like the other calls here, it gives `None` if there is no way to reach the inode.
+    pub async fn lock(
         self: &Arc<Self>,
         node: NodeId,
         caller: Thread,
         user: Option<u32>,
     ) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let place = LOCK_SHARES.take_for(user).await;
+        let place = self.lock_shares.take_for(user).await;
         let make = move |inode: BorrowedFd<'_>| (touch(inode), place).0;
         let call = self
             .start(Errand::Lock, Target::FileToLock(node), Some(caller), Some(locked), make)
@@ -123,11 +128,12 @@ impl OwnCalls {
         caller: Option<Thread>,
         owner: Option<u32>,
     ) {
-        let turn = Arc::new(IMPOSING_TURNS.take_for(target.node()).await);
+        let turn = Arc::new(self.imposing_turns.take_for(target.node()).await);
         // Attempts on a stalled caller's inodes grow rarer, and so leave room for the others.
         for patience in (0..).map(|round| THREAD_PATIENCE * (1 << u32::min(round, DOUBLINGS_MAX))) {
             let start = async {
-                let (place, turn) = (IMPOSING_SHARES.take_for((errand, owner)).await, turn.clone());
+                let (place, turn) =
+                    (self.imposing_shares.take_for((errand, owner)).await, turn.clone());
                 let make = move |inode: BorrowedFd<'_>| (touch(inode), place, turn).0;
                 Some(self.start(errand, target.clone(), caller, None, make).await)
             };
@@ -226,7 +232,7 @@ impl OwnCalls {
             this.running.remove(&Thread::current());
             outcome
         };
-        device::apart(self.devices, Errand::ManyCalls, work).await.await.ok()
+        self.errands.start(Errand::ManyCalls, work).await.await.ok()
     }
 
     /// The node that `thread` is making a call on, if it is ours.
@@ -277,7 +283,7 @@ impl OwnCalls {
             this.running.remove(&Thread::current());
             outcome
         };
-        device::apart(self.devices, errand, work).await
+        self.errands.start(errand, work).await
     }
 
     /// Reaches `target` from any directory or file that `caller` has open. With no caller, it tries

@@ -4,16 +4,17 @@ mod buffers;
 mod looks;
 mod rings;
 mod shares;
+mod status;
 
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::os::fd::RawFd;
 use std::os::unix::fs::DirEntryExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
-use std::{fs, iter, process};
+use std::{iter, process};
 
 use rustix::io::Errno;
 use rustix::param::clock_ticks_per_second;
@@ -23,7 +24,9 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
 pub use self::buffers::{Buffers, Mapping, Reading};
+pub use self::looks::Looks;
 pub use self::shares::Shares;
+pub use self::status::{Program, Status};
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);

@@ -2,29 +2,31 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tarn_fs::{Alert, Alerts};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::sentinel::REVOCATION_TIME;
 use tarn_mirror::timing::CATCHING_UP_PATIENCE;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::listing::Listings;
 use super::open_files::OpenFiles;
-use crate::dentry::NodeId;
-use crate::kernel_cache::{KernelCache, REVOCATION_TIME};
+use crate::kernel_cache::KernelCache;
 
 /// How many of the open files are caught up with at once. A mount may have half a million.
 const SWEEP_WIDTH: usize = 256;
 
 /// Keeps what the kernel has of the open files and directories up to date.
 pub(super) struct Watch {
-    cache: &'static KernelCache,
-    files: &'static OpenFiles,
-    listings: &'static Listings,
+    cache: Arc<KernelCache>,
+    files: Arc<OpenFiles>,
+    listings: Arc<Listings>,
     /// Asks for a sweep. Any number of requests during one make one more.
     is_sweep_due: Notify,
     /// Whether that must take in everything that is open, and not only the stale files.
@@ -35,33 +37,40 @@ pub(super) struct Watch {
 
 impl Watch {
     pub(super) fn new(
-        cache: &'static KernelCache,
-        files: &'static OpenFiles,
-        listings: &'static Listings,
+        cache: &Arc<KernelCache>,
+        files: &Arc<OpenFiles>,
+        listings: &Arc<Listings>,
     ) -> Self {
         let (is_sweep_due, has_missed_alerts, under_way) = Default::default();
-        Self { cache, files, listings, is_sweep_due, has_missed_alerts, under_way }
+        Self {
+            cache: cache.clone(),
+            files: files.clone(),
+            listings: listings.clone(),
+            is_sweep_due,
+            has_missed_alerts,
+            under_way,
+        }
     }
 
     /// Never ends.
-    pub(super) async fn keep(&'static self, alerts: Alerts) {
+    pub(super) async fn keep(self: Arc<Self>, alerts: Alerts) {
         // The end of a read lease must not wait for a sweep to yield.
-        tokio::spawn(self.sweep());
+        tokio::spawn(self.clone().sweep());
         join(self.heed_alerts(alerts), self.watch_read_lease()).await;
     }
 
-    async fn heed_alerts(&'static self, mut alerts: Alerts) {
+    async fn heed_alerts(self: &Arc<Self>, mut alerts: Alerts) {
         while let Some(alert) = alerts.recv().await {
             // Each alert gets a task, so that one file's wait does not hold up the others.
-            tokio::spawn(self.heed(alert));
+            tokio::spawn(self.clone().heed(alert));
         }
     }
 
     /// Keeps a read lease while files that are being read have pages, and revokes those whenever it is about to run
     /// out, since alerts may then no longer arrive. A running program's own file is left alone: that is not
     /// changed in place, and its program can use no other bytes.
-    async fn watch_read_lease(&'static self) {
-        let Self { cache, files, .. } = *self;
+    async fn watch_read_lease(&self) {
+        let Self { cache, files, .. } = self;
         let filesystem = &cache.filesystem;
         loop {
             if cache.nodes.are_pages_being_read() {
@@ -76,9 +85,10 @@ impl Watch {
                 continue;
             }
             let revocation = cache.revoke(files.being_read());
-            tokio::spawn(async {
+            let shared = cache.clone();
+            tokio::spawn(async move {
                 revocation.begun().await;
-                cache.sentinel.stand_down();
+                shared.sentinel.stand_down();
             });
             if timeout(left, &mut renewal).await.is_err() {
                 // What has been opened or looked at in the meantime is no better.
@@ -89,8 +99,8 @@ impl Watch {
         }
     }
 
-    async fn heed(&'static self, alert: Alert) {
-        let Self { cache, listings, .. } = *self;
+    async fn heed(self: Arc<Self>, alert: Alert) {
+        let Self { cache, listings, .. } = &*self;
         let Some(files) = &alert.files else { return self.note_alerts_missed(alert.is_loss) };
         files.iter().filter(|_| alert.is_loss).for_each(|ino| cache.nodes.note_loss(*ino));
         let files = BTreeSet::from_iter(files.iter().copied());
@@ -120,7 +130,7 @@ impl Watch {
     }
 
     /// Catches up with the files that may have changed while this mount was out of touch, a few at a time.
-    async fn sweep(&'static self) {
+    async fn sweep(self: Arc<Self>) {
         let nodes = &self.cache.nodes;
         loop {
             self.is_sweep_due.notified().await;
@@ -136,17 +146,18 @@ impl Watch {
     }
 
     /// A file can be held up by its programs for as long as they like. Its task then goes on alone.
-    async fn visit(&'static self, node: NodeId) {
+    async fn visit(self: &Arc<Self>, node: NodeId) {
         self.cache.outlast_silence().await;
         if *self.under_way.lock().entry(node).and_modify(|again| *again = true).or_default() {
             return;
         }
+        let this = self.clone();
         let task = tokio::spawn(async move {
             loop {
-                let (mirror, ino) = (&self.cache.mirror, self.cache.nodes.ino(node));
+                let (mirror, ino) = (&this.cache.mirror, this.cache.nodes.ino(node));
                 let pass_on = mirror.pass_on(ino, || mirror.nodes.note_stale(ino));
                 join(mirror.impose_missed_owner(node), pass_on).await;
-                let mut under_way = self.under_way.lock();
+                let mut under_way = this.under_way.lock();
                 if under_way.remove(&node) != Some(true) {
                     return;
                 }

@@ -6,49 +6,58 @@ use std::sync::Arc;
 
 use tarn_format::Kind;
 use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::notifier::Notifier;
+use tarn_linux::own_calls::OwnCalls;
+use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
 
 use super::open_files::OpenFiles;
 use super::set_id::SetId;
 use super::unattended::has_no_descriptor;
-use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::notifier::Notifier;
-use crate::own_calls::OwnCalls;
 use crate::permissions::{Check, SET_GROUP, SET_USER};
 use crate::replay::Replay;
-use crate::threads::Thread;
 
 /// Answers GETATTR and SETATTR.
 pub(crate) struct InodeAttributes {
-    cache: &'static KernelCache,
-    filesystem: &'static Filesystem,
-    nodes: &'static Nodes,
-    notifier: &'static Arc<Notifier>,
-    own_calls: &'static Arc<OwnCalls>,
-    namespace: &'static Namespace,
-    replay: &'static Replay,
-    files: &'static OpenFiles,
-    set_id: &'static SetId,
+    cache: Arc<KernelCache>,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    notifier: Arc<Notifier>,
+    own_calls: Arc<OwnCalls>,
+    namespace: Arc<Namespace>,
+    replay: Arc<Replay>,
+    files: Arc<OpenFiles>,
+    set_id: Arc<SetId>,
 }
 
 impl InodeAttributes {
     pub(super) fn new(
-        cache: &'static KernelCache,
-        namespace: &'static Namespace,
-        replay: &'static Replay,
-        files: &'static OpenFiles,
-        set_id: &'static SetId,
+        cache: &Arc<KernelCache>,
+        namespace: &Arc<Namespace>,
+        replay: &Arc<Replay>,
+        files: &Arc<OpenFiles>,
+        set_id: &Arc<SetId>,
     ) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
-        Self { cache, filesystem, nodes, notifier, own_calls, namespace, replay, files, set_id }
+        Self {
+            cache: cache.clone(),
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            notifier: cache.notifier.clone(),
+            own_calls: cache.own_calls.clone(),
+            namespace: namespace.clone(),
+            replay: replay.clone(),
+            files: files.clone(),
+            set_id: set_id.clone(),
+        }
     }
 
     /// Answers a GETATTR. The kernel sends one for a `stat`, before each check of permissions, and
     /// for a seek to the end of a file.
     pub(crate) async fn stat(
-        &'static self,
+        &self,
         thread: Thread,
         node: NodeId,
         handle: Option<Handle>,
@@ -112,8 +121,8 @@ impl InodeAttributes {
     }
 
     pub(crate) async fn set_attributes(
-        &'static self,
-        check: &Check,
+        &self,
+        check: &Check<'_>,
         node: NodeId,
         handle: Option<Handle>,
         mut changes: AttributeChanges,
@@ -171,7 +180,10 @@ impl InodeAttributes {
         // No close follows a truncation by name or by a direct descriptor, which must therefore wait by itself.
         let is_chown = changes.uid.or(changes.gid).is_some();
         let unattended = match handle.filter(|_| is_truncation && !is_own) {
-            Some(handle) if has_no_descriptor(&*self.files.get(handle)?, thread).await => {
+            Some(handle)
+                if has_no_descriptor(self.cache.looks(), &*self.files.get(handle)?, thread)
+                    .await =>
+            {
                 Some(handle)
             }
             _ => None,

@@ -1,44 +1,49 @@
 //! The daemon's side of the requests in `ioctls.rs`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_format::Ino;
 use tarn_fs::{BatchTag, Errno, Filesystem, Handle, Result};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::mount_table::MountEntry;
+use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
 use super::open_files::OpenFiles;
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
-use crate::dentry::NodeId;
 use crate::ioctls::{
     BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, TAG_LIMIT, UNMARK_REBUILDABLE,
 };
 use crate::kernel_cache::KernelCache;
-use crate::mount_table::MountEntry;
-use crate::threads::Thread;
 use crate::write_calls::Proof;
 
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Answers IOCTL.
 pub(crate) struct Ioctls {
-    filesystem: &'static Filesystem,
-    mount: &'static MountEntry,
-    nodes: &'static Nodes,
-    files: &'static OpenFiles,
+    filesystem: Arc<Filesystem>,
+    mount: MountEntry,
+    nodes: Arc<Nodes>,
+    files: Arc<OpenFiles>,
 }
 
 impl Ioctls {
-    pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, nodes, own_calls, .. } = cache;
-        Self { filesystem, mount: &own_calls.mount, nodes, files }
+    pub(super) fn new(cache: &Arc<KernelCache>, files: &Arc<OpenFiles>) -> Self {
+        Self {
+            filesystem: cache.filesystem.clone(),
+            mount: cache.own_calls.mount.clone(),
+            nodes: cache.nodes.clone(),
+            files: files.clone(),
+        }
     }
 
     /// Returns what the kernel is to copy back to the caller.
     pub(crate) async fn ioctl(
-        &'static self,
+        &self,
         caller: Caller,
         (node, handle): (NodeId, Handle),
         number: u32,
@@ -60,8 +65,8 @@ impl Ioctls {
             BULK_STAT => {
                 let directory = self.nodes.ino(node);
                 return bulk_stat::answer(
-                    self.filesystem,
-                    self.mount,
+                    &self.filesystem,
+                    &self.mount,
                     caller,
                     directory,
                     &argument,
@@ -78,7 +83,7 @@ impl Ioctls {
         Ok(Bytes::new())
     }
 
-    async fn end_batch(&'static self, directory: Handle) -> Result<()> {
+    async fn end_batch(&self, directory: Handle) -> Result<()> {
         for handle in self.filesystem.batches.end(directory)? {
             while self.filesystem.commits.has_staged(handle) {
                 // The kernel releases a file in the background, so that may be under way just now.
@@ -86,10 +91,7 @@ impl Ioctls {
                     sleep(RELEASE_POLL_INTERVAL).await;
                     continue;
                 };
-                match self
-                    .files
-                    .committing(&file, Proof::Nothing, self.filesystem.commits.commit(handle))
-                    .await
+                match file.committing(Proof::Nothing, self.filesystem.commits.commit(handle)).await
                 {
                     // A release that got there first has told the batch how its commit went.
                     Ok(()) | Err(Errno(libc::EBADF)) => break,

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Filesystem, Handle, Listed, OpenMode, Result};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::notifier::Notifier;
 use tarn_mirror::{Claim, Nodes};
 
-use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
-use crate::notifier::Notifier;
 
 const NAMES_PER_FETCH: usize = 512;
 /// Once all listings together hold this much, each forgets the lines that the kernel has passed, and
@@ -35,9 +35,9 @@ struct Listing {
 
 /// Answers the requests about open directories.
 pub(crate) struct Listings {
-    filesystem: &'static Filesystem,
-    nodes: &'static Nodes,
-    notifier: &'static Arc<Notifier>,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    notifier: Arc<Notifier>,
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
     /// The node that each of those is of.
     open_nodes: Mutex<BTreeMap<Handle, (NodeId, Option<Claim>)>>,
@@ -46,12 +46,11 @@ pub(crate) struct Listings {
 }
 
 impl Listings {
-    pub(super) fn new(cache: &'static KernelCache) -> Self {
-        let KernelCache { filesystem, nodes, notifier, .. } = cache;
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
-            filesystem,
-            nodes,
-            notifier,
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            notifier: cache.notifier.clone(),
             listings: Mutex::default(),
             open_nodes: Mutex::default(),
             listed_bytes: Arc::default(),

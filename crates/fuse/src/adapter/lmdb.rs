@@ -6,6 +6,8 @@
 //! finds in the file. That is true only in the memory of the mount that set it up, so on any other
 //! the shared lock is refused, and `mdb_env_open` returns the error.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tarn_format::{Ino, LockFamily};
 use tarn_fs::{Errno, Handle, LockRequest, Position, Result};
@@ -17,12 +19,12 @@ const MAGIC: [u8; 4] = 0xBEEF_C0DE_u32.to_ne_bytes();
 
 /// Treats the lock on the first byte of a database's lock file specially.
 pub(super) struct Lmdb {
-    cache: &'static KernelCache,
+    cache: Arc<KernelCache>,
 }
 
 impl Lmdb {
-    pub(super) fn new(cache: &'static KernelCache) -> Self {
-        Self { cache }
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+        Self { cache: cache.clone() }
     }
 
     /// Whether `request` is the one with which a process would start to share a database.

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tarn_fs::{Filesystem, Handle};
+use tarn_linux::own_calls::OwnCalls;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use super::open_files::{OpenFile, OpenFiles};
 use crate::kernel_cache::KernelCache;
-use crate::own_calls::OwnCalls;
 
 /// How long an append waits for others to share its commit. Like any change that nobody waits for,
 /// the commit is then sent to the store within another second.
@@ -24,22 +24,21 @@ const COMMITS_MAX: usize = 256;
 
 /// The handles that have appended, each with the time at which its commit is due.
 pub(super) struct Logs {
-    filesystem: &'static Filesystem,
-    own_calls: &'static Arc<OwnCalls>,
-    files: &'static OpenFiles,
+    filesystem: Arc<Filesystem>,
+    own_calls: Arc<OwnCalls>,
+    files: Arc<OpenFiles>,
     queue: mpsc::UnboundedSender<(Instant, Handle)>,
     due: Mutex<mpsc::UnboundedReceiver<(Instant, Handle)>>,
     places: Semaphore,
 }
 
 impl Logs {
-    pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, own_calls, .. } = cache;
+    pub(super) fn new(cache: &Arc<KernelCache>, files: &Arc<OpenFiles>) -> Self {
         let (queue, due) = mpsc::unbounded_channel();
         Self {
-            filesystem,
-            own_calls,
-            files,
+            filesystem: cache.filesystem.clone(),
+            own_calls: cache.own_calls.clone(),
+            files: files.clone(),
             queue,
             due: Mutex::new(due),
             places: Semaphore::new(COMMITS_MAX),
@@ -54,7 +53,7 @@ impl Logs {
     }
 
     /// Commits each log when it is due. A log whose writer has stalled holds up no other.
-    pub(super) async fn commit_logs(&'static self) {
+    pub(super) async fn commit_logs(&self) {
         let due = stream::unfold(self.due.lock().await, |mut queue| async {
             let (due_at, handle) = queue.recv().await?;
             sleep_until(due_at).await;
@@ -65,7 +64,7 @@ impl Logs {
 
     /// Outlasts any outage, since the log's program may never call again. It holds nothing between its
     /// attempts, so the file's other calls keep their deadlines.
-    async fn commit_log(&'static self, handle: Handle) {
+    async fn commit_log(&self, handle: Handle) {
         self.filesystem.outlast_silence().await;
         self.try_to_commit(handle).await;
         if self.filesystem.commits.has_staged(handle) && self.filesystem.is_in_outage() {
@@ -76,14 +75,13 @@ impl Logs {
         }
     }
 
-    async fn try_to_commit(&'static self, handle: Handle) {
+    async fn try_to_commit(&self, handle: Handle) {
         let Ok(file) = self.files.get(handle) else { return };
         file.is_commit_due.store(false, Ordering::SeqCst);
         if !self.filesystem.commits.has_staged(handle) {
             return;
         }
-        let lock = |writer| self.own_calls.lock(file.ino.into(), writer);
-        if let Some(_turn) = file.write_calls.between_whole_calls(lock).await {
+        if let Some(_turn) = file.write_calls.between_whole_calls().await {
             let _place = self.places.acquire().await;
             // After a failure the writes are still staged, and their close or fsync reports it.
             let _ = self.filesystem.commits.commit(handle).await;

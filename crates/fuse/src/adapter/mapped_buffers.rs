@@ -6,18 +6,19 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
+use tarn_linux::threads::{Mapping, Reading, Thread};
 
 use crate::database_names::SHARED_MEMORY_SUFFIX;
 use crate::kernel_cache::KernelCache;
-use crate::threads::{Mapping, Reading, Thread};
 
 const BYSTANDERS_MAX: usize = 1024;
 
 pub(super) struct MappedBuffers {
-    cache: &'static KernelCache,
+    cache: Arc<KernelCache>,
     known: Mutex<Known>,
 }
 
@@ -41,8 +42,8 @@ pub(super) struct Store {
 }
 
 impl MappedBuffers {
-    pub(super) fn new(cache: &'static KernelCache) -> Self {
-        Self { cache, known: Mutex::default() }
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+        Self { cache: cache.clone(), known: Mutex::default() }
     }
 
     /// Notes that the kernel is about to be given pages of `ino`.
@@ -61,7 +62,7 @@ impl MappedBuffers {
 
     /// The stores that `reader` makes by reading the bytes of `source` in `read`.
     pub(super) async fn stores(
-        &'static self,
+        self: &Arc<Self>,
         reader: Thread,
         source: Ino,
         read: Range<u64>,
@@ -79,10 +80,9 @@ impl MappedBuffers {
         if bystander.is_some() && bystander == reader.incarnation() {
             return Vec::new();
         }
-        reader
-            .look_apart(move || self.look(reader, source, read, pages_read))
-            .await
-            .unwrap_or_default()
+        let this = self.clone();
+        let look = move || this.look(reader, source, read, pages_read);
+        self.cache.looks().at(reader, look).await.unwrap_or_default()
     }
 
     /// SQLite reads nothing into its shared memory, and would pay for a look at every read of its database.

@@ -15,7 +15,6 @@ use super::holders::{Holders, Whose};
 use super::lock_owners::{Owner, OwnerName};
 use super::unattended::Closing;
 use crate::bypass::Bypass;
-use crate::own_calls::OwnCalls;
 use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
@@ -55,6 +54,13 @@ pub(super) struct OpenFile {
 }
 
 impl OpenFile {
+    /// Runs `commit`, which may commit the file's staged writes, at a moment when no `write()` call
+    /// is half-way through.
+    pub(super) async fn committing<T>(&self, proof: Proof, commit: impl Future<Output = T>) -> T {
+        let _turn = self.write_calls.between_calls(proof).await;
+        commit.await
+    }
+
     /// Whether SQLite seems to have read or locked the file through this handle.
     pub(super) fn is_database(&self) -> bool {
         [&self.has_read_header, &self.is_locked_as_database]
@@ -69,17 +75,13 @@ impl OpenFile {
     }
 }
 
+#[derive(Default)]
 pub(super) struct OpenFiles {
-    own_calls: &'static Arc<OwnCalls>,
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     is_stopping: AtomicBool,
 }
 
 impl OpenFiles {
-    pub(super) fn new(own_calls: &'static Arc<OwnCalls>) -> Self {
-        Self { own_calls, files: Mutex::default(), is_stopping: AtomicBool::new(false) }
-    }
-
     /// Adds a file. It fails once writes have been stopped, since nothing would stop this file's.
     pub(super) fn insert(&self, handle: Handle, file: OpenFile) -> Result<()> {
         self.files.lock().insert(handle, Arc::new(file));
@@ -129,19 +131,6 @@ impl OpenFiles {
         readers.map(|file| file.ino).collect()
     }
 
-    /// Runs `commit`, which may commit the file's staged writes, at a moment when no `write()` call
-    /// is half-way through.
-    pub(super) async fn committing<T>(
-        &self,
-        file: &OpenFile,
-        proof: Proof,
-        commit: impl Future<Output = T>,
-    ) -> T {
-        let lock = |writer| self.own_calls.lock(file.ino.into(), writer);
-        let _turn = file.write_calls.between_calls(proof, lock).await;
-        commit.await
-    }
-
     /// Lets the calls that are under way finish, and fails all later ones.
     pub(super) async fn stop_writes(&self) {
         let files: Vec<_> = {
@@ -149,9 +138,7 @@ impl OpenFiles {
             self.is_stopping.store(true, Ordering::Relaxed);
             files.values().filter(|file| file.access.writes).cloned().collect()
         };
-        let stop = async |file: &Arc<OpenFile>| {
-            file.write_calls.stop(|writer| self.own_calls.lock(file.ino.into(), writer)).await
-        };
+        let stop = async |file: &Arc<OpenFile>| file.write_calls.stop().await;
         join_all(files.iter().map(stop)).await;
     }
 }

@@ -1,5 +1,7 @@
 //! When a change to a file clears its set-user-id and set-group-id bits, as Linux's own filesystems do.
 
+use std::sync::Arc;
+
 use rustix::thread::CapabilitySet;
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{AttributeChanges, Author, Errno, Filesystem, Result, Trusted};
@@ -22,15 +24,18 @@ const CHOWN_CALLS: &[libc::c_long] = &[
 
 /// Clears set-id bits on behalf of writes, truncations and changes of owner.
 pub(super) struct SetId {
-    filesystem: &'static Filesystem,
-    nodes: &'static Nodes,
-    files: &'static OpenFiles,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    files: Arc<OpenFiles>,
 }
 
 impl SetId {
-    pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, nodes, .. } = cache;
-        Self { filesystem, nodes, files }
+    pub(super) fn new(cache: &Arc<KernelCache>, files: &Arc<OpenFiles>) -> Self {
+        Self {
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            files: files.clone(),
+        }
     }
 
     /// If a change of `ino`'s bytes `must_drop` its set-id bits, clears those that the kernel knows of,

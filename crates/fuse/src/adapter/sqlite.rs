@@ -11,11 +11,11 @@ use std::sync::atomic::Ordering;
 
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
+use tarn_linux::dentry::Dentry;
 use tarn_mirror::Nodes;
 
 use super::open_files::{OpenFile, OpenFiles};
 use crate::database_names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
-use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
 use crate::write_calls::Proof;
 
@@ -30,15 +30,18 @@ const PAGE_BYTES_MIN: u64 = 512;
 
 /// Treats the locks on a database's shared memory specially.
 pub(super) struct Sqlite {
-    filesystem: &'static Filesystem,
-    nodes: &'static Nodes,
-    files: &'static OpenFiles,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    files: Arc<OpenFiles>,
 }
 
 impl Sqlite {
-    pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, nodes, .. } = cache;
-        Self { filesystem, nodes, files }
+    pub(super) fn new(cache: &Arc<KernelCache>, files: &Arc<OpenFiles>) -> Self {
+        Self {
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            files: files.clone(),
+        }
     }
 
     /// The database that `ino`, which is being opened, is named after, if it could be the journal or log
@@ -106,7 +109,7 @@ impl Sqlite {
     /// SQLite need not have synced or closed them: it may have committed by emptying its journal, which the
     /// next holder would roll back, or have been killed with work that only its journal can undo.
     pub(super) async fn commit_journals(
-        &'static self,
+        &self,
         file: &OpenFile,
         request: LockRequest,
         proof: Proof,
@@ -125,7 +128,7 @@ impl Sqlite {
     }
 
     async fn commit(&self, file: &OpenFile, proof: Proof) -> Result<()> {
-        self.files.committing(file, proof, self.filesystem.commits.commit_inode(file.ino)).await
+        file.committing(proof, self.filesystem.commits.commit_inode(file.ino)).await
     }
 
     /// The journals and logs of `database` that have writes to commit.

@@ -3,12 +3,15 @@
 //! The last unmapping of a file that has been closed sends only a RELEASE, as does the close of one of io_uring's
 //! direct descriptors. The kernel does not wait for that. So such a change is committed before its own request is answered.
 
+use std::sync::Arc;
+
 use tarn_fs::{Handle, unless_left_in_flight};
+use tarn_linux::sentinel::REVOCATION_TIME;
+use tarn_linux::threads::{Looks, SystemCall, Thread};
 
 use super::logs::Logs;
 use super::open_files::OpenFile;
-use crate::kernel_cache::{KernelCache, REVOCATION_TIME};
-use crate::threads::{SystemCall, Thread};
+use crate::kernel_cache::KernelCache;
 use crate::write_calls::Proof;
 
 /// Whether a FLUSH will follow a write through a handle.
@@ -39,11 +42,11 @@ impl Closing {
 
     /// Whether the open that `opener` is waiting for may give a direct descriptor. No OPEN says, but only a ring
     /// that has a table for those can.
-    pub(super) async fn may_open_directly(self, opener: Thread) -> bool {
+    pub(super) async fn may_open_directly(self, looks: &Looks, opener: Thread) -> bool {
         match self {
             Self::Expected => false,
             Self::InDoubt => {
-                opener.look_apart(move || Some(opener.has_only_plain_rings())).await != Some(true)
+                looks.at(opener, move || Some(opener.has_only_plain_rings())).await != Some(true)
             }
             Self::Unexpected => true,
         }
@@ -51,14 +54,14 @@ impl Closing {
 }
 
 /// Whether `writer`, which is waiting for our reply, seems to change `file` without having a descriptor to close.
-pub(super) async fn has_no_descriptor(file: &OpenFile, writer: Thread) -> bool {
+pub(super) async fn has_no_descriptor(looks: &Looks, file: &OpenFile, writer: Thread) -> bool {
     let mut closing = *file.closing.lock();
     if closing == Closing::InDoubt {
         let ino = file.ino;
         closing = match writer.waiting_call().await {
             Some(call)
                 if call.is_queued_io()
-                    && writer.look_apart(move || writer.can_write_to(ino.0)).await
+                    && looks.at(writer, move || writer.can_write_to(ino.0)).await
                         == Some(false) =>
             {
                 Closing::Unexpected
@@ -73,19 +76,19 @@ pub(super) async fn has_no_descriptor(file: &OpenFile, writer: Thread) -> bool {
 
 /// Commits the stores of mappings whose descriptors may all have been closed.
 pub(super) struct Unattended {
-    cache: &'static KernelCache,
-    logs: &'static Logs,
+    cache: Arc<KernelCache>,
+    logs: Arc<Logs>,
 }
 
 impl Unattended {
-    pub(super) fn new(cache: &'static KernelCache, logs: &'static Logs) -> Self {
-        Self { cache, logs }
+    pub(super) fn new(cache: &Arc<KernelCache>, logs: &Arc<Logs>) -> Self {
+        Self { cache: cache.clone(), logs: logs.clone() }
     }
 
     /// Call this once stores have been staged through `handle`, and before whoever unmaps them can go on. If they
     /// cannot be committed now, they are as soon as they can be.
     pub(super) async fn commit_stores(&self, handle: Handle, file: &OpenFile) {
-        let KernelCache { nodes, filesystem, .. } = self.cache;
+        let KernelCache { nodes, filesystem, .. } = &*self.cache;
         if nodes.may_be_stored_to_after_close(file.ino)
             && Box::pin(self.try_to_commit(file)).await.is_none()
             && !filesystem.writes.is_file_emptied(file.ino)
@@ -110,21 +113,24 @@ impl Unattended {
                 tokio::time::sleep(left).await;
             }
         };
-        let (ino, commits) = (file.ino, &filesystem.commits);
+        let ino = file.ino;
         let mut turn = file.write_calls.next_turn().await?;
         if turn.may_be_in_call() {
             // That call may be waiting for these very pages, so it is waited for only as a last resort, and not for long.
-            if unless_left_in_flight(commits.commit_around_call(ino), lease_ends()).await?.ok()? {
+            let shared = filesystem.clone();
+            let around = async move { shared.commits.commit_around_call(ino).await };
+            if unless_left_in_flight(around, lease_ends()).await?.ok()? {
                 return Some(());
             }
             drop(turn);
-            let lock = |writer| self.cache.own_calls.lock(ino.into(), writer);
             turn = tokio::select! {
-                turn = file.write_calls.between_calls(Proof::InTheWay, lock) => turn,
+                turn = file.write_calls.between_calls(Proof::InTheWay) => turn,
                 () = lease_ends() => return None,
             };
         }
-        let committed = unless_left_in_flight(commits.commit_unattended(ino), lease_ends()).await;
+        let shared = filesystem.clone();
+        let commit = async move { shared.commits.commit_unattended(ino).await };
+        let committed = unless_left_in_flight(commit, lease_ends()).await;
         drop(turn);
         committed?.ok()
     }

@@ -5,28 +5,32 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::thread::CapabilitySet;
 use tarn_fs::{CAPABILITIES, Errno, Filesystem, Result, XattrMode};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::notifier::Notifier;
 use tarn_mirror::Nodes;
 
 use crate::caller::Caller;
-use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
-use crate::notifier::Notifier;
 use crate::permissions::Check;
 
 const GUARDED_PREFIXES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 
 /// Answers the requests about extended attributes.
 pub(crate) struct Xattrs {
-    cache: &'static KernelCache,
-    filesystem: &'static Filesystem,
-    nodes: &'static Nodes,
-    notifier: &'static Arc<Notifier>,
+    cache: Arc<KernelCache>,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    notifier: Arc<Notifier>,
 }
 
 impl Xattrs {
-    pub(super) fn new(cache: &'static KernelCache) -> Self {
-        let KernelCache { filesystem, nodes, notifier, .. } = cache;
-        Self { cache, filesystem, nodes, notifier }
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+        Self {
+            cache: cache.clone(),
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            notifier: cache.notifier.clone(),
+        }
     }
 
     pub(crate) async fn get_xattr(&self, node: NodeId, name: Vec<u8>) -> Result<Bytes> {
@@ -47,7 +51,7 @@ impl Xattrs {
 
     pub(crate) async fn set_xattr(
         &self,
-        check: &Check,
+        check: &Check<'_>,
         node: NodeId,
         name: Vec<u8>,
         value: Vec<u8>,
@@ -67,7 +71,7 @@ impl Xattrs {
 
     pub(crate) async fn remove_xattr(
         &self,
-        check: &Check,
+        check: &Check<'_>,
         node: NodeId,
         name: Vec<u8>,
     ) -> Result<()> {

@@ -8,9 +8,8 @@ use std::path::Path;
 
 use tarn_format::Ino;
 use tarn_fs::{Filesystem, Result};
-
-use crate::mount_table::{MountEntry, View};
-use crate::threads::Thread;
+use tarn_linux::mount_table::{MountEntry, View};
+use tarn_linux::threads::Thread;
 
 /// Callers can make mounts of their own, and must not thereby make a request long.
 const TABLE_BYTES_MAX: u64 = 1 << 20;

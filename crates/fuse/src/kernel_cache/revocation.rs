@@ -12,6 +12,7 @@ use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result, Timing};
 use tarn_linux::sentinel::REVOCATION_TIME;
+use tarn_linux::threads::Thread;
 use tarn_mirror::Driver;
 use tarn_mirror::timing::LOOK_INTERVAL;
 use tokio::sync::oneshot::Receiver;
@@ -19,7 +20,6 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::KernelCache;
-use crate::threads::Thread;
 
 /// A request that waits for the store can hold a page for longer, and must not hold up the saving of changes.
 const WITHDRAWAL_PATIENCE: Duration = Timing::READ_LEASE;

@@ -3,14 +3,14 @@
 use futures::FutureExt;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{NewNode, RenameMode, Result, Stat};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::notifier::Holding;
+use tarn_linux::threads::Thread;
 use tarn_mirror::{Receipt, Unconditional, Unlinking, Unsent};
 
 use super::moves::RENAME_LOCK;
 use super::{Entry, Namespace};
-use crate::dentry::{Dentry, NodeId};
-use crate::notifier::Holding;
 use crate::permissions::Check;
-use crate::threads::Thread;
 
 /// How git, and many programs like it, name a file or directory whose existence is a lock.
 pub(crate) const LOCK_FILE_SUFFIX: &[u8] = b".lock";
@@ -18,7 +18,7 @@ pub(crate) const LOCK_FILE_SUFFIX: &[u8] = b".lock";
 impl Namespace {
     pub(crate) async fn make(
         &self,
-        check: &Check,
+        check: &Check<'_>,
         dentry: Dentry,
         node: NewNode,
     ) -> Result<Unconditional<Entry>> {
@@ -37,7 +37,7 @@ impl Namespace {
 
     pub(crate) async fn link(
         &self,
-        check: &Check,
+        check: &Check<'_>,
         ino: Ino,
         dentry: Dentry,
     ) -> Result<Unconditional<Entry>> {
@@ -58,7 +58,7 @@ impl Namespace {
         Ok(Unconditional(Entry { node, stat }, unsent))
     }
 
-    pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
+    pub(crate) async fn unlink(&self, check: &Check<'_>, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
         let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
         let mut unlinking = self.begin_unlinking(&dentry).await;
@@ -71,7 +71,7 @@ impl Namespace {
     /// If the directory is a lock, `hand_over` commits the file that it guards, and returns that file.
     pub(crate) async fn remove_directory(
         &self,
-        check: &Check,
+        check: &Check<'_>,
         dentry: Dentry,
         hand_over: impl Future<Output = Result<Option<Ino>>>,
     ) -> Result<Option<Unsent>> {
@@ -90,7 +90,7 @@ impl Namespace {
 
     pub(crate) async fn rename(
         &self,
-        check: &Check,
+        check: &Check<'_>,
         from: &Dentry,
         to: &Dentry,
         mode: RenameMode,

@@ -10,15 +10,16 @@
 
 use std::collections::HashSet;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 
 use tarn_fs::{Errno, Result};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::own_calls::{NAME_BYTES, step};
+use tarn_linux::sharded::{Sharded, sharded};
+use tarn_linux::threads::Thread;
 
 use super::Namespace;
 use super::moves::Obstacle;
-use crate::dentry::NodeId;
-use crate::own_calls::{NAME_BYTES, step};
-use crate::sharded::{Sharded, sharded};
-use crate::threads::Thread;
 
 /// The directories whose calls have been turned back, until they are in their true parents.
 pub(super) struct Contests(Sharded<NodeId, Contest>);
@@ -68,7 +69,7 @@ impl Contests {
 impl Namespace {
     /// Fails if `caller`, whose GETATTR waits for the move of `directory`, may hold its lock.
     pub(super) async fn turn_back_if_locked(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
     ) -> Result<()> {

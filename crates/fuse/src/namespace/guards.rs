@@ -3,18 +3,19 @@
 //! Such a node has usually lost its name. A daemon that may neither open it by number nor see its caller
 //! lends it a made-up one, for as long as it takes to open it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_fs::{Errno, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::{Guard, GuardPermit};
+use tarn_linux::threads::Thread;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::Namespace;
 use super::moves::{Obstacle, Outcome, Route};
 use crate::caller::Caller;
-use crate::dentry::{Dentry, NodeId};
-use crate::own_calls::{Guard, GuardPermit};
-use crate::threads::Thread;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// A try fails if a move, or another open, takes a name away meanwhile.
@@ -27,15 +28,20 @@ const LOANS_MAX: usize = 16;
 impl Namespace {
     /// Sees to it that `place` has a guard for `directory`. If none can be had, this fails, or the lock could get two holders.
     pub(super) async fn guard(
-        &'static self,
+        self: &Arc<Self>,
         caller: Caller,
         directory: NodeId,
         place: &OnceCell<Guard>,
     ) -> Result<()> {
         let guard = async || {
-            let permit = GuardPermit::try_take(caller).ok_or(Errno(libc::ENFILE))?;
+            let permit = self
+                .guard_permits
+                .try_take(caller.thread, caller.user)
+                .ok_or(Errno(libc::ENFILE))?;
             // A name that has been lent must be taken back whoever is waiting.
-            let made = tokio::spawn(self.make_guard(caller.thread, directory, permit)).await;
+            let this = self.clone();
+            let make = async move { this.make_guard(caller.thread, directory, permit).await };
+            let made = tokio::spawn(make).await;
             made.ok().flatten().ok_or(Errno(libc::ESTALE))
         };
         let Err(error) = place.get_or_try_init(guard).await else { return Ok(()) };
@@ -43,7 +49,7 @@ impl Namespace {
     }
 
     async fn make_guard(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
         permit: GuardPermit,
@@ -75,7 +81,7 @@ impl Namespace {
 
     /// Gives a name to each node on the way to `directory` that has none, in the parent that it has.
     async fn lend_names(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
         loans: &mut Vec<(NodeId, Dentry)>,

@@ -25,13 +25,13 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, mkdirat};
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::{NAME_BYTES, node_of, step};
+use tarn_linux::threads::{OwnThread, Thread};
 use tarn_mirror::{LIMBO, Position, Standing};
 use tokio::time::{sleep, timeout};
 
 use super::{Entry, Namespace, UNANSWERED};
-use crate::dentry::{Dentry, NodeId};
-use crate::own_calls::{NAME_BYTES, node_of, step};
-use crate::threads::{OwnThread, Shares, Thread};
 
 /// Stands for the mount's one lock on renames between directories, among the locks that requests hold.
 pub(super) const RENAME_LOCK: NodeId = NodeId(0);
@@ -44,9 +44,6 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 /// No path with such a name in it fits `getcwd`, which then fails. Nor may its events fit the buffer of
 /// one who watches the parent, so it is not used where a watch is known.
 const LONGEST_NAME_BYTES: usize = libc::PATH_MAX as usize - 1;
-
-/// The threads that wait for a directory's lock, which a user can keep for as long as they like.
-static SHARES: Shares = Shares::of(32);
 
 #[derive(Default)]
 pub(super) struct Moves {
@@ -130,7 +127,12 @@ pub(super) type Outcome<T = ()> = std::result::Result<T, Obstacle>;
 
 impl Namespace {
     /// Tries to have the main node of `ino` take the place of its stand-in at `dentry`.
-    pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
+    pub(super) async fn bring_main_node(
+        self: &Arc<Self>,
+        caller: Thread,
+        ino: Ino,
+        dentry: &Dentry,
+    ) {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
             let _waiting = self.moves.lookups.clone();
@@ -146,7 +148,7 @@ impl Namespace {
 
     /// Has the kernel move `node` along `route`.
     pub(super) async fn bring(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         node: NodeId,
         route: Route,
@@ -167,7 +169,7 @@ impl Namespace {
     }
 
     async fn repeat_attempts(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         node: NodeId,
         Route { parent, mut arrival, goal, since }: Route,
@@ -187,8 +189,9 @@ impl Namespace {
                 .ok_or(Obstacle::Overtaken)?;
             let _abandon = Abandon(&attempt);
             // Once the kernel has been shown the node, the record must be kept whoever is waiting.
-            let work = self.attempt(caller, attempt.clone(), goal.clone());
-            let task = tokio::spawn(async move { (work.await, turn).0 });
+            let (this, made, goal) = (self.clone(), attempt.clone(), goal.clone());
+            let task =
+                tokio::spawn(async move { (this.attempt(caller, made, goal).await, turn).0 });
             match task.await.unwrap_or(Err(Obstacle::Unreachable)) {
                 Ok(true) => return Ok(()),
                 Ok(false) => {}
@@ -204,21 +207,22 @@ impl Namespace {
     }
 
     /// Has a thread of ours look `dentry` up, so that the kernel takes what we have recorded there.
-    pub(super) async fn show(&'static self, caller: Thread, dentry: &Dentry) -> Outcome {
+    pub(super) async fn show(self: &Arc<Self>, caller: Thread, dentry: &Dentry) -> Outcome {
         let name = dentry.name.clone();
         let look = move |directory: BorrowedFd<'_>| drop(step(directory, &name));
         self.call(caller, dentry.directory, || self.notifier.is_held(dentry.directory), look).await
     }
 
     /// Finds out whether the kernel takes such a name. Older ones refuse it without asking us.
-    async fn try_longest_name(&'static self, caller: Thread, directory: NodeId) -> Outcome {
-        let look = |directory: BorrowedFd<'_>| {
+    async fn try_longest_name(self: &Arc<Self>, caller: Thread, directory: NodeId) -> Outcome {
+        let this = self.clone();
+        let look = move |directory: BorrowedFd<'_>| {
             let is_taken = match step(directory, &[b'-'; LONGEST_NAME_BYTES]) {
                 Err(rustix::io::Errno::NOENT) => true,
                 Err(rustix::io::Errno::NAMETOOLONG) => false,
                 _ => return,
             };
-            let _ = self.moves.may_use_longest_name.set(is_taken);
+            let _ = this.moves.may_use_longest_name.set(is_taken);
         };
         self.call(caller, directory, || self.notifier.is_held(directory), look).await
     }
@@ -341,7 +345,7 @@ impl Namespace {
 
     /// Returns false if the kernel found a lock taken.
     async fn attempt(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         attempt: Arc<Move>,
         goal: Option<Dentry>,
@@ -372,18 +376,19 @@ impl Namespace {
         }
         self.moves.under_way.lock().remove(node);
         // A lookup of the real name may be waiting for this attempt, and ours would wait for that.
-        tokio::spawn(self.take_back(caller, dentry.clone(), self.nodes.dentry_of(*node)));
+        let (this, arrival, real) = (self.clone(), dentry.clone(), self.nodes.dentry_of(*node));
+        tokio::spawn(async move { this.take_back(caller, arrival, real).await });
         outcome
     }
 
     /// Has the kernel exchange a node's name of `arrival` for the `real` one, or else drop it.
-    async fn take_back(&'static self, caller: Thread, arrival: Dentry, real: Option<Dentry>) {
+    async fn take_back(self: &Arc<Self>, caller: Thread, arrival: Dentry, real: Option<Dentry>) {
         for dentry in real.iter().filter(|real| **real != arrival).chain([&arrival]) {
             let _ = self.show(caller, dentry).await;
         }
     }
 
-    async fn make_lookup(&'static self, caller: Thread, attempt: &Arc<Move>) -> Outcome<bool> {
+    async fn make_lookup(self: &Arc<Self>, caller: Thread, attempt: &Arc<Move>) -> Outcome<bool> {
         let Move { from, dentry, left, is_abandoned, .. } = &**attempt;
         let is_worth_waiting = || !is_abandoned.load(SeqCst) && self.is_lock_accounted_for(attempt);
         // A reply that has shown the node in its old parent would take it back there, so its caller must
@@ -428,7 +433,7 @@ impl Namespace {
     /// Has a thread of ours `make` a call in `directory`. It is left behind if it is held up by a lock,
     /// unless that `is_worth_waiting` for.
     pub(super) async fn call(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
         is_worth_waiting: impl Fn() -> bool,
@@ -436,7 +441,7 @@ impl Namespace {
     ) -> Outcome {
         let (thread, has_place) = (Arc::new(OnceLock::new()), AtomicBool::new(false));
         let call = async {
-            let (place, thread) = (SHARES.take(caller).await, thread.clone());
+            let (place, thread) = (self.waiters.take(caller).await, thread.clone());
             has_place.store(true, SeqCst);
             let make = move |directory: BorrowedFd<'_>| {
                 thread.get_or_init(OwnThread::current);

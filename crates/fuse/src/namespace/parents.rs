@@ -14,15 +14,15 @@ use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::NAME_BYTES;
+use tarn_linux::threads::{SystemCall, Thread};
 use tarn_mirror::{LIMBO, Standing};
 use tokio::time::sleep;
 
 use super::Namespace;
 use super::moves::{Obstacle, Outcome, Route};
-use crate::dentry::{Dentry, NodeId};
-use crate::own_calls::NAME_BYTES;
 use crate::rename_race::Prelude;
-use crate::threads::{SystemCall, Thread};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// How often a move is tried before the call that waits for it fails.
@@ -42,7 +42,7 @@ const NAMES_PER_FETCH: usize = 512;
 impl Namespace {
     /// Call this for each GETATTR of `directory` by a program, and reply only if it returns `Ok`.
     pub(crate) async fn confirm_parent(
-        &'static self,
+        self: &Arc<Self>,
         thread: Thread,
         directory: NodeId,
         stat: &Stat,
@@ -96,7 +96,7 @@ impl Namespace {
     }
 
     async fn follow_parent(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
         mut stat: Stat,
@@ -197,7 +197,7 @@ impl Namespace {
     }
 
     pub(super) async fn bring_to_parent(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
         stat: &Stat,
@@ -253,7 +253,9 @@ impl Namespace {
             let _ = self.show(caller, &goal).await;
         } else if let Some(dentry) = taken {
             // The other node must get its name back whoever is waiting.
-            let _ = tokio::spawn(self.leave_true_name(caller, directory, dentry)).await;
+            let this = self.clone();
+            let leave = async move { this.leave_true_name(caller, directory, dentry).await };
+            let _ = tokio::spawn(leave).await;
         }
         Ok(())
     }
@@ -262,7 +264,7 @@ impl Namespace {
     ///
     /// The kernel keeps a name that it has dropped, and shows it to `getcwd` and inotify. The other node steps aside
     /// meanwhile, since to drop that one would detach what is mounted below it.
-    async fn leave_true_name(&'static self, caller: Thread, node: NodeId, dentry: Dentry) {
+    async fn leave_true_name(self: &Arc<Self>, caller: Thread, node: NodeId, dentry: Dentry) {
         let is_twin = |it: &NodeId| *it != node && self.nodes.ino(*it) == self.nodes.ino(node);
         let Some(other) = self.nodes.directory_at(&dentry).filter(is_twin) else { return };
         let (parent, aside) = (dentry.directory, self.make_up_name(dentry.directory));
@@ -280,7 +282,7 @@ impl Namespace {
     }
 
     pub(super) async fn bring_to_limbo(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
     ) -> Outcome {
@@ -302,7 +304,7 @@ impl Namespace {
 
     /// Has the kernel drop the names that it still has in the `removed` directory, and so on down. `getcwd`
     /// looks only at the last name of a path, and would show the dropped one above it.
-    async fn drop_names_below(&'static self, caller: Thread, removed: NodeId) {
+    async fn drop_names_below(self: &Arc<Self>, caller: Thread, removed: NodeId) {
         let (mut parents, mut below) = (HashSet::from([removed]), Vec::new());
         while !parents.is_empty() {
             for (dentry, node) in self.nodes.directories_in(&std::mem::take(&mut parents)) {
@@ -321,7 +323,7 @@ impl Namespace {
     }
 
     /// Records what a program's lookup of a directory would. The node has one lookup too many afterwards.
-    async fn visit(&'static self, caller: Thread, dentry: &Dentry) -> Outcome<NodeId> {
+    async fn visit(self: &Arc<Self>, caller: Thread, dentry: &Dentry) -> Outcome<NodeId> {
         let mut node = self.introduce_directory(dentry).await?;
         if self.nodes.is_stand_in(node) {
             let _stand_in = self.nodes.withhold(node);

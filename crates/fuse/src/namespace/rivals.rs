@@ -6,11 +6,14 @@
 //! or the node cannot be moved, the call goes ahead, and its node is guarded (`guards.rs`).
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::threads::Thread;
 use tarn_mirror::{Claim, LIMBO};
 use tokio::time::{sleep, timeout};
 
@@ -18,8 +21,6 @@ use super::Namespace;
 use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
 use crate::caller::Caller;
-use crate::dentry::NodeId;
-use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// Most directories are open only for a listing. Outlasting that saves the one restart that a call has.
@@ -48,7 +49,7 @@ impl Restarts {
 impl Namespace {
     /// Call this for each OPENDIR, and keep what it returns for as long as the handle.
     pub(crate) async fn claim(
-        &'static self,
+        self: &Arc<Self>,
         caller: Caller,
         directory: NodeId,
     ) -> Result<Option<Claim>> {
@@ -72,7 +73,7 @@ impl Namespace {
     /// Fails once a rival has taken the path of `directory`. So a call that starts again and still comes to
     /// `directory` does not fail twice. `caller` must hold no lock.
     pub(super) async fn give_way_to_rival(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
     ) -> Result<()> {
@@ -108,7 +109,12 @@ impl Namespace {
     ///
     /// If that name is out of our reach, the next program to look it up moves the node. Nothing tells us whether that has
     /// worked, so the node waits in limbo, where `..` is never a false parent and nobody holds the parent's lock.
-    async fn reinstate(&'static self, caller: Thread, node: NodeId, usurper: NodeId) -> Result<()> {
+    async fn reinstate(
+        self: &Arc<Self>,
+        caller: Thread,
+        node: NodeId,
+        usurper: NodeId,
+    ) -> Result<()> {
         let mut unreachable_tries = 0;
         while unreachable_tries < UNREACHABLE_TRIES_MAX {
             self.nodes.make_main(node);

@@ -4,16 +4,17 @@
 //! holds the directory's lock. So **they are shown a file that has moved only once that lock is seen to be free.**
 
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_fs::{Errno, Result, Stat};
+use tarn_linux::dentry::Dentry;
+use tarn_linux::own_calls::{NAME_BYTES, step};
+use tarn_linux::threads::Thread;
 use tokio::time::timeout;
 
 use super::Namespace;
 use super::moves::Obstacle;
-use crate::dentry::Dentry;
-use crate::own_calls::{NAME_BYTES, step};
-use crate::threads::Thread;
 
 /// A file with more hard links counts as having moved.
 const NAMES_MAX: usize = 8;
@@ -23,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 impl Namespace {
     /// Fails if the unseen `caller`, which has `found` a file at `dentry`, may be a rename that has it under another name.
     pub(super) async fn refuse_unseen_rename(
-        &'static self,
+        self: &Arc<Self>,
         caller: Thread,
         dentry: &Dentry,
         found: &Stat,
@@ -36,12 +37,12 @@ impl Namespace {
                 return Ok(());
             }
         }
-        let names = vec![dentry.clone()];
+        let (nodes, names) = (self.nodes.clone(), vec![dentry.clone()]);
         // This goes on after a refusal, and has the lock before the call's second try does.
         let look = move |directory: BorrowedFd<'_>| {
             // The kernel has no such name, and so needs the lock to look for it.
             drop(step(directory, &[b'-'; NAME_BYTES + 2]));
-            self.nodes.replace_shown(file, &shown, names);
+            nodes.replace_shown(file, &shown, names);
         };
         let looked = timeout(PATIENCE, self.call(caller, dentry.directory, || false, look)).await;
         let is_locked = matches!(looked, Err(_) | Ok(Err(Obstacle::Lock)));

@@ -4,11 +4,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tarn_format::Ino;
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::sharded::{Sharded, sharded};
+use tarn_linux::threads::Thread;
 
 use super::Prelude;
-use crate::dentry::{Dentry, NodeId};
-use crate::sharded::{Sharded, sharded};
-use crate::threads::Thread;
 
 /// The trails of threads that have exited are purged whenever the number of trails has doubled, but
 /// not below this number.

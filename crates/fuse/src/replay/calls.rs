@@ -21,17 +21,17 @@ use rustix::fs::{
 use rustix::io::{Errno, Result};
 use tarn_format::{Entry, Ino, Kind};
 use tarn_fs::{EntryChange, EntryEvent, EntryTable, Link};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::{NAME_BYTES, node_of, open_by_number};
+use tarn_linux::threads::Thread;
 
 use super::Replay;
 use super::lookout::Watches;
 use super::scene::Role;
-use crate::dentry::{Dentry, NodeId};
-use crate::own_calls::{NAME_BYTES, node_of, open_by_number};
-use crate::threads::Thread;
 
 /// While this exists, its thread is the replaying thread.
 pub(super) struct Calls<'a> {
-    replay: &'static Replay,
+    replay: &'a Replay,
     root: Rc<OwnedFd>,
     table: &'a EntryTable,
     watches: &'a Watches,
@@ -47,7 +47,7 @@ struct Spot {
 
 impl<'a> Calls<'a> {
     pub(super) fn begin(
-        replay: &'static Replay,
+        replay: &'a Replay,
         root: OwnedFd,
         table: &'a EntryTable,
         watches: &'a Watches,

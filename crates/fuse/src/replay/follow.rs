@@ -16,13 +16,13 @@ use parking_lot::Mutex;
 use tarn_format::{Batch, Entry, Ino, Kind};
 use tarn_fs::{EntryChange, EntryEvent, EntryTable, Feed, Link};
 use tarn_host::blocking;
+use tarn_linux::dentry::{Dentry, NodeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::calls::Calls;
 use super::lookout::{Discovery, Lookout, Watches};
 use super::recent::Recent;
 use super::{POLL_INTERVAL, Replay};
-use crate::dentry::{Dentry, NodeId};
 
 /// Changes are gathered for this long, since each round needs a thread.
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,7 +43,7 @@ const BATCH_BYTES_MAX: usize = 8 << 20;
 const CHANGE_BYTES: usize = 80;
 
 struct Follower {
-    replay: &'static Replay,
+    replay: Arc<Replay>,
     feed: Feed,
     /// The batches that have arrived and are not yet in the table, each with whether this mount
     /// made it.
@@ -71,13 +71,14 @@ struct Follower {
 
 /// Replays other mounts' changes for as long as the daemon lives. `device` is the mount's `major:minor`.
 pub(crate) fn follow_changes(
-    replay: &'static Replay,
+    replay: Arc<Replay>,
     device: &str,
 ) -> impl Future<Output = ()> + use<> {
     let (table, watches, overtaken, unlinked_elsewhere, unlinked_here_too) = Default::default();
     let (unlinked, orphans, lingering) = Default::default();
     let (batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
     let feed = replay.filesystem.changes.feed();
+    let lookout = Lookout::new(replay.callers.clone(), device);
     Follower {
         replay,
         feed,
@@ -92,7 +93,7 @@ pub(crate) fn follow_changes(
         orphans,
         lingering,
     }
-    .run(Lookout::new(&replay.callers, device))
+    .run(lookout)
 }
 
 impl Follower {
@@ -104,7 +105,7 @@ impl Follower {
                 tokio::select! {
                     batch = self.feed.next() => self.receive(batch, &mut lookout),
                     () = lookout.await_suspects() => {}
-                    () = await_close(self.replay, &self.orphans) => {}
+                    () = await_close(&self.replay, &self.orphans) => {}
                     () = sleep(LINGER_INTERVAL), if !self.lingering.is_empty() => {}
                 }
             }
@@ -289,7 +290,7 @@ impl Follower {
     /// Raises the `DELETE_SELF` that the kernel leaves out while it has a dead file's old name cached, or if it has
     /// removed the last name while it counted two. For a file that is open, none is due until the close.
     async fn finish_deletions(&mut self) {
-        let nodes = self.replay.nodes;
+        let nodes = &self.replay.nodes;
         self.orphans.retain(|ino| self.watches.has(*ino));
         let closed = self.orphans.extract_if(|ino| !nodes.may_be_open(*ino));
         let due = Vec::from_iter(self.unlinked.drain().chain(closed));
@@ -434,9 +435,9 @@ impl Follower {
         make: impl FnOnce(&mut Calls<'_>) + Send + 'static,
     ) {
         let Some(table) = self.table.clone() else { return };
-        let replay = self.replay;
-        let make = move |root| make(&mut Calls::begin(replay, root, &table.lock(), &watches));
-        replay.own_calls.make_many(make).await;
+        let replay = self.replay.clone();
+        let make = move |root| make(&mut Calls::begin(&replay, root, &table.lock(), &watches));
+        self.replay.own_calls.make_many(make).await;
     }
 }
 

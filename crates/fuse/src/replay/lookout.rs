@@ -18,15 +18,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_format::Ino;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::sharded::{Sharded, sharded};
+use tarn_linux::threads::{Process, Thread};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use self::search::{Processes, Searching, Since, rest_after, timed};
 use self::sweeps::{Sweeps, Toll};
-use crate::dentry::NodeId;
-use crate::sharded::{Sharded, sharded};
-use crate::threads::{Process, Thread};
 
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// The same on a mount that has no watch. Most never will, and only the first one's first events wait.
@@ -48,7 +48,7 @@ pub(super) struct Callers {
 pub(super) struct Watches(HashMap<Ino, Vec<NodeId>>);
 
 pub(super) struct Lookout {
-    callers: &'static Callers,
+    callers: Arc<Callers>,
     searching: Arc<Searching>,
     /// The processes that there were at the last look (see [`Thread::births`]).
     known: HashSet<(Thread, u64)>,
@@ -128,7 +128,7 @@ impl Watches {
 
 impl Lookout {
     /// `device` is the mount's `major:minor`.
-    pub(super) fn new(callers: &'static Callers, device: &str) -> Self {
+    pub(super) fn new(callers: Arc<Callers>, device: &str) -> Self {
         let numbers = device.split(':').filter_map(|number| number.parse::<u32>().ok());
         let device = format!(" sdev:{:x} ", numbers.fold(0, |major, minor| major << 20 | minor));
         let searching = Arc::new(Searching { device, threads: Semaphore::new(THREADS_MAX) });
@@ -345,7 +345,7 @@ mod tests {
 
     #[test]
     fn changes_alone_do_not_keep_sweeps_going() {
-        let mut lookout = Lookout::new(Box::leak(Box::new(Callers::new())), "0:1");
+        let mut lookout = Lookout::new(Arc::new(Callers::new()), "0:1");
         let later = || {
             std::thread::sleep(Duration::from_millis(1));
             Instant::now()

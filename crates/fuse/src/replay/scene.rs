@@ -13,12 +13,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use rustix::process::{getegid, geteuid};
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::NAME_BYTES;
+use tarn_linux::threads::Thread;
 
 use super::Replay;
-use crate::dentry::{Dentry, NodeId};
 use crate::namespace::Entry;
-use crate::own_calls::NAME_BYTES;
-use crate::threads::Thread;
 
 /// Phantoms are numbered from here: above the later nodes of directories, and below the decoys of
 /// `rename_race`.
@@ -112,7 +112,7 @@ impl Replay {
         self.scene.lock().roles.iter().find(|(at, _)| at == dentry).map(|(_, role)| *role)
     }
 
-    pub(crate) async fn lookup(&'static self, thread: Thread, dentry: Dentry) -> Result<Entry> {
+    pub(crate) async fn lookup(&self, thread: Thread, dentry: Dentry) -> Result<Entry> {
         let _holding = self.notifier.holding(dentry.directory);
         let is_real = Phantom::of(dentry.directory).is_none() && dentry.name.len() < NAME_BYTES;
         let present = match is_real {

@@ -2,40 +2,42 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once, Weak};
 use std::task::{Context, Poll, Waker};
 
 use fuse_abi::linux::fuse_opcode;
 use futures::{FutureExt, TryFutureExt};
-use tarn_format::Ino;
 use tarn_fs::{Call, CallerId, Errno, Result, Timing};
 use tarn_linux::channel::{Answer, Channel};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::mount_table::MountEntry;
 use tarn_linux::readers::Server;
-use tokio::runtime::Handle;
+use tarn_linux::request::Request;
+use tarn_linux::scope::{Scope, scope};
+use tarn_linux::sharded::{Sharded, sharded};
 
-use super::Request;
 use super::heading::Heading;
 use super::queues::{Queues, give_way_to};
 use super::replies::Reply;
 use crate::adapter::Adapter;
-use crate::dentry::NodeId;
+use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
+use crate::lost_locks::LostLocks;
 use crate::meter::{Meter, Operation};
-use crate::mount_table::MountEntry;
-use crate::sharded::{Sharded, sharded};
 
 pub(crate) struct Dispatcher {
     pub(crate) adapter: Adapter,
     pub(crate) meter: Meter,
-    pub(super) mount: MountEntry,
+    pub(super) lost_locks: LostLocks,
+    /// The log says once why unseen callers are refused.
+    pub(super) explanation: Once,
     pub(crate) channel: Channel<Reply>,
     queues: Queues,
     /// The changes that are under way, by the ids of their requests. None may outlast both a lost lock and a rejoin.
     calls: Sharded<u64, Call>,
-    pub(super) runtime: Handle,
 }
 
-impl Server for &'static Dispatcher {
+impl Server for Dispatcher {
     type Reply = Reply;
 
     fn channel(&self) -> &Channel<Reply> {
@@ -52,17 +54,17 @@ fn answer_to(id: u64, outcome: Result<Reply>) -> Answer<Reply> {
 }
 
 impl Dispatcher {
-    /// Requests that must wait become tasks of the current runtime.
     pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File) -> io::Result<Self> {
         let (meter, queues) = Default::default();
-        let (channel, runtime) = (Channel::new(device)?, Handle::current());
-        Ok(Self { adapter, meter, mount, channel, queues, calls: sharded(), runtime })
+        let (channel, lost_locks, explanation) =
+            (Channel::new(device)?, LostLocks::new(mount), Once::new());
+        Ok(Self { adapter, meter, lost_locks, explanation, channel, queues, calls: sharded() })
     }
 
     /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
-    pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer<Reply>> {
+    fn dispatch(self: &Arc<Self>, request: Request<'_>) -> Option<Answer<Reply>> {
         let (id, is_release) = (request.id(), request.is_release());
-        self.adapter.cache.missing_requests.note_arrival(id);
+        self.adapter.cache.oversight.missing_requests.note_arrival(id);
         if let Err(refusal) = self.admit(&request) {
             return Some(answer_to(id, Err(refusal)));
         }
@@ -77,7 +79,7 @@ impl Dispatcher {
                 return None;
             }
         }
-        let outcome = self.decode_and_start(request).transpose();
+        let outcome = self.start(request).transpose();
         if is_release {
             self.channel.note_release_begun();
         }
@@ -87,10 +89,25 @@ impl Dispatcher {
         outcome.map(|outcome| answer_to(id, outcome))
     }
 
-    /// Waits until the locks on `ino` whose files have been closed so far have been given up.
-    pub(crate) async fn finish_releases(&self, ino: Ino) {
-        self.channel.drain().await;
-        self.adapter.locks.await_releases(ino).await;
+    /// Lets the filesystem wait for the releases that the kernel has queued, before it refuses a lock or finds the volume full.
+    pub(crate) fn report_releases(self: &Arc<Self>) {
+        let (filesystem, weak) = (&self.adapter.cache.filesystem, Arc::downgrade(self));
+        let finish = async |weak: Weak<Self>, ino| {
+            if let Some(this) = weak.upgrade() {
+                this.channel.drain().await;
+                this.adapter.locks.await_releases(ino).await;
+            }
+        };
+        filesystem
+            .locks
+            .finish_releases_with(Box::new(move |ino| finish(weak.clone(), ino).boxed()));
+        let weak = Arc::downgrade(self);
+        let catch_up = async |weak: Weak<Self>| {
+            if let Some(this) = weak.upgrade() {
+                this.channel.catch_up().await;
+            }
+        };
+        filesystem.quotas.outlast_releases_with(Box::new(move || catch_up(weak.clone()).boxed()));
     }
 
     pub(super) fn answer_late(&self, id: u64, outcome: Result<Reply>) {
@@ -98,51 +115,10 @@ impl Dispatcher {
         self.channel.answer_late(answer_to(id, outcome));
     }
 
-    /// Runs `work` on this thread for as long as it need not wait, which is usually to its end. Handing
-    /// it to another thread would triple the cost of a cache hit.
-    pub(super) fn answer<T: Into<Reply>>(
-        &'static self,
-        heading: Heading,
-        operation: Operation,
-        work: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<Option<Reply>> {
-        use Operation::*;
-        let stopwatch = self.meter.start(operation);
-        let KernelCache { filesystem, nodes, .. } = self.adapter.cache;
-        let arrival = filesystem.begin_waiting();
-        // A write-back that fails loses its stores, so it is not hurried.
-        let began = heading.is_part_of_call.then(|| self.queues.start_of(heading, arrival, nodes));
-        let work = CallerId(heading.thread.0).run(work);
-        let mut work = Box::pin(match began {
-            Some(began) => began.run(work).left_future(),
-            None => work.right_future(),
-        });
-        let waiters = self.queues.waiters_ahead_of(heading);
-        if waiters.is_empty()
-            && let Poll::Ready(outcome) =
-                work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
-        {
-            return outcome.map(|value| Some(value.into()));
-        }
-        self.runtime.spawn(async move {
-            give_way_to(waiters).await;
-            let outcome = work.await.map(T::into);
-            drop(stopwatch);
-            // SQLite's reads time out with ENOLCK.
-            let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));
-            // A change of a name that waits to be stored succeeds even if its time runs out.
-            let age = filesystem.begin_waiting().moment() - began.unwrap_or(arrival).moment();
-            let is_overdue =
-                matches!(operation, Create | Remove | Rename) && age >= Timing::OPERATION_DEADLINE;
-            if (has_failed || is_overdue) && filesystem.is_in_outage() {
-                self.queues.note_failure(heading, arrival, began == Some(arrival));
-                for node in self.files_locked_by(heading) {
-                    self.queues.note_failure(Heading { node, ..heading }, arrival, false);
-                }
-            }
-            self.answer_late(heading.id, outcome);
-        });
-        Ok(None)
+    /// Returns the reply, if there is one to send now.
+    pub(super) fn start(self: &Arc<Self>, request: Request<'_>) -> Result<Option<Reply>> {
+        let (heading, caller) = (Heading::of(&request), request.caller());
+        scope(self, |scope| Exchange { scope, heading, caller }.decode_and_start(request))
     }
 
     /// The inodes whose locks the call holds, besides the one that its request is addressed to.
@@ -157,28 +133,89 @@ impl Dispatcher {
         let named = [request.second_node, request.copied_to].into_iter().chain(request.directories);
         found.chain(named.flatten()).collect()
     }
+}
+
+/// One request, on its way to the part that answers it.
+pub(super) struct Exchange<'a> {
+    pub(super) scope: Scope<'a, Dispatcher>,
+    pub(super) heading: Heading,
+    pub(super) caller: Caller,
+}
+
+impl<'a> Exchange<'a> {
+    /// Runs `work` on this thread for as long as it need not wait, which is usually to its end. Handing
+    /// it to another thread would triple the cost of a cache hit.
+    pub(super) fn answer<T: Into<Reply>>(
+        &self,
+        operation: Operation,
+        work: impl Future<Output = Result<T>> + Send + 'a,
+    ) -> Result<Option<Reply>> {
+        use Operation::*;
+        let (dispatcher, heading) = (self.scope.get(), self.heading);
+        let stopwatch = dispatcher.meter.start(operation);
+        let KernelCache { filesystem, nodes, .. } = &*dispatcher.adapter.cache;
+        let arrival = filesystem.begin_waiting();
+        // A write-back that fails loses its stores, so it is not hurried.
+        let began =
+            heading.is_part_of_call.then(|| dispatcher.queues.start_of(heading, arrival, nodes));
+        let work = CallerId(heading.thread.0).run(work);
+        let mut work = Box::pin(match began {
+            Some(began) => began.run(work).left_future(),
+            None => work.right_future(),
+        });
+        let waiters = dispatcher.queues.waiters_ahead_of(heading);
+        if waiters.is_empty()
+            && let Poll::Ready(outcome) =
+                work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        {
+            return outcome.map(|value| Some(value.into()));
+        }
+        self.scope.spawn(async move {
+            give_way_to(waiters).await;
+            let outcome = work.await.map(T::into);
+            drop(stopwatch);
+            // SQLite's reads time out with ENOLCK.
+            let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));
+            // A change of a name that waits to be stored succeeds even if its time runs out.
+            let age = filesystem.begin_waiting().moment() - began.unwrap_or(arrival).moment();
+            let is_overdue =
+                matches!(operation, Create | Remove | Rename) && age >= Timing::OPERATION_DEADLINE;
+            if (has_failed || is_overdue) && filesystem.is_in_outage() {
+                dispatcher.queues.note_failure(heading, arrival, began == Some(arrival));
+                for node in dispatcher.files_locked_by(heading) {
+                    dispatcher.queues.note_failure(Heading { node, ..heading }, arrival, false);
+                }
+            }
+            dispatcher.answer_late(heading.id, outcome);
+        });
+        Ok(None)
+    }
 
     /// Like [`Self::answer`], for work on the bytes of an open file. If that has been reclaimed, which takes a
     /// mount that was out of reach, its bytes are lost. ESTALE would say that its name is worth another try.
     pub(super) fn answer_for_open_file<T: Into<Reply>>(
-        &'static self,
-        heading: Heading,
+        &self,
         operation: Operation,
-        work: impl Future<Output = Result<T>> + Send + 'static,
+        work: impl Future<Output = Result<T>> + Send + 'a,
     ) -> Result<Option<Reply>> {
         let lost = |errno| if errno == Errno(libc::ESTALE) { Errno(libc::EIO) } else { errno };
-        self.answer(heading, operation, work.map_err(lost))
+        self.answer(operation, work.map_err(lost))
     }
 
     /// Nobody waits for a release, so its reply does not wait for the work.
     pub(super) fn acknowledge(
-        &'static self,
-        release: impl Future<Output = ()> + Send + 'static,
+        &self,
+        release: impl Future<Output = ()> + Send + 'a,
     ) -> Result<Option<Reply>> {
-        let stopwatch = self.meter.start(Operation::Release);
-        let mut release = Box::pin(self.adapter.cache.filesystem.begin_waiting().run(release));
+        let dispatcher = self.scope.get();
+        let stopwatch = dispatcher.meter.start(Operation::Release);
+        let mut release =
+            Box::pin(dispatcher.adapter.cache.filesystem.begin_waiting().run(release));
         if release.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.runtime.spawn(async move { (release.await, drop(stopwatch)) });
+            self.scope.spawn(async move {
+                release.await;
+                drop(stopwatch);
+            });
         }
         Ok(Some(().into()))
     }

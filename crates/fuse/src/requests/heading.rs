@@ -7,11 +7,10 @@ use fuse_abi::linux::{
 };
 use rustix::io::Result;
 use tarn_fs::CAPABILITIES;
+use tarn_linux::dentry::NodeId;
 use tarn_linux::request::Request;
+use tarn_linux::threads::Thread;
 use zerocopy::FromBytes;
-
-use crate::dentry::NodeId;
-use crate::threads::Thread;
 
 #[derive(Clone, Copy)]
 pub(super) struct Heading {

@@ -20,11 +20,11 @@ use std::time::{Duration, Instant};
 use fuse_abi::linux::fuse_opcode::*;
 use parking_lot::Mutex;
 use tarn_fs::{Began, Timing};
+use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
 use super::heading::Heading;
-use crate::threads::Thread;
 
 /// Long enough for the kernel to wake the next in line, on a busy machine.
 const SUCCESSION: Duration = Duration::from_millis(500);

@@ -3,18 +3,19 @@
 //! Its caller may have lost a lock (`lost_locks.rs`), and its file may have been open since before the lapse.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use fuse_abi::linux::fuse_opcode::*;
 use tarn_format::Ino;
+use tarn_linux::request::Request;
 
-use super::{Dispatcher, Request};
+use super::Dispatcher;
 use crate::kernel_cache::KernelCache;
-use crate::lost_locks;
 
 impl Dispatcher {
     /// Returns true if it has left `request` to a task, which first sees to those two things.
-    pub(super) fn start_after_lapse(&'static self, request: &Request<'_>) -> bool {
-        let KernelCache { filesystem, own_calls, .. } = self.adapter.cache;
+    pub(super) fn start_after_lapse(self: &Arc<Self>, request: &Request<'_>) -> bool {
+        let KernelCache { filesystem, own_calls, .. } = &*self.adapter.cache;
         let (rejoining, caller) = (&filesystem.rejoining, request.caller());
         if own_calls.node_of(caller.thread).is_some()
             || self.adapter.replay.is_made_by(caller.thread)
@@ -31,10 +32,12 @@ impl Dispatcher {
         }
         let awaits_rejoin = request.written_file().is_some() || request.kind() == Ok(FUSE_FSYNC);
         let (id, bytes) = (request.id(), request.to_bytes());
-        self.runtime.spawn(async move {
+        let this = self.clone();
+        tokio::spawn(async move {
+            let rejoining = &this.adapter.cache.filesystem.rejoining;
             let vetted = match lost.is_empty() {
                 true => Ok(()),
-                false => lost_locks::require_none_held(caller, lost, &self.mount).await,
+                false => this.lost_locks.require_none_held(caller, lost).await,
             };
             if let Some(ino) = file.filter(|_| vetted.is_ok()) {
                 if awaits_rejoin {
@@ -44,9 +47,8 @@ impl Dispatcher {
                 let _ = rejoining.resume(ino).await;
             }
             let request = Request::parse(&bytes).expect("it has been parsed before");
-            if let Some(outcome) = vetted.and_then(|()| self.decode_and_start(request)).transpose()
-            {
-                self.answer_late(id, outcome);
+            if let Some(outcome) = vetted.and_then(|()| this.start(request)).transpose() {
+                this.answer_late(id, outcome);
             }
         });
         true

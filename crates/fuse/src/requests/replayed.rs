@@ -5,32 +5,28 @@ use std::io;
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::*;
 use tarn_fs::{AttributeChanges, Errno, RenameMode, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::request::Request;
 
-use super::heading::Heading;
+use super::dispatcher::Exchange;
 use super::replies::Reply;
-use super::{Dispatcher, Request};
-use crate::dentry::{Dentry, NodeId};
 use crate::meter::Operation;
 use crate::replay::Phantom;
 
-impl Dispatcher {
-    pub(super) fn start_replayed(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
-        let (adapter, id, node, caller) =
-            (&self.adapter, Heading::of(&request), request.node(), request.caller());
+impl Exchange<'_> {
+    pub(super) fn start_replayed(self, mut request: Request<'_>) -> Result<Option<Reply>> {
+        let (adapter, node, caller) = (&self.scope.get().adapter, request.node(), self.caller);
         let reply = match (request.kind().map_err(io::Error::from)?, Phantom::of(node)) {
             (FUSE_LOOKUP, _) => {
                 let work = adapter.replay.lookup(caller.thread, request.take_dentry()?);
-                return self.answer(id, Operation::Lookup, work);
+                return self.answer(Operation::Lookup, work);
             }
             (FUSE_GETATTR | FUSE_SETATTR, Some(phantom)) => phantom.entry().stat.into(),
             // The kernel caches the attributes of a real inode, so the reply must show the true
             // ones.
             (FUSE_GETATTR, None) => {
-                return self.answer(
-                    id,
-                    Operation::Stat,
-                    adapter.attributes.stat(caller.thread, node, None),
-                );
+                return self
+                    .answer(Operation::Stat, adapter.attributes.stat(caller.thread, node, None));
             }
             (FUSE_SETATTR, None) => {
                 let nothing = AttributeChanges::default();
@@ -38,7 +34,7 @@ impl Dispatcher {
                 let work = async move {
                     adapter.attributes.set_attributes(&check, node, None, nothing, false).await
                 };
-                return self.answer(id, Operation::SetAttr, work);
+                return self.answer(Operation::SetAttr, work);
             }
             (kind @ (FUSE_MKNOD | FUSE_MKDIR), _) => {
                 adapter.replay.phantom(kind == FUSE_MKDIR).entry().into()

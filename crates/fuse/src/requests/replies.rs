@@ -9,12 +9,12 @@ use fuse_abi::linux::*;
 use smallvec::SmallVec;
 use tarn_format::{FileLock, Kind, Quota, Time, Totals};
 use tarn_fs::{Errno, Handle, Listed, Result, Space, Stat};
+use tarn_linux::dentry::NodeId;
 use tarn_mirror::timing::NAME_LIFE;
 use tarn_mirror::{Unconditional, Unsent};
 use zerocopy::{FromZeros, Immutable, IntoBytes};
 
 use crate::adapter::Opened;
-use crate::dentry::NodeId;
 use crate::namespace::{Entry, Found};
 
 const BLOCK_BYTES: u32 = 4096;

@@ -4,38 +4,37 @@
 //! apart, and their calls, groups and capabilities cannot be looked up, so their changes could not be kept
 //! whole or checked (journal/unseen-callers.md).
 
-use std::sync::Once;
-
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::{fuse_ioctl_in, fuse_lk_in, fuse_write_in};
 use tarn_fs::{Errno, Result};
+use tarn_linux::request::Request;
 
-use super::{Dispatcher, Request};
+use super::Dispatcher;
 use crate::ioctls::{BEGIN_BATCH, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
 use crate::kernel_cache::KernelCache;
 
 impl Dispatcher {
     /// Fails if an unseen caller asks for a change or a lock.
-    pub(super) fn admit(&'static self, request: &Request<'_>) -> Result<()> {
-        static EXPLAINED: Once = Once::new();
+    pub(super) fn admit(&self, request: &Request<'_>) -> Result<()> {
         if !request.caller().thread.is_unseen() || !changes_or_locks(request) {
             return Ok(());
         }
-        EXPLAINED.call_once(|| {
+        self.explanation.call_once(|| {
             tracing::warn!(
                 "programs outside the daemon's pid namespace may only read, and get EPERM for any \
                  change or lock: run the daemon with hostPID or --pid=host, or in a process \
                  namespace that they share"
             );
         });
-        let (KernelCache { nodes, notifier, .. }, node) = (self.adapter.cache, request.node());
+        let (KernelCache { nodes, notifier, .. }, node) = (&*self.adapter.cache, request.node());
         // A write through the kernel's pages has changed them already, and a mapping would go on showing
         // that. Its caller may have one locked, so the reply does not wait.
         if let Some(fuse_write_in { offset, size, flags, .. }) = request.peek(FUSE_WRITE)
             && flags as i32 & libc::O_DSYNC != 0
             && nodes.may_be_mapped(nodes.ino(node))
         {
-            tokio::spawn(notifier.drop_pages_at_once(node, offset..offset + u64::from(size)));
+            let (notifier, bytes) = (notifier.clone(), offset..offset + u64::from(size));
+            tokio::spawn(async move { notifier.drop_pages_at_once(node, bytes).await });
         }
         Err(Errno(libc::EPERM))
     }

@@ -3,17 +3,15 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::{Once, OnceLock};
+use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
 use rustix::param::page_size;
 
-/// A process serves one mount.
-static SCRATCH: OnceLock<Scratch> = OnceLock::new();
-
 pub(super) struct Scratch {
     file: File,
     places: Mutex<Places>,
+    warning: Once,
 }
 
 /// The file's pages, by number.
@@ -25,36 +23,25 @@ struct Places {
 
 /// Up to a page of bytes in the file. Its place is free again when it is dropped.
 pub(super) struct Slot {
-    scratch: &'static Scratch,
+    scratch: Arc<Scratch>,
     place: usize,
     length: usize,
 }
 
-/// Gives this process's mount an empty, private `file` outside itself, for its copies of mapped pages.
-/// Without one, large mappings are slow. Only the first call counts.
-pub fn keep_twins_in(file: File) {
-    SCRATCH.get_or_init(|| Scratch::new(file));
-}
-
 impl Scratch {
-    pub(super) fn new(file: File) -> Self {
-        Self { file, places: Mutex::default() }
-    }
-
-    pub(super) fn of_mount() -> Option<&'static Self> {
-        SCRATCH.get()
+    pub(super) fn new(file: File) -> Arc<Self> {
+        Arc::new(Self { file, places: Mutex::default(), warning: Once::new() })
     }
 
     /// `None` if the file cannot take `page`, as when its disk is full.
-    pub(super) fn put(&'static self, page: &[u8]) -> Option<Slot> {
-        static WARNING: Once = Once::new();
+    pub(super) fn put(self: &Arc<Self>, page: &[u8]) -> Option<Slot> {
         let mut places = self.places.lock();
         let place = places.free.pop().unwrap_or(places.count);
         places.count = places.count.max(place + 1);
         drop(places);
-        let slot = Slot { scratch: self, place, length: page.len() };
+        let slot = Slot { scratch: self.clone(), place, length: page.len() };
         let written = self.file.write_all_at(page, slot.offset()).inspect_err(|error| {
-            WARNING.call_once(|| {
+            self.warning.call_once(|| {
                 tracing::warn!(%error, "the cache's disk takes no more, so large mappings are slow");
             });
         });
@@ -95,7 +82,7 @@ mod tests {
     #[test]
     fn places_are_used_again_and_the_file_is_emptied_with_its_last_slot() {
         let file = memfd_create("scratch", MemfdFlags::CLOEXEC).unwrap().into();
-        let scratch = &*Box::leak(Box::new(Scratch::new(file)));
+        let scratch = Scratch::new(file);
         let (first, second) = (scratch.put(b"first").unwrap(), scratch.put(b"second").unwrap());
         drop(first);
         let third = scratch.put(b"3rd").unwrap();

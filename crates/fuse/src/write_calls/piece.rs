@@ -1,16 +1,17 @@
 //! One WRITE request, and what is known of its place in its call.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tarn_format::Ino;
 use tarn_fs::Handle;
+use tarn_linux::threads::{Looks, Process, Status};
 
 use super::Proof;
 use super::intent::{Intent, Source};
-use super::unfinished::{Outlook, Status, Unfinished};
+use super::oversight::Oversight;
+use super::unfinished::{Outlook, Unfinished};
 use crate::caller::Caller;
-use crate::kernel_cache::KernelCache;
-use crate::threads::Process;
 
 /// The kernel ends a direct piece at this many pages of its caller's memory, or else at 1 MiB. A
 /// buffer takes at least one, so a piece that is followed by another has at least this many bytes.
@@ -79,7 +80,7 @@ impl Piece {
     pub(crate) async fn measure(
         &mut self,
         last: Option<Self>,
-        cache: &'static KernelCache,
+        looks: &Looks,
         ino: Ino,
     ) -> Option<u64> {
         let length = self.end - self.start;
@@ -99,7 +100,7 @@ impl Piece {
         let total = match self.intent.plain_length() {
             Some(total) => total,
             None if self.is_surely_last() => length,
-            None => self.intent.vector_length(self.writer.thread).await?,
+            None => self.intent.vector_length(looks, self.writer.thread).await?,
         };
         // The kernel shortens a call that would exceed its program's limit on a file's size.
         let limit = if total > length { self.writer.thread.file_size_limit() } else { None };
@@ -112,7 +113,6 @@ impl Piece {
                 let Process { leader, user } = self.writer.thread.process()?;
                 let program = Status::of(leader)?.program;
                 Sequel::More(Unfinished {
-                    cache,
                     ino,
                     leader,
                     user,
@@ -194,10 +194,10 @@ impl Piece {
     }
 
     /// Notes that its call will send no more pieces.
-    pub(super) async fn note_last(&self) {
+    pub(super) async fn note_last(&self, oversight: &Arc<Oversight>) {
         if let Sequel::More(call) = self.sequel {
             // Boxed, or every write's future would have room for this.
-            Box::pin(call.end(self.writer.thread, self.is_surely_last())).await;
+            Box::pin(call.end(oversight, self.writer.thread, self.is_surely_last())).await;
         }
     }
 }

@@ -7,17 +7,18 @@
 use std::collections::HashMap;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, Reader, WatchFlags};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::own_calls::{OwnCalls, Target};
+use tarn_linux::threads::Thread;
+use tarn_mirror::Nodes;
 use tokio::time::{sleep, timeout};
 
-use crate::dentry::NodeId;
-use crate::kernel_cache::KernelCache;
-use crate::own_calls::Target;
-use crate::threads::Thread;
+use crate::detours::reach;
 
 /// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.
 const WATCH_PATIENCE: Duration = Duration::from_secs(2);
@@ -26,51 +27,62 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// and not time, so that they do not run out while the daemon is paused.
 const LOOKS_MAX: usize = 100;
 
-/// A user may have few of these, so the daemon takes only one, and only when it needs it.
-static EVENTS: OnceLock<OwnedFd> = OnceLock::new();
-/// For each watch, whether a call has returned since [`Returns::expect`].
-static HAS_RETURNED: LazyLock<Mutex<HashMap<i32, bool>>> = LazyLock::new(Mutex::default);
+/// The daemon's own watches.
+#[derive(Default)]
+pub(super) struct Events {
+    /// A user may have few of these, so the daemon takes only one, and only when it needs it.
+    instance: OnceLock<OwnedFd>,
+    /// For each watch, whether a call has returned since [`Returns::expect`].
+    has_returned: Mutex<HashMap<i32, bool>>,
+}
 
 /// A watch on one file.
 pub(super) struct Returns {
-    events: &'static OwnedFd,
+    events: Arc<Events>,
     watch: i32,
+}
+
+impl Events {
+    fn instance(&self) -> &OwnedFd {
+        self.instance.get().expect("it is made before any watch")
+    }
 }
 
 impl Returns {
     /// Watches a file that `writer` is writing to, if there is a way to.
     pub(super) async fn watch(
-        cache: &'static KernelCache,
+        events: &Arc<Events>,
+        (own_calls, nodes): (&Arc<OwnCalls>, &Nodes),
         node: NodeId,
         writer: Thread,
     ) -> Option<Self> {
-        let events = match EVENTS.get() {
-            Some(events) => events,
-            None => {
-                let made = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
-                EVENTS.get_or_init(|| made)
-            }
-        };
-        let watch = move |inode: BorrowedFd<'_>| {
+        if events.instance.get().is_none() {
+            let made = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
+            let _ = events.instance.set(made);
+        }
+        let watch = |events: Arc<Events>, inode: BorrowedFd<'_>| {
             let path = format!("/proc/thread-self/fd/{}", inode.as_raw_fd());
             // A second watch on the inode would have the first one's number, and end with it.
-            let watch =
-                inotify::add_watch(events, path, WatchFlags::MODIFY | WatchFlags::MASK_CREATE);
+            let watch = inotify::add_watch(
+                events.instance(),
+                path,
+                WatchFlags::MODIFY | WatchFlags::MASK_CREATE,
+            );
             Some(Self { events, watch: watch.ok()? })
         };
-        let call = |target| cache.own_calls.on_inode(target, writer, watch);
-        timeout(
-            WATCH_PATIENCE,
-            cache.mirror.driver.reach(node, Target::File(node), Some(writer), call),
-        )
-        .await
-        .ok()?
+        let call = |target| {
+            let events = events.clone();
+            own_calls.on_inode(target, writer, move |inode| watch(events, inode))
+        };
+        timeout(WATCH_PATIENCE, reach(nodes, node, Target::File(node), Some(writer), call))
+            .await
+            .ok()?
     }
 
     /// Forgets the calls that have returned so far. Call it while the next one waits for our reply.
     pub(super) fn expect(&self) {
         self.look();
-        HAS_RETURNED.lock().insert(self.watch, false);
+        self.events.has_returned.lock().insert(self.watch, false);
     }
 
     /// Whether the call that was expected has returned.
@@ -85,8 +97,9 @@ impl Returns {
     }
 
     fn look(&self) -> bool {
-        let (mut has_returned, mut buffer) = (HAS_RETURNED.lock(), [MaybeUninit::uninit(); 1024]);
-        let mut reader = Reader::new(self.events, &mut buffer);
+        let (mut has_returned, mut buffer) =
+            (self.events.has_returned.lock(), [MaybeUninit::uninit(); 1024]);
+        let mut reader = Reader::new(self.events.instance(), &mut buffer);
         while let Ok(event) = reader.next() {
             if event.events().contains(ReadFlags::MODIFY) {
                 has_returned.entry(event.wd()).and_modify(|has| *has = true);
@@ -98,7 +111,7 @@ impl Returns {
 
 impl Drop for Returns {
     fn drop(&mut self) {
-        let _ = inotify::remove_watch(self.events, self.watch);
-        HAS_RETURNED.lock().remove(&self.watch);
+        let _ = inotify::remove_watch(self.events.instance(), self.watch);
+        self.events.has_returned.lock().remove(&self.watch);
     }
 }

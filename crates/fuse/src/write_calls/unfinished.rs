@@ -4,28 +4,20 @@
 //! would tear the call. But a call can also stop at a bad address. It then returns a short count, and
 //! those pieces must be kept. So a call is kept unless it is seen not to have done that.
 
-use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_linux::request::WRITE_BYTES_MAX;
+use tarn_linux::threads::{Program, Status, SystemCall, Thread};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::intent::Source;
-use crate::kernel_cache::KernelCache;
+use super::oversight::{LateLook, Oversight};
 use crate::missing_requests::RequestMark;
-use crate::threads::{SystemCall, Thread};
-
-/// Flags of a thread in `/proc`, and a bit in its set of pending signals.
-const PF_EXITING: u64 = 0x4;
-const PF_DUMPCORE: u64 = 0x200;
-const PF_SIGNALED: u64 = 0x400;
-const SIGKILL_PENDING: u64 = 1 << (libc::SIGKILL - 1);
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_MAX: usize = 500;
@@ -34,18 +26,8 @@ const ARRIVAL_LOOKS: usize = 20;
 /// How long the end of a call waits for a look that is still paging its buffer in.
 const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
-/// For each file's call, the look at its next bytes, if its last piece was answered without that.
-static LATE_LOOKS: Mutex<BTreeMap<Ino, LateLook>> = Mutex::new(BTreeMap::new());
-
-struct LateLook {
-    /// The call's [`Unfinished::rest`] as it began.
-    rest: u64,
-    is_good: oneshot::Receiver<()>,
-}
-
 #[derive(Clone, Copy)]
 pub(crate) struct Unfinished {
-    pub(super) cache: &'static KernelCache,
     pub(super) ino: Ino,
     /// The first thread of the caller's process.
     pub(super) leader: Thread,
@@ -87,71 +69,82 @@ enum Fate {
 impl Unfinished {
     /// Ends the call, which will send no more pieces. `writer` made it, and `is_broken_off` says
     /// whether its last piece was shorter than the kernel would have made it.
-    pub(super) async fn end(self, writer: Thread, is_broken_off: bool) {
-        let KernelCache { filesystem, notifier, .. } = self.cache;
-        let late_look = LATE_LOOKS.lock().remove(&self.ino).filter(|it| it.rest == self.rest);
-        if !self.was_killed(writer, is_broken_off, late_look).await {
-            return self.keep();
+    pub(super) async fn end(self, oversight: &Arc<Oversight>, writer: Thread, is_broken_off: bool) {
+        let late_look =
+            oversight.late_looks.lock().remove(&self.ino).filter(|it| it.rest == self.rest);
+        if !self.was_killed(oversight, writer, is_broken_off, late_look).await {
+            return self.keep(oversight);
         }
-        filesystem.writes.roll_back(self.ino).await;
+        oversight.filesystem.writes.roll_back(self.ino).await;
         // Pages may hold the call's bytes. Dropping them can wait for a reader who waits for this turn.
-        tokio::spawn(notifier.drop_pages(self.ino.into()));
+        let notifier = oversight.notifier.clone();
+        tokio::spawn(async move { notifier.drop_pages(self.ino.into()).await });
     }
 
     /// Keeps what the call has written.
-    pub(super) fn keep(self) {
-        LATE_LOOKS.lock().remove(&self.ino);
-        self.cache.filesystem.writes.release_savepoint(self.ino);
+    pub(super) fn keep(self, oversight: &Arc<Oversight>) {
+        oversight.late_looks.lock().remove(&self.ino);
+        oversight.filesystem.writes.release_savepoint(self.ino);
     }
 
     /// The bytes that come next, if a look can be made in time. If they cannot be read, the call is kept.
     /// `writer` must be waiting for our reply.
-    pub(super) async fn peek(self, writer: Thread) -> Option<Option<Vec<u8>>> {
+    pub(super) async fn peek(
+        self,
+        oversight: &Arc<Oversight>,
+        writer: Thread,
+    ) -> Option<Option<Vec<u8>>> {
         // The kernel gives up a whole page's worth if it copies them through its cache. A look that waits
         // for a page keeps the call even if we have given up on it by then.
-        let runtime = tokio::runtime::Handle::current();
+        let (runtime, shared) = (tokio::runtime::Handle::current(), oversight.clone());
         let (tell, is_good) = oneshot::channel();
         let report = move |was_read| {
             let _entered = runtime.enter();
-            if was_read { _ = tell.send(()) } else { self.keep() }
+            if was_read { _ = tell.send(()) } else { self.keep(&shared) }
         };
-        let next = self.read_next(writer, rustix::param::page_size(), report).await;
+        let next = self.read_next(oversight, writer, rustix::param::page_size(), report).await;
         if next.is_none() {
-            LATE_LOOKS.lock().insert(self.ino, LateLook { rest: self.rest, is_good });
+            oversight.late_looks.lock().insert(self.ino, LateLook { rest: self.rest, is_good });
         }
         next
     }
 
     /// The call as it stands once its `next` bytes have been read. `writer` must be waiting for our reply.
-    pub(super) fn before_reply_to(self, writer: Thread, next: &[u8]) -> Self {
+    pub(super) fn before_reply_to(
+        self,
+        oversight: &Arc<Oversight>,
+        writer: Thread,
+        next: &[u8],
+    ) -> Self {
         let outlook = match writer.is_being_killed() {
             true => Outlook::Killed,
             false if next.iter().all(|byte| *byte == 0) => Outlook::Zeros,
-            false => Outlook::CouldGoOn(self.cache.missing_requests.mark()),
+            false => Outlook::CouldGoOn(oversight.missing_requests.mark()),
         };
         Self { outlook, ..self }
     }
 
     /// The bytes of the next piece. `writer` must be waiting for our reply. Like the kernel, this waits for
     /// a slow page until `writer` is killed.
-    pub(super) async fn fetch(self, writer: Thread) -> Option<Vec<u8>> {
+    pub(super) async fn fetch(self, oversight: &Arc<Oversight>, writer: Thread) -> Option<Vec<u8>> {
         debug_assert!(!self.source.has_twins, "only a call that is certain is fetched");
         let (tell, was_read) = oneshot::channel();
         let report = move |was_read| _ = tell.send(was_read);
-        if let Some(bytes) = self.read_next(writer, WRITE_BYTES_MAX, report).await {
+        if let Some(bytes) = self.read_next(oversight, writer, WRITE_BYTES_MAX, report).await {
             return bytes;
         }
         tokio::select! {
             was_read = was_read => was_read.ok().filter(|it| *it)?,
             () = writer.killed() => return None,
         };
-        self.read_next(writer, WRITE_BYTES_MAX, drop).await?
+        self.read_next(oversight, writer, WRITE_BYTES_MAX, drop).await?
     }
 
     /// Tries to read up to `length` of the bytes that come next, and has `report` told whether it could.
     /// Gives `None` if no outcome is known in time.
     async fn read_next(
         self,
+        oversight: &Arc<Oversight>,
         writer: Thread,
         length: usize,
         report: impl FnOnce(bool) + Send + 'static,
@@ -173,14 +166,15 @@ impl Unfinished {
                 false => Continue(move || Some(read(&parts))),
             })
         };
-        match writer.look_apart(look).await? {
+        match oversight.looks.at(writer, look).await? {
             Break(bytes) => Some(bytes),
-            Continue(look) => writer.look_paging_in(look).await,
+            Continue(look) => oversight.looks.paging_in(writer, look).await,
         }
     }
 
     async fn was_killed(
         self,
+        oversight: &Arc<Oversight>,
         writer: Thread,
         is_broken_off: bool,
         late_look: Option<LateLook>,
@@ -190,7 +184,7 @@ impl Unfinished {
             Fate::Alive | Fate::DumpingCore | Fate::Exiting => Some(Some(false)),
             Fate::Gone => Some(None),
         };
-        let verdict = match Thread::look_apart_for(self.user, look).await {
+        let verdict = match oversight.looks.for_user(self.user, look).await {
             Some(verdict) => verdict,
             // An `exec` can begin during the look, and then blocks it.
             None => (self.fate_in_exec(writer) != Some(Fate::Gone)).then_some(false),
@@ -203,21 +197,21 @@ impl Unfinished {
         // A look blocks if the process is in `exec`.
         (!matches!(self.outlook, Outlook::Unknown) || late_look.is_some())
             && !is_broken_off
-            && Thread::look_apart_for(self.user, move || Some(self.fate_of(self.leader))).await
+            && oversight.looks.for_user(self.user, move || Some(self.fate_of(self.leader))).await
                 != Some(Fate::Alive)
             && match late_look {
                 // It keeps the program's memory, and so can outlive the program.
                 Some(look) => matches!(timeout(LATE_LOOK_PATIENCE, look.is_good).await, Ok(Ok(()))),
-                None => self.requests_allow_a_kill().await,
+                None => self.requests_allow_a_kill(oversight).await,
             }
     }
 
     /// A killed thread still queues its next piece if it can pin it, and the kernel then withdraws that.
     /// One whose buffer has gone bad since our look queues nothing, and returns a short count.
-    async fn requests_allow_a_kill(self) -> bool {
+    async fn requests_allow_a_kill(self, oversight: &Arc<Oversight>) -> bool {
         let Outlook::CouldGoOn(mark) = self.outlook else { return true };
         for _ in 0..ARRIVAL_LOOKS {
-            if !self.cache.missing_requests.any_since(mark) {
+            if !oversight.missing_requests.any_since(mark) {
                 return false;
             }
             sleep(LOOK_INTERVAL).await;
@@ -240,9 +234,9 @@ impl Unfinished {
             // The thread that calls `exec` ends all the others, and takes over the first one's id.
             Some(it) if thread == self.leader && self.is_replaced_by(it.program) => Fate::Gone,
             Some(it) if it.is_dumping_core() => Fate::DumpingCore,
-            Some(it) if it.flags & PF_SIGNALED != 0 => Fate::Killed,
-            Some(it) if it.flags & PF_EXITING != 0 => Fate::Exiting,
-            Some(it) if it.pending_signals & SIGKILL_PENDING != 0 => Fate::Killed,
+            Some(it) if it.has_taken_fatal_signal() => Fate::Killed,
+            Some(it) if it.is_exiting() => Fate::Exiting,
+            Some(it) if it.is_kill_pending() => Fate::Killed,
             Some(_) => Fate::Alive,
             None => Fate::Gone,
         }
@@ -260,44 +254,6 @@ impl Unfinished {
             0 => now.name != self.program.name,
             stack => stack != self.program.stack || is_in_exec(),
         }
-    }
-}
-
-/// What tells a program from the one that replaces it.
-#[derive(Clone, Copy)]
-pub(super) struct Program {
-    /// A hash of its name.
-    name: u64,
-    /// Where its stack begins, or 0 once it has given up its memory.
-    stack: u64,
-    has_one_thread: bool,
-}
-
-/// What a thread's `stat` shows. Reading that blocks while its process is in `exec`, which it cannot
-/// be while the thread waits for our reply.
-pub(super) struct Status {
-    flags: u64,
-    pub(super) program: Program,
-    pending_signals: u64,
-}
-
-impl Status {
-    pub(super) fn of(thread: Thread) -> Option<Self> {
-        // The second field is the thread's name, in brackets, which may hold spaces and brackets of its own.
-        let stat = thread.read("stat")?;
-        let (name, fields) = stat.rsplit_once(')')?;
-        let name = BuildHasherDefault::<DefaultHasher>::new().hash_one(name);
-        let fields: Vec<_> = fields.split_whitespace().collect();
-        let number = |index: usize| fields.get(index - 3)?.parse::<u64>().ok();
-        Some(Self {
-            flags: number(9)?,
-            program: Program { name, stack: number(28)?, has_one_thread: number(20)? == 1 },
-            pending_signals: number(31)?,
-        })
-    }
-
-    pub(super) fn is_dumping_core(&self) -> bool {
-        self.flags & PF_DUMPCORE != 0
     }
 }
 

@@ -11,13 +11,8 @@ use rustix::fs::{FlockOperation, Mode, OFlags, flock, openat};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{OwnCalls, Target};
-use crate::caller::Caller;
 use crate::threads::{Shares, Thread};
 
-/// The threads that hold such a lock, for as long as a user keeps a directory open.
-static SHARES: Shares<u32> = Shares::of(64);
-/// Those of all the callers that cannot be seen, whose many ids may be one user's.
-static POOLS: Shares = Shares::of(1024);
 /// Another call of ours may be about to let go of the lock, but nothing tells it from a program.
 const TRIES_MAX: usize = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -34,12 +29,26 @@ pub struct GuardPermit {
     _places: Arc<[OwnedSemaphorePermit; 2]>,
 }
 
-impl GuardPermit {
-    /// Gives `None` if the caller's share is used up.
-    pub fn try_take(caller: Caller) -> Option<Self> {
-        let seen = caller.thread.process().map(|process| process.user);
-        let places = [SHARES.try_take_for(seen.unwrap_or(caller.user))?, POOLS.try_take_for(seen)?];
-        Some(Self { _places: Arc::new(places) })
+/// Limits the threads that hold such a lock, which they do for as long as a user keeps a directory open.
+pub struct GuardPermits {
+    shares: Shares<u32>,
+    /// Those of all the callers that cannot be seen, whose many ids may be one user's.
+    pools: Shares,
+}
+
+impl Default for GuardPermits {
+    fn default() -> Self {
+        Self { shares: Shares::of(64), pools: Shares::of(1024) }
+    }
+}
+
+impl GuardPermits {
+    /// Gives `None` if the share of `caller`, who acts as `user`, is used up.
+    pub fn try_take(&self, caller: Thread, user: u32) -> Option<GuardPermit> {
+        let seen = caller.process().map(|process| process.user);
+        let places =
+            [self.shares.try_take_for(seen.unwrap_or(user))?, self.pools.try_take_for(seen)?];
+        Some(GuardPermit { _places: Arc::new(places) })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Where in a thread's memory the bytes of its `read` or `write` are, and which files are mapped there.
 //!
 //! Everything here can block for as long as another thread of that process is in `mmap` or `munmap`,
-//! which may be waiting for this daemon. Call it only within [`Thread::look_apart`].
+//! which may be waiting for this daemon. Call it only within [`Looks::at`](super::Looks::at).
 
 use std::fs::File;
 use std::ops::Range;
@@ -130,6 +130,13 @@ impl Thread {
             false => offset,
         };
         Some(Reading { offset, buffers })
+    }
+
+    /// Reads `count` 64-bit words of its process's memory.
+    pub fn read_words(self, address: u64, count: usize) -> Option<Vec<u64>> {
+        let mut bytes = vec![0; count * size_of::<u64>()];
+        File::open(self.path_of("mem")?).ok()?.read_exact_at(&mut bytes, address).ok()?;
+        Some(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
     }
 
     /// The addresses of each of `buffers`.

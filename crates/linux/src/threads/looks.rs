@@ -3,9 +3,8 @@
 //! Reading a process's memory waits for its page faults, and reading its `stat` waits for its `exec`.
 //! Either may be waiting for this daemon, or for something that the caller controls.
 
-use std::fs::File;
 use std::future::ready;
-use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_host::blocking;
@@ -20,52 +19,59 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const THREADS_MAX: usize = 256;
 const USER_THREADS_MAX: usize = 16;
 
-static PLACES: Semaphore = Semaphore::const_new(THREADS_MAX);
-static SHARES: Shares = Shares::of(USER_THREADS_MAX);
-static PAGING_SHARES: Shares = Shares::of(USER_THREADS_MAX);
+/// The threads on which such looks are made.
+pub struct Looks {
+    places: Arc<Semaphore>,
+    shares: Shares,
+    paging_shares: Shares,
+}
 
-impl Thread {
-    /// Runs `look`, which inspects this thread, on a thread of its own, and gives up if that blocks.
-    pub async fn look_apart<T: Send + 'static>(
-        self,
+impl Default for Looks {
+    fn default() -> Self {
+        let [shares, paging_shares] = [USER_THREADS_MAX; 2].map(Shares::of);
+        Self { places: Arc::new(Semaphore::new(THREADS_MAX)), shares, paging_shares }
+    }
+}
+
+impl Looks {
+    /// Runs `look`, which inspects `thread`, on a thread of its own, and gives up if that blocks.
+    pub async fn at<T: Send + 'static>(
+        &self,
+        thread: Thread,
         look: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        run_in(SHARES.take(self), look).await
+        self.run_in(self.shares.take(thread), look).await
     }
 
     /// The same for a thread of `user`'s that may not be waiting for us, so that even to ask whose it is could block.
-    pub async fn look_apart_for<T: Send + 'static>(
+    pub async fn for_user<T: Send + 'static>(
+        &self,
         user: u32,
         look: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        run_in(SHARES.take_for(Some(user)), look).await
+        self.run_in(self.shares.take_for(Some(user)), look).await
     }
 
     /// The same for a look that pages memory in, which can take for ever. Such looks have a share of
     /// their own, and none waits for a place in it, so that those which are stuck hold up no other.
-    pub async fn look_paging_in<T: Send + 'static>(
-        self,
+    pub async fn paging_in<T: Send + 'static>(
+        &self,
+        thread: Thread,
         look: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        run_in(ready(PAGING_SHARES.try_take(self)?), look).await
+        self.run_in(ready(self.paging_shares.try_take(thread)?), look).await
     }
 
-    /// Reads `count` 64-bit words of its process's memory. Call it only within [`Self::look_apart`].
-    pub fn read_words(self, address: u64, count: usize) -> Option<Vec<u64>> {
-        let mut bytes = vec![0; count * size_of::<u64>()];
-        File::open(self.path_of("mem")?).ok()?.read_exact_at(&mut bytes, address).ok()?;
-        Some(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
+    async fn run_in<T: Send + 'static>(
+        &self,
+        share: impl Future<Output = OwnedSemaphorePermit>,
+        look: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let look = async {
+            let places = (share.await, self.places.clone().acquire_owned().await);
+            blocking::Thread::wait_for_one().await.run(move || (look(), places).0).await
+        };
+        // Boxed, or every write's future would have room for this.
+        Box::pin(timeout(PATIENCE, look)).await.ok()?
     }
-}
-
-async fn run_in<T: Send + 'static>(
-    share: impl Future<Output = OwnedSemaphorePermit>,
-    look: impl FnOnce() -> Option<T> + Send + 'static,
-) -> Option<T> {
-    let look = async {
-        let places = (share.await, PLACES.acquire().await);
-        blocking::Thread::wait_for_one().await.run(move || (look(), places).0).await
-    };
-    // Boxed, or every write's future would have room for this.
-    Box::pin(timeout(PATIENCE, look)).await.ok()?
 }

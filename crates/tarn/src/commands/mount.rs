@@ -239,8 +239,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         _ => None,
     };
     let scratch = || scratch_file(&disk_cache.as_ref().filter(|_| !read_only)?.0);
-    scratch().into_iter().for_each(tarn_fuse::keep_twins_in);
-    let parking = scratch();
+    let (twins, parking) = (scratch(), scratch());
     let pid_file = args.pid_file.as_ref().map(|path| outside(&directory, path)).transpose()?;
     let pid_file = pid_file.map(PidFile::at).transpose()?;
     let metrics = match args.metrics_listen {
@@ -251,7 +250,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     env::set_current_dir("/")?;
 
     let options = MountOptions { source: args.url.to_string(), read_only, is_snapshot };
-    let mount = Mount::attach(&directory, options).map_err(|error| {
+    let mount = Mount::attach(&directory, options, twins).map_err(|error| {
         Failure::at(&directory, error).hint(
             "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",
         )

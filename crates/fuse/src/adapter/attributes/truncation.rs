@@ -5,14 +5,14 @@
 //! the file since the kernel learnt that size, and the request looks just like an `ftruncate`.
 
 use tarn_fs::{Errno, Handle, Result};
+use tarn_linux::threads::Thread;
 
 use super::InodeAttributes;
-use crate::threads::Thread;
 
 impl InodeAttributes {
     /// The size to set, if any, when the kernel asks for `size` through `handle`.
     pub(super) async fn size_meant(
-        &'static self,
+        &self,
         thread: Thread,
         handle: Handle,
         size: u64,

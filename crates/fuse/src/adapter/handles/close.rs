@@ -5,18 +5,18 @@ use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use tarn_fs::{Handle, Result};
+use tarn_linux::threads::Thread;
 
 use super::Handles;
 use crate::adapter::ioctls::batch_tag;
 use crate::adapter::open_files::OpenFile;
 use crate::adapter::unattended::Closing;
-use crate::threads::Thread;
 use crate::write_calls::Proof;
 
 impl Handles {
     /// `close()`, of one of the handle's descriptors.
     pub(crate) async fn close(
-        &'static self,
+        self: &Arc<Self>,
         handle: Handle,
         thread: Thread,
         lock_owner: u64,
@@ -33,9 +33,7 @@ impl Handles {
             false => Ok(()),
         };
         let committed = match file.access.writes {
-            true => {
-                self.files.committing(&file, proof, self.filesystem.commits.commit(handle)).await
-            }
+            true => file.committing(proof, self.filesystem.commits.commit(handle)).await,
             false => Ok(()),
         };
         // A failure that its program may never hear of leaves the writes to the release. But one whose rewrite has
@@ -68,7 +66,7 @@ impl Handles {
     }
 
     /// Ends a handle, and commits what an outage or a call under way has kept from being committed sooner.
-    pub(crate) async fn release(&'static self, handle: Handle) {
+    pub(crate) async fn release(self: &Arc<Self>, handle: Handle) {
         let Some(file) = self.files.remove(handle) else { return };
         self.nodes.note_unmapped(file.ino, handle);
         self.cache.sentinel.release(handle.0);
@@ -76,7 +74,7 @@ impl Handles {
         match file.access.writes {
             true if self.try_release(&file, handle).await => {}
             // A task of its own is not part of the request, whose time has run out.
-            true => _ = tokio::spawn(self.release_after_outage(file.clone(), handle)).await,
+            true => _ = tokio::spawn(self.clone().release_after_outage(file.clone(), handle)).await,
             false => self.filesystem.handles.release(handle).await,
         }
         self.cache.release(file.ino, file.access, file.open_since);
@@ -86,11 +84,11 @@ impl Handles {
     async fn try_release(&self, file: &OpenFile, handle: Handle) -> bool {
         let outlasts_outage = !file.has_close_failed.load(Ordering::Relaxed);
         let release = self.filesystem.handles.try_release(handle, outlasts_outage);
-        self.files.committing(file, Proof::Released(handle), release).await
+        file.committing(Proof::Released(handle), release).await
     }
 
     /// Holds nothing while the outage lasts, so the file's other calls keep their deadlines.
-    async fn release_after_outage(&self, file: Arc<OpenFile>, handle: Handle) {
+    async fn release_after_outage(self: Arc<Self>, file: Arc<OpenFile>, handle: Handle) {
         self.filesystem.outlast_outage().await;
         while !self.try_release(&file, handle).await {
             self.filesystem.outlast_outage().await;

@@ -14,7 +14,7 @@ const COMMITS_MAX: usize = 256;
 
 impl Handles {
     /// Saves all that has been written. It fails if any open file has lost writes, and that file still reports so itself.
-    pub(crate) async fn sync_all(&'static self) -> Result<()> {
+    pub(crate) async fn sync_all(&self) -> Result<()> {
         let handles = stream::iter(self.files.select(|_| Some(())));
         let commits = handles.map(|(handle, ())| self.commit_for_sync(handle));
         let committed = (commits.buffer_unordered(COMMITS_MAX))
@@ -23,14 +23,13 @@ impl Handles {
         committed.and(self.filesystem.handles.sync_committed().await)
     }
 
-    async fn commit_for_sync(&'static self, handle: Handle) -> Result<()> {
+    async fn commit_for_sync(&self, handle: Handle) -> Result<()> {
         let Ok(file) = self.files.get(handle) else { return Ok(()) };
         let commits = &self.filesystem.commits;
         // Newer kernels start a write-back for these calls, but do not wait for it.
         self.cache.write_back(file.ino).await?;
         if commits.has_staged(handle) {
-            let lock = |writer| self.own_calls.lock(file.ino.into(), writer);
-            let turn = file.write_calls.between_calls(Proof::Nothing, lock);
+            let turn = file.write_calls.between_calls(Proof::Nothing);
             // A stranger's `write` can take as long as it likes, and the whole machine's `sync` waits for this.
             let turn = timeout(Timing::OPERATION_DEADLINE, turn).await;
             let _turn = turn.map_err(|_| Errno(libc::EIO))?;

@@ -12,7 +12,7 @@ const PIECE_BYTES: u32 = 1 << 20;
 impl Writes {
     /// Returns how much was copied. Each end is a handle and an offset.
     pub(crate) async fn copy(
-        &'static self,
+        &self,
         caller: Caller,
         (source, from): (Handle, u64),
         (target, to): (Handle, u64),

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Position};
+use tarn_linux::threads::Thread;
 use tokio::time::timeout;
 
 use super::{Write, Writes};
 use crate::adapter::open_files::OpenFile;
 use crate::adapter::unattended::has_no_descriptor;
-use crate::threads::Thread;
 use crate::write_calls::{Intent, Piece, Placement, Sought};
 
 /// Refreshing the kernel's size may need the file's lock, which the writer has.
@@ -44,6 +44,7 @@ impl Writes {
         write: &Write,
     ) -> Meaning {
         let (thread, ino, offset) = (write.caller.thread, file.ino, write.offset);
+        let looks = self.cache.looks();
         let has_flag = |flag| write.open_flags & flag != 0;
         let appends = has_flag(libc::O_APPEND);
         // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
@@ -58,12 +59,12 @@ impl Writes {
             || self.nodes.copy(ino, |copy| copy.may_have_ended_at(offset, file.opened_after));
         let sought = Sought { thread, ino, bytes, appends, may_continue: earlier.is_some() };
         let may_begin_several = earlier.is_none() && !piece.looks_last();
-        let is_unattended = !write.is_copied && has_no_descriptor(file, thread).await;
+        let is_unattended = !write.is_copied && has_no_descriptor(looks, file, thread).await;
         let searches_queues =
             needs_sync || is_unattended || piece.may_append && !appends || may_begin_several;
         piece.intent = match write.is_copied {
             true => Intent::PLAIN,
-            false => Intent::of(sought, searches_queues).await,
+            false => Intent::of(looks, sought, searches_queues).await,
         };
         if piece.may_append && !appends && piece.intent.placement == Placement::Unknown {
             self.nodes.note_unseen_writer(ino, appends);
@@ -88,7 +89,7 @@ impl Writes {
             }
             None
         } else {
-            piece.measure(last, self.cache, ino).await
+            piece.measure(last, looks, ino).await
         };
         Meaning { piece, position, call_length, syncing }
     }

@@ -8,13 +8,13 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use tarn_format::Ino;
 use tarn_host::blocking;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::threads::Thread;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use super::sweeps::Toll;
-use crate::dentry::NodeId;
-use crate::threads::Thread;
 
 /// After a search we rest for this many times the processor time that it took,
 pub(super) const REST_FACTOR: u32 = 100;

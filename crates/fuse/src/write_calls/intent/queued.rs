@@ -10,8 +10,9 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::intent::{Intent, Placement, Sought, Source, length_of};
-use crate::threads::{Buffers, SystemCall, Thread, field};
+use tarn_linux::threads::{Buffers, SystemCall, Thread, field};
+
+use super::{Intent, Placement, Sought, Source, length_of};
 
 /// Both kinds of description are this many 64-bit words long.
 const WORDS: usize = 8;
