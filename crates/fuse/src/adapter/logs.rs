@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tarn_fs::{Filesystem, Handle};
-use tarn_linux::own_calls::OwnCalls;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 
@@ -25,7 +24,6 @@ const COMMITS_MAX: usize = 256;
 /// The handles that have appended, each with the time at which its commit is due.
 pub(super) struct Logs {
     filesystem: Arc<Filesystem>,
-    own_calls: Arc<OwnCalls>,
     files: Arc<OpenFiles>,
     queue: mpsc::UnboundedSender<(Instant, Handle)>,
     due: Mutex<mpsc::UnboundedReceiver<(Instant, Handle)>>,
@@ -37,7 +35,6 @@ impl Logs {
         let (queue, due) = mpsc::unbounded_channel();
         Self {
             filesystem: cache.filesystem.clone(),
-            own_calls: cache.own_calls.clone(),
             files: files.clone(),
             queue,
             due: Mutex::new(due),
