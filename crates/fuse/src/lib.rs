@@ -40,7 +40,6 @@ mod open_inodes;
 mod permissions;
 mod read_calls;
 mod rename_race;
-mod replay;
 mod requests;
 mod twins;
 mod write_calls;

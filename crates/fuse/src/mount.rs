@@ -18,7 +18,6 @@ use tarn_linux::sentinel::Sentinel;
 use crate::adapter::Adapter;
 use crate::kernel_cache::KernelCache;
 use crate::meter::Timings;
-use crate::replay;
 use crate::requests::Dispatcher;
 use crate::twins::TwinRoom;
 
@@ -87,7 +86,10 @@ impl Mount {
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
         if !is_read_only {
-            tokio::spawn(replay::follow_changes(dispatcher.adapter.replay.clone(), &entry.device));
+            tokio::spawn(tarn_inotify::follow_changes(
+                dispatcher.adapter.replay.clone(),
+                &entry.device,
+            ));
         }
         Ok(Serving { readers: Readers::start(dispatcher.clone())?, dispatcher, attachment })
     }

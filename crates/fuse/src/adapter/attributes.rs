@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tarn_format::Kind;
 use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat};
+use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
@@ -18,7 +19,6 @@ use super::unattended::has_no_descriptor;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::permissions::{Check, SET_GROUP, SET_USER};
-use crate::replay::Replay;
 
 /// Answers GETATTR and SETATTR.
 pub(crate) struct InodeAttributes {

@@ -5,13 +5,13 @@ use std::io;
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::*;
 use tarn_fs::{AttributeChanges, Errno, RenameMode, Result};
+use tarn_inotify::Phantom;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::request::Request;
 
 use super::dispatcher::Exchange;
 use super::replies::Reply;
 use crate::meter::Operation;
-use crate::replay::Phantom;
 
 impl Exchange<'_> {
     pub(super) fn start_replayed(self, mut request: Request<'_>) -> Result<Option<Reply>> {
@@ -21,7 +21,7 @@ impl Exchange<'_> {
                 let work = adapter.replay.lookup(caller.thread, request.take_dentry()?);
                 return self.answer(Operation::Lookup, work);
             }
-            (FUSE_GETATTR | FUSE_SETATTR, Some(phantom)) => phantom.entry().stat.into(),
+            (FUSE_GETATTR | FUSE_SETATTR, Some(phantom)) => phantom.entry().1.into(),
             // The kernel caches the attributes of a real inode, so the reply must show the true
             // ones.
             (FUSE_GETATTR, None) => {

@@ -9,6 +9,7 @@ use fuse_abi::linux::*;
 use smallvec::SmallVec;
 use tarn_format::{FileLock, Kind, Quota, Time, Totals};
 use tarn_fs::{Errno, Handle, Listed, Result, Space, Stat};
+use tarn_inotify::Shown;
 use tarn_linux::dentry::NodeId;
 use tarn_mirror::timing::NAME_LIFE;
 use tarn_mirror::{Unconditional, Unsent};
@@ -135,6 +136,12 @@ impl From<Stat> for Reply {
 impl From<Entry> for Reply {
     fn from(Entry { node, stat }: Entry) -> Self {
         Self::of(&entry_out(node, &stat))
+    }
+}
+
+impl From<Shown> for Reply {
+    fn from((node, stat): Shown) -> Self {
+        Entry { node, stat }.into()
     }
 }
 

@@ -19,10 +19,10 @@ use tarn_host::blocking;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::calls::Calls;
-use super::lookout::{Discovery, Lookout, Watches};
-use super::recent::Recent;
-use super::{POLL_INTERVAL, Replay};
+use crate::calls::Calls;
+use crate::lookout::{Discovery, Lookout, Watches};
+use crate::recent::Recent;
+use crate::replay::{POLL_INTERVAL, Replay};
 
 /// Changes are gathered for this long, since each round needs a thread.
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
@@ -70,10 +70,7 @@ struct Follower {
 }
 
 /// Replays other mounts' changes for as long as the daemon lives. `device` is the mount's `major:minor`.
-pub(crate) fn follow_changes(
-    replay: Arc<Replay>,
-    device: &str,
-) -> impl Future<Output = ()> + use<> {
+pub fn follow_changes(replay: Arc<Replay>, device: &str) -> impl Future<Output = ()> + use<> {
     let (table, watches, overtaken, unlinked_elsewhere, unlinked_here_too) = Default::default();
     let (unlinked, orphans, lingering) = Default::default();
     let (batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
@@ -129,7 +126,7 @@ impl Follower {
                 discovered.extend(discovery.watches.inodes());
                 let earlier = std::mem::replace(&mut self.watches, lookout.watches());
                 if !Arc::ptr_eq(&earlier, &self.watches) {
-                    self.replay.namespace.note_watched(self.watches.inodes().collect());
+                    self.replay.hook.note_watched(self.watches.inodes().collect());
                 }
                 match self.table {
                     Some(_) => self.catch_up(discovery, &earlier).await,
@@ -447,7 +444,7 @@ async fn await_close(replay: &Replay, files: &HashSet<Ino>) {
         return std::future::pending().await;
     }
     while files.iter().all(|ino| replay.nodes.may_be_open(*ino)) {
-        replay.open_inodes.await_release().await;
+        replay.hook.await_release().await;
         // A busy mount must not pay for a search at every release.
         sleep(ROUND_INTERVAL).await;
     }

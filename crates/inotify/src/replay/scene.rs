@@ -18,30 +18,30 @@ use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
 
 use super::Replay;
-use crate::namespace::Entry;
+use crate::hook::Shown;
 
-/// Phantoms are numbered from here: above the later nodes of directories, and below the decoys of
-/// `rename_race`.
+/// Phantoms are numbered from here: above the later nodes of directories, and below the decoys that
+/// a rename can be shown.
 const FIRST_PHANTOM: u64 = 3 << 62;
 const REFUSED: Errno = Errno(libc::ENOMEM);
 
 /// A node that stands for no inode. Its id says whether it is a directory.
 #[derive(Clone, Copy)]
-pub(crate) struct Phantom(NodeId);
+pub struct Phantom(NodeId);
 
 /// What the lookups of the call that is being replayed are to find.
 #[derive(Default)]
-pub(super) struct Scene {
+pub(crate) struct Scene {
     /// What to show at each name. Any other name is a step on the path, and shows the directory
     /// that the kernel has there.
-    pub(super) roles: Vec<(Dentry, Role)>,
+    pub(crate) roles: Vec<(Dentry, Role)>,
     /// The names that the kernel has looked up for this call.
-    pub(super) looked_up: Vec<Dentry>,
-    pub(super) opens_for_writing: bool,
+    pub(crate) looked_up: Vec<Dentry>,
+    pub(crate) opens_for_writing: bool,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Role {
+pub(crate) enum Role {
     Absent,
     Phantom(Phantom),
     /// A real inode that does not have this name any more, or never had.
@@ -55,17 +55,18 @@ pub(super) enum Role {
 }
 
 impl Phantom {
-    pub(crate) fn of(node: NodeId) -> Option<Self> {
+    /// The phantom that has this id, if any has.
+    pub fn of(node: NodeId) -> Option<Self> {
         (node.0 >= FIRST_PHANTOM).then_some(Self(node))
     }
 
-    pub(super) fn node(self) -> NodeId {
+    pub(crate) fn node(self) -> NodeId {
         self.0
     }
 
     /// The answer to a lookup that finds the phantom. The daemon is shown as its owner, so the
     /// kernel lets the replaying thread do anything to it.
-    pub(crate) fn entry(self) -> Entry {
+    pub fn entry(self) -> Shown {
         let Self(node) = self;
         let attributes = Attributes {
             kind: if node.0 % 2 == 1 { Kind::Directory } else { Kind::File },
@@ -82,17 +83,19 @@ impl Phantom {
             parent: Ino(0),
             version: 0,
         };
-        Entry { node, stat: Stat { ino: Ino(node.0), attributes } }
+        (node, Stat { ino: Ino(node.0), attributes })
     }
 }
 
 impl Replay {
-    pub(crate) fn phantom(&self, is_directory: bool) -> Phantom {
+    /// Makes a new phantom.
+    pub fn phantom(&self, is_directory: bool) -> Phantom {
         let number = self.phantoms_made.fetch_add(1, Relaxed);
         Phantom(NodeId(FIRST_PHANTOM + 2 * number + u64::from(is_directory)))
     }
 
-    pub(crate) fn shows_real_directory(&self, dentry: &Dentry) -> bool {
+    /// Whether the call that is being replayed finds a real directory at `dentry`.
+    pub fn shows_real_directory(&self, dentry: &Dentry) -> bool {
         matches!(self.role_of(dentry), Some(Role::Former(node)) if self.nodes.is_directory(node))
     }
 
@@ -100,7 +103,7 @@ impl Replay {
     ///
     /// A rename on this mount can put a cached name in the place of one, just before the call. The kernel
     /// would then move that real directory, or mark it as dead.
-    pub(crate) fn require_roles_shown(&self) -> Result<()> {
+    pub fn require_roles_shown(&self) -> Result<()> {
         let Scene { roles, looked_up, .. } = &*self.scene.lock();
         match roles.iter().all(|(at, _)| looked_up.contains(at)) {
             true => Ok(()),
@@ -112,7 +115,8 @@ impl Replay {
         self.scene.lock().roles.iter().find(|(at, _)| at == dentry).map(|(_, role)| *role)
     }
 
-    pub(crate) async fn lookup(&self, thread: Thread, dentry: Dentry) -> Result<Entry> {
+    /// Answers a lookup by the replaying thread.
+    pub async fn lookup(&self, thread: Thread, dentry: Dentry) -> Result<Shown> {
         let _holding = self.notifier.holding(dentry.directory);
         let is_real = Phantom::of(dentry.directory).is_none() && dentry.name.len() < NAME_BYTES;
         let present = match is_real {
@@ -135,7 +139,7 @@ impl Replay {
             (Some(Role::Borrowed(node)), None) => {
                 let own = self.nodes.dentry_of(node).filter(|it| it.directory == dentry.directory);
                 let (own, _pinned) = own.zip(self.nodes.pin(node)).ok_or(REFUSED)?;
-                let entry = self.namespace.look_up_directory(thread, node, &own).await;
+                let entry = self.hook.look_up_directory(thread, node, &own).await;
                 return entry.map_err(|_| REFUSED);
             }
             (Some(Role::Lent(node)), _) if held.is_none_or(|held| held == node) => {
@@ -149,7 +153,7 @@ impl Replay {
             (None, None) => match self.nodes.directory_at(&dentry) {
                 Some(node) => node,
                 None => {
-                    return self.namespace.look_up_name(thread, &dentry).await.map_err(|_| REFUSED);
+                    return self.hook.look_up_name(thread, &dentry).await.map_err(|_| REFUSED);
                 }
             },
         };
@@ -167,8 +171,8 @@ impl Replay {
         // with no dentry.
         let _pinned = self.nodes.pin(node).ok_or(REFUSED)?;
         match is_real && self.nodes.is_directory(node) {
-            true => self.namespace.look_up_directory(thread, node, &dentry).await,
-            false => self.namespace.look_up_node(thread, node).await,
+            true => self.hook.look_up_directory(thread, node, &dentry).await,
+            false => self.hook.look_up_node(thread, node).await,
         }
         .map_err(|_| REFUSED)
     }
@@ -179,7 +183,7 @@ impl Replay {
     }
 
     /// The node for which the kernel may have a dentry at `dentry`, where `present` is.
-    pub(super) fn held_node(&self, dentry: &Dentry, present: tarn_format::Entry) -> Option<NodeId> {
+    pub(crate) fn held_node(&self, dentry: &Dentry, present: tarn_format::Entry) -> Option<NodeId> {
         match present.kind {
             Kind::Directory => {
                 self.nodes.directory_at(dentry).filter(|node| self.nodes.ino(*node) == present.ino)

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use tokio::time::Instant;
 
 /// Items in the order of their arrival. The oldest are dropped if they weigh too much together.
-pub(super) struct Recent<T> {
+pub(crate) struct Recent<T> {
     items: VecDeque<(Instant, usize, T)>,
     weight: usize,
     weight_max: usize,
@@ -16,15 +16,15 @@ pub(super) struct Recent<T> {
 }
 
 impl<T> Recent<T> {
-    pub(super) fn new(weight_max: usize) -> Self {
+    pub(crate) fn new(weight_max: usize) -> Self {
         Self { items: VecDeque::new(), weight: 0, weight_max, incomplete_until: None }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.items.is_empty()
     }
 
-    pub(super) fn push(&mut self, arrived: Instant, weight: usize, item: T) {
+    pub(crate) fn push(&mut self, arrived: Instant, weight: usize, item: T) {
         self.items.push_back((arrived, weight, item));
         self.weight += weight;
         while self.weight > self.weight_max {
@@ -33,11 +33,11 @@ impl<T> Recent<T> {
     }
 
     /// Notes that some items have been missed.
-    pub(super) fn note_gap(&mut self, noticed: Instant) {
+    pub(crate) fn note_gap(&mut self, noticed: Instant) {
         self.incomplete_until = Some(noticed);
     }
 
-    pub(super) fn forget_before(&mut self, moment: Instant) {
+    pub(crate) fn forget_before(&mut self, moment: Instant) {
         while self.items.front().is_some_and(|(arrived, ..)| *arrived < moment) {
             self.drop_oldest();
         }
@@ -46,15 +46,15 @@ impl<T> Recent<T> {
         }
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = &T> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
         self.items.iter().map(|(.., item)| item)
     }
 
-    pub(super) fn since(&self, moment: Instant) -> impl Iterator<Item = &T> {
+    pub(crate) fn since(&self, moment: Instant) -> impl Iterator<Item = &T> {
         self.items.iter().filter(move |(arrived, ..)| *arrived >= moment).map(|(.., item)| item)
     }
 
-    pub(super) fn has_gap_since(&self, moment: Instant) -> bool {
+    pub(crate) fn has_gap_since(&self, moment: Instant) -> bool {
         self.incomplete_until.is_some_and(|until| until >= moment)
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::search::REST_FACTOR;
+use super::search::{REST_FACTOR, Toll};
 
 /// A sweep adds to every user's search, and a busy mount always owes one.
 const INTERVAL_MIN: Duration = Duration::from_secs(2);
@@ -25,14 +25,6 @@ pub(super) struct Sweeps {
     under_way: Option<Instant>,
     toll: Toll,
     rests_until: Instant,
-}
-
-/// What a sweep has come to so far.
-#[derive(Default)]
-pub(super) struct Toll {
-    pub(super) cost: Duration,
-    /// Whether some process had descriptors on their way to it.
-    pub(super) has_met_recipient: bool,
 }
 
 impl Sweeps {

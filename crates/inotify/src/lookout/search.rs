@@ -14,8 +14,6 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use super::sweeps::Toll;
-
 /// After a search we rest for this many times the processor time that it took,
 pub(super) const REST_FACTOR: u32 = 100;
 /// but for no longer than this.
@@ -31,6 +29,14 @@ const PROCESS_PATIENCE: Duration = Duration::from_millis(500);
 const STRAGGLERS_MAX: usize = 4;
 
 pub(super) type Found = HashSet<(Ino, NodeId)>;
+
+/// What a sweep has come to so far.
+#[derive(Default)]
+pub(super) struct Toll {
+    pub(super) cost: Duration,
+    /// Whether some process had descriptors on their way to it.
+    pub(super) has_met_recipient: bool,
+}
 
 /// What all searches share.
 pub(super) struct Searching {

@@ -25,12 +25,11 @@ use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::{NAME_BYTES, node_of, open_by_number};
 use tarn_linux::threads::Thread;
 
-use super::Replay;
-use super::lookout::Watches;
-use super::scene::Role;
+use crate::lookout::Watches;
+use crate::replay::{Replay, Role};
 
 /// While this exists, its thread is the replaying thread.
-pub(super) struct Calls<'a> {
+pub(crate) struct Calls<'a> {
     replay: &'a Replay,
     root: Rc<OwnedFd>,
     table: &'a EntryTable,
@@ -46,7 +45,7 @@ struct Spot {
 }
 
 impl<'a> Calls<'a> {
-    pub(super) fn begin(
+    pub(crate) fn begin(
         replay: &'a Replay,
         root: OwnedFd,
         table: &'a EntryTable,
@@ -57,14 +56,14 @@ impl<'a> Calls<'a> {
     }
 
     /// Raises `ATTRIB` on all that is watched.
-    pub(super) fn touch_everything(&mut self) {
+    pub(crate) fn touch_everything(&mut self) {
         for ino in self.watches.inodes() {
             self.touch_watched(ino, false);
         }
     }
 
     /// `is_dead` says whether the inode is known to have no name left.
-    pub(super) fn raise(
+    pub(crate) fn raise(
         &mut self,
         EntryChange { event, link, entry }: &EntryChange,
         is_dead: bool,
@@ -249,7 +248,7 @@ impl<'a> Calls<'a> {
         }
     }
 
-    pub(super) fn remove_aside(&self, node: NodeId, is_directory: bool) {
+    pub(crate) fn remove_aside(&self, node: NodeId, is_directory: bool) {
         if let Some([spot, _]) = self.aside() {
             let _ = self.unlink(&spot, Role::Former(node), is_directory);
         }
@@ -280,10 +279,11 @@ impl<'a> Calls<'a> {
         // A cached name would show the real directory, and the kernel would remove or move that.
         let pretended = cast.iter().filter(|(_, role)| !matches!(role, Role::Present(_)));
         let pretended = Vec::from_iter(pretended.map(|(spot, _)| spot.dentry.clone()));
-        let outcome = self.replay.namespace.cached_names.while_uncached(&pretended, call);
+        let mut outcome = Err(Errno::BUSY);
+        self.replay.hook.while_uncached(&pretended, Box::new(|| outcome = call()));
         scene.lock().roles.clear();
         scene.lock().looked_up.clear();
-        outcome.unwrap_or(Err(Errno::BUSY))
+        outcome
     }
 
     /// Where `link` is in each watched node of its directory.

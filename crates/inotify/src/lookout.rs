@@ -25,8 +25,8 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
-use self::search::{Processes, Searching, Since, rest_after, timed};
-use self::sweeps::{Sweeps, Toll};
+use self::search::{Processes, Searching, Since, Toll, rest_after, timed};
+use self::sweeps::Sweeps;
 
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// The same on a mount that has no watch. Most never will, and only the first one's first events wait.
@@ -38,16 +38,16 @@ const SEARCH_PATIENCE: Duration = Duration::from_millis(50);
 const THREADS_MAX: usize = 32;
 
 /// The threads that have asked for attributes since the last look.
-pub(super) struct Callers {
+pub(crate) struct Callers {
     threads: Sharded<Thread, Option<Process>>,
     has_some: Notify,
 }
 
 /// The nodes that are watched, for each inode that has any.
 #[derive(Default)]
-pub(super) struct Watches(HashMap<Ino, Vec<NodeId>>);
+pub(crate) struct Watches(HashMap<Ino, Vec<NodeId>>);
 
-pub(super) struct Lookout {
+pub(crate) struct Lookout {
     callers: Arc<Callers>,
     searching: Arc<Searching>,
     /// The processes that there were at the last look (see [`Thread::births`]).
@@ -81,19 +81,19 @@ enum State {
 }
 
 /// The watches that a look has found, and the last one had not.
-pub(super) struct Discovery {
-    pub(super) watches: Watches,
+pub(crate) struct Discovery {
+    pub(crate) watches: Watches,
     /// None of them was added before this.
-    pub(super) since: Instant,
+    pub(crate) since: Instant,
 }
 
 impl Callers {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { threads: sharded(), has_some: Notify::new() }
     }
 
     /// The thread must still be waiting for its answer, since it may end as soon as it has that.
-    pub(super) fn note(&self, thread: Thread) {
+    pub(crate) fn note(&self, thread: Thread) {
         if !thread.is_unseen() && !self.threads.contains_key(&thread) {
             self.threads.insert(thread, thread.process());
             self.has_some.notify_one();
@@ -102,19 +102,19 @@ impl Callers {
 }
 
 impl Watches {
-    pub(super) fn of(&self, ino: Ino) -> &[NodeId] {
+    pub(crate) fn of(&self, ino: Ino) -> &[NodeId] {
         self.0.get(&ino).map_or(&[], Vec::as_slice)
     }
 
-    pub(super) fn has(&self, ino: Ino) -> bool {
+    pub(crate) fn has(&self, ino: Ino) -> bool {
         self.0.contains_key(&ino)
     }
 
-    pub(super) fn inodes(&self) -> impl Iterator<Item = Ino> {
+    pub(crate) fn inodes(&self) -> impl Iterator<Item = Ino> {
         self.0.keys().copied()
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
@@ -128,7 +128,7 @@ impl Watches {
 
 impl Lookout {
     /// `device` is the mount's `major:minor`.
-    pub(super) fn new(callers: Arc<Callers>, device: &str) -> Self {
+    pub(crate) fn new(callers: Arc<Callers>, device: &str) -> Self {
         let numbers = device.split(':').filter_map(|number| number.parse::<u32>().ok());
         let device = format!(" sdev:{:x} ", numbers.fold(0, |major, minor| major << 20 | minor));
         let searching = Arc::new(Searching { device, threads: Semaphore::new(THREADS_MAX) });
@@ -140,7 +140,7 @@ impl Lookout {
     }
 
     /// Whether there could be a watch that the last look did not find.
-    pub(super) fn has_suspects(&self) -> bool {
+    pub(crate) fn has_suspects(&self) -> bool {
         self.sweeps.is_owed() || self.has_leads()
     }
 
@@ -151,28 +151,28 @@ impl Lookout {
             || self.users.values().any(User::is_suspect)
     }
 
-    pub(super) async fn await_suspects(&self) {
+    pub(crate) async fn await_suspects(&self) {
         while !self.has_suspects() {
             self.callers.has_some.notified().await;
         }
     }
 
     /// The earliest time for the next look.
-    pub(super) fn rests_until(&self) -> Instant {
+    pub(crate) fn rests_until(&self) -> Instant {
         self.rests_until
     }
 
-    pub(super) fn watches(&self) -> Arc<Watches> {
+    pub(crate) fn watches(&self) -> Arc<Watches> {
         self.watches.clone()
     }
 
     /// Call this before another mount's change is kept for the watches that are yet to be found.
-    pub(super) fn note_change(&mut self) {
+    pub(crate) fn note_change(&mut self) {
         self.sweeps.note_change(self.has_leads());
     }
 
     /// No watch that is yet to be found can have missed a change from before this moment.
-    pub(super) fn told_until(&self) -> Instant {
+    pub(crate) fn told_until(&self) -> Instant {
         self.sweeps.owed_since().into_iter().fold(self.known_until(), Instant::min)
     }
 
@@ -182,7 +182,7 @@ impl Lookout {
     }
 
     /// Searches the processes of each user that is not resting, and brings the watches up to date.
-    pub(super) async fn look(&mut self) -> Discovery {
+    pub(crate) async fn look(&mut self) -> Discovery {
         let began = Instant::now();
         if !self.callers.threads.is_empty() || self.users.values().any(User::has_callers) {
             self.sweeps.note_callers(began);

@@ -1,0 +1,57 @@
+//! Connects the replay for inotify to the parts that answer requests.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use tarn_format::Ino;
+use tarn_fs::Result;
+use tarn_inotify::{Hook, Replay, Shown};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::Thread;
+
+use crate::kernel_cache::KernelCache;
+use crate::namespace::{Entry, Namespace};
+use crate::open_inodes::OpenInodes;
+
+struct Lookups {
+    namespace: Arc<Namespace>,
+    files: Arc<OpenInodes>,
+}
+
+pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
+    let KernelCache { filesystem, nodes, notifier, own_calls, open_inodes, .. } = cache;
+    let hook = Box::new(Lookups { namespace: namespace.clone(), files: open_inodes.clone() });
+    Replay::new(filesystem.clone(), nodes.clone(), notifier.clone(), own_calls.clone(), hook)
+}
+
+#[async_trait]
+impl Hook for Lookups {
+    async fn look_up_name(&self, thread: Thread, dentry: &Dentry) -> Result<Shown> {
+        self.namespace.look_up_name(thread, dentry).await.map(shown)
+    }
+
+    async fn look_up_node(&self, thread: Thread, node: NodeId) -> Result<Shown> {
+        self.namespace.look_up_node(thread, node).await.map(shown)
+    }
+
+    async fn look_up_directory(&self, thread: Thread, node: NodeId, at: &Dentry) -> Result<Shown> {
+        self.namespace.look_up_directory(thread, node, at).await.map(shown)
+    }
+
+    fn while_uncached(&self, dentries: &[Dentry], call: Box<dyn FnOnce() + '_>) {
+        self.namespace.cached_names.while_uncached(dentries, call);
+    }
+
+    fn note_watched(&self, inodes: HashSet<Ino>) {
+        self.namespace.note_watched(inodes);
+    }
+
+    async fn await_release(&self) {
+        self.files.await_release().await;
+    }
+}
+
+fn shown(Entry { node, stat }: Entry) -> Shown {
+    (node, stat)
+}

@@ -1,0 +1,39 @@
+//! What the replay needs of the daemon that answers the mount's requests.
+
+use std::collections::HashSet;
+
+use async_trait::async_trait;
+use tarn_format::Ino;
+use tarn_fs::{Result, Stat};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::Thread;
+
+/// The answer to a lookup.
+pub type Shown = (NodeId, Stat);
+
+/// The daemon's ordinary lookups, which record what the kernel is shown.
+#[async_trait]
+pub trait Hook: Send + Sync {
+    /// Finds what is at `dentry` now.
+    async fn look_up_name(&self, thread: Thread, dentry: &Dentry) -> Result<Shown>;
+
+    /// Finds `node`, whatever name was asked for.
+    async fn look_up_node(&self, thread: Thread, node: NodeId) -> Result<Shown>;
+
+    /// The same, but fails unless the kernel has that directory at `dentry`.
+    async fn look_up_directory(
+        &self,
+        thread: Thread,
+        node: NodeId,
+        dentry: &Dentry,
+    ) -> Result<Shown>;
+
+    /// Makes `call` once the kernel has to look each of `dentries` up, unless that could take long. It blocks until then.
+    fn while_uncached(&self, dentries: &[Dentry], call: Box<dyn FnOnce() + '_>);
+
+    /// Learns which inodes are watched, whenever that changes.
+    fn note_watched(&self, inodes: HashSet<Ino>);
+
+    /// Waits until a file has been released since this last returned.
+    async fn await_release(&self);
+}

@@ -1,0 +1,87 @@
+//! What the replaying thread shares with the requests that its calls cause.
+
+mod scene;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tarn_format::Ino;
+use tarn_fs::Filesystem;
+use tarn_linux::notifier::Notifier;
+use tarn_linux::own_calls::OwnCalls;
+use tarn_linux::threads::Thread;
+use tarn_mirror::Nodes;
+
+pub use self::scene::Phantom;
+pub(crate) use self::scene::Role;
+use self::scene::Scene;
+use crate::hook::Hook;
+use crate::lookout::Callers;
+
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// What requests share with the replay.
+pub struct Replay {
+    pub(crate) filesystem: Arc<Filesystem>,
+    pub(crate) nodes: Arc<Nodes>,
+    pub(crate) notifier: Arc<Notifier>,
+    pub(crate) own_calls: Arc<OwnCalls>,
+    pub(crate) hook: Box<dyn Hook>,
+    pub(crate) callers: Arc<Callers>,
+    /// The id of the replaying thread, or 0 while there is none.
+    pub(crate) thread: AtomicU32,
+    pub(crate) scene: Mutex<Scene>,
+    phantoms_made: AtomicU64,
+    /// The real file that the thread may have open for writing, or 0.
+    pub(crate) writing: AtomicU64,
+}
+
+impl Replay {
+    /// A replay that does nothing until it is given to [`follow_changes`](crate::follow_changes).
+    pub fn new(
+        filesystem: Arc<Filesystem>,
+        nodes: Arc<Nodes>,
+        notifier: Arc<Notifier>,
+        own_calls: Arc<OwnCalls>,
+        hook: Box<dyn Hook>,
+    ) -> Self {
+        let (thread, scene, phantoms_made, writing) = Default::default();
+        let callers = Arc::new(Callers::new());
+        Self {
+            filesystem,
+            nodes,
+            notifier,
+            own_calls,
+            hook,
+            callers,
+            thread,
+            scene,
+            phantoms_made,
+            writing,
+        }
+    }
+
+    /// Whether `thread` is the replaying thread.
+    pub fn is_made_by(&self, thread: Thread) -> bool {
+        !thread.is_unseen() && self.thread.load(SeqCst) == thread.0
+    }
+
+    /// Records that `thread` has been answered a GETATTR, and so may be adding a watch. That is the
+    /// only request that `inotify_add_watch` causes.
+    pub fn note_caller(&self, thread: Thread) {
+        self.callers.note(thread);
+    }
+
+    /// Waits until the replaying thread no longer has `ino` open for writing.
+    ///
+    /// That thread opens no executable, but a file can become one while it is open. Running the
+    /// file would then fail with ETXTBSY.
+    pub async fn outlast_writing(&self, ino: Ino) {
+        while self.writing.load(SeqCst) == ino.0 {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
