@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 use crate::database_names::is_named_after_database;
 use crate::detours::reach;
-use crate::open_inodes::OpenInodes;
+use crate::open_files::OpenFiles;
 
 pub(crate) type Mirror = tarn_mirror::Mirror<Linux>;
 
@@ -33,7 +33,7 @@ pub(crate) struct Linux {
     nodes: Arc<Nodes>,
     notifier: Arc<Notifier>,
     own_calls: Arc<OwnCalls>,
-    open_inodes: Arc<OpenInodes>,
+    files: Arc<OpenFiles>,
     /// The threads that wait for the lock of a directory in which a file was made.
     directory_waiters: Shares,
 }
@@ -63,12 +63,12 @@ impl Linux {
         nodes: Arc<Nodes>,
         notifier: Arc<Notifier>,
         own_calls: Arc<OwnCalls>,
-        open_inodes: Arc<OpenInodes>,
+        files: Arc<OpenFiles>,
     ) -> Arc<Mirror> {
         let directory_waiters = Shares::of(64);
         Mirror::new(
             nodes.clone(),
-            Self { filesystem, nodes, notifier, own_calls, open_inodes, directory_waiters },
+            Self { filesystem, nodes, notifier, own_calls, files, directory_waiters },
         )
     }
 
@@ -118,7 +118,7 @@ impl Driver for Linux {
                     .await;
                 }
                 Action::PassFileLock(Locking { node, caller, user }) => {
-                    let Some(write_calls) = self.open_inodes.write_calls(nodes.ino(node)) else {
+                    let Some(write_calls) = self.files.write_calls(nodes.ino(node)) else {
                         return;
                     };
                     let caller = caller.unwrap_or_else(Thread::current);

@@ -15,7 +15,7 @@ use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::driver::{KernelReferences, Linux, Mirror};
-use crate::open_inodes::OpenInodes;
+use crate::open_files::OpenFiles;
 use crate::twins::TwinRoom;
 use crate::write_calls::Oversight;
 
@@ -26,7 +26,7 @@ pub(crate) struct KernelCache {
     pub(crate) mirror: Arc<Mirror>,
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) oversight: Arc<Oversight>,
-    pub(crate) open_inodes: Arc<OpenInodes>,
+    pub(crate) files: Arc<OpenFiles>,
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
@@ -52,13 +52,13 @@ impl KernelCache {
             notifier.clone(),
             own_calls.clone(),
         ));
-        let open_inodes = Arc::new(OpenInodes::new(oversight.clone(), Arc::new(twin_room)));
+        let files = Arc::new(OpenFiles::new(oversight.clone(), Arc::new(twin_room)));
         let mirror = Linux::mirror(
             filesystem.clone(),
             nodes.clone(),
             notifier.clone(),
             own_calls.clone(),
-            open_inodes.clone(),
+            files.clone(),
         );
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
         let (revocations, stopping, withdrawal) = Default::default();
@@ -67,7 +67,7 @@ impl KernelCache {
             nodes,
             oversight,
             mirror,
-            open_inodes,
+            files,
             notifier,
             own_calls,
             sentinel,
@@ -85,7 +85,7 @@ impl KernelCache {
     /// Ends a handle on a file that has been open `since` then.
     pub(crate) fn release(&self, ino: Ino, access: Access, since: ReplyMark) {
         self.nodes.release(ino, access, since);
-        self.open_inodes.release(ino, access);
+        self.files.release(ino, access);
     }
 
     /// Returns once every mount's kernel knows of this mount's commits to a file, durable or not.
@@ -121,7 +121,7 @@ impl KernelCache {
     /// Deals with the last `write()` call on a file, for a request whose caller has the file's lock
     /// and that may commit it. The call may have been that of a program which is being killed.
     pub(crate) async fn end_write_call(&self, ino: Ino) {
-        if let Some(write_calls) = self.open_inodes.write_calls(ino) {
+        if let Some(write_calls) = self.files.write_calls(ino) {
             drop(Box::pin(write_calls.while_locked()).await);
         }
     }

@@ -36,7 +36,7 @@ mod meter;
 mod missing_requests;
 mod mount;
 mod namespace;
-mod open_inodes;
+mod open_files;
 mod permissions;
 mod read_calls;
 mod rename_race;

@@ -16,8 +16,8 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::listing::Listings;
-use super::open_files::OpenFiles;
 use crate::kernel_cache::KernelCache;
+use crate::open_files::OpenFiles;
 
 /// How many of the open files are caught up with at once. A mount may have half a million.
 const SWEEP_WIDTH: usize = 256;
@@ -36,15 +36,11 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    pub(super) fn new(
-        cache: &Arc<KernelCache>,
-        files: &Arc<OpenFiles>,
-        listings: &Arc<Listings>,
-    ) -> Self {
+    pub(super) fn new(cache: &Arc<KernelCache>, listings: &Arc<Listings>) -> Self {
         let (is_sweep_due, has_missed_alerts, under_way) = Default::default();
         Self {
             cache: cache.clone(),
-            files: files.clone(),
+            files: cache.files.clone(),
             listings: listings.clone(),
             is_sweep_due,
             has_missed_alerts,

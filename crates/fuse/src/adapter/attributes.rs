@@ -13,11 +13,10 @@ use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
 
-use super::open_files::OpenFiles;
 use super::set_id::SetId;
-use super::unattended::has_no_descriptor;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
+use crate::open_files::{OpenFiles, has_no_descriptor};
 use crate::permissions::{Check, SET_GROUP, SET_USER};
 
 /// Answers GETATTR and SETATTR.
@@ -38,7 +37,6 @@ impl InodeAttributes {
         cache: &Arc<KernelCache>,
         namespace: &Arc<Namespace>,
         replay: &Arc<Replay>,
-        files: &Arc<OpenFiles>,
         set_id: &Arc<SetId>,
     ) -> Self {
         Self {
@@ -49,7 +47,7 @@ impl InodeAttributes {
             own_calls: cache.own_calls.clone(),
             namespace: namespace.clone(),
             replay: replay.clone(),
-            files: files.clone(),
+            files: cache.files.clone(),
             set_id: set_id.clone(),
         }
     }
@@ -151,7 +149,7 @@ impl InodeAttributes {
             }
         }
         if changes.size == Some(0) {
-            self.cache.open_inodes.note_writer(ino, Some(thread), true);
+            self.files.note_writer(ino, Some(thread), true);
         }
         if let Some((handle, size)) = handle.zip(changes.size) {
             changes.size = self.size_meant(thread, handle, size).await?;
@@ -173,7 +171,7 @@ impl InodeAttributes {
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }
         let set = || {
-            let author = self.cache.open_inodes.author(ino, thread);
+            let author = self.files.author(ino, thread);
             self.filesystem.inodes.set_attributes(check, author, ino, handle, changes)
         };
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.

@@ -12,13 +12,13 @@ use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
-use super::open_files::OpenFiles;
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
 use crate::ioctls::{
     BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, TAG_LIMIT, UNMARK_REBUILDABLE,
 };
 use crate::kernel_cache::KernelCache;
+use crate::open_files::OpenFiles;
 use crate::write_calls::Proof;
 
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -32,12 +32,12 @@ pub(crate) struct Ioctls {
 }
 
 impl Ioctls {
-    pub(super) fn new(cache: &Arc<KernelCache>, files: &Arc<OpenFiles>) -> Self {
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
             filesystem: cache.filesystem.clone(),
             mount: cache.own_calls.mount.clone(),
             nodes: cache.nodes.clone(),
-            files: files.clone(),
+            files: cache.files.clone(),
         }
     }
 

@@ -33,14 +33,18 @@ struct Listing {
     total_bytes: Arc<AtomicUsize>,
 }
 
+struct OpenDirectory {
+    node: NodeId,
+    listing: Arc<tokio::sync::Mutex<Listing>>,
+    _claim: Option<Claim>,
+}
+
 /// Answers the requests about open directories.
 pub(crate) struct Listings {
     filesystem: Arc<Filesystem>,
     nodes: Arc<Nodes>,
     notifier: Arc<Notifier>,
-    listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
-    /// The node that each of those is of.
-    open_nodes: Mutex<BTreeMap<Handle, (NodeId, Option<Claim>)>>,
+    open: Mutex<BTreeMap<Handle, OpenDirectory>>,
     /// What all listings hold in memory.
     listed_bytes: Arc<AtomicUsize>,
 }
@@ -51,8 +55,7 @@ impl Listings {
             filesystem: cache.filesystem.clone(),
             nodes: cache.nodes.clone(),
             notifier: cache.notifier.clone(),
-            listings: Mutex::default(),
-            open_nodes: Mutex::default(),
+            open: Mutex::default(),
             listed_bytes: Arc::default(),
         }
     }
@@ -71,20 +74,20 @@ impl Listings {
             is_complete: false,
             total_bytes: self.listed_bytes.clone(),
         };
-        self.listings.lock().insert(handle, Arc::new(listing.into()));
-        self.open_nodes.lock().insert(handle, (node, claim));
+        let listing = Arc::new(listing.into());
+        self.open.lock().insert(handle, OpenDirectory { node, listing, _claim: claim });
         Ok(handle)
     }
 
     /// The nodes through which any directory is open.
     pub(super) fn open_nodes(&self) -> BTreeSet<NodeId> {
-        self.open_nodes.lock().values().map(|(node, _)| *node).collect()
+        self.open.lock().values().map(|it| it.node).collect()
     }
 
     /// The nodes through which the directory `ino` is open.
     pub(super) fn open_nodes_of(&self, ino: Ino) -> BTreeSet<NodeId> {
-        let open = self.open_nodes.lock();
-        open.values().map(|(node, _)| *node).filter(|node| self.nodes.ino(*node) == ino).collect()
+        let open = self.open.lock();
+        open.values().map(|it| it.node).filter(|node| self.nodes.ino(*node) == ino).collect()
     }
 
     /// Offers `add` the lines from `offset`, each with the offset after it, until it is full.
@@ -97,7 +100,7 @@ impl Listings {
     ) -> Result<()> {
         let (ino, _holding) = (self.nodes.ino(node), self.notifier.holding(node));
         self.nodes.note_listed(node);
-        let listing = self.listings.lock().get(&handle).cloned().ok_or(Errno(libc::EBADF))?;
+        let listing = self.open.lock().get(&handle).ok_or(Errno(libc::EBADF))?.listing.clone();
         let listing = &mut *listing.lock().await;
         let passed = (offset as usize).saturating_sub(DOTS);
         if offset == 0 || passed < listing.forgotten {
@@ -134,8 +137,7 @@ impl Listings {
     }
 
     pub(crate) async fn release_directory(&self, handle: Handle) {
-        self.listings.lock().remove(&handle);
-        self.open_nodes.lock().remove(&handle);
+        self.open.lock().remove(&handle);
         self.filesystem.handles.release(handle).await;
     }
 }

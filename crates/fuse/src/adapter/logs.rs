@@ -12,8 +12,8 @@ use tarn_fs::{Filesystem, Handle};
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 
-use super::open_files::{OpenFile, OpenFiles};
 use crate::kernel_cache::KernelCache;
+use crate::open_files::{OpenFile, OpenFiles};
 
 /// How long an append waits for others to share its commit. Like any change that nobody waits for,
 /// the commit is then sent to the store within another second.
@@ -31,11 +31,11 @@ pub(super) struct Logs {
 }
 
 impl Logs {
-    pub(super) fn new(cache: &Arc<KernelCache>, files: &Arc<OpenFiles>) -> Self {
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
         let (queue, due) = mpsc::unbounded_channel();
         Self {
             filesystem: cache.filesystem.clone(),
-            files: files.clone(),
+            files: cache.files.clone(),
             queue,
             due: Mutex::new(due),
             places: Semaphore::new(COMMITS_MAX),

@@ -12,16 +12,16 @@ use tarn_linux::threads::Thread;
 
 use crate::kernel_cache::KernelCache;
 use crate::namespace::{Entry, Namespace};
-use crate::open_inodes::OpenInodes;
+use crate::open_files::OpenFiles;
 
 struct Lookups {
     namespace: Arc<Namespace>,
-    files: Arc<OpenInodes>,
+    files: Arc<OpenFiles>,
 }
 
 pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
-    let KernelCache { filesystem, nodes, notifier, own_calls, open_inodes, .. } = cache;
-    let hook = Box::new(Lookups { namespace: namespace.clone(), files: open_inodes.clone() });
+    let KernelCache { filesystem, nodes, notifier, own_calls, files, .. } = cache;
+    let hook = Box::new(Lookups { namespace: namespace.clone(), files: files.clone() });
     Replay::new(filesystem.clone(), nodes.clone(), notifier.clone(), own_calls.clone(), hook)
 }
 

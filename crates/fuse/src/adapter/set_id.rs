@@ -7,9 +7,9 @@ use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{AttributeChanges, Author, Errno, Filesystem, Result, Trusted};
 use tarn_mirror::Nodes;
 
-use super::open_files::OpenFiles;
 use crate::caller::{Caller, Rights};
 use crate::kernel_cache::KernelCache;
+use crate::open_files::OpenFiles;
 use crate::permissions::{GROUP_EXECUTES, SET_GROUP, SET_USER};
 
 /// The calls after which the kernel asks for set-id bits to be cleared, and for nothing else.
@@ -30,11 +30,11 @@ pub(super) struct SetId {
 }
 
 impl SetId {
-    pub(super) fn new(cache: &Arc<KernelCache>, files: &Arc<OpenFiles>) -> Self {
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
             filesystem: cache.filesystem.clone(),
             nodes: cache.nodes.clone(),
-            files: files.clone(),
+            files: cache.files.clone(),
         }
     }
 

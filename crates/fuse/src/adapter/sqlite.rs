@@ -14,9 +14,9 @@ use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
 use tarn_linux::dentry::Dentry;
 use tarn_mirror::Nodes;
 
-use super::open_files::{OpenFile, OpenFiles};
 use crate::database_names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
 use crate::kernel_cache::KernelCache;
+use crate::open_files::{OpenFile, OpenFiles};
 use crate::write_calls::Proof;
 
 /// A connection with a rollback journal locks this byte of the database from the start of a change to its end.
@@ -36,11 +36,11 @@ pub(super) struct Sqlite {
 }
 
 impl Sqlite {
-    pub(super) fn new(cache: &Arc<KernelCache>, files: &Arc<OpenFiles>) -> Self {
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
             filesystem: cache.filesystem.clone(),
             nodes: cache.nodes.clone(),
-            files: files.clone(),
+            files: cache.files.clone(),
         }
     }
 

@@ -7,72 +7,11 @@ use std::sync::Arc;
 
 use tarn_fs::{Handle, unless_left_in_flight};
 use tarn_linux::sentinel::REVOCATION_TIME;
-use tarn_linux::threads::{Looks, SystemCall, Thread};
 
 use super::logs::Logs;
-use super::open_files::OpenFile;
 use crate::kernel_cache::KernelCache;
+use crate::open_files::OpenFile;
 use crate::write_calls::Proof;
-
-/// Whether a FLUSH will follow a write through a handle.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Closing {
-    Expected,
-    /// io_uring has opened it, or a descriptor has been closed, so that only a ring may have it.
-    InDoubt,
-    Unexpected,
-}
-
-impl Closing {
-    /// For a handle that `opener` is opening for writing, in `call` if that can be inspected. The open
-    /// `may_be_inline` if a ring could have made it without a worker.
-    pub(super) fn at_open(opener: Thread, call: Option<SystemCall>, may_be_inline: bool) -> Self {
-        match call {
-            Some(call) if call.is_queued_io() => Self::InDoubt,
-            Some(_) => Self::Expected,
-            None if may_be_inline => Self::InDoubt,
-            None => Self::untraced(opener),
-        }
-    }
-
-    /// A worker shows as one even if its descriptors do not, and then counts as having none.
-    fn untraced(thread: Thread) -> Self {
-        if thread.is_kernel_worker() == Some(true) { Self::Unexpected } else { Self::Expected }
-    }
-
-    /// Whether the open that `opener` is waiting for may give a direct descriptor. No OPEN says, but only a ring
-    /// that has a table for those can.
-    pub(super) async fn may_open_directly(self, looks: &Looks, opener: Thread) -> bool {
-        match self {
-            Self::Expected => false,
-            Self::InDoubt => {
-                looks.at(opener, move || Some(opener.has_only_plain_rings())).await != Some(true)
-            }
-            Self::Unexpected => true,
-        }
-    }
-}
-
-/// Whether `writer`, which is waiting for our reply, seems to change `file` without having a descriptor to close.
-pub(super) async fn has_no_descriptor(looks: &Looks, file: &OpenFile, writer: Thread) -> bool {
-    let mut closing = *file.closing.lock();
-    if closing == Closing::InDoubt {
-        let ino = file.ino;
-        closing = match writer.waiting_call().await {
-            Some(call)
-                if call.is_queued_io()
-                    && looks.at(writer, move || writer.can_write_to(ino.0)).await
-                        == Some(false) =>
-            {
-                Closing::Unexpected
-            }
-            Some(_) => Closing::Expected,
-            None => Closing::untraced(writer),
-        };
-        *file.closing.lock() = closing;
-    }
-    closing == Closing::Unexpected
-}
 
 /// Commits the stores of mappings whose descriptors may all have been closed.
 pub(super) struct Unattended {

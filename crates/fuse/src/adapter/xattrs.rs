@@ -65,7 +65,7 @@ impl Xattrs {
             false => self.cache.write_back_unless_emptied(ino).await?,
         }
         let _holding = self.notifier.holding(node);
-        let author = self.cache.open_inodes.author(ino, check.caller.thread);
+        let author = self.cache.files.author(ino, check.caller.thread);
         self.filesystem.xattrs.set(check, author, ino, name, &value, mode).await
     }
 
@@ -81,7 +81,7 @@ impl Xattrs {
             self.cache.write_back_unless_emptied(ino).await?;
         }
         let _holding = self.notifier.holding(node);
-        let author = self.cache.open_inodes.author(ino, check.caller.thread);
+        let author = self.cache.files.author(ino, check.caller.thread);
         self.filesystem.xattrs.remove(check, author, ino, name).await
     }
 }

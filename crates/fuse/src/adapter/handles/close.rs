@@ -9,8 +9,7 @@ use tarn_linux::threads::Thread;
 
 use super::Handles;
 use crate::adapter::ioctls::batch_tag;
-use crate::adapter::open_files::OpenFile;
-use crate::adapter::unattended::Closing;
+use crate::open_files::{Closing, OpenFile};
 use crate::write_calls::Proof;
 
 impl Handles {

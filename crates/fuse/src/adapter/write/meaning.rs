@@ -8,8 +8,7 @@ use tarn_linux::threads::Thread;
 use tokio::time::timeout;
 
 use super::{Write, Writes};
-use crate::adapter::open_files::OpenFile;
-use crate::adapter::unattended::has_no_descriptor;
+use crate::open_files::{OpenFile, has_no_descriptor};
 use crate::write_calls::{Intent, Piece, Placement, Sought};
 
 /// Refreshing the kernel's size may need the file's lock, which the writer has.

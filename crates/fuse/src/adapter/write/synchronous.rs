@@ -9,7 +9,7 @@ use tarn_fs::{Handle, Result};
 
 use super::meaning::Meaning;
 use super::{Write, Writes};
-use crate::adapter::open_files::OpenFile;
+use crate::open_files::OpenFile;
 
 impl Writes {
     /// Saves the call that begins with `first`, or as much of it as can be fetched and staged.

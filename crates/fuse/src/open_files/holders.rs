@@ -10,7 +10,7 @@ use tarn_linux::threads::Thread;
 use crate::caller::Caller;
 
 /// The processes that have changed the file through a handle, and have not closed it since.
-pub(super) struct Holders {
+pub(crate) struct Holders {
     /// Those that have written or truncated, by their names as owners of locks.
     writers: BTreeSet<u64>,
     /// The others, by their first threads. An open with `O_TRUNC`, a hole and a copy name no owner.
@@ -27,14 +27,14 @@ pub(super) struct Holders {
 
 /// Whose changes a close commits, beside those to its own file.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Whose {
+pub(crate) enum Whose {
     Own,
     /// Stores to a mapping do not say.
     Anybodys,
 }
 
 impl Holders {
-    pub(super) fn new(opener: Option<Thread>, user: u32, truncates: bool) -> Self {
+    pub(crate) fn new(opener: Option<Thread>, user: u32, truncates: bool) -> Self {
         let leaders = opener.into_iter().filter(|_| truncates).collect();
         Self {
             writers: BTreeSet::new(),
@@ -46,29 +46,29 @@ impl Holders {
         }
     }
 
-    pub(super) fn note_write(&mut self, owner: u64, user: u32) {
+    pub(crate) fn note_write(&mut self, owner: u64, user: u32) {
         self.writers.insert(owner);
         self.writing_user = user;
     }
 
-    pub(super) fn note_bytes(&mut self, thread: Thread) {
+    pub(crate) fn note_bytes(&mut self, thread: Thread) {
         self.last_writer = Some(thread);
     }
 
     /// Whether no other thread has written bytes since `thread` did. Stores to a mapping name none.
-    pub(super) fn has_written_last(&self, thread: Thread) -> bool {
+    pub(crate) fn has_written_last(&self, thread: Thread) -> bool {
         self.last_writer.is_none_or(|last| last == thread)
     }
 
     /// Notes a hole or a copy.
-    pub(super) fn note_change(&mut self, thread: Thread) {
+    pub(crate) fn note_change(&mut self, thread: Thread) {
         if !self.leaders.contains(&thread) {
             self.leaders.extend(thread.leader());
         }
     }
 
     /// Notes a close by `thread`, whose process locks as `owner`.
-    pub(super) fn note_close(&mut self, owner: u64, thread: Thread) {
+    pub(crate) fn note_close(&mut self, owner: u64, thread: Thread) {
         self.writers.remove(&owner);
         if !self.leaders.remove(&thread)
             && !self.leaders.is_empty()
@@ -79,12 +79,12 @@ impl Holders {
     }
 
     /// Whether the process that locks as `owner`, and whose first thread is `leader`, is one of them.
-    pub(super) fn include(&self, owner: u64, leader: Option<Thread>) -> bool {
+    pub(crate) fn include(&self, owner: u64, leader: Option<Thread>) -> bool {
         self.writers.contains(&owner) || leader.is_some_and(|it| self.leaders.contains(&it))
     }
 
     /// Whether `caller` is the user who opened the handle or last wrote through it, or is its opener, whatever user it has become.
-    pub(super) fn include_caller(&self, caller: Caller) -> bool {
+    pub(crate) fn include_caller(&self, caller: Caller) -> bool {
         [self.user, self.writing_user].contains(&caller.user)
             || self.opener.is_some() && self.opener == caller.thread.leader()
     }

@@ -17,25 +17,25 @@ use tarn_format::{Ino, LockFamily};
 use tarn_fs::{Handle, LockRequest};
 
 /// The kernel's name for an owner, and whether it uses `flock`.
-pub(super) type OwnerName = (u64, bool);
+pub(crate) type OwnerName = (u64, bool);
 
 /// What has been locked in one file under one name.
 #[derive(Default)]
-pub(super) struct Owner {
+pub(crate) struct Owner {
     /// What has been locked through each handle.
     lockers: Mutex<BTreeMap<Handle, RangeSet<u64>>>,
     /// How many releases there have been. Each holds this mutex while it unlocks.
-    pub(super) releases: tokio::sync::Mutex<u64>,
+    pub(crate) releases: tokio::sync::Mutex<u64>,
     /// The handle of each of its waits, and whether it has closed a descriptor of that handle since.
     waits: Mutex<Vec<(Handle, Weak<AtomicBool>)>>,
 }
 
 #[derive(Default)]
-pub(super) struct LockOwners(Mutex<BTreeMap<(Ino, OwnerName), Weak<Owner>>>);
+pub(crate) struct LockOwners(Mutex<BTreeMap<(Ino, OwnerName), Weak<Owner>>>);
 
 impl LockOwners {
     /// The owner of `request`. It is remembered for as long as somebody holds the result.
-    pub(super) fn of(&self, ino: Ino, request: LockRequest) -> Arc<Owner> {
+    pub(crate) fn of(&self, ino: Ino, request: LockRequest) -> Arc<Owner> {
         let (mut owners, key) = (self.0.lock(), (ino, name_of(request)));
         owners.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             if owners.len().is_power_of_two() {
@@ -48,7 +48,7 @@ impl LockOwners {
     }
 
     /// Notes that `request` is about to unlock.
-    pub(super) fn note_unlock(&self, ino: Ino, request: LockRequest) {
+    pub(crate) fn note_unlock(&self, ino: Ino, request: LockRequest) {
         let owner = self.0.lock().get(&(ino, name_of(request))).and_then(Weak::upgrade);
         let Some(owner) = owner else { return };
         owner.lockers.lock().retain(|_, locked| {
@@ -58,7 +58,7 @@ impl LockOwners {
     }
 
     /// Notes that the process which locks as `name` is closing a descriptor of `ino` that has `handle`.
-    pub(super) fn note_close(&self, ino: Ino, name: u64, handle: Handle) {
+    pub(crate) fn note_close(&self, ino: Ino, name: u64, handle: Handle) {
         let owner = self.0.lock().get(&(ino, (name, false))).and_then(Weak::upgrade);
         let Some(owner) = owner else { return };
         for (_, is_closed) in owner.waits.lock().iter().filter(|(through, _)| *through == handle) {
@@ -67,7 +67,7 @@ impl LockOwners {
     }
 
     /// Waits for the releases of `ino`'s locks that are under way.
-    pub(super) async fn await_releases(&self, ino: Ino) {
+    pub(crate) async fn await_releases(&self, ino: Ino) {
         let owners: Vec<_> = self
             .0
             .lock()
@@ -82,7 +82,7 @@ impl LockOwners {
 
 impl Owner {
     /// Returns a flag that is set if this owner closes a descriptor of `handle` from now on.
-    pub(super) fn watch_for_close(&self, handle: Handle) -> Arc<AtomicBool> {
+    pub(crate) fn watch_for_close(&self, handle: Handle) -> Arc<AtomicBool> {
         let (is_closed, mut waits) = (Arc::default(), self.waits.lock());
         waits.retain(|(_, other)| other.strong_count() > 0);
         waits.push((handle, Arc::downgrade(&is_closed)));
@@ -90,18 +90,18 @@ impl Owner {
     }
 
     /// Notes that `request` has been granted through `handle`.
-    pub(super) fn note_lock(&self, request: LockRequest, handle: Handle) {
+    pub(crate) fn note_lock(&self, request: LockRequest, handle: Handle) {
         self.lockers.lock().entry(handle).or_default().insert(stretch_of(request));
     }
 
     /// Forgets `handle`, and returns the stretches that its release unlocks: all that no other handle has locked.
-    pub(super) fn release(&self, handle: Handle) -> Vec<Range<u64>> {
+    pub(crate) fn release(&self, handle: Handle) -> Vec<Range<u64>> {
         self.lockers.lock().remove(&handle);
         self.unclaimed(EVERYTHING)
     }
 
     /// The parts of `stretch` that no handle has locked.
-    pub(super) fn unclaimed(&self, stretch: Range<u64>) -> Vec<Range<u64>> {
+    pub(crate) fn unclaimed(&self, stretch: Range<u64>) -> Vec<Range<u64>> {
         let lockers = self.lockers.lock();
         let locked = lockers.values().flat_map(RangeSet::iter).cloned();
         RangeSet::from_iter(locked).gaps(&stretch).collect()
@@ -109,12 +109,12 @@ impl Owner {
 }
 
 /// Every byte that can be locked.
-pub(super) const EVERYTHING: Range<u64> = 0..1 << 63;
+pub(crate) const EVERYTHING: Range<u64> = 0..1 << 63;
 
-pub(super) fn name_of(request: LockRequest) -> OwnerName {
+pub(crate) fn name_of(request: LockRequest) -> OwnerName {
     (request.owner, request.family == LockFamily::Whole)
 }
 
-pub(super) fn stretch_of(request: LockRequest) -> Range<u64> {
+pub(crate) fn stretch_of(request: LockRequest) -> Range<u64> {
     request.first..request.last + 1
 }

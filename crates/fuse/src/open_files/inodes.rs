@@ -4,24 +4,15 @@ use std::sync::Arc;
 
 use tarn_format::Ino;
 use tarn_fs::Author;
-use tarn_linux::sharded::{Sharded, sharded};
 use tarn_linux::threads::Thread;
 use tarn_mirror::Access;
-use tokio::sync::Notify;
 
+use super::OpenFiles;
 use crate::bypass::Bypass;
-use crate::twins::{TwinRoom, Twins};
-use crate::write_calls::{Oversight, WriteCalls};
+use crate::twins::Twins;
+use crate::write_calls::WriteCalls;
 
-pub(crate) struct OpenInodes {
-    oversight: Arc<Oversight>,
-    pub(crate) twin_room: Arc<TwinRoom>,
-    inodes: Sharded<Ino, OpenInode>,
-    /// Told of each release of a handle.
-    released: Notify,
-}
-
-struct OpenInode {
+pub(super) struct OpenInode {
     handles: usize,
     /// How many of them could be mapped for writing.
     storing_handles: usize,
@@ -34,11 +25,7 @@ struct OpenInode {
     last_rewriter: Option<Thread>,
 }
 
-impl OpenInodes {
-    pub(crate) fn new(oversight: Arc<Oversight>, twin_room: Arc<TwinRoom>) -> Self {
-        Self { oversight, twin_room, inodes: sharded(), released: Notify::new() }
-    }
-
+impl OpenFiles {
     pub(crate) fn open(&self, ino: Ino, access: Access) -> (Arc<WriteCalls>, Arc<Bypass>) {
         let mut open = self.inodes.entry(ino).or_insert_with(|| {
             let twins = Twins::new(self.twin_room.clone());
