@@ -21,7 +21,6 @@ use tokio::sync::oneshot::Receiver;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::database_names::is_named_after_database;
 use crate::detours::reach;
 use crate::open_files::OpenFiles;
 
@@ -47,12 +46,12 @@ pub(crate) struct KernelReferences(pub(crate) Weak<Mirror>);
 
 impl Linux {
     /// An empty record, set up for this kernel and this daemon's privileges.
-    pub(crate) fn nodes(notifier: &Notifier) -> Arc<Nodes> {
+    pub(crate) fn nodes(notifier: &Notifier, keeps_name: fn(&[u8]) -> bool) -> Arc<Nodes> {
         let settings = Settings {
             needs_names: !notifier.can_prune(),
             keeps_last_names: !capabilities(None)
                 .is_ok_and(|it| it.effective.contains(CapabilitySet::DAC_READ_SEARCH)),
-            keeps_name: is_named_after_database,
+            keeps_name,
         };
         let tick = duration(clock_getres(ClockId::MonotonicCoarse));
         Arc::new(Nodes::new(settings, Arc::new(Proc { tick })))

@@ -40,12 +40,12 @@ pub(crate) struct KernelCache {
 impl KernelCache {
     pub(crate) fn new(
         filesystem: Arc<Filesystem>,
+        nodes: Arc<Nodes>,
         notifier: Arc<Notifier>,
         own_calls: Arc<OwnCalls>,
         sentinel: Sentinel,
         twin_room: TwinRoom,
     ) -> Self {
-        let nodes = Linux::nodes(&notifier);
         let oversight = Arc::new(Oversight::new(
             filesystem.clone(),
             nodes.clone(),

@@ -16,8 +16,10 @@ use tarn_linux::readers::Readers;
 use tarn_linux::sentinel::Sentinel;
 
 use crate::adapter::Adapter;
+use crate::driver::Linux;
 use crate::kernel_cache::KernelCache;
 use crate::meter::Timings;
+use crate::programs::is_named_after_database;
 use crate::requests::Dispatcher;
 use crate::twins::TwinRoom;
 
@@ -79,7 +81,9 @@ impl Mount {
         let Attachment { entry, notifier, .. } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = Arc::new(OwnCalls::new(entry.clone(), devices));
-        let cache = KernelCache::new(filesystem, notifier.clone(), own_calls, sentinel, twin_room);
+        let nodes = Linux::nodes(notifier, is_named_after_database);
+        let cache =
+            KernelCache::new(filesystem, nodes, notifier.clone(), own_calls, sentinel, twin_room);
         let adapter = Adapter::new(Arc::new(cache));
         let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device)?);
         dispatcher.report_releases();

@@ -20,7 +20,6 @@ use tarn_linux::own_calls::{GuardPermits, NAME_BYTES, OwnCalls};
 use tarn_linux::threads::{Shares, Thread};
 use tarn_mirror::{Nodes, Unsent};
 
-pub(crate) use self::changes::LOCK_FILE_SUFFIX;
 use self::contests::Contests;
 use self::moves::Moves;
 use self::rivals::Restarts;

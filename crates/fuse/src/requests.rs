@@ -134,7 +134,7 @@ impl Exchange<'_> {
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
                 self.heading.directories = [adapter.cache.nodes.directory_found_at(&dentry), None];
                 self.answer(Operation::Remove, async move {
-                    let hand_over = adapter.locks.hand_over_guarded_database(caller, &dentry);
+                    let hand_over = adapter.sqlite.hand_over_guarded_database(caller, &dentry);
                     adapter.namespace.remove_directory(&check, dentry.clone(), hand_over).await
                 })
             }
@@ -171,11 +171,11 @@ impl Exchange<'_> {
                 // Only a direct read names its caller. One that fills the page cache does not.
                 let caller = (read_flags & FUSE_READ_LOCKOWNER != 0).then_some(thread);
                 if caller.is_some() && offset == 0 {
-                    adapter.reads.note_start_read(Handle(fh), size);
+                    adapter.sqlite.note_start_read(Handle(fh), size);
                 }
                 let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
                 let work = adapter.reads.read(handle, thread, read).map_err(move |error| {
-                    if caller.is_some() { adapter.reads.error_for(handle, error) } else { error }
+                    if caller.is_some() { adapter.sqlite.read_error(handle, error) } else { error }
                 });
                 self.answer_for_open_file(Operation::Read, work)
             }

@@ -18,6 +18,7 @@ use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::open_files::{OpenFiles, has_no_descriptor};
 use crate::permissions::{Check, SET_GROUP, SET_USER};
+use crate::programs::ld;
 
 /// Answers GETATTR and SETATTR.
 pub(crate) struct InodeAttributes {
@@ -215,10 +216,7 @@ impl InodeAttributes {
         };
         // A change that has been made must not be said to have failed, though its wait has used up the deadline.
         let (stat, mark) = stat.map(|stat| (stat, mark)).or_else(|error| made.ok_or(error))?;
-        // GNU ld makes its output executable only after closing it. If a crash lost that, `make` would
-        // find a program that is up to date and cannot run, so such a `chmod` counts as part of the close.
-        let may_run = changes.mode.is_some_and(|mode| mode & 0o111 != 0);
-        if may_run && self.nodes.take_closed_by(ino, thread) {
+        if ld::completes_close(&self.nodes, thread, ino, changes.mode) {
             self.filesystem.handles.settle_inode(ino).await?;
         }
         let stat = self.cache.mirror.finish_setattr(node, &unsent, stat, mark).await;

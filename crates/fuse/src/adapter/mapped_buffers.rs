@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_linux::threads::{Mapping, Reading, Thread};
 
-use crate::database_names::SHARED_MEMORY_SUFFIX;
 use crate::kernel_cache::KernelCache;
+use crate::programs::Sqlite;
 
 const BYSTANDERS_MAX: usize = 1024;
 
@@ -88,8 +88,7 @@ impl MappedBuffers {
     /// SQLite reads nothing into its shared memory, and would pay for a look at every read of its database.
     fn may_be_buffer(&self, ino: Ino) -> bool {
         let nodes = &self.cache.nodes;
-        nodes.may_be_dirty(ino)
-            && nodes.dentry_of(ino.into()).is_none_or(|it| !it.name.ends_with(SHARED_MEMORY_SUFFIX))
+        nodes.may_be_dirty(ino) && !Sqlite::is_shared_memory(nodes, ino)
     }
 
     fn look(

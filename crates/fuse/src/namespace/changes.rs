@@ -11,9 +11,7 @@ use tarn_mirror::{Receipt, Unconditional, Unlinking, Unsent};
 use super::moves::RENAME_LOCK;
 use super::{Entry, Namespace};
 use crate::permissions::Check;
-
-/// How git, and many programs like it, name a file or directory whose existence is a lock.
-pub(crate) const LOCK_FILE_SUFFIX: &[u8] = b".lock";
+use crate::programs::git;
 
 impl Namespace {
     pub(crate) async fn make(
@@ -60,7 +58,7 @@ impl Namespace {
 
     pub(crate) async fn unlink(&self, check: &Check<'_>, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
-        let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
+        let lock_file = git::own_lock_file(&self.cache, check.caller.thread, &dentry).await;
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.note_unlinked(check.caller.thread, &mut unlinking);
@@ -113,7 +111,7 @@ impl Namespace {
             self.cached_names.may_move(from, at_source)
                 & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
         };
-        let lock_file = self.own_lock_file(thread, from).await;
+        let lock_file = git::own_lock_file(&self.cache, thread, from).await;
         let mut unlinking = match mode {
             RenameMode::Replace => self.begin_unlinking(to).await,
             _ => None,
@@ -156,16 +154,6 @@ impl Namespace {
             Ok(stat) if stat.attributes.links == 0 => {}
             _ => self.nodes.note_dead(node),
         }
-    }
-
-    /// The file at `dentry`, if it is named as a lock file and `thread` has written and closed it.
-    /// That close has stored its name. If a crash lost its removal, it would be back for good.
-    async fn own_lock_file(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
-        if !dentry.name.ends_with(LOCK_FILE_SUFFIX) {
-            return None;
-        }
-        let found = self.filesystem.names.lookup(self.nodes.ino(dentry.directory), &dentry.name);
-        Some(Box::pin(found).await.ok()?.ino).filter(|ino| self.nodes.take_closed_by(*ino, thread))
     }
 
     /// Waits until the change of a name of `inode` is stored.

@@ -18,17 +18,17 @@ use crate::kernel_cache::KernelCache;
 const MAGIC: [u8; 4] = 0xBEEF_C0DE_u32.to_ne_bytes();
 
 /// Treats the lock on the first byte of a database's lock file specially.
-pub(super) struct Lmdb {
+pub(crate) struct Lmdb {
     cache: Arc<KernelCache>,
 }
 
 impl Lmdb {
-    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self { cache: cache.clone() }
     }
 
     /// Whether `request` is the one with which a process would start to share a database.
-    pub(super) fn may_be_joining(request: LockRequest) -> bool {
+    pub(crate) fn may_be_joining(request: LockRequest) -> bool {
         request.family == LockFamily::Range
             && !request.exclusive
             && (request.first, request.last) == (0, 0)
@@ -36,7 +36,7 @@ impl Lmdb {
 
     /// Has the kernel hand over what was stored through the mapping, so that sharing the lock
     /// commits it, and every mount can tell what the file is and who set it up.
-    pub(super) async fn prepare_to_share(
+    pub(crate) async fn prepare_to_share(
         &self,
         handle: Handle,
         ino: Ino,
@@ -62,7 +62,7 @@ impl Lmdb {
     }
 
     /// Fails unless the owner, who has just got the shared lock, may keep it.
-    pub(super) async fn admit(&self, handle: Handle, ino: Ino) -> Result<()> {
+    pub(crate) async fn admit(&self, handle: Handle, ino: Ino) -> Result<()> {
         let filesystem = &self.cache.filesystem;
         if !self.is_lock_file(handle).await? {
             return Ok(());

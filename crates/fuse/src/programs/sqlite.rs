@@ -6,6 +6,8 @@
 //! for as long as it uses it. So locks on such a file exclude all other mounts. SQLite retries for ten
 //! seconds, and then reports an error. Whoever next has the file alone rebuilds it from `NAME-wal`.
 
+mod names;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -14,7 +16,10 @@ use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
 use tarn_linux::dentry::Dentry;
 use tarn_mirror::Nodes;
 
-use crate::database_names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
+pub(crate) use self::names::is_named_after_database;
+use self::names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
+use super::git::LOCK_FILE_SUFFIX;
+use crate::caller::{Caller, Rights, WRITE};
 use crate::kernel_cache::KernelCache;
 use crate::open_files::{OpenFile, OpenFiles};
 use crate::write_calls::Proof;
@@ -29,15 +34,17 @@ const HEADER_BYTES: u32 = 100;
 const PAGE_BYTES_MIN: u64 = 512;
 
 /// Treats the locks on a database's shared memory specially.
-pub(super) struct Sqlite {
+pub(crate) struct Sqlite {
+    cache: Arc<KernelCache>,
     filesystem: Arc<Filesystem>,
     nodes: Arc<Nodes>,
     files: Arc<OpenFiles>,
 }
 
 impl Sqlite {
-    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
+            cache: cache.clone(),
             filesystem: cache.filesystem.clone(),
             nodes: cache.nodes.clone(),
             files: cache.files.clone(),
@@ -46,7 +53,7 @@ impl Sqlite {
 
     /// The database that `ino`, which is being opened, is named after, if it could be the journal or log
     /// of one that is in use here. Another mount may rename them all while they are open, and this one is not told.
-    pub(super) async fn database_of(&self, ino: Ino) -> Option<Ino> {
+    pub(crate) async fn database_of(&self, ino: Ino) -> Option<Ino> {
         let Dentry { directory, name } = self.nodes.dentry_of(ino.into())?;
         let name = database_name(&name)?;
         self.files.find(OpenFile::is_database)?;
@@ -55,17 +62,19 @@ impl Sqlite {
     }
 
     /// Notes that `file` is a database, if `request` is for the lock under which SQLite reads one.
-    pub(super) fn note_lock(file: &OpenFile, request: LockRequest) {
+    pub(crate) fn note_lock(file: &OpenFile, request: LockRequest) {
         if request.family == LockFamily::Range && request.first == FIRST_SHARED_BYTE {
             file.is_locked_as_database.store(true, Ordering::Relaxed);
         }
     }
 
-    /// Notes that `file` is a database, if it is first read as SQLite does it. That comes before any lock, and some
+    /// Notes that a file is a database, if its start is first read as SQLite does it. That comes before any lock, and some
     /// connections take none. `tar` and `rsync` do the same to a file of just that length.
-    pub(super) fn note_first_read(&self, file: &OpenFile, length: u32) {
+    pub(crate) fn note_start_read(&self, handle: Handle, length: u32) {
+        let Ok(file) = self.files.get(handle) else { return };
+        let is_first = !file.has_read_start.swap(true, Ordering::Relaxed);
         let size = || self.nodes.copy(file.ino, |copy| copy.least_size());
-        if length == HEADER_BYTES && !(1..PAGE_BYTES_MIN).contains(&size()) {
+        if is_first && length == HEADER_BYTES && !(1..PAGE_BYTES_MIN).contains(&size()) {
             file.has_read_header.store(true, Ordering::Relaxed);
         }
     }
@@ -75,7 +84,7 @@ impl Sqlite {
     ///
     /// Any handle of a database counts. A journal is read only
     /// while its database is open.
-    pub(super) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
+    pub(crate) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
         let is_sqlites = |ino: Ino| {
             let dentry = self.nodes.dentry_of(ino.into());
             let is_journal = dentry.is_some_and(|it| may_be_journal(&it.name));
@@ -88,27 +97,27 @@ impl Sqlite {
     }
 
     /// Makes `request` exclude all other mounts, if `ino` is a database's shared memory.
-    pub(super) fn confine_to_one_mount(&self, ino: Ino, request: LockRequest) -> LockRequest {
-        LockRequest { excludes_other_mounts: self.shared_memory(ino).is_some(), ..request }
+    pub(crate) fn confine_to_one_mount(&self, ino: Ino, request: LockRequest) -> LockRequest {
+        LockRequest { excludes_other_mounts: Self::is_shared_memory(&self.nodes, ino), ..request }
     }
 
     /// Whether giving up the lock in `request` can leave the file's pages alone. SQLite does that at each query. But no
     /// other mount uses what is in its shared memory, and it changes a database only under an exclusive lock.
-    pub(super) fn needs_no_write_back(&self, file: &OpenFile, request: LockRequest) -> bool {
-        self.shared_memory(file.ino).is_some()
+    pub(crate) fn needs_no_write_back(&self, file: &OpenFile, request: LockRequest) -> bool {
+        Self::is_shared_memory(&self.nodes, file.ino)
             || file.is_locked_as_database.load(Ordering::Relaxed)
                 && !self.filesystem.locks.ends_exclusive_lock(file.ino, request)
     }
 
-    /// Where `ino` is, if it is a database's shared memory.
-    fn shared_memory(&self, ino: Ino) -> Option<Dentry> {
-        self.nodes.dentry_of(ino.into()).filter(|it| it.name.ends_with(SHARED_MEMORY_SUFFIX))
+    /// Whether `ino` is a database's shared memory.
+    pub(crate) fn is_shared_memory(nodes: &Nodes, ino: Ino) -> bool {
+        nodes.dentry_of(ino.into()).is_some_and(|it| it.name.ends_with(SHARED_MEMORY_SUFFIX))
     }
 
     /// Commits the journal or write-ahead log of the database `file`, if `request` ends a transaction on it.
     /// SQLite need not have synced or closed them: it may have committed by emptying its journal, which the
     /// next holder would roll back, or have been killed with work that only its journal can undo.
-    pub(super) async fn commit_journals(
+    pub(crate) async fn commit_journals(
         &self,
         file: &OpenFile,
         request: LockRequest,
@@ -127,12 +136,52 @@ impl Sqlite {
         Ok(())
     }
 
+    /// Commits the SQLite database `NAME`, with its journal, if `caller` is about to remove `directory` and that is
+    /// `NAME.lock`. That is how `unix-dotfile` locks are given up. Returns the file if there was anything to commit.
+    ///
+    /// The caller holds a directory's lock, so the commit may fail another thread's next `write` with EINTR. SQLite tries
+    /// again, but not every program does.
+    pub(crate) async fn hand_over_guarded_database(
+        &self,
+        caller: Caller,
+        directory: &Dentry,
+    ) -> Result<Option<Ino>> {
+        let Filesystem { names, commits, .. } = &*self.filesystem;
+        let Some(name) = directory.name.strip_suffix(LOCK_FILE_SUFFIX) else { return Ok(None) };
+        let found = match names.lookup(self.nodes.ino(directory.directory), name).await {
+            Ok(found) => found,
+            Err(errno @ Errno(libc::EIO)) => return Err(errno),
+            Err(_) => return Ok(None),
+        };
+        let (ino, may_write) = (found.ino, caller.may_access(&found.attributes, WRITE));
+        let database = self.files.writers().into_iter().find(|file| {
+            file.ino == ino
+                && file.has_read_header.load(Ordering::Relaxed)
+                && (may_write || file.holders.lock().include_caller(caller))
+        });
+        let Some(database) = database else { return Ok(None) };
+        self.cache.write_back(ino).await?;
+        let mut unsaved = self.unsaved_journals(ino).await?;
+        unsaved.extend(commits.is_unsaved(ino).then_some(database));
+        for file in &unsaved {
+            file.write_calls.note_returned(caller.thread).await;
+            let commit = commits.commit_inode(file.ino);
+            match file.committing(Proof::InDirectory, commit).await {
+                // Writes that are still staged could be committed over the next holder's.
+                Err(errno) if commits.may_yet_commit(file.ino) => return Err(errno),
+                // Lost ones are reported by the file. SQLite ignores a failed removal, and would leave its lock behind.
+                _ => commits.await_alerts(file.ino).await,
+            }
+        }
+        Ok((!unsaved.is_empty()).then_some(ino))
+    }
+
     async fn commit(&self, file: &OpenFile, proof: Proof) -> Result<()> {
         file.committing(proof, self.filesystem.commits.commit_inode(file.ino)).await
     }
 
     /// The journals and logs of `database` that have writes to commit.
-    pub(super) async fn unsaved_journals(&self, database: Ino) -> Result<Vec<Arc<OpenFile>>> {
+    async fn unsaved_journals(&self, database: Ino) -> Result<Vec<Arc<OpenFile>>> {
         let mut journals = Vec::new();
         for file in self.files.writers() {
             if self.filesystem.commits.is_unsaved(file.ino)

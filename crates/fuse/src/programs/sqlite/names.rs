@@ -1,6 +1,6 @@
 //! The names by which the files of SQLite are known.
 
-/// How the name of a SQLite database's shared memory ends (see `adapter/sqlite.rs`).
+/// How the name of a SQLite database's shared memory ends.
 pub(crate) const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
 /// How the name of its rollback journal ends.
 const JOURNAL_SUFFIX: &[u8] = b"-journal";

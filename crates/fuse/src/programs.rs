@@ -1,0 +1,9 @@
+//! Every rule that is about one particular program. Before adding one, look for a rule that holds for all.
+
+pub(crate) mod git;
+pub(crate) mod ld;
+mod lmdb;
+mod sqlite;
+
+pub(crate) use self::lmdb::Lmdb;
+pub(crate) use self::sqlite::{Sqlite, is_named_after_database};
