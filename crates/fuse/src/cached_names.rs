@@ -24,12 +24,12 @@ use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::threads::{SystemCall, Thread};
+use tarn_linux::threads::Thread;
 use tarn_mirror::timing::NAME_LIFE;
 use tarn_mirror::{CachedName, Nodes, Observer, Owed, Unsent};
 use tokio::time::sleep;
 
-use crate::caller::{Caller, Rights};
+use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -56,9 +56,7 @@ impl CachedNames {
 
     /// Call this for each STATFS. overlayfs sends one to every layer as it is mounted.
     pub(crate) async fn note_statfs(&self, caller: Caller, node: NodeId) -> Result<()> {
-        let is_mounting =
-            |call: SystemCall| [libc::SYS_mount, libc::SYS_fsconfig].contains(&call.number);
-        match caller.thread.waiting_call().await.is_some_and(is_mounting) {
+        match caller.thread.waiting_call().await.is_some_and(|call| call.mounts()) {
             true => Box::pin(self.become_layer(caller, node)).await,
             false => Ok(()),
         }

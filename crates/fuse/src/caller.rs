@@ -1,27 +1,111 @@
-//! What a caller may do to an inode, by the kernel's rules.
+//! Who makes a request, and with what rights.
+//!
+//! A request names only a thread, a user and a group. Supplementary groups and capabilities come from
+//! `/proc`, which costs more than the request itself, so they are looked up only when they decide. The
+//! thread waits for our reply meanwhile, and so cannot change them.
+//!
+//! If `/proc` is another pid namespace's, a caller is not known to have any supplementary group, nor any
+//! capability unless its user id is 0.
 
 use rustix::thread::CapabilitySet;
 use tarn_format::Attributes;
-pub(crate) use tarn_linux::caller::Caller;
+use tarn_fs::BatchTag;
+use tarn_inotify::Replay;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::own_calls::OwnCalls;
+use tarn_linux::request::Request;
+use tarn_linux::threads::{Thread, field};
+
+use crate::ioctls::TAG_LIMIT;
 
 pub(crate) const READ: u16 = 4;
 pub(crate) const WRITE: u16 = 2;
 pub(crate) const SEARCH: u16 = 1;
 
-pub(crate) trait Rights {
-    /// Whether the caller surely has `access` to `inode`. Only a directory may be asked about `SEARCH`.
-    fn may_access(self, inode: &Attributes, access: u16) -> bool;
-
-    /// Whether the caller may do what only the owner of `inode` may.
-    fn owns(self, inode: &Attributes) -> bool;
-
-    /// Whether the caller has `capability` in a user namespace that includes the owner and group of
-    /// `inode`.
-    fn has_over(self, capability: CapabilitySet, inode: &Attributes) -> bool;
+/// Who has made a request. The dispatcher makes one for each.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub(crate) thread: Thread,
+    pub(crate) user: u32,
+    pub(crate) group: u32,
+    pub(crate) origin: Origin,
 }
 
-impl Rights for Caller {
-    fn may_access(self, inode: &Attributes, access: u16) -> bool {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Program,
+    /// A program outside the daemon's pid namespace, or the kernel itself.
+    Unseen,
+    /// One of the daemon's own calls, which is made on this node.
+    Own(NodeId),
+    /// The daemon's thread that raises inotify events.
+    Replay,
+}
+
+impl Caller {
+    pub(crate) fn of(request: &Request<'_>, own_calls: &OwnCalls, replay: &Replay) -> Self {
+        let (thread, (user, group)) = (request.thread(), request.user_and_group());
+        let origin = if thread.is_unseen() {
+            Origin::Unseen
+        } else if replay.is_made_by(thread) {
+            Origin::Replay
+        } else {
+            own_calls.node_of(thread).map_or(Origin::Program, Origin::Own)
+        };
+        Self { thread, user, group, origin }
+    }
+
+    /// Whether it is one of the daemon's threads.
+    pub(crate) fn is_own(self) -> bool {
+        matches!(self.origin, Origin::Own(_) | Origin::Replay)
+    }
+
+    /// The value of the resource limit that would carry its batch tag. For most threads it
+    /// matches no batch. `None` if the thread cannot be seen.
+    ///
+    /// The thread is waiting for our reply, so its id cannot have passed to another.
+    pub(crate) fn batch_tag(self) -> Option<BatchTag> {
+        let thread = self.thread;
+        // To `prlimit`, 0 means the daemon itself.
+        if thread.is_unseen() {
+            return None;
+        }
+        let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: it sets nothing, and writes to `limit` alone.
+        match unsafe {
+            libc::prlimit64(thread.0 as _, TAG_LIMIT as _, std::ptr::null(), &mut limit)
+        } {
+            0 => Some(BatchTag(limit.rlim_cur)),
+            // Asking about another user's process takes a capability, but anybody may read this file.
+            _ => {
+                let limits = thread.read("limits")?;
+                let soft = limits.split_once("Max file locks")?.1.split_whitespace().next()?;
+                Some(BatchTag(soft.parse().unwrap_or(libc::RLIM64_INFINITY)))
+            }
+        }
+    }
+
+    /// Whether `group` is its own, or is seen among its supplementary groups.
+    pub(crate) fn is_in_group(self, group: u32) -> bool {
+        let is_listed = || {
+            let (status, group) = (self.thread.read("status")?, group.to_string());
+            Some(field(&status, "Groups:")?.split(' ').any(|listed| listed == group))
+        };
+        self.group == group || is_listed() == Some(true)
+    }
+
+    /// Whether `/proc` shows all the rights with which the request was made. The kernel lends other
+    /// credentials to the workers of io_uring, and to the callers of a filesystem that is stacked on ours.
+    pub(crate) fn is_fully_seen(self) -> bool {
+        let Some(status) = self.thread.read("status") else { return false };
+        let filesystem_id = |name| field(&status, name)?.split_whitespace().nth(3)?.parse().ok();
+        filesystem_id("Uid:") == Some(self.user)
+            && filesystem_id("Gid:") == Some(self.group)
+            && self.thread.is_kernel_worker() == Some(false)
+    }
+
+    /// Whether the caller surely has `access` to `inode`. Only a directory may be asked about `SEARCH`.
+    pub(crate) fn may_access(self, inode: &Attributes, access: u16) -> bool {
         let [owner, group, others] = [6, 3, 0].map(|shift| inode.mode >> shift & access == access);
         let mode_allows = match self.user == inode.uid {
             true => owner,
@@ -34,11 +118,46 @@ impl Rights for Caller {
             || self.has_over(CapabilitySet::DAC_OVERRIDE, inode)
     }
 
-    fn owns(self, inode: &Attributes) -> bool {
+    /// Whether the caller may do what only the owner of `inode` may.
+    pub(crate) fn owns(self, inode: &Attributes) -> bool {
         self.user == inode.uid || self.has(CapabilitySet::FOWNER, &[("uid_map", inode.uid)])
     }
 
-    fn has_over(self, capability: CapabilitySet, inode: &Attributes) -> bool {
+    /// Whether the caller has `capability` in a user namespace that includes the owner and group of
+    /// `inode`.
+    pub(crate) fn has_over(self, capability: CapabilitySet, inode: &Attributes) -> bool {
         self.has(capability, &[("uid_map", inode.uid), ("gid_map", inode.gid)])
+    }
+
+    /// Whether the caller has `capability` in the daemon's own user namespace. An unseen caller, who may only
+    /// read, is taken to have it if its user id is 0.
+    pub(crate) fn has_everywhere(self, capability: CapabilitySet) -> bool {
+        match self.thread.is_unseen() {
+            true => self.user == 0,
+            false => {
+                self.has(capability, &[]) && self.thread.shares_user_namespace() != Some(false)
+            }
+        }
+    }
+
+    /// Whether the caller has `capability` in a user namespace whose named maps include these `ids`.
+    fn has(self, capability: CapabilitySet, ids: &[(&str, u32)]) -> bool {
+        let Some(held) = self.thread.capabilities() else { return false };
+        if !self.thread.is_visible() {
+            return self.user == 0 && held.effective.contains(capability);
+        }
+        held.effective.contains(capability)
+            && (self.thread.shares_user_namespace() == Some(true)
+                || ids.iter().all(|(map, id)| self.is_mapped(map, *id)))
+    }
+
+    /// Each line of a map has the first id inside the namespace, the first outside, and a count.
+    fn is_mapped(self, map: &str, id: u32) -> bool {
+        let covers = |line: &str| {
+            let mut numbers = line.split_whitespace().skip(1).map(|it| it.parse::<u64>().ok());
+            let (first, count) = (numbers.next()??, numbers.next()??);
+            Some((first..first + count).contains(&id.into()))
+        };
+        self.thread.read(map).is_some_and(|map| map.lines().any(|line| covers(line) == Some(true)))
     }
 }

@@ -24,6 +24,7 @@ use self::contests::Contests;
 use self::moves::Moves;
 use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
+use crate::caller::{Caller, Origin};
 use crate::kernel_cache::KernelCache;
 use crate::rename_race::{Sightings, Verdict};
 
@@ -76,10 +77,10 @@ impl Namespace {
         }
     }
 
-    pub(crate) async fn lookup(self: &Arc<Self>, thread: Thread, dentry: &Dentry) -> Result<Found> {
+    pub(crate) async fn lookup(self: &Arc<Self>, caller: Caller, dentry: &Dentry) -> Result<Found> {
         let mut _holding = self.notifier.holding(dentry.directory);
-        let sought = self.own_calls.node_of(thread);
-        if let Some(sought) = sought {
+        let (thread, is_own) = (caller.thread, caller.is_own());
+        if let Origin::Own(sought) = caller.origin {
             if let Some(entry) = Box::pin(self.look_up_for_move(thread, dentry)).await? {
                 return Ok(Found(entry, None));
             }
@@ -92,21 +93,21 @@ impl Namespace {
                 return Ok(Found(self.look_up_directory(thread, node, dentry).await?, None));
             }
         }
-        if sought.is_none() && self.contests.has(dentry.directory) {
+        if !is_own && self.contests.has(dentry.directory) {
             Box::pin(self.note_queued(thread, dentry.directory)).await?;
         }
         let mut entry = tokio::select! {
             biased;
-            entry = self.look_up_name(thread, dentry) => entry?,
+            entry = self.look_up_name(thread, is_own, dentry) => entry?,
             never = self.account_for_rename_lock(thread) => match never {},
         };
-        if sought.is_none() && self.nodes.is_stand_in(entry.node) {
+        if !is_own && self.nodes.is_stand_in(entry.node) {
             // A request that waits for a move must not count as a reason for another to wait.
             drop(_holding);
             let _stand_in = self.nodes.withhold(entry.node);
             Box::pin(self.bring_main_node(thread, entry.stat.ino, dentry)).await;
             _holding = self.notifier.holding(dentry.directory);
-            entry = Box::pin(self.look_up_name(thread, dentry)).await?;
+            entry = Box::pin(self.look_up_name(thread, is_own, dentry)).await?;
         }
         // The next lookup must come to us, since the main node may be free to move by then.
         if self.nodes.is_stand_in(entry.node) {
@@ -142,8 +143,9 @@ impl Namespace {
     }
 
     pub(crate) async fn look_up_name(
-        self: &Arc<Self>,
+        &self,
         thread: Thread,
+        is_own: bool,
         dentry: &Dentry,
     ) -> Result<Entry> {
         let mark = self.nodes.mark();
@@ -170,7 +172,7 @@ impl Namespace {
                 Verdict::Refuse => return Err(Errno(libc::ESTALE)),
             }
         }
-        if self.own_calls.node_of(thread).is_none() {
+        if !is_own {
             self.cache
                 .mirror
                 .settle_stamp_before(self.nodes.likely_node(dentry, &stat), &stat, Some(thread))

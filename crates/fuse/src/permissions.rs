@@ -28,7 +28,7 @@ use tarn_mirror::{Nodes, Protection};
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use crate::adapter::bits_lost;
-use crate::caller::{Caller, Rights};
+use crate::caller::Caller;
 
 /// The check of one request. Drop it before the reply lets the kernel check another call on the same nodes.
 pub(crate) struct Check<'a> {

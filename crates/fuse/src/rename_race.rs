@@ -21,27 +21,6 @@ use tarn_linux::threads::Thread;
 
 use self::trails::Trails;
 
-/// System calls that cannot be a rename, and whose lookups are never refused: those that make a
-/// name, which the kernel does not restart after ESTALE, and the commonest others.
-const HARMLESS_CALLS: &[libc::c_long] = &[
-    libc::SYS_bind,
-    libc::SYS_linkat,
-    libc::SYS_mkdirat,
-    libc::SYS_mknodat,
-    libc::SYS_newfstatat,
-    libc::SYS_openat,
-    libc::SYS_statx,
-    libc::SYS_symlinkat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_link,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_mkdir,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_mknod,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_symlink,
-];
-
 /// What to do with a lookup whose caller may be holding the same inode under another name.
 pub(crate) enum Verdict {
     Answer,
@@ -77,7 +56,8 @@ impl Sightings {
     /// Judges a lookup whose caller may still be holding what it has found, under a name that has gone.
     pub(crate) async fn judge(&self, thread: Thread) -> Verdict {
         match thread.waiting_call().await {
-            Some(call) if HARMLESS_CALLS.contains(&call.number) => Verdict::Answer,
+            // The kernel would not restart some of these after ESTALE.
+            Some(call) if call.is_surely_no_rename() => Verdict::Answer,
             Some(call) if call.renames() => {
                 Verdict::Disguise(NodeId(self.decoys.fetch_sub(1, Ordering::Relaxed)))
             }

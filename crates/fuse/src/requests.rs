@@ -26,7 +26,7 @@ pub(crate) use self::dispatcher::Dispatcher;
 use self::dispatcher::Exchange;
 use self::replies::{Page, Reply};
 use crate::adapter::{Locking, Read, Write};
-use crate::caller::Caller;
+use crate::caller::{Caller, Origin};
 use crate::meter::Operation;
 
 impl Exchange<'_> {
@@ -35,13 +35,14 @@ impl Exchange<'_> {
         let (adapter, node, caller) = (&self.scope.get().adapter, request.node(), self.caller);
         // A file's node id is its inode number. Only a directory can have a node with another id.
         let (file, thread) = (Ino(node.0), caller.thread);
-        if adapter.replay.is_made_by(thread) && request.is_part_of_call() {
+        if caller.origin == Origin::Replay && request.is_part_of_call() {
             return self.start_replayed(request);
         }
-        let is_own = || adapter.cache.own_calls.node_of(thread).is_some();
         match request.kind().map_err(io::Error::from)? {
             // It stands for no directory that a program could mean, and `chmod ..` sends no GETATTR first.
-            kind if node == LIMBO && kind != FUSE_FORGET && !is_own() => Err(Errno(libc::ESTALE)),
+            kind if node == LIMBO && kind != FUSE_FORGET && !caller.is_own() => {
+                Err(Errno(libc::ESTALE))
+            }
             // A program whose write has been refused must not go on to remove or replace its old copy.
             FUSE_CREATE | FUSE_MKNOD | FUSE_MKDIR | FUSE_SYMLINK | FUSE_LINK | FUSE_UNLINK
             | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2
@@ -54,7 +55,7 @@ impl Exchange<'_> {
             FUSE_LOOKUP => {
                 let dentry = request.take_dentry()?;
                 self.answer(Operation::Lookup, async move {
-                    adapter.namespace.lookup(thread, &dentry).await
+                    adapter.namespace.lookup(caller, &dentry).await
                 })
             }
             FUSE_FORGET => {
@@ -71,7 +72,7 @@ impl Exchange<'_> {
             FUSE_GETATTR => {
                 let fuse_getattr_in { getattr_flags, fh, .. } = request.take()?;
                 let handle = (getattr_flags & FUSE_GETATTR_FH != 0).then_some(Handle(fh));
-                self.answer(Operation::Stat, adapter.attributes.stat(thread, node, handle))
+                self.answer(Operation::Stat, adapter.attributes.stat(caller, node, handle))
             }
             FUSE_SETATTR => {
                 let set: fuse_setattr_in = request.take()?;
@@ -223,7 +224,7 @@ impl Exchange<'_> {
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
-                let close = adapter.handles.close(Handle(fh), thread, lock_owner);
+                let close = adapter.handles.close(Handle(fh), caller, lock_owner);
                 self.answer_for_open_file(Operation::Close, close)
             }
             FUSE_FSYNC => {
@@ -265,7 +266,7 @@ impl Exchange<'_> {
 
             // Extended attributes. Before a `chown`, even one of ours that changes nothing, the kernel
             // removes a file's capabilities if it finds any.
-            FUSE_GETXATTR | FUSE_REMOVEXATTR if is_own() => Err(Errno(libc::ENODATA)),
+            FUSE_GETXATTR | FUSE_REMOVEXATTR if caller.is_own() => Err(Errno(libc::ENODATA)),
             FUSE_GETXATTR => {
                 let (fuse_getxattr_in { size, .. }, name) = (request.take()?, request.take_name()?);
                 let work = async move {

@@ -4,12 +4,11 @@
 //! | --- | --- |
 //! | [`mount`], [`mount_table`], [`mount_lock`] | Making, finding and removing mounts. |
 //! | [`channel`], [`request`], [`readers`], [`scope`] | Taking the kernel's requests to a [`readers::Server`], and sending its replies. |
-//! | [`caller`], [`threads`] | What `/proc` shows of whoever made a request. |
+//! | [`threads`] | What `/proc` shows of whoever made a request. |
 //! | [`notifier`], [`own_calls`] | Acting on the kernel: by notifications, and by system calls on our own mount. |
 //! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
 //! | [`sentinel`] | A process that drops the kernel's pages once the daemon has been stopped or killed. |
 
-pub mod caller;
 pub mod channel;
 pub mod dentry;
 pub mod device;

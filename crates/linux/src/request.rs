@@ -8,7 +8,6 @@ use fuse_abi::linux::{
 use rustix::io::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::threads::Thread;
 
@@ -30,10 +29,14 @@ impl<'a> Request<'a> {
         Some(Self { header, arguments })
     }
 
-    /// Who made it.
-    pub fn caller(&self) -> Caller {
-        let fuse_in_header { pid, uid, gid, .. } = self.header;
-        Caller { thread: Thread(pid), user: uid, group: gid }
+    /// The thread that made it.
+    pub fn thread(&self) -> Thread {
+        Thread(self.header.pid)
+    }
+
+    /// The filesystem ids with which it was made.
+    pub fn user_and_group(&self) -> (u32, u32) {
+        (self.header.uid, self.header.gid)
     }
 
     /// Whether it is for a `close`, which may be one that `exec` makes.

@@ -5,6 +5,7 @@ mod looks;
 mod rings;
 mod shares;
 mod status;
+mod system_calls;
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -27,6 +28,7 @@ pub use self::buffers::{Buffers, Mapping, Reading};
 pub use self::looks::Looks;
 pub use self::shares::Shares;
 pub use self::status::{Program, Status};
+pub use self::system_calls::SystemCall;
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -50,24 +52,13 @@ static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Thread(pub u32);
 
-#[derive(Clone, Copy)]
 /// A process, and its user.
+#[derive(Clone, Copy)]
 pub struct Process {
     /// Its first thread.
     pub leader: Thread,
     /// Whom it counts against: its real user id, unless it has a [`Thread::namespace_owner`].
     pub user: u32,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-/// A system call that a thread is in.
-pub struct SystemCall {
-    /// Which call it is.
-    pub number: libc::c_long,
-    /// The registers, whether or not the call uses them all.
-    pub arguments: [u64; 6],
-    /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
-    pub is_made: bool,
 }
 
 impl Thread {
@@ -438,112 +429,6 @@ impl OwnThread {
         let line = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("syscall")).ok());
         line.is_none_or(|line| SystemCall::parse(&line).is_some_and(|call| call.number == number))
             && self.is_held_up()
-    }
-}
-
-impl SystemCall {
-    /// Whether it makes, moves or removes a name, and is one that the kernel restarts after ESTALE.
-    pub fn changes_names(&self) -> bool {
-        use libc::*;
-        let creates = |flags: usize| self.arguments[flags] & O_CREAT as u64 != 0;
-        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
-        match self.number {
-            SYS_openat => creates(2),
-            SYS_openat2 | SYS_mkdirat | SYS_mknodat | SYS_symlinkat | SYS_linkat | SYS_unlinkat
-            | SYS_renameat2 => true,
-            #[cfg(target_arch = "x86_64")]
-            SYS_open => creates(1),
-            #[cfg(target_arch = "x86_64")]
-            SYS_creat | SYS_mkdir | SYS_mknod | SYS_symlink | SYS_link | SYS_unlink | SYS_rmdir
-            | SYS_rename | SYS_renameat => true,
-            _ => false,
-        }
-    }
-
-    fn may_show_attributes(&self) -> bool {
-        use libc::*;
-        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
-        match self.number {
-            SYS_statx | SYS_newfstatat | SYS_fstat => true,
-            #[cfg(target_arch = "x86_64")]
-            SYS_stat | SYS_lstat => true,
-            _ => self.is_queued_io(),
-        }
-    }
-
-    /// Whether it is a `rename` or its like.
-    pub fn renames(&self) -> bool {
-        match self.number {
-            libc::SYS_renameat2 => true,
-            #[cfg(target_arch = "x86_64")]
-            libc::SYS_rename | libc::SYS_renameat => true,
-            _ => false,
-        }
-    }
-
-    /// Whether it checks an inode's permissions while it has that inode's lock.
-    pub fn checks_under_lock(&self) -> bool {
-        use libc::*;
-        let xattr_calls = [
-            SYS_setxattr,
-            SYS_lsetxattr,
-            SYS_fsetxattr,
-            SYS_removexattr,
-            SYS_lremovexattr,
-            SYS_fremovexattr,
-        ];
-        xattr_calls.contains(&self.number) || self.number == SYS_utimensat
-    }
-
-    /// Whether it only asks about a path, and leaves its caller with no hold on where that leads.
-    pub fn only_looks(&self) -> bool {
-        use libc::*;
-        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
-        match self.number {
-            SYS_readlinkat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_faccessat
-            | SYS_faccessat2 | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => {
-                self.is_made
-            }
-            #[cfg(target_arch = "x86_64")]
-            SYS_readlink | SYS_stat | SYS_lstat | SYS_access => self.is_made,
-            _ => false,
-        }
-    }
-
-    /// Whether it opens a file, and is numbered as the daemon's own calls are.
-    pub fn opens_file(&self) -> bool {
-        use libc::*;
-        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
-        match self.number {
-            SYS_openat | SYS_openat2 | SYS_open_by_handle_at => self.is_made,
-            #[cfg(target_arch = "x86_64")]
-            SYS_open | SYS_creat => self.is_made,
-            _ => false,
-        }
-    }
-
-    /// Whether it hands pages on, a file's or its buffer's, and so reports a failure to read them as its own.
-    pub fn sends_pages(&self) -> bool {
-        use libc::*;
-        let splices = [SYS_sendfile, SYS_splice, SYS_copy_file_range];
-        let writes = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2];
-        [&splices[..], &writes, &[SYS_sendto, SYS_sendmsg]].concat().contains(&self.number)
-    }
-
-    /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.
-    pub fn is_queued_io(&self) -> bool {
-        !self.is_made || [libc::SYS_io_uring_enter, libc::SYS_io_submit].contains(&self.number)
-    }
-
-    /// Reads a thread's `syscall` file.
-    pub fn parse(line: &str) -> Option<Self> {
-        let mut fields = line.split_whitespace();
-        let (number, mut arguments) = (fields.next()?.parse().ok()?, [0; 6]);
-        for argument in &mut arguments {
-            *argument = u64::from_str_radix(fields.next()?.trim_start_matches("0x"), 16).ok()?;
-        }
-        // The stack pointer and the program counter follow, and a worker has neither.
-        Some(Self { number, arguments, is_made: fields.nth(1)? != "0x0" })
     }
 }
 

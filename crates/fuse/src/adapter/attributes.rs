@@ -14,6 +14,7 @@ use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
 
 use super::set_id::SetId;
+use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::open_files::{OpenFiles, has_no_descriptor};
@@ -57,11 +58,12 @@ impl InodeAttributes {
     /// for a seek to the end of a file.
     pub(crate) async fn stat(
         &self,
-        thread: Thread,
+        caller: Caller,
         node: NodeId,
         handle: Option<Handle>,
     ) -> Result<Stat> {
-        if self.own_calls.node_of(thread).is_some() {
+        let thread = caller.thread;
+        if caller.is_own() {
             self.namespace.refuse_restart(thread)?;
             let stat = self.cache.mirror.answer_own_getattr(thread, node).await?;
             self.own_calls.note_size_told(thread, node, stat.attributes.size);
@@ -128,7 +130,7 @@ impl InodeAttributes {
         drops_privileges: bool,
     ) -> Result<Unconditional<Stat>> {
         let thread = check.caller.thread;
-        let (ino, is_own) = (self.nodes.ino(node), self.own_calls.node_of(thread).is_some());
+        let (ino, is_own) = (self.nodes.ino(node), check.caller.is_own());
         self.nodes.accept(node, Receipt::Lock(node));
         if !is_own {
             self.nodes.accept(node, Receipt::Naming);

@@ -8,15 +8,12 @@ use tarn_format::Ino;
 use tarn_fs::{BatchTag, Errno, Filesystem, Handle, Result};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::mount_table::MountEntry;
-use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
-use crate::ioctls::{
-    BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, TAG_LIMIT, UNMARK_REBUILDABLE,
-};
+use crate::ioctls::{BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFiles;
 use crate::write_calls::Proof;
@@ -52,7 +49,7 @@ impl Ioctls {
         match number {
             // If we cannot see the caller's limits, we could recognise none of the batch's members,
             // and the batch would only mislead its user.
-            BEGIN_BATCH if batch_tag(caller.thread).is_none() => return Err(Errno(libc::ESRCH)),
+            BEGIN_BATCH if caller.batch_tag().is_none() => return Err(Errno(libc::ESRCH)),
             BEGIN_BATCH => {
                 let BatchTag(tag) = self.filesystem.batches.begin(handle)?;
                 return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
@@ -112,28 +109,6 @@ impl Ioctls {
         match is_rebuildable {
             true => self.filesystem.rebuildable.mark(parent, name, user).await,
             false => self.filesystem.rebuildable.unmark(parent, name, user).await,
-        }
-    }
-}
-
-/// The value of the resource limit that would carry `thread`'s batch tag. For most threads it
-/// matches no batch. `None` if the thread cannot be seen.
-///
-/// The thread is waiting for our reply, so its id cannot have passed to another.
-pub(super) fn batch_tag(thread: Thread) -> Option<BatchTag> {
-    // To `prlimit`, 0 means the daemon itself.
-    if thread.is_unseen() {
-        return None;
-    }
-    let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: it sets nothing, and writes to `limit` alone.
-    match unsafe { libc::prlimit64(thread.0 as _, TAG_LIMIT as _, std::ptr::null(), &mut limit) } {
-        0 => Some(BatchTag(limit.rlim_cur)),
-        // Asking about another user's process takes a capability, but anybody may read this file.
-        _ => {
-            let limits = thread.read("limits")?;
-            let soft = limits.split_once("Max file locks")?.1.split_whitespace().next()?;
-            Some(BatchTag(soft.parse().unwrap_or(libc::RLIM64_INFINITY)))
         }
     }
 }

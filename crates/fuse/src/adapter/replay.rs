@@ -28,7 +28,7 @@ pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
 #[async_trait]
 impl Hook for Lookups {
     async fn look_up_name(&self, thread: Thread, dentry: &Dentry) -> Result<Shown> {
-        self.namespace.look_up_name(thread, dentry).await.map(shown)
+        self.namespace.look_up_name(thread, true, dentry).await.map(shown)
     }
 
     async fn look_up_node(&self, thread: Thread, node: NodeId) -> Result<Shown> {

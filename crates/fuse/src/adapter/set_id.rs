@@ -7,20 +7,10 @@ use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{AttributeChanges, Author, Errno, Filesystem, Result, Trusted};
 use tarn_mirror::Nodes;
 
-use crate::caller::{Caller, Rights};
+use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFiles;
 use crate::permissions::{GROUP_EXECUTES, SET_GROUP, SET_USER};
-
-/// The calls after which the kernel asks for set-id bits to be cleared, and for nothing else.
-const CHOWN_CALLS: &[libc::c_long] = &[
-    libc::SYS_fchown,
-    libc::SYS_fchownat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_chown,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_lchown,
-];
 
 /// Clears set-id bits on behalf of writes, truncations and changes of owner.
 pub(super) struct SetId {
@@ -78,11 +68,7 @@ impl SetId {
             return Ok(());
         }
         let is_chown = self.files.find(|it| it.ino == ino && it.access.writes).is_none()
-            || caller
-                .thread
-                .waiting_call()
-                .await
-                .is_some_and(|it| CHOWN_CALLS.contains(&it.number));
+            || caller.thread.waiting_call().await.is_some_and(|it| it.changes_owner());
         if is_chown { Err(Errno(libc::EPERM)) } else { Ok(()) }
     }
 }

@@ -16,7 +16,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
-use tarn_linux::threads::{SystemCall, Thread};
+use tarn_linux::threads::Thread;
 use tarn_mirror::{LIMBO, Standing};
 use tokio::time::sleep;
 
@@ -76,11 +76,8 @@ impl Namespace {
     ) -> Result<()> {
         let above =
             self.nodes.lineage(directory).find(|it| self.nodes.ino(*it) == self.nodes.ino(target));
-        let replaces = |call: SystemCall| {
-            call.renames() && (call.number != libc::SYS_renameat2 || call.arguments[4] as u32 == 0)
-        };
         match above.is_some_and(|it| it != target)
-            && caller.waiting_call().await.is_some_and(replaces)
+            && caller.waiting_call().await.is_some_and(|call| call.replaces())
         {
             true => Err(Errno(libc::ENOTEMPTY)),
             false => Ok(()),
@@ -105,13 +102,10 @@ impl Namespace {
         self.contests.turn_back_if_queued(caller, directory)?;
         let call = caller.waiting_call().await;
         let is_rename = call.map(|call| call.renames());
-        let takes_lock = call.is_some_and(|call| {
-            call.changes_names() || call.checks_under_lock() || call.number == libc::SYS_bind
-        });
+        let takes_lock = call
+            .is_some_and(|call| call.changes_names() || call.checks_under_lock() || call.binds());
         // It could not lock the directory from inside.
-        if call.is_some_and(|call| call.is_made && call.number == libc::SYS_chdir)
-            && self.nodes.is_stand_in(directory)
-        {
+        if call.is_some_and(|call| call.enters_directory()) && self.nodes.is_stand_in(directory) {
             self.give_way_to_rival(caller, directory).await?;
         }
         // Such calls keep nothing of a stand-in, so the main node may still take its place.

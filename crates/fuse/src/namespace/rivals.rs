@@ -54,7 +54,7 @@ impl Namespace {
         directory: NodeId,
     ) -> Result<Option<Claim>> {
         // The daemon takes no locks, and nothing leads to a dead node but the inside of it.
-        if self.own_calls.node_of(caller.thread).is_some() || self.nodes.is_dead(directory) {
+        if caller.is_own() || self.nodes.is_dead(directory) {
             return Ok(None);
         }
         if self.nodes.rival_of(directory).is_some() {

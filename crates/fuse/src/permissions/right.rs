@@ -7,7 +7,7 @@ use tarn_format::{Attributes, Kind};
 use tarn_fs::Errno;
 use tarn_mirror::Protection;
 
-use crate::caller::{Caller, READ, Rights, SEARCH, WRITE};
+use crate::caller::{Caller, READ, SEARCH, WRITE};
 
 pub(crate) const SET_USER: u16 = libc::S_ISUID as u16;
 pub(crate) const SET_GROUP: u16 = libc::S_ISGID as u16;

@@ -19,7 +19,7 @@ use tarn_mirror::Nodes;
 pub(crate) use self::names::is_named_after_database;
 use self::names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
 use super::git::LOCK_FILE_SUFFIX;
-use crate::caller::{Caller, Rights, WRITE};
+use crate::caller::{Caller, WRITE};
 use crate::kernel_cache::KernelCache;
 use crate::open_files::{OpenFile, OpenFiles};
 use crate::write_calls::Proof;

@@ -65,7 +65,8 @@ impl Dispatcher {
     fn dispatch(self: &Arc<Self>, request: Request<'_>) -> Option<Answer<Reply>> {
         let (id, is_release) = (request.id(), request.is_release());
         self.adapter.cache.oversight.missing_requests.note_arrival(id);
-        if let Err(refusal) = self.admit(&request) {
+        let caller = Caller::of(&request, &self.adapter.cache.own_calls, &self.adapter.replay);
+        if let Err(refusal) = self.admit(&request, caller) {
             return Some(answer_to(id, Err(refusal)));
         }
         let is_change = request.is_change();
@@ -75,11 +76,11 @@ impl Dispatcher {
             if is_change {
                 self.calls.insert(id, call);
             }
-            if follows_lapse && self.start_after_lapse(&request) {
+            if follows_lapse && self.start_after_lapse(&request, caller) {
                 return None;
             }
         }
-        let outcome = self.start(request).transpose();
+        let outcome = self.start(request, caller).transpose();
         if is_release {
             self.channel.note_release_begun();
         }
@@ -116,8 +117,12 @@ impl Dispatcher {
     }
 
     /// Returns the reply, if there is one to send now.
-    pub(super) fn start(self: &Arc<Self>, request: Request<'_>) -> Result<Option<Reply>> {
-        let (heading, caller) = (Heading::of(&request), request.caller());
+    pub(super) fn start(
+        self: &Arc<Self>,
+        request: Request<'_>,
+        caller: Caller,
+    ) -> Result<Option<Reply>> {
+        let heading = Heading::of(&request);
         scope(self, |scope| Exchange { scope, heading, caller }.decode_and_start(request))
     }
 

@@ -40,7 +40,7 @@ impl Heading {
     /// Call this before taking any argument.
     pub(super) fn of(request: &Request<'_>) -> Self {
         let (id, kind, node, thread) =
-            (request.id(), request.kind(), request.node(), request.caller().thread);
+            (request.id(), request.kind(), request.node(), request.thread());
         let read = request.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
         let read_from = read.as_ref().map(|read| read.offset);
         let fills_pages = read.is_some_and(|read| read.read_flags & FUSE_READ_LOCKOWNER == 0);

@@ -10,16 +10,18 @@ use tarn_format::Ino;
 use tarn_linux::request::Request;
 
 use super::Dispatcher;
-use crate::kernel_cache::KernelCache;
+use crate::caller::Caller;
 
 impl Dispatcher {
     /// Returns true if it has left `request` to a task, which first sees to those two things.
-    pub(super) fn start_after_lapse(self: &Arc<Self>, request: &Request<'_>) -> bool {
-        let KernelCache { filesystem, own_calls, .. } = &*self.adapter.cache;
-        let (rejoining, caller) = (&filesystem.rejoining, request.caller());
-        if own_calls.node_of(caller.thread).is_some()
-            || self.adapter.replay.is_made_by(caller.thread)
-        {
+    pub(super) fn start_after_lapse(
+        self: &Arc<Self>,
+        request: &Request<'_>,
+        caller: Caller,
+    ) -> bool {
+        let filesystem = &self.adapter.cache.filesystem;
+        let rejoining = &filesystem.rejoining;
+        if caller.is_own() {
             return false;
         }
         let file = file_used_by(request).filter(|ino| rejoining.has_lapsed_handle(*ino));
@@ -47,7 +49,7 @@ impl Dispatcher {
                 let _ = rejoining.resume(ino).await;
             }
             let request = Request::parse(&bytes).expect("it has been parsed before");
-            if let Some(outcome) = vetted.and_then(|()| this.start(request)).transpose() {
+            if let Some(outcome) = vetted.and_then(|()| this.start(request, caller)).transpose() {
                 this.answer_late(id, outcome);
             }
         });

@@ -25,8 +25,7 @@ impl Exchange<'_> {
             // The kernel caches the attributes of a real inode, so the reply must show the true
             // ones.
             (FUSE_GETATTR, None) => {
-                return self
-                    .answer(Operation::Stat, adapter.attributes.stat(caller.thread, node, None));
+                return self.answer(Operation::Stat, adapter.attributes.stat(caller, node, None));
             }
             (FUSE_SETATTR, None) => {
                 let nothing = AttributeChanges::default();

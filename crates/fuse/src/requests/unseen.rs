@@ -10,13 +10,14 @@ use tarn_fs::{Errno, Result};
 use tarn_linux::request::Request;
 
 use super::Dispatcher;
+use crate::caller::{Caller, Origin};
 use crate::ioctls::{BEGIN_BATCH, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
 use crate::kernel_cache::KernelCache;
 
 impl Dispatcher {
     /// Fails if an unseen caller asks for a change or a lock.
-    pub(super) fn admit(&self, request: &Request<'_>) -> Result<()> {
-        if !request.caller().thread.is_unseen() || !changes_or_locks(request) {
+    pub(super) fn admit(&self, request: &Request<'_>, caller: Caller) -> Result<()> {
+        if caller.origin != Origin::Unseen || !changes_or_locks(request) {
             return Ok(());
         }
         self.explanation.call_once(|| {

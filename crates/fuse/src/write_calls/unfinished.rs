@@ -246,7 +246,7 @@ impl Unfinished {
     fn is_replaced_by(self, now: Program) -> bool {
         let is_in_exec = || {
             let call = call_of(self.leader).and_then(|line| SystemCall::parse(&line));
-            call.is_some_and(|call| [libc::SYS_execve, libc::SYS_execveat].contains(&call.number))
+            call.is_some_and(|call| call.executes())
         };
         match now.stack {
             // Only the writer can have called it, after its `write` had returned.

@@ -60,11 +60,7 @@ impl Followers {
         // `exec` closes files under a lock that reading a thread's `stat` takes on some kernels. The look
         // would then wait for the caller, and the caller for us.
         let may_look = !request.is_close();
-        self.post_on(self.whereabouts.note_request(
-            request.caller().thread,
-            may_look,
-            is_followed,
-        )?)
+        self.post_on(self.whereabouts.note_request(request.thread(), may_look, is_followed)?)
     }
 }
 

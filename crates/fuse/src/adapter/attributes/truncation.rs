@@ -23,7 +23,7 @@ impl InodeAttributes {
             return Ok(Some(size));
         }
         let call = thread.waiting_call().await;
-        if call.is_some_and(|call| call.is_made && call.number == libc::SYS_ftruncate) {
+        if call.is_some_and(|call| call.truncates_descriptor()) {
             return Ok(Some(size));
         }
         if self.filesystem.inodes.stat(ino).await?.attributes.size == size {

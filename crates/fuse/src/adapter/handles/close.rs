@@ -5,10 +5,9 @@ use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use tarn_fs::{Handle, Result};
-use tarn_linux::threads::Thread;
 
 use super::Handles;
-use crate::adapter::ioctls::batch_tag;
+use crate::caller::Caller;
 use crate::open_files::{Closing, OpenFile};
 use crate::write_calls::Proof;
 
@@ -17,16 +16,16 @@ impl Handles {
     pub(crate) async fn close(
         self: &Arc<Self>,
         handle: Handle,
-        thread: Thread,
+        caller: Caller,
         lock_owner: u64,
     ) -> Result<()> {
-        let file = self.files.get(handle)?;
+        let (file, thread) = (self.files.get(handle)?, caller.thread);
         let proof = Proof::Thread(thread);
         self.nodes.note_write_returned(file.ino, thread);
         self.nodes.note_close(file.ino, handle, file.access);
         *file.closing.lock() = Closing::InDoubt;
         file.holders.lock().note_close(lock_owner, thread);
-        let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
+        let is_in_batch = self.filesystem.batches.enter(handle, || caller.batch_tag());
         let caught_up = match file.access.writes && !is_in_batch {
             true => self.filesystem.handles.catch_up(handle).await,
             false => Ok(()),

@@ -1,0 +1,170 @@
+//! What a caller is doing, as the number and the arguments of its system call show.
+
+#![expect(non_upper_case_globals, reason = "these are the kernel's names")]
+
+use libc::*;
+
+/// A system call that a thread is in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SystemCall {
+    /// Which call it is.
+    pub number: c_long,
+    /// The registers, whether or not the call uses them all.
+    pub arguments: [u64; 6],
+    /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
+    pub is_made: bool,
+}
+
+impl SystemCall {
+    /// Whether it makes, moves or removes a name, and is one that the kernel restarts after ESTALE.
+    pub fn changes_names(&self) -> bool {
+        let creates = |flags: usize| self.arguments[flags] & O_CREAT as u64 != 0;
+        match self.number {
+            SYS_openat => creates(2),
+            SYS_openat2 | SYS_mkdirat | SYS_mknodat | SYS_symlinkat | SYS_linkat | SYS_unlinkat
+            | SYS_renameat2 => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_open => creates(1),
+            #[cfg(target_arch = "x86_64")]
+            SYS_creat | SYS_mkdir | SYS_mknod | SYS_symlink | SYS_link | SYS_unlink | SYS_rmdir
+            | SYS_rename | SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    pub(super) fn may_show_attributes(&self) -> bool {
+        match self.number {
+            SYS_statx | SYS_newfstatat | SYS_fstat => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_stat | SYS_lstat => true,
+            _ => self.is_queued_io(),
+        }
+    }
+
+    /// Whether it is a `rename` or its like.
+    pub fn renames(&self) -> bool {
+        match self.number {
+            SYS_renameat2 => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_rename | SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it checks an inode's permissions while it has that inode's lock.
+    pub fn checks_under_lock(&self) -> bool {
+        let xattr_calls = [
+            SYS_setxattr,
+            SYS_lsetxattr,
+            SYS_fsetxattr,
+            SYS_removexattr,
+            SYS_lremovexattr,
+            SYS_fremovexattr,
+        ];
+        xattr_calls.contains(&self.number) || self.number == SYS_utimensat
+    }
+
+    /// Whether it only asks about a path, and leaves its caller with no hold on where that leads.
+    pub fn only_looks(&self) -> bool {
+        match self.number {
+            SYS_readlinkat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_faccessat
+            | SYS_faccessat2 | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => {
+                self.is_made
+            }
+            #[cfg(target_arch = "x86_64")]
+            SYS_readlink | SYS_stat | SYS_lstat | SYS_access => self.is_made,
+            _ => false,
+        }
+    }
+
+    /// Whether it opens a file, and is numbered as the daemon's own calls are.
+    pub fn opens_file(&self) -> bool {
+        match self.number {
+            SYS_openat | SYS_openat2 | SYS_open_by_handle_at => self.is_made,
+            #[cfg(target_arch = "x86_64")]
+            SYS_open | SYS_creat => self.is_made,
+            _ => false,
+        }
+    }
+
+    /// Whether it hands pages on, a file's or its buffer's, and so reports a failure to read them as its own.
+    pub fn sends_pages(&self) -> bool {
+        let splices = [SYS_sendfile, SYS_splice, SYS_copy_file_range];
+        let writes = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2];
+        [&splices[..], &writes, &[SYS_sendto, SYS_sendmsg]].concat().contains(&self.number)
+    }
+
+    /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.
+    pub fn is_queued_io(&self) -> bool {
+        !self.is_made || [SYS_io_uring_enter, SYS_io_submit].contains(&self.number)
+    }
+
+    /// Whether it is a rename with no flags.
+    pub fn replaces(&self) -> bool {
+        self.renames() && (self.number != SYS_renameat2 || self.arguments[4] as u32 == 0)
+    }
+
+    /// Whether it is a `bind`, which makes a name and is not restarted after ESTALE.
+    pub fn binds(&self) -> bool {
+        self.number == SYS_bind
+    }
+
+    /// Whether it is known to be no rename: it makes a name, or is one of the commonest others.
+    pub fn is_surely_no_rename(&self) -> bool {
+        match self.number {
+            SYS_bind | SYS_linkat | SYS_mkdirat | SYS_mknodat | SYS_newfstatat | SYS_openat
+            | SYS_statx | SYS_symlinkat => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_link | SYS_mkdir | SYS_mknod | SYS_symlink => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it is a `chown` or its like.
+    pub fn changes_owner(&self) -> bool {
+        match self.number {
+            SYS_fchown | SYS_fchownat => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_chown | SYS_lchown => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it is a `chdir`.
+    pub fn enters_directory(&self) -> bool {
+        self.is_made && self.number == SYS_chdir
+    }
+
+    /// Whether it is an `ftruncate`.
+    pub fn truncates_descriptor(&self) -> bool {
+        self.is_made && self.number == SYS_ftruncate
+    }
+
+    /// Whether it sets up a mount.
+    pub fn mounts(&self) -> bool {
+        matches!(self.number, SYS_mount | SYS_fsconfig)
+    }
+
+    /// Whether it is an `exec`.
+    pub fn executes(&self) -> bool {
+        matches!(self.number, SYS_execve | SYS_execveat)
+    }
+
+    /// The descriptor through which it takes an `fcntl` lock for its process, if it does.
+    pub fn locked_descriptor(&self) -> Option<u32> {
+        let [descriptor, command, ..] = self.arguments;
+        let locks = self.number == SYS_fcntl && matches!(command as i32, F_SETLK | F_SETLKW);
+        (self.is_made && locks).then_some(descriptor as u32)
+    }
+
+    /// Reads a thread's `syscall` file.
+    pub fn parse(line: &str) -> Option<Self> {
+        let mut fields = line.split_whitespace();
+        let (number, mut arguments) = (fields.next()?.parse().ok()?, [0; 6]);
+        for argument in &mut arguments {
+            *argument = u64::from_str_radix(fields.next()?.trim_start_matches("0x"), 16).ok()?;
+        }
+        // The stack pointer and the program counter follow, and a worker has neither.
+        Some(Self { number, arguments, is_made: fields.nth(1)? != "0x0" })
+    }
+}
