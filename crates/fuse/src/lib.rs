@@ -34,6 +34,7 @@ mod lost_locks;
 mod meter;
 mod missing_requests;
 mod mount;
+mod names;
 mod namespace;
 mod open_files;
 mod permissions;

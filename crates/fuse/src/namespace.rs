@@ -1,7 +1,5 @@
-//! Looking names up. The requests that change them are in `changes`, and `moves` follows the
-//! directories that other mounts move.
+//! Looking names up. `moves` follows the directories that other mounts move.
 
-mod changes;
 mod contests;
 mod guards;
 mod moves;
@@ -15,13 +13,14 @@ use std::time::Duration;
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::notifier::Notifier;
+use tarn_linux::notifier::{Holding, Notifier};
 use tarn_linux::own_calls::{GuardPermits, NAME_BYTES, OwnCalls};
 use tarn_linux::threads::{Shares, Thread};
-use tarn_mirror::{Nodes, Unsent};
+use tarn_mirror::{Nodes, Receipt, Unsent};
 
 use self::contests::Contests;
 use self::moves::Moves;
+pub(crate) use self::moves::RENAME_LOCK;
 use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
 use crate::caller::{Caller, Origin};
@@ -42,7 +41,7 @@ pub(crate) struct Entry {
 /// The answer to a LOOKUP. The kernel may cache the name if this has an [`Unsent`].
 pub(crate) struct Found(pub(crate) Entry, pub(crate) Option<Unsent>);
 
-/// Answers the requests that look up, make, move or remove a name.
+/// Answers LOOKUP, and keeps the kernel's tree of names true.
 pub(crate) struct Namespace {
     cache: Arc<KernelCache>,
     filesystem: Arc<Filesystem>,
@@ -209,6 +208,29 @@ impl Namespace {
         Ok(entry)
     }
 
+    /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its
+    /// directory. The attributes in that reply must be read after this call.
+    pub(crate) fn begin_naming(
+        &self,
+        thread: Thread,
+        dentry: &Dentry,
+        named: &Stat,
+    ) -> (NodeId, Unsent) {
+        let (node, _) = self.nodes.introduce(dentry, named, self.nodes.mark());
+        // No other reply can show a new directory's node until the kernel has taken this one.
+        if named.attributes.kind == Kind::Directory {
+            return (node, Unsent::default());
+        }
+        (node, self.nodes.begin_unconditional(node, thread, dentry.directory))
+    }
+
+    /// Records a request whose caller holds `directory`'s lock exclusively.
+    pub(crate) fn changing(&self, directory: NodeId) -> Holding<'_> {
+        self.nodes.accept(directory, Receipt::Lock(directory));
+        self.nodes.note_used(directory);
+        self.notifier.holding(directory)
+    }
+
     fn entry(&self, thread: Thread, node: NodeId, mut stat: Stat, is_contradicted: bool) -> Entry {
         self.cache.mirror.finish_lookup(thread, node, &mut stat, is_contradicted);
         Entry { node, stat }
@@ -223,7 +245,7 @@ impl Namespace {
         found.attributes.links <= 1 || !self.find(&other).await.is_ok_and(|it| it.ino == found.ino)
     }
 
-    async fn find(&self, dentry: &Dentry) -> Result<Stat> {
+    pub(crate) async fn find(&self, dentry: &Dentry) -> Result<Stat> {
         self.filesystem.names.lookup(self.nodes.ino(dentry.directory), &dentry.name).await
     }
 }

@@ -17,6 +17,7 @@
 //! every kernel that has the inode open has the new owner (`Mirror::impose_owner`).
 
 mod right;
+pub(crate) mod set_id;
 
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{
@@ -27,7 +28,7 @@ use tarn_mirror::{Nodes, Protection};
 
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
-use crate::adapter::bits_lost;
+use self::set_id::bits_lost;
 use crate::caller::Caller;
 
 /// The check of one request. Drop it before the reply lets the kernel check another call on the same nodes.

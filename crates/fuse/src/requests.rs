@@ -122,21 +122,22 @@ impl Exchange<'_> {
                 let (dentry, check) =
                     (request.take_dentry()?, adapter.check(caller, [node, linked.into()]));
                 self.answer(Operation::Create, async move {
-                    adapter.namespace.link(&check, linked, dentry).await
+                    adapter.names.link(&check, linked, dentry).await
                 })
             }
             FUSE_UNLINK => {
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
-                self.answer(Operation::Remove, async move {
-                    adapter.namespace.unlink(&check, dentry).await
-                })
+                self.answer(
+                    Operation::Remove,
+                    async move { adapter.names.unlink(&check, dentry).await },
+                )
             }
             FUSE_RMDIR => {
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
                 self.heading.directories = [adapter.cache.nodes.directory_found_at(&dentry), None];
                 self.answer(Operation::Remove, async move {
                     let hand_over = adapter.sqlite.hand_over_guarded_database(caller, &dentry);
-                    adapter.namespace.remove_directory(&check, dentry.clone(), hand_over).await
+                    adapter.names.remove_directory(&check, dentry.clone(), hand_over).await
                 })
             }
             kind @ (FUSE_RENAME | FUSE_RENAME2) => {
@@ -148,7 +149,7 @@ impl Exchange<'_> {
                 self.heading.directories =
                     [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
                 self.answer(Operation::Rename, async move {
-                    adapter.namespace.rename(&check, &from, &to, mode).await
+                    adapter.names.rename(&check, &from, &to, mode).await
                 })
             }
 
@@ -224,7 +225,7 @@ impl Exchange<'_> {
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
-                let close = adapter.handles.close(Handle(fh), caller, lock_owner);
+                let close = adapter.close(Handle(fh), caller, lock_owner);
                 self.answer_for_open_file(Operation::Close, close)
             }
             FUSE_FSYNC => {
@@ -232,7 +233,7 @@ impl Exchange<'_> {
                 self.answer_for_open_file(Operation::Fsync, sync)
             }
             FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all()),
-            FUSE_RELEASE => self.acknowledge(adapter.handles.release(Handle(request.take()?))),
+            FUSE_RELEASE => self.acknowledge(adapter.release(Handle(request.take()?))),
 
             // Open directories.
             FUSE_OPENDIR => self.answer(Operation::Open, async move {
@@ -326,9 +327,6 @@ impl Exchange<'_> {
     fn make(self, caller: Caller, dentry: Dentry, new: NewNode) -> Result<Option<Reply>> {
         let adapter = &self.scope.get().adapter;
         let check = adapter.check(caller, [dentry.directory; 2]);
-        self.answer(
-            Operation::Create,
-            async move { adapter.namespace.make(&check, dentry, new).await },
-        )
+        self.answer(Operation::Create, async move { adapter.names.make(&check, dentry, new).await })
     }
 }

@@ -13,12 +13,11 @@ use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
 
-use super::set_id::SetId;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::open_files::{OpenFiles, has_no_descriptor};
-use crate::permissions::{Check, SET_GROUP, SET_USER};
+use crate::permissions::{Check, SET_GROUP, SET_USER, set_id};
 use crate::programs::ld;
 
 /// Answers GETATTR and SETATTR.
@@ -31,7 +30,6 @@ pub(crate) struct InodeAttributes {
     namespace: Arc<Namespace>,
     replay: Arc<Replay>,
     files: Arc<OpenFiles>,
-    set_id: Arc<SetId>,
 }
 
 impl InodeAttributes {
@@ -39,7 +37,6 @@ impl InodeAttributes {
         cache: &Arc<KernelCache>,
         namespace: &Arc<Namespace>,
         replay: &Arc<Replay>,
-        set_id: &Arc<SetId>,
     ) -> Self {
         Self {
             cache: cache.clone(),
@@ -50,7 +47,6 @@ impl InodeAttributes {
             namespace: namespace.clone(),
             replay: replay.clone(),
             files: cache.files.clone(),
-            set_id: set_id.clone(),
         }
     }
 
@@ -164,13 +160,14 @@ impl InodeAttributes {
         // For `chown(-1, -1)`, and before `fallocate` or `copy_file_range`, the kernel asks for the
         // set-id bits to be cleared by sending a SETATTR that changes nothing.
         if !is_own && is_empty {
-            self.set_id.refuse_strangers_chown(check.caller, ino).await?;
+            set_id::refuse_strangers_chown(&self.cache, check.caller, ino).await?;
         }
         if drops_privileges || is_empty {
             changes.cleared_mode = SET_USER | SET_GROUP;
         }
         if let Some(handle) = handle.filter(|_| is_truncation) {
-            let lost = self.set_id.drop_known_bits(check.caller, ino, drops_privileges).await?;
+            let lost =
+                set_id::drop_known_bits(&self.cache, check.caller, ino, drops_privileges).await?;
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }
         let set = || {

@@ -3,6 +3,8 @@
 //! A program keeps its log open for as long as it runs. Without this, `tail -f` on another mount
 //! would show nothing of it, and a crash would lose all of it.
 
+mod unattended;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -23,6 +25,7 @@ const COMMITS_MAX: usize = 256;
 
 /// The handles that have appended, each with the time at which its commit is due.
 pub(super) struct Logs {
+    cache: Arc<KernelCache>,
     filesystem: Arc<Filesystem>,
     files: Arc<OpenFiles>,
     queue: mpsc::UnboundedSender<(Instant, Handle)>,
@@ -34,6 +37,7 @@ impl Logs {
     pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
         let (queue, due) = mpsc::unbounded_channel();
         Self {
+            cache: cache.clone(),
             filesystem: cache.filesystem.clone(),
             files: cache.files.clone(),
             queue,

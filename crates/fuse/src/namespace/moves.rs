@@ -34,7 +34,7 @@ use tokio::time::{sleep, timeout};
 use super::{Entry, Namespace, UNANSWERED};
 
 /// Stands for the mount's one lock on renames between directories, among the locks that requests hold.
-pub(super) const RENAME_LOCK: NodeId = NodeId(0);
+pub(crate) const RENAME_LOCK: NodeId = NodeId(0);
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A lock that no open request accounts for is taken to be the caller's after this many looks.

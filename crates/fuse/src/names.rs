@@ -1,32 +1,46 @@
 //! Making, moving and removing names.
 
-use futures::FutureExt;
-use tarn_format::{Ino, Kind};
-use tarn_fs::{NewNode, RenameMode, Result, Stat};
-use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::notifier::Holding;
-use tarn_linux::threads::Thread;
-use tarn_mirror::{Receipt, Unconditional, Unlinking, Unsent};
+use std::sync::Arc;
 
-use super::moves::RENAME_LOCK;
-use super::{Entry, Namespace};
+use futures::FutureExt;
+use tarn_format::Ino;
+use tarn_fs::{Filesystem, NewNode, RenameMode, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::Thread;
+use tarn_mirror::{Nodes, Unconditional, Unlinking, Unsent};
+
+use crate::kernel_cache::KernelCache;
+use crate::namespace::{Entry, Namespace, RENAME_LOCK};
 use crate::permissions::Check;
 use crate::programs::git;
 
-impl Namespace {
+/// Answers the requests that change a name.
+pub(crate) struct Names {
+    cache: Arc<KernelCache>,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    namespace: Arc<Namespace>,
+}
+
+impl Names {
+    pub(crate) fn new(cache: &Arc<KernelCache>, namespace: &Arc<Namespace>) -> Self {
+        let (filesystem, nodes) = (cache.filesystem.clone(), cache.nodes.clone());
+        Self { cache: cache.clone(), filesystem, nodes, namespace: namespace.clone() }
+    }
+
     pub(crate) async fn make(
         &self,
         check: &Check<'_>,
         dentry: Dentry,
         node: NewNode,
     ) -> Result<Unconditional<Entry>> {
-        let _changing = self.changing(dentry.directory);
+        let _changing = self.namespace.changing(dentry.directory);
         let made = self
             .filesystem
             .names
             .make(check, self.nodes.ino(dentry.directory), &dentry.name, &node)
             .await?;
-        let (node, unsent) = self.begin_naming(check.caller.thread, &dentry, &made);
+        let (node, unsent) = self.namespace.begin_naming(check.caller.thread, &dentry, &made);
         self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
         self.nodes.tell_by(node, &unsent, &stat);
@@ -39,7 +53,7 @@ impl Namespace {
         ino: Ino,
         dentry: Dentry,
     ) -> Result<Unconditional<Entry>> {
-        let _changing = self.changing(dentry.directory);
+        let _changing = self.namespace.changing(dentry.directory);
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
         self.cache.write_back_whole(ino).await?;
@@ -57,7 +71,7 @@ impl Namespace {
     }
 
     pub(crate) async fn unlink(&self, check: &Check<'_>, dentry: Dentry) -> Result<()> {
-        let _changing = self.changing(dentry.directory);
+        let _changing = self.namespace.changing(dentry.directory);
         let lock_file = git::own_lock_file(&self.cache, check.caller.thread, &dentry).await;
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
@@ -73,7 +87,7 @@ impl Namespace {
         dentry: Dentry,
         hand_over: impl Future<Output = Result<Option<Ino>>>,
     ) -> Result<Option<Unsent>> {
-        let _changing = self.changing(dentry.directory);
+        let _changing = self.namespace.changing(dentry.directory);
         let doomed = self.nodes.directory_found_at(&dentry);
         let guarded = Box::pin(hand_over).await?;
         self.filesystem
@@ -83,7 +97,7 @@ impl Namespace {
         self.retire_if_alive(doomed).await;
         // An earlier wait would store the lock without its removal.
         self.store_change_of(guarded).await;
-        Ok(self.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
+        Ok(self.namespace.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 
     pub(crate) async fn rename(
@@ -94,9 +108,10 @@ impl Namespace {
         mode: RenameMode,
     ) -> Result<Option<Unsent>> {
         let thread = check.caller.thread;
-        let locked = self.sightings.note_rename(thread, [from, to]);
-        let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
-        let _moving = (from.directory != to.directory).then(|| self.notifier.holding(RENAME_LOCK));
+        let locked = self.namespace.sightings.note_rename(thread, [from, to]);
+        let _changing = [from, to].map(|dentry| self.namespace.changing(dentry.directory));
+        let _moving =
+            (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
@@ -108,8 +123,8 @@ impl Namespace {
             self.cache.write_back_whole(*ino).await?;
         }
         let may_move = |at_source, at_target: Option<Ino>| {
-            self.cached_names.may_move(from, at_source)
-                & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
+            self.namespace.cached_names.may_move(from, at_source)
+                & at_target.is_none_or(|ino| self.namespace.cached_names.may_move(to, ino))
         };
         let lock_file = git::own_lock_file(&self.cache, thread, from).await;
         let mut unlinking = match mode {
@@ -118,7 +133,7 @@ impl Namespace {
         };
         let names = &self.filesystem.names;
         while !names.rename_if(check, source, target, mode, is_locked, may_move).await? {
-            self.cached_names.await_receipts([from, to]).await?;
+            self.namespace.cached_names.await_receipts([from, to]).await?;
         }
         self.note_unlinked(thread, &mut unlinking);
         self.retire_if_alive(doomed).await;
@@ -128,12 +143,12 @@ impl Namespace {
         }
         self.store_change_of(lock_file).await;
         let back = (mode == RenameMode::Exchange).then_some(from);
-        Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+        Ok(self.namespace.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }
 
     /// Notes that the file at `dentry`, if there is one, is about to lose that name.
     async fn begin_unlinking(&self, dentry: &Dentry) -> Option<Unlinking<'_>> {
-        self.nodes.begin_unlinking(&Box::pin(self.find(dentry)).await.ok()?)
+        self.nodes.begin_unlinking(&Box::pin(self.namespace.find(dentry)).await.ok()?)
     }
 
     /// Notes that it has lost it. If another mount has taken the file already, the count is not ours to foresee.
@@ -162,28 +177,5 @@ impl Namespace {
             // The name has gone whatever becomes of this, so the call must not fail.
             let _ = Box::pin(self.filesystem.handles.store_as_close_would(ino)).await;
         }
-    }
-
-    /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its
-    /// directory. The attributes in that reply must be read after this call.
-    pub(crate) fn begin_naming(
-        &self,
-        thread: Thread,
-        dentry: &Dentry,
-        named: &Stat,
-    ) -> (NodeId, Unsent) {
-        let (node, _) = self.nodes.introduce(dentry, named, self.nodes.mark());
-        // No other reply can show a new directory's node until the kernel has taken this one.
-        if named.attributes.kind == Kind::Directory {
-            return (node, Unsent::default());
-        }
-        (node, self.nodes.begin_unconditional(node, thread, dentry.directory))
-    }
-
-    /// Records a request whose caller holds `directory`'s lock exclusively.
-    pub(crate) fn changing(&self, directory: NodeId) -> Holding<'_> {
-        self.nodes.accept(directory, Receipt::Lock(directory));
-        self.nodes.note_used(directory);
-        self.notifier.holding(directory)
     }
 }

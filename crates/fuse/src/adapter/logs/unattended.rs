@@ -3,40 +3,28 @@
 //! The last unmapping of a file that has been closed sends only a RELEASE, as does the close of one of io_uring's
 //! direct descriptors. The kernel does not wait for that. So such a change is committed before its own request is answered.
 
-use std::sync::Arc;
-
 use tarn_fs::{Handle, unless_left_in_flight};
 use tarn_linux::sentinel::REVOCATION_TIME;
 
-use super::logs::Logs;
+use super::Logs;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFile;
 use crate::write_calls::Proof;
 
-/// Commits the stores of mappings whose descriptors may all have been closed.
-pub(super) struct Unattended {
-    cache: Arc<KernelCache>,
-    logs: Arc<Logs>,
-}
-
-impl Unattended {
-    pub(super) fn new(cache: &Arc<KernelCache>, logs: &Arc<Logs>) -> Self {
-        Self { cache: cache.clone(), logs: logs.clone() }
-    }
-
+impl Logs {
     /// Call this once stores have been staged through `handle`, and before whoever unmaps them can go on. If they
     /// cannot be committed now, they are as soon as they can be.
-    pub(super) async fn commit_stores(&self, handle: Handle, file: &OpenFile) {
+    pub(crate) async fn commit_stores(&self, handle: Handle, file: &OpenFile) {
         let KernelCache { nodes, filesystem, .. } = &*self.cache;
         if nodes.may_be_stored_to_after_close(file.ino)
-            && Box::pin(self.try_to_commit(file)).await.is_none()
+            && Box::pin(self.try_to_commit_stores(file)).await.is_none()
             && !filesystem.writes.is_file_emptied(file.ino)
         {
-            self.logs.commit_soon(handle, file);
+            self.commit_soon(handle, file);
         }
     }
 
-    async fn try_to_commit(&self, file: &OpenFile) -> Option<()> {
+    async fn try_to_commit_stores(&self, file: &OpenFile) -> Option<()> {
         let filesystem = &self.cache.filesystem;
         // The first to get this commits for all the write-backs that were under way.
         let _write_backs = file.bypass.write_backs.write().await;

@@ -1,0 +1,71 @@
+//! A close commits a file's staged writes, between `write()` calls, and ends locks. So `files` and `locks` meet here.
+
+use std::sync::atomic::Ordering;
+
+use tarn_fs::{Handle, Result};
+
+use super::Adapter;
+use crate::caller::Caller;
+use crate::kernel_cache::KernelCache;
+use crate::open_files::Closing;
+use crate::write_calls::Proof;
+
+impl Adapter {
+    /// `close()`, of one of the handle's descriptors.
+    pub(crate) async fn close(
+        &self,
+        handle: Handle,
+        caller: Caller,
+        lock_owner: u64,
+    ) -> Result<()> {
+        let KernelCache { filesystem, nodes, files, .. } = &*self.cache;
+        let (file, thread) = (files.get(handle)?, caller.thread);
+        let proof = Proof::Thread(thread);
+        nodes.note_write_returned(file.ino, thread);
+        nodes.note_close(file.ino, handle, file.access);
+        *file.closing.lock() = Closing::InDoubt;
+        file.holders.lock().note_close(lock_owner, thread);
+        let is_in_batch = filesystem.batches.enter(handle, || caller.batch_tag());
+        let caught_up = match file.access.writes && !is_in_batch {
+            true => filesystem.handles.catch_up(handle).await,
+            false => Ok(()),
+        };
+        let committed = match file.access.writes {
+            true => file.committing(proof, filesystem.commits.commit(handle)).await,
+            false => Ok(()),
+        };
+        // A failure that its program may never hear of leaves the writes to the release. But one whose rewrite has
+        // ended in a failed `write` has heard already, and that half must not replace the file later.
+        let is_broken_off = || {
+            file.has_write_failed.load(Ordering::Relaxed) && filesystem.writes.is_emptied(handle)
+        };
+        if committed.is_ok() {
+            file.has_close_failed.store(false, Ordering::Relaxed);
+        } else if is_broken_off() || thread.will_hear_of_flush().await {
+            file.has_close_failed.store(true, Ordering::Relaxed);
+            filesystem.handles.note_failed_close(handle);
+        }
+        let unlocked = self.locks.unlock_at_close((handle, &file), lock_owner, thread).await;
+        committed.and(unlocked).and(caught_up)?;
+        if is_in_batch {
+            filesystem.handles.settle_later(handle)?;
+        } else {
+            if file.access.writes {
+                nodes.note_closed_by(file.ino, thread);
+            }
+            filesystem.handles.settle(handle).await?;
+        }
+        // Even a close that does not wait for the store is seen everywhere once it returns.
+        if file.access.writes {
+            self.cache.show_commits(file.ino, thread).await;
+        }
+        Ok(())
+    }
+
+    /// The end of a handle, once its last descriptor and mapping have gone.
+    pub(crate) async fn release(&self, handle: Handle) {
+        let Some(file) = self.handles.begin_release(handle) else { return };
+        self.locks.unlock_at_release(&file, handle).await;
+        self.handles.finish_release(file, handle).await;
+    }
+}
