@@ -22,16 +22,18 @@
 //! Those modules act on the kernel through `notifier` and `own_calls`, and see its callers through `threads`.
 
 mod adapter;
+mod attributes;
 mod bulk_stat;
 mod bypass;
 mod cached_names;
 mod caller;
 mod detours;
+mod dispatch;
 mod driver;
+mod files;
 mod ioctls;
 mod kernel_cache;
-mod lost_locks;
-mod meter;
+mod locks;
 mod missing_requests;
 mod mount;
 mod names;
@@ -39,9 +41,6 @@ mod namespace;
 mod open_files;
 mod permissions;
 mod programs;
-mod read_calls;
-mod rename_race;
-mod requests;
 mod twins;
 mod write_calls;
 
@@ -51,6 +50,6 @@ pub use tarn_linux::mount_table::{MountEntry, Unmount, mount_points, resolve};
 pub use tarn_linux::sentinel::serve_if_sentinel;
 
 pub use bulk_stat::{Stamp, bulk_stat};
+pub use dispatch::Timings;
 pub use ioctls::{Batch, count_losses, set_rebuildable};
-pub use meter::Timings;
 pub use mount::{Mount, Serving};

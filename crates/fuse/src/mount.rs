@@ -16,11 +16,10 @@ use tarn_linux::readers::Readers;
 use tarn_linux::sentinel::Sentinel;
 
 use crate::adapter::Adapter;
+use crate::dispatch::{Dispatcher, Timings};
 use crate::driver::Linux;
 use crate::kernel_cache::KernelCache;
-use crate::meter::Timings;
 use crate::programs::is_named_after_database;
-use crate::requests::Dispatcher;
 use crate::twins::TwinRoom;
 
 /// A mount whose requests wait, since it has no filesystem yet. Dropping it unmounts it.

@@ -1,4 +1,6 @@
-//! Making, moving and removing names.
+//! Making, moving, removing and listing names.
+
+mod listing;
 
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Nodes, Unconditional, Unlinking, Unsent};
 
+pub(crate) use self::listing::Listings;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::{Entry, Namespace, RENAME_LOCK};
 use crate::permissions::Check;

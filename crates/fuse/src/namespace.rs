@@ -4,6 +4,7 @@ mod contests;
 mod guards;
 mod moves;
 mod parents;
+mod rename_race;
 mod rivals;
 mod unseen_renames;
 
@@ -21,11 +22,11 @@ use tarn_mirror::{Nodes, Receipt, Unsent};
 use self::contests::Contests;
 use self::moves::Moves;
 pub(crate) use self::moves::RENAME_LOCK;
+use self::rename_race::{Sightings, Verdict};
 use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
 use crate::caller::{Caller, Origin};
 use crate::kernel_cache::KernelCache;
-use crate::rename_race::{Sightings, Verdict};
 
 /// How long to wait for the FORGET requests that follow an eviction.
 const FORGETTING_TIME: Duration = Duration::from_millis(200);

@@ -15,8 +15,8 @@ use tarn_mirror::timing::CATCHING_UP_PATIENCE;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::listing::Listings;
 use crate::kernel_cache::KernelCache;
+use crate::names::Listings;
 use crate::open_files::OpenFiles;
 
 /// How many of the open files are caught up with at once. A mount may have half a million.

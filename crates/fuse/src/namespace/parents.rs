@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use super::Namespace;
 use super::moves::{Obstacle, Outcome, Route};
-use crate::rename_race::Prelude;
+use super::rename_race::Prelude;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// How often a move is tried before the call that waits for it fails.

@@ -15,7 +15,7 @@ use tarn_mirror::timing::NAME_LIFE;
 use tarn_mirror::{Unconditional, Unsent};
 use zerocopy::{FromZeros, Immutable, IntoBytes};
 
-use crate::adapter::Opened;
+use crate::files::Opened;
 use crate::namespace::{Entry, Found};
 
 const BLOCK_BYTES: u32 = 4096;

@@ -7,8 +7,8 @@ use tarn_fs::{
 };
 
 use super::replies::{NANOSECONDS_PER_SECOND, type_bits};
-use crate::adapter::Open;
 use crate::caller::Caller;
+use crate::files::Open;
 
 /// `mode` includes the kind of inode. The kernel has already applied the umask.
 pub(super) fn new_node(caller: Caller, mode: u32) -> Result<NewNode> {

@@ -24,7 +24,7 @@ const GATHERING: Duration = Duration::from_secs(1);
 const COMMITS_MAX: usize = 256;
 
 /// The handles that have appended, each with the time at which its commit is due.
-pub(super) struct Logs {
+pub(crate) struct Logs {
     cache: Arc<KernelCache>,
     filesystem: Arc<Filesystem>,
     files: Arc<OpenFiles>,
@@ -34,7 +34,7 @@ pub(super) struct Logs {
 }
 
 impl Logs {
-    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         let (queue, due) = mpsc::unbounded_channel();
         Self {
             cache: cache.clone(),
@@ -47,14 +47,14 @@ impl Logs {
     }
 
     /// Has what is staged through `handle` committed shortly, or else once that is possible.
-    pub(super) fn commit_soon(&self, handle: Handle, file: &OpenFile) {
+    pub(crate) fn commit_soon(&self, handle: Handle, file: &OpenFile) {
         if !file.is_commit_due.swap(true, Ordering::SeqCst) {
             let _ = self.queue.send((Instant::now() + GATHERING, handle));
         }
     }
 
     /// Commits each log when it is due. A log whose writer has stalled holds up no other.
-    pub(super) async fn commit_logs(&self) {
+    pub(crate) async fn commit_logs(&self) {
         let due = stream::unfold(self.due.lock().await, |mut queue| async {
             let (due_at, handle) = queue.recv().await?;
             sleep_until(due_at).await;

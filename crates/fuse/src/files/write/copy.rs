@@ -4,8 +4,8 @@ use rustix::thread::CapabilitySet;
 use tarn_fs::{Errno, Handle, Result};
 
 use super::{Write, Writes};
-use crate::adapter::read::Read;
 use crate::caller::Caller;
+use crate::files::read::Read;
 
 const PIECE_BYTES: u32 = 1 << 20;
 

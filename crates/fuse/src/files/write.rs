@@ -59,7 +59,7 @@ pub(crate) struct Writes {
 }
 
 impl Writes {
-    pub(super) fn new(cache: &Arc<KernelCache>, reads: &Arc<Reads>, logs: &Arc<Logs>) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>, reads: &Arc<Reads>, logs: &Arc<Logs>) -> Self {
         Self {
             cache: cache.clone(),
             filesystem: cache.filesystem.clone(),
@@ -296,7 +296,7 @@ impl Writes {
 }
 
 /// Runs a `commit` that no request has asked for, at a moment when no `write()` call on the file is half-way through.
-pub(super) async fn between_calls(cache: &KernelCache, ino: Ino, commit: impl Future<Output = ()>) {
+pub(crate) async fn between_calls(cache: &KernelCache, ino: Ino, commit: impl Future<Output = ()>) {
     let Some(write_calls) = cache.files.write_calls(ino) else { return commit.await };
     let _turn = write_calls.between_calls(Proof::Nothing).await;
     commit.await

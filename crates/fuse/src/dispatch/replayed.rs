@@ -9,9 +9,9 @@ use tarn_inotify::Phantom;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::request::Request;
 
-use super::dispatcher::Exchange;
+use super::Exchange;
+use super::meter::Operation;
 use super::replies::Reply;
-use crate::meter::Operation;
 
 impl Exchange<'_> {
     pub(super) fn start_replayed(self, mut request: Request<'_>) -> Result<Option<Reply>> {

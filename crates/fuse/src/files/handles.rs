@@ -53,7 +53,7 @@ pub(crate) struct Handles {
 }
 
 impl Handles {
-    pub(super) fn new(
+    pub(crate) fn new(
         cache: &Arc<KernelCache>,
         namespace: &Arc<Namespace>,
         replay: &Arc<Replay>,

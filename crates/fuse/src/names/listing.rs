@@ -50,7 +50,7 @@ pub(crate) struct Listings {
 }
 
 impl Listings {
-    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
             filesystem: cache.filesystem.clone(),
             nodes: cache.nodes.clone(),
@@ -80,12 +80,12 @@ impl Listings {
     }
 
     /// The nodes through which any directory is open.
-    pub(super) fn open_nodes(&self) -> BTreeSet<NodeId> {
+    pub(crate) fn open_nodes(&self) -> BTreeSet<NodeId> {
         self.open.lock().values().map(|it| it.node).collect()
     }
 
     /// The nodes through which the directory `ino` is open.
-    pub(super) fn open_nodes_of(&self, ino: Ino) -> BTreeSet<NodeId> {
+    pub(crate) fn open_nodes_of(&self, ino: Ino) -> BTreeSet<NodeId> {
         let open = self.open.lock();
         open.values().map(|it| it.node).filter(|node| self.nodes.ino(*node) == ino).collect()
     }

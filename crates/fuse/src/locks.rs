@@ -1,5 +1,7 @@
 //! `flock` and `fcntl` locks.
 
+mod waits;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,7 +12,7 @@ use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result};
 use tarn_linux::threads::Thread;
 use tokio::time::Instant;
 
-use super::lock_waits::LockWaits;
+use self::waits::LockWaits;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::lock_owners::{EVERYTHING, LockOwners, Owner, name_of, stretch_of};
 use crate::open_files::{OpenFile, OpenFiles, Whose};
@@ -38,7 +40,7 @@ pub(crate) struct Locks {
 }
 
 impl Locks {
-    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
             cache: cache.clone(),
             filesystem: cache.filesystem.clone(),
@@ -107,7 +109,7 @@ impl Locks {
     ///
     /// If it is the last descriptor, the open file's own locks end too. But the kernel does not say
     /// so, and no program waits for the release, so the close must wait for the store in its place.
-    pub(super) async fn unlock_at_close(
+    pub(crate) async fn unlock_at_close(
         self: &Arc<Self>,
         (handle, file): (Handle, &Arc<OpenFile>),
         owner: u64,
@@ -150,7 +152,7 @@ impl Locks {
 
     /// Ends the locks that belong to the open file itself and not to a process, and which therefore
     /// outlast a close: those of `flock` and `F_OFD_SETLK`.
-    pub(super) async fn unlock_at_release(self: &Arc<Self>, file: &Arc<OpenFile>, handle: Handle) {
+    pub(crate) async fn unlock_at_release(self: &Arc<Self>, file: &Arc<OpenFile>, handle: Handle) {
         let owners = std::mem::take(&mut *file.lock_owners.lock());
         for ((name, is_whole), owner) in owners {
             let family = if is_whole { LockFamily::Whole } else { LockFamily::Range };

@@ -1,4 +1,15 @@
-//! Runs a request's work on the thread that read it, or else as a task, and times it.
+//! Gives each request its [`Caller`] and its deadline, and runs its work on the thread that read it, or else as a task.
+
+mod arguments;
+mod heading;
+mod lost_locks;
+mod meter;
+mod queues;
+mod rejoined;
+mod replayed;
+mod replies;
+mod requests;
+mod unseen;
 
 use std::fs::File;
 use std::io;
@@ -16,21 +27,22 @@ use tarn_linux::request::Request;
 use tarn_linux::scope::{Scope, scope};
 use tarn_linux::sharded::{Sharded, sharded};
 
-use super::heading::Heading;
-use super::queues::{Queues, give_way_to};
-use super::replies::Reply;
+use self::heading::Heading;
+use self::lost_locks::LostLocks;
+pub use self::meter::Timings;
+use self::meter::{Meter, Operation};
+use self::queues::{Queues, give_way_to};
+use self::replies::Reply;
 use crate::adapter::Adapter;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
-use crate::lost_locks::LostLocks;
-use crate::meter::{Meter, Operation};
 
 pub(crate) struct Dispatcher {
     pub(crate) adapter: Adapter,
     pub(crate) meter: Meter,
-    pub(super) lost_locks: LostLocks,
+    lost_locks: LostLocks,
     /// The log says once why unseen callers are refused.
-    pub(super) explanation: Once,
+    explanation: Once,
     pub(crate) channel: Channel<Reply>,
     queues: Queues,
     /// The changes that are under way, by the ids of their requests. None may outlast both a lost lock and a rejoin.
@@ -111,17 +123,13 @@ impl Dispatcher {
         filesystem.quotas.outlast_releases_with(Box::new(move || catch_up(weak.clone()).boxed()));
     }
 
-    pub(super) fn answer_late(&self, id: u64, outcome: Result<Reply>) {
+    fn answer_late(&self, id: u64, outcome: Result<Reply>) {
         self.calls.remove(&id);
         self.channel.answer_late(answer_to(id, outcome));
     }
 
     /// Returns the reply, if there is one to send now.
-    pub(super) fn start(
-        self: &Arc<Self>,
-        request: Request<'_>,
-        caller: Caller,
-    ) -> Result<Option<Reply>> {
+    fn start(self: &Arc<Self>, request: Request<'_>, caller: Caller) -> Result<Option<Reply>> {
         let heading = Heading::of(&request);
         scope(self, |scope| Exchange { scope, heading, caller }.decode_and_start(request))
     }
@@ -141,16 +149,16 @@ impl Dispatcher {
 }
 
 /// One request, on its way to the part that answers it.
-pub(super) struct Exchange<'a> {
-    pub(super) scope: Scope<'a, Dispatcher>,
-    pub(super) heading: Heading,
-    pub(super) caller: Caller,
+struct Exchange<'a> {
+    scope: Scope<'a, Dispatcher>,
+    heading: Heading,
+    caller: Caller,
 }
 
 impl<'a> Exchange<'a> {
     /// Runs `work` on this thread for as long as it need not wait, which is usually to its end. Handing
     /// it to another thread would triple the cost of a cache hit.
-    pub(super) fn answer<T: Into<Reply>>(
+    fn answer<T: Into<Reply>>(
         &self,
         operation: Operation,
         work: impl Future<Output = Result<T>> + Send + 'a,
@@ -198,7 +206,7 @@ impl<'a> Exchange<'a> {
 
     /// Like [`Self::answer`], for work on the bytes of an open file. If that has been reclaimed, which takes a
     /// mount that was out of reach, its bytes are lost. ESTALE would say that its name is worth another try.
-    pub(super) fn answer_for_open_file<T: Into<Reply>>(
+    fn answer_for_open_file<T: Into<Reply>>(
         &self,
         operation: Operation,
         work: impl Future<Output = Result<T>> + Send + 'a,
@@ -208,10 +216,7 @@ impl<'a> Exchange<'a> {
     }
 
     /// Nobody waits for a release, so its reply does not wait for the work.
-    pub(super) fn acknowledge(
-        &self,
-        release: impl Future<Output = ()> + Send + 'a,
-    ) -> Result<Option<Reply>> {
+    fn acknowledge(&self, release: impl Future<Output = ()> + Send + 'a) -> Result<Option<Reply>> {
         let dispatcher = self.scope.get();
         let stopwatch = dispatcher.meter.start(Operation::Release);
         let mut release =

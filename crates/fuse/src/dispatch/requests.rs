@@ -1,14 +1,5 @@
 //! Each of the kernel's requests, and which part of the adapter answers it.
 
-mod arguments;
-mod dispatcher;
-mod heading;
-mod queues;
-mod rejoined;
-mod replayed;
-mod replies;
-mod unseen;
-
 use std::io;
 
 use bytes::Bytes;
@@ -21,17 +12,17 @@ use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::request::Request;
 use tarn_mirror::LIMBO;
 
-use self::arguments::*;
-pub(crate) use self::dispatcher::Dispatcher;
-use self::dispatcher::Exchange;
-use self::replies::{Page, Reply};
-use crate::adapter::{Locking, Read, Write};
+use super::Exchange;
+use super::arguments::*;
+use super::meter::Operation;
+use super::replies::{Page, Reply};
 use crate::caller::{Caller, Origin};
-use crate::meter::Operation;
+use crate::files::{Read, Write};
+use crate::locks::Locking;
 
 impl Exchange<'_> {
     /// Returns the reply, if there is one to send now.
-    fn decode_and_start(mut self, mut request: Request<'_>) -> Result<Option<Reply>> {
+    pub(super) fn decode_and_start(mut self, mut request: Request<'_>) -> Result<Option<Reply>> {
         let (adapter, node, caller) = (&self.scope.get().adapter, request.node(), self.caller);
         // A file's node id is its inode number. Only a directory can have a node with another id.
         let (file, thread) = (Ino(node.0), caller.thread);

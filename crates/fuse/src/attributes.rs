@@ -1,6 +1,7 @@
 //! Reading and setting attributes.
 
 mod truncation;
+mod xattrs;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
 
+pub(crate) use self::xattrs::Xattrs;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
@@ -33,7 +35,7 @@ pub(crate) struct InodeAttributes {
 }
 
 impl InodeAttributes {
-    pub(super) fn new(
+    pub(crate) fn new(
         cache: &Arc<KernelCache>,
         namespace: &Arc<Namespace>,
         replay: &Arc<Replay>,

@@ -24,7 +24,7 @@ pub(crate) struct Xattrs {
 }
 
 impl Xattrs {
-    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
             cache: cache.clone(),
             filesystem: cache.filesystem.clone(),

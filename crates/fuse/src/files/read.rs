@@ -1,5 +1,8 @@
 //! Reading.
 
+mod calls;
+mod mapped_buffers;
+
 use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,11 +20,11 @@ use tarn_mirror::Nodes;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
+use self::calls::{ReadCall, ReadCalls, bytes_asked, may_have_sequel};
+use self::mapped_buffers::{MappedBuffers, Store};
 use super::logs::Logs;
-use super::mapped_buffers::{MappedBuffers, Store};
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFiles;
-use crate::read_calls::{ReadCall, ReadCalls, bytes_asked, may_have_sequel};
 use crate::write_calls::Proof;
 
 const REFRESH_PATIENCE: Duration = Duration::from_millis(2);
@@ -62,7 +65,7 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub(super) fn new(cache: &Arc<KernelCache>, logs: &Arc<Logs>) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>, logs: &Arc<Logs>) -> Self {
         Self {
             cache: cache.clone(),
             filesystem: cache.filesystem.clone(),
@@ -252,7 +255,7 @@ impl Reads {
     ///
     /// If that version cannot be had, the latest must do. After a short count, a program would either take
     /// the file to end there, or go on to read the same bytes.
-    pub(super) async fn as_laid_out(
+    pub(crate) async fn as_laid_out(
         &self,
         layout: &Layout,
         read: Read,
@@ -314,7 +317,7 @@ impl Reads {
 
     /// Reads from a file. If the range includes staged appends, which another mount's commit could
     /// move, they are committed first.
-    pub(super) async fn excerpt(&self, handle: Handle, read: Read) -> Result<Excerpt> {
+    pub(crate) async fn excerpt(&self, handle: Handle, read: Read) -> Result<Excerpt> {
         let attempt = || self.filesystem.reads.read(handle, read.offset, read.length);
         match attempt().await? {
             Excerpt { is_floating: true, .. } => {
@@ -326,7 +329,7 @@ impl Reads {
     }
 
     /// Notes where `bytes` are, and commits staged appends among them as [`Self::excerpt`] does.
-    pub(super) async fn lay_out(
+    pub(crate) async fn lay_out(
         &self,
         handle: Handle,
         bytes: Range<u64>,
