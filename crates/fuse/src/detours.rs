@@ -1,14 +1,12 @@
 //! Other ways to a file for a call of our own, when the usual one may be blocked.
 
-use std::time::Duration;
-
 use tarn_linux::dentry::NodeId;
 use tarn_linux::own_calls::Target;
 use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
-const DETOUR_DELAY: Duration = Duration::from_millis(20);
+use crate::timing::DETOUR_DELAY;
 
 /// Has a thread of ours make a `call` on `target`. A daemon without privilege reaches a file through the root's
 /// lock, which a `link`, `rename` or `unlink` that waits for this may hold. But that call keeps the file's own name cached,

@@ -41,6 +41,7 @@ mod namespace;
 mod open_files;
 mod permissions;
 mod programs;
+mod timing;
 mod twins;
 mod write_calls;
 

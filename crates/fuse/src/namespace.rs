@@ -9,7 +9,6 @@ mod rivals;
 mod unseen_renames;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
@@ -27,9 +26,8 @@ use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
 use crate::caller::{Caller, Origin};
 use crate::kernel_cache::KernelCache;
+use crate::timing::FORGETTING_TIME;
 
-/// How long to wait for the FORGET requests that follow an eviction.
-const FORGETTING_TIME: Duration = Duration::from_millis(200);
 /// Fails a lookup, and yet leaves alone what the kernel has for that name.
 const UNANSWERED: Errno = Errno(libc::ENOMEM);
 

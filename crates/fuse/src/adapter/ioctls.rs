@@ -1,7 +1,6 @@
 //! The daemon's side of the requests in `ioctls.rs`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_format::Ino;
@@ -16,9 +15,8 @@ use crate::caller::Caller;
 use crate::ioctls::{BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFiles;
+use crate::timing::LOOK_INTERVAL;
 use crate::write_calls::Proof;
-
-const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Answers IOCTL.
 pub(crate) struct Ioctls {
@@ -85,7 +83,7 @@ impl Ioctls {
             while self.filesystem.commits.has_staged(handle) {
                 // The kernel releases a file in the background, so that may be under way just now.
                 let Ok(file) = self.files.get(handle) else {
-                    sleep(RELEASE_POLL_INTERVAL).await;
+                    sleep(LOOK_INTERVAL).await;
                     continue;
                 };
                 match file.committing(Proof::Nothing, self.filesystem.commits.commit(handle)).await

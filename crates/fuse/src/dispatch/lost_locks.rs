@@ -8,7 +8,6 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
@@ -20,9 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::caller::Caller;
-
-/// A look at a process waits while that is in `exec`, which may in turn be waiting for the caller.
-const PATIENCE: Duration = Duration::from_secs(10);
+use crate::timing::LOST_LOCKS_PATIENCE;
 
 pub(crate) struct LostLocks {
     mount: MountEntry,
@@ -56,7 +53,7 @@ impl LostLocks {
             let look = move || (is_clear(caller.thread, &lost, &mount), places).0;
             blocking::Thread::wait_for_one().await.run(look).await
         };
-        let is_clear = timeout(PATIENCE, look).await.ok().flatten();
+        let is_clear = timeout(LOST_LOCKS_PATIENCE, look).await.ok().flatten();
         if is_clear.is_none() {
             self.name_once(lost);
         }

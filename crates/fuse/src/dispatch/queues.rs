@@ -25,16 +25,8 @@ use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
 use super::heading::Heading;
+use crate::timing::{GIVING_WAY_INTERVAL, GIVING_WAY_MAX, HEAD_START, SECOND_TRY_MAX, SUCCESSION};
 
-/// Long enough for the kernel to wake the next in line, on a busy machine.
-const SUCCESSION: Duration = Duration::from_millis(500);
-/// How long before the first request that failed another call may have joined the queue for its lock.
-const HEAD_START: Duration = Duration::from_secs(5);
-/// How long a thread may wait for its second try at a page. One that has been killed never makes it.
-const SECOND_TRY_MAX: Duration = Duration::from_secs(5);
-/// The longest that a thread gives way to others that get no processor.
-const GIVING_WAY_MAX: Duration = Duration::from_secs(2);
-const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const SLOTS: usize = 4096;
 
 pub(super) struct Queues {
@@ -160,7 +152,7 @@ pub(super) async fn give_way_to(waiters: Vec<Thread>) {
     let mut woken =
         Vec::from_iter(waiters.iter().filter_map(|it| Some((it, it.time_if_runnable()?))));
     while !woken.is_empty() && Instant::now() < end {
-        sleep(LOOK_INTERVAL).await;
+        sleep(GIVING_WAY_INTERVAL).await;
         woken.retain(|(thread, used)| thread.time_if_runnable() == Some(*used));
     }
 }

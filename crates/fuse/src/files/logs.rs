@@ -7,7 +7,6 @@ mod unattended;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tarn_fs::{Filesystem, Handle};
@@ -16,10 +15,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::kernel_cache::KernelCache;
 use crate::open_files::{OpenFile, OpenFiles};
+use crate::timing::GATHERING;
 
-/// How long an append waits for others to share its commit. Like any change that nobody waits for,
-/// the commit is then sent to the store within another second.
-const GATHERING: Duration = Duration::from_secs(1);
 /// How many are committed at once. Each may ask the steward for a lease.
 const COMMITS_MAX: usize = 256;
 

@@ -6,7 +6,6 @@ mod mapped_buffers;
 use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -25,12 +24,8 @@ use self::mapped_buffers::{MappedBuffers, Store};
 use super::logs::Logs;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFiles;
+use crate::timing::{ROOM_PATIENCE, SHRINKING_PATIENCE, SHRINKING_PATIENCE_MAX, WITHHOLDING_STEP};
 use crate::write_calls::Proof;
-
-const REFRESH_PATIENCE: Duration = Duration::from_millis(2);
-const REFRESH_PATIENCE_MAX: Duration = Duration::from_millis(600);
-const ROOM_PATIENCE: Duration = Duration::from_millis(100);
-const WITHHOLDING_STEP: Duration = Duration::from_millis(250);
 
 /// A READ request.
 #[derive(Clone, Copy)]
@@ -145,7 +140,7 @@ impl Reads {
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
         let size = self.nodes.copy(ino, |copy| copy.least_size());
-        let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
+        let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let mut has_size_risen = false;
         loop {
             let mark = self.nodes.mark();
@@ -184,7 +179,7 @@ impl Reads {
             // pages with zeros. So we lower the kernel's size and return an error. The kernel then
             // asks for the pages one by one, and gives a mapping SIGBUS. A `sendfile` returns what
             // it has so far, and the next one finds the new end.
-            if has_size_fallen || patience > REFRESH_PATIENCE_MAX {
+            if has_size_fallen || patience > SHRINKING_PATIENCE_MAX {
                 return Err(Errno(libc::EINTR));
             }
             // A call that lowers the size goes on to wait for the pages that this request has

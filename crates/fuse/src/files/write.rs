@@ -28,9 +28,8 @@ use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::{OpenFile, OpenFiles, has_no_descriptor};
 use crate::permissions::set_id;
+use crate::timing::SILENCE_STEP;
 use crate::write_calls::Proof;
-
-const SILENCE_STEP: Duration = Duration::from_millis(250);
 
 /// A WRITE request.
 pub(crate) struct Write {

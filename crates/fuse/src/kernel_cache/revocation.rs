@@ -4,13 +4,12 @@
 //! so long. The notifications here need neither, and leave the kernel to ask for every page again.
 
 use std::future::pending;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result, Timing};
+use tarn_fs::{Errno, Result};
 use tarn_linux::sentinel::REVOCATION_TIME;
 use tarn_linux::threads::Thread;
 use tarn_mirror::Driver;
@@ -20,9 +19,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::KernelCache;
+use crate::timing::WITHDRAWAL_PATIENCE;
 
-/// A request that waits for the store can hold a page for longer, and must not hold up the saving of changes.
-const WITHDRAWAL_PATIENCE: Duration = Timing::READ_LEASE;
 const END: u64 = i64::MAX as u64;
 
 /// The dropping of some files' pages, which goes on whether or not anybody waits for it.

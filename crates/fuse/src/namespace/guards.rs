@@ -4,7 +4,6 @@
 //! lends it a made-up one, for as long as it takes to open it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tarn_fs::{Errno, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
@@ -16,12 +15,10 @@ use tokio::time::{sleep, timeout};
 use super::Namespace;
 use super::moves::{Obstacle, Outcome, Route};
 use crate::caller::Caller;
+use crate::timing::{LENDING_PATIENCE, LOOK_INTERVAL};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// A try fails if a move, or another open, takes a name away meanwhile.
 const TRIES_MAX: usize = 32;
-/// How long a try may wait for the parents' locks.
-const LENDING_PATIENCE: Duration = Duration::from_secs(8);
 /// Positions that are out of date can make a loop.
 const LOANS_MAX: usize = 16;
 
@@ -72,7 +69,7 @@ impl Namespace {
                 let _ = self.show(caller, &dentry).await;
             }
             match (&guard, lent) {
-                (None, Ok(_)) => sleep(RETRY_INTERVAL).await,
+                (None, Ok(_)) => sleep(LOOK_INTERVAL).await,
                 _ => break,
             }
         }

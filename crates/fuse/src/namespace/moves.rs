@@ -19,7 +19,6 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::{Mode, mkdirat};
@@ -32,15 +31,13 @@ use tarn_mirror::{LIMBO, Position, Standing};
 use tokio::time::{sleep, timeout};
 
 use super::{Entry, Namespace, UNANSWERED};
+use crate::timing::{LOOK_INTERVAL, LOOKUP_PATIENCE};
 
 /// Stands for the mount's one lock on renames between directories, among the locks that requests hold.
 pub(crate) const RENAME_LOCK: NodeId = NodeId(0);
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A lock that no open request accounts for is taken to be the caller's after this many looks.
 const LOOKS_MAX: usize = 8;
-/// How long a lookup waits for other calls' locks, before it makes do with a stand-in.
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 /// No path with such a name in it fits `getcwd`, which then fails. Nor may its events fit the buffer of
 /// one who watches the parent, so it is not used where a watch is known.
 const LONGEST_NAME_BYTES: usize = libc::PATH_MAX as usize - 1;

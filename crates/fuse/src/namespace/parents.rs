@@ -10,7 +10,6 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
@@ -23,8 +22,8 @@ use tokio::time::sleep;
 use super::Namespace;
 use super::moves::{Obstacle, Outcome, Route};
 use super::rename_race::Prelude;
+use crate::timing::LOOK_INTERVAL;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// How often a move is tried before the call that waits for it fails.
 const TRIES_MAX: usize = 200;
 /// The same for a caller that cannot be seen, and so may hold the lock that is in the way.
@@ -150,7 +149,7 @@ impl Namespace {
                         self.turn_back_if_locked(caller, directory).await?;
                     }
                     match (unseen_tries >= UNSEEN_TRIES_MAX, Arc::strong_count(&waiting)) {
-                        (false, _) => sleep(RETRY_INTERVAL).await,
+                        (false, _) => sleep(LOOK_INTERVAL).await,
                         // Nobody else is left who could hold it.
                         (true, 2) => break,
                         (true, _) => return Err(Errno(libc::ESTALE)),
@@ -165,7 +164,7 @@ impl Namespace {
                     self.turn_back_if_locked(caller, directory).await?
                 }
                 _ if tries >= TRIES_MAX => return Err(Errno(libc::ESTALE)),
-                _ => sleep(RETRY_INTERVAL).await,
+                _ => sleep(LOOK_INTERVAL).await,
             }
             let (standing, parent) = (self.nodes.standing(directory), stat.attributes.parent);
             stat = self.filesystem.inodes.stat(stat.ino).await?;

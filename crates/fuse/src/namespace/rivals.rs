@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
@@ -21,14 +21,7 @@ use super::Namespace;
 use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
 use crate::caller::Caller;
-
-const LOOK_INTERVAL: Duration = Duration::from_millis(1);
-/// Most directories are open only for a listing. Outlasting that saves the one restart that a call has.
-const CLOSE_PATIENCE: Duration = Duration::from_millis(100);
-/// Both of a call's tries, with their lookups, must fit its deadline.
-const MOVE_PATIENCE: Duration = Duration::from_secs(15);
-/// How long a call that has been turned back is expected to take to come again.
-const RESTART_TIME: Duration = Duration::from_secs(2);
+use crate::timing::{CLOSE_PATIENCE, LOOK_INTERVAL, MOVE_PATIENCE, RESTART_TIME};
 
 /// When a call was last turned back from each directory. Nothing in a request shows that it is a call's second try.
 #[derive(Default)]

@@ -5,7 +5,6 @@
 
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::Dentry;
@@ -15,11 +14,10 @@ use tokio::time::timeout;
 
 use super::Namespace;
 use super::moves::Obstacle;
+use crate::timing::UNSEEN_RENAME_PATIENCE;
 
 /// A file with more hard links counts as having moved.
 const NAMES_MAX: usize = 8;
-/// The way to the directory may need the caller's locks too.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Namespace {
     /// Fails if the unseen `caller`, which has `found` a file at `dentry`, may be a rename that has it under another name.
@@ -44,7 +42,9 @@ impl Namespace {
             drop(step(directory, &[b'-'; NAME_BYTES + 2]));
             nodes.replace_shown(file, &shown, names);
         };
-        let looked = timeout(PATIENCE, self.call(caller, dentry.directory, || false, look)).await;
+        let looked =
+            timeout(UNSEEN_RENAME_PATIENCE, self.call(caller, dentry.directory, || false, look))
+                .await;
         let is_locked = matches!(looked, Err(_) | Ok(Err(Obstacle::Lock)));
         match is_locked && self.nodes.show_to_unseen(file, dentry).is_some() {
             true => Err(Errno(libc::ESTALE)),

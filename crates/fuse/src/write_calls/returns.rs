@@ -8,7 +8,6 @@ use std::collections::HashMap;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, Reader, WatchFlags};
@@ -19,10 +18,8 @@ use tarn_mirror::Nodes;
 use tokio::time::{sleep, timeout};
 
 use crate::detours::reach;
+use crate::timing::{LOOK_INTERVAL, WATCH_PATIENCE};
 
-/// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.
-const WATCH_PATIENCE: Duration = Duration::from_secs(2);
-const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// Another thread's call can begin before the last one's has raised its event. Looks are counted,
 /// and not time, so that they do not run out while the daemon is paused.
 const LOOKS_MAX: usize = 100;

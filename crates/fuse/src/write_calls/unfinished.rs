@@ -7,7 +7,6 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tarn_format::Ino;
 use tarn_linux::request::WRITE_BYTES_MAX;
@@ -18,13 +17,11 @@ use tokio::time::{sleep, timeout};
 use super::intent::Source;
 use super::oversight::{LateLook, Oversight};
 use crate::missing_requests::RequestMark;
+use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_MAX: usize = 500;
 /// How many looks a missing request is given to turn up, since another thread may be reading it.
 const ARRIVAL_LOOKS: usize = 20;
-/// How long the end of a call waits for a look that is still paging its buffer in.
-const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Unfinished {

@@ -1,7 +1,5 @@
 //! Working out what a WRITE is to do: where its bytes go, and whether its call ends with it.
 
-use std::time::Duration;
-
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Position};
 use tarn_linux::threads::Thread;
@@ -9,10 +7,8 @@ use tokio::time::timeout;
 
 use super::{Write, Writes};
 use crate::open_files::{OpenFile, has_no_descriptor};
+use crate::timing::REFRESH_PATIENCE;
 use crate::write_calls::{Intent, Piece, Placement, Sought};
-
-/// Refreshing the kernel's size may need the file's lock, which the writer has.
-const REFRESH_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Meaning {
     /// It may be shorter than the request.

@@ -1,0 +1,72 @@
+//! Every duration in this crate. Those of the protocol, such as the deadline of a request, are in [`Timing`].
+
+use std::time::Duration;
+
+use tarn_fs::Timing;
+
+/// How often a wait looks for what nothing announces, or tries again.
+pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+
+// Requests that have queued in the kernel during an outage, or that follow a lapse.
+
+/// Long enough for the kernel to wake the next in line, on a busy machine.
+pub(crate) const SUCCESSION: Duration = Duration::from_millis(500);
+/// How long before the first request that failed another call may have joined the queue for its lock.
+pub(crate) const HEAD_START: Duration = Duration::from_secs(5);
+/// How long a thread may wait for its second try at a page. One that has been killed never makes it.
+pub(crate) const SECOND_TRY_MAX: Duration = Duration::from_secs(5);
+/// The longest that a thread gives way to others that get no processor.
+pub(crate) const GIVING_WAY_MAX: Duration = Duration::from_secs(2);
+/// How often it looks at them.
+pub(crate) const GIVING_WAY_INTERVAL: Duration = Duration::from_millis(5);
+/// A look at a process waits while that is in `exec`, which may in turn be waiting for the caller.
+pub(crate) const LOST_LOCKS_PATIENCE: Duration = Duration::from_secs(10);
+
+// Names.
+
+/// How long to wait for the FORGET requests that follow an eviction.
+pub(crate) const FORGETTING_TIME: Duration = Duration::from_millis(200);
+/// How long a lookup waits for other calls' locks, before it makes do with a stand-in.
+pub(crate) const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a try to lend a node a name may wait for the parents' locks.
+pub(crate) const LENDING_PATIENCE: Duration = Duration::from_secs(8);
+/// How long an unseen caller's lookup waits to see a directory's lock free. The way there may need the caller's locks too.
+pub(crate) const UNSEEN_RENAME_PATIENCE: Duration = Duration::from_secs(2);
+/// Most directories are open only for a listing. Outlasting that saves the one restart that a call has.
+pub(crate) const CLOSE_PATIENCE: Duration = Duration::from_millis(100);
+/// Both of a call's tries, with their lookups, must fit its deadline.
+pub(crate) const MOVE_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a call that has been turned back is expected to take to come again.
+pub(crate) const RESTART_TIME: Duration = Duration::from_secs(2);
+/// How long a call of our own may take before another way to its file is tried.
+pub(crate) const DETOUR_DELAY: Duration = Duration::from_millis(20);
+
+// Reads.
+
+/// How long a READ first waits for the kernel to take a smaller size. Each wait is twice the last.
+pub(crate) const SHRINKING_PATIENCE: Duration = Duration::from_millis(2);
+pub(crate) const SHRINKING_PATIENCE_MAX: Duration = Duration::from_millis(600);
+/// How long a READ is slowed while room is being made for twins.
+pub(crate) const ROOM_PATIENCE: Duration = Duration::from_millis(100);
+/// How often it asks again for pages that are being withheld.
+pub(crate) const WITHHOLDING_STEP: Duration = Duration::from_millis(250);
+/// A request that waits for the store can hold a page for longer, and must not hold up the saving of changes.
+pub(crate) const WITHDRAWAL_PATIENCE: Duration = Timing::READ_LEASE;
+
+// Writes.
+
+/// The steps in which a write counts the silence of the store.
+pub(crate) const SILENCE_STEP: Duration = Duration::from_millis(250);
+/// Refreshing the kernel's size may need the file's lock, which the writer has.
+pub(crate) const REFRESH_PATIENCE: Duration = Duration::from_secs(2);
+/// How long an append waits for others to share its commit. Like any change that nobody waits for,
+/// the commit is then sent to the store within another second.
+pub(crate) const GATHERING: Duration = Duration::from_secs(1);
+/// How often a commit looks for a lull between pieces.
+pub(crate) const LULL_INTERVAL: Duration = Duration::from_millis(2);
+/// How often it looks whether the threads that take the kernel's lock are all in use.
+pub(crate) const CROWD_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the end of a call waits for a look that is still paging its buffer in.
+pub(crate) const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
+/// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.
+pub(crate) const WATCH_PATIENCE: Duration = Duration::from_secs(2);
