@@ -74,11 +74,8 @@ fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
         Failure::relayed(&failure).hint(format!("This mount is {}.", describe_mount(&vitals)))
     })?;
     let rebuildable = Daemon::connect(&entry)?.ask(Question::Rebuildable)?;
-    // The daemon may be of another build, which does not know these questions.
-    let inert_marks = Daemon::connect(&entry)?.ask(Question::InertMarks).unwrap_or_default();
-    let sizes = Daemon::connect(&entry)?.ask(Question::Sizes);
-    let sizes =
-        sizes.unwrap_or_else(|_| Err("the daemon does not say, so give the URL".to_owned()));
+    let inert_marks = Daemon::connect(&entry)?.ask(Question::InertMarks)?;
+    let sizes = Daemon::connect(&entry)?.ask(Question::Sizes)?;
     Ok(Status {
         url: entry.source,
         volume,
@@ -96,9 +93,11 @@ impl Status {
         let status = json!({
             "url": url,
             "fast_log": volume.fast_log,
+            "level": volume.level,
             "epoch": volume.epoch,
             "steward": volume.steward,
             "steward_answered": volume.steward_answered,
+            "steward_speaks_only": volume.steward_speaks_only,
             "head_age_seconds": volume.head_age_seconds,
             "mounts": volume.mounts,
             "suspended": volume.suspended,
@@ -121,6 +120,7 @@ impl Status {
         lines.extend(objects.iter().map(|cipher| ("Encrypted", cipher.to_string())));
         lines.extend(log.iter().map(|cipher| ("Encrypted", format!("{cipher}, in the log"))));
         lines.extend(this_mount.iter().map(|vitals| ("Here", describe_mount(vitals))));
+        lines.push(("Level", volume.level.to_string()));
         lines.push(("Steward", describe_steward(volume)));
         lines.extend(volume.mounts.iter().map(|mounted| ("Mount", describe_member(mounted))));
         lines.extend(
@@ -167,6 +167,9 @@ pub(super) fn describe_mount(vitals: &Vitals) -> String {
 fn describe_steward(volume: &VolumeStatus) -> String {
     let Some(steward) = &volume.steward else { return "none: the volume is paused".into() };
     let line = format!("writer {} at {}, epoch {}", steward.writer, steward.address, volume.epoch);
+    if let Some(levels) = volume.steward_speaks_only {
+        return format!("{line}, of another release, which speaks {levels}");
+    }
     match (volume.steward_answered, volume.head_age_seconds) {
         (true, _) => line,
         (false, None) => format!("{line}, NOT ANSWERING"),
@@ -174,7 +177,7 @@ fn describe_steward(volume: &VolumeStatus) -> String {
     }
 }
 
-fn describe_member(Mounted { writer, address, state, leases, lapse }: &Mounted) -> String {
+fn describe_member(Mounted { writer, address, state, leases, lapse, .. }: &Mounted) -> String {
     let mut parts = vec![format!("writer {writer} at {address}")];
     parts.push(String::from(match state {
         Some(MountState::Busy) => "busy",
