@@ -34,7 +34,6 @@ mod files;
 mod ioctls;
 mod kernel_cache;
 mod locks;
-mod missing_requests;
 mod mount;
 mod names;
 mod namespace;

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | [`mount`], [`mount_table`], [`mount_lock`] | Making, finding and removing mounts. |
 //! | [`channel`], [`request`], [`readers`], [`scope`] | Taking the kernel's requests to a [`readers::Server`], and sending its replies. |
+//! | [`missing_requests`] | Which requests the kernel has withdrawn, because their callers were killed. |
 //! | [`threads`] | What `/proc` shows of whoever made a request. |
 //! | [`notifier`], [`own_calls`] | Acting on the kernel: by notifications, and by system calls on our own mount. |
 //! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
@@ -13,6 +14,7 @@ pub mod channel;
 pub mod dentry;
 pub mod device;
 mod intake;
+pub mod missing_requests;
 pub mod mount;
 pub mod mount_lock;
 pub mod mount_table;

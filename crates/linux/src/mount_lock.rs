@@ -34,7 +34,7 @@ impl MountLock {
     }
 
     /// The same for a daemon that is stopping, and has changes to save. It soon goes without.
-    pub fn take_if_prompt(directory: &Path) -> Self {
+    pub(crate) fn take_if_prompt(directory: &Path) -> Self {
         Self::take_within(directory, BRIEF_TRIES).unwrap_or(Self { _file: None })
     }
 

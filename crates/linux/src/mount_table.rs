@@ -2,13 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{self, File};
+use std::io;
 use std::iter::successors;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, openat, statx};
@@ -19,7 +19,7 @@ use rustix::mount::{
 use rustix::process::Pid;
 
 /// What follows `fuse.` in the type of Tarn's mounts.
-pub const SUBTYPE: &str = "tarn";
+pub(crate) const SUBTYPE: &str = "tarn";
 
 /// Any user can have very many mounts, and each of these costs a pass over the table.
 const ROOTS_MAX: usize = 64;
@@ -160,7 +160,7 @@ impl MountEntry {
     }
 
     /// Fails unless `path`, which starts from `base`, leads into this mount's filesystem.
-    fn check_device(&self, base: impl AsFd, path: &Path) -> io::Result<()> {
+    pub(crate) fn check_device(&self, base: impl AsFd, path: &Path) -> io::Result<()> {
         let found =
             statx(base, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
         let device = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
@@ -338,7 +338,7 @@ fn unescape(field: &[u8]) -> OsString {
 }
 
 /// The file that aborts this connection when written to, and never any later one.
-pub fn abort_switch(entry: &MountEntry) -> io::Result<OwnedFd> {
+pub(crate) fn abort_switch(entry: &MountEntry) -> io::Result<OwnedFd> {
     let path = format!("{}/abort", entry.device.trim_start_matches("0:"));
     if let Ok(file) = File::options().write(true).open(format!("/sys/fs/fuse/connections/{path}")) {
         return Ok(file.into());

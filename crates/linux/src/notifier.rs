@@ -218,12 +218,12 @@ impl Notifier {
 }
 
 /// The notification that drops the pages of `node` in `bytes`.
-pub fn message_to_drop(node: NodeId, bytes: Range<u64>) -> Vec<u8> {
+pub(crate) fn message_to_drop(node: NodeId, bytes: Range<u64>) -> Vec<u8> {
     message(INVALIDATE_INODE, &stretch_of(node, bytes.start as i64, bytes.end - bytes.start))
 }
 
 /// The notification that queues again all the requests that have been read and not answered.
-pub fn message_to_resend() -> Vec<u8> {
+pub(crate) fn message_to_resend() -> Vec<u8> {
     message(RESEND, &[])
 }
 

@@ -305,10 +305,8 @@ impl OwnCalls {
     /// attributes.
     fn open_ours(&self, path: &Path) -> Option<(OwnedFd, NodeId)> {
         let opened = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
-        let found = statx(&opened, "", flags, StatxFlags::empty()).ok()?;
-        let device = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
-        let node = (device == self.mount.device).then(|| target::node_of(&opened))??;
+        self.mount.check_device(&opened, Path::new("")).ok()?;
+        let node = target::node_of(&opened)?;
         Some((opened, node))
     }
 }

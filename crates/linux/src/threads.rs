@@ -163,24 +163,19 @@ impl Thread {
 
     /// The processor on which it last ran.
     pub fn processor(self) -> Option<usize> {
-        // The processor is the 39th field. The second is the thread's name, in brackets, which may
-        // hold spaces and brackets of its own.
-        self.read("stat")?.rsplit_once(')')?.1.split_whitespace().nth(36)?.parse().ok()
+        Some(self.stat()?.number(39)? as usize)
     }
 
     /// How long ago it was started. This blocks while its process is in `exec`.
     pub fn age(self) -> Option<Duration> {
-        let stat = self.read("stat")?;
-        let ticks: u64 = stat.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok()?;
+        let ticks = self.stat()?.number(22)?;
         let started = Duration::from_millis(ticks * 1000 / clock_ticks_per_second());
         Some(Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?.saturating_sub(started))
     }
 
     /// Whether it is one of the kernel's own threads, or works for a process's io_uring.
     pub fn is_kernel_worker(self) -> Option<bool> {
-        let stat = self.read("stat")?;
-        let flags: u32 = stat.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse().ok()?;
-        Some(flags & (libc::PF_IO_WORKER | libc::PF_KTHREAD) as u32 != 0)
+        Some(self.stat()?.number(9)? & (libc::PF_IO_WORKER | libc::PF_KTHREAD) as u64 != 0)
     }
 
     /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.
@@ -226,7 +221,7 @@ impl Thread {
     }
 
     /// A link to its working directory, its root and each file that it has open.
-    pub fn open_places(self) -> impl Iterator<Item = PathBuf> {
+    pub(crate) fn open_places(self) -> impl Iterator<Item = PathBuf> {
         let directories = ["cwd", "root"].into_iter().filter_map(move |name| self.path_of(name));
         let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
         let files = entries.into_iter().flatten().flatten().map(|entry| entry.path());
@@ -425,7 +420,7 @@ impl OwnThread {
     }
 
     /// The same, unless it is seen to be outside the system call `number`, as for a page fault on its way there.
-    pub fn is_held_up_in(&self, number: libc::c_long) -> bool {
+    pub(crate) fn is_held_up_in(&self, number: libc::c_long) -> bool {
         let line = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("syscall")).ok());
         line.is_none_or(|line| SystemCall::parse(&line).is_some_and(|call| call.number == number))
             && self.is_held_up()

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::Filesystem;
+use tarn_linux::missing_requests::MissingRequests;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Looks;
@@ -13,7 +14,6 @@ use tarn_mirror::Nodes;
 use tokio::sync::oneshot;
 
 use super::returns::Events;
-use crate::missing_requests::MissingRequests;
 
 /// The means to see how far a call has come, and to take one back.
 pub(crate) struct Oversight {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tarn_format::Ino;
+use tarn_linux::missing_requests::RequestMark;
 use tarn_linux::request::WRITE_BYTES_MAX;
 use tarn_linux::threads::{Program, Status, SystemCall, Thread};
 use tokio::sync::oneshot;
@@ -16,7 +17,6 @@ use tokio::time::{sleep, timeout};
 
 use super::intent::Source;
 use super::oversight::{LateLook, Oversight};
-use crate::missing_requests::RequestMark;
 use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL};
 
 const LOOKS_MAX: usize = 500;

@@ -41,7 +41,7 @@ impl<Holder: Ord> Shares<Holder> {
     }
 
     /// The same, if there is one now.
-    pub fn try_take_for(&self, holder: Holder) -> Option<OwnedSemaphorePermit> {
+    pub(crate) fn try_take_for(&self, holder: Holder) -> Option<OwnedSemaphorePermit> {
         self.share_of(holder).try_acquire_owned().ok()
     }
 

@@ -33,12 +33,9 @@ pub struct Status {
 impl Status {
     /// Gives `None` if the thread has gone, or cannot be seen.
     pub fn of(thread: Thread) -> Option<Self> {
-        // The second field is the thread's name, in brackets, which may hold spaces and brackets of its own.
-        let stat = thread.read("stat")?;
-        let (name, fields) = stat.rsplit_once(')')?;
-        let name = BuildHasherDefault::<DefaultHasher>::new().hash_one(name);
-        let fields: Vec<_> = fields.split_whitespace().collect();
-        let number = |index: usize| fields.get(index - 3)?.parse::<u64>().ok();
+        let stat = thread.stat()?;
+        let name = BuildHasherDefault::<DefaultHasher>::new().hash_one(stat.halves()?.0);
+        let number = |field| stat.number(field);
         Some(Self {
             flags: number(9)?,
             program: Program { name, stack: number(28)?, has_one_thread: number(20)? == 1 },
@@ -64,5 +61,26 @@ impl Status {
     /// Whether a fatal signal is waiting for it.
     pub fn is_kill_pending(&self) -> bool {
         self.pending_signals & SIGKILL_PENDING != 0
+    }
+}
+
+/// A thread's `stat` file.
+pub(super) struct Stat(String);
+
+impl Thread {
+    pub(super) fn stat(self) -> Option<Stat> {
+        self.read("stat").map(Stat)
+    }
+}
+
+impl Stat {
+    /// The fields are counted from 1, as in the kernel's manual.
+    pub(super) fn number(&self, field: usize) -> Option<u64> {
+        self.halves()?.1.split_whitespace().nth(field - 3)?.parse().ok()
+    }
+
+    /// The second field is the thread's name, in brackets, which may hold spaces and brackets of its own.
+    fn halves(&self) -> Option<(&str, &str)> {
+        self.0.rsplit_once(')')
     }
 }

@@ -11,7 +11,8 @@ const WINDOW: u64 = 1024;
 /// This bit of an id marks a request that is sent again. The lowest marks an INTERRUPT.
 const RESENT: u64 = 1 << 63;
 
-pub(crate) struct MissingRequests {
+/// The numbers that have arrived.
+pub struct MissingRequests {
     /// The highest number that has arrived, for each remainder by [`WINDOW`].
     arrived: Box<[AtomicU64]>,
     /// The highest number that has left the window without arriving.
@@ -20,7 +21,7 @@ pub(crate) struct MissingRequests {
 
 /// A place in the order of the kernel's requests.
 #[derive(Clone, Copy)]
-pub(crate) struct RequestMark(u64);
+pub struct RequestMark(u64);
 
 impl Default for MissingRequests {
     fn default() -> Self {
@@ -29,19 +30,21 @@ impl Default for MissingRequests {
 }
 
 impl MissingRequests {
-    pub(crate) fn note_arrival(&self, id: u64) {
+    /// Call this for every request.
+    pub fn note_arrival(&self, id: u64) {
         let number = (id & !RESENT) >> 1;
         if self.slot(number).fetch_max(number, Relaxed) + WINDOW < number {
             self.last_missed.fetch_max(number - WINDOW, Relaxed);
         }
     }
 
-    pub(crate) fn mark(&self) -> RequestMark {
+    /// The place of the latest request.
+    pub fn mark(&self) -> RequestMark {
         RequestMark(self.arrived.iter().map(|it| it.load(Relaxed)).fold(0, u64::max))
     }
 
     /// Whether a request is missing between `mark` and the latest. So is one that is just being read.
-    pub(crate) fn any_since(&self, RequestMark(mark): RequestMark) -> bool {
+    pub fn any_since(&self, RequestMark(mark): RequestMark) -> bool {
         let RequestMark(latest) = self.mark();
         let mut recent = mark.max(latest.saturating_sub(WINDOW)) + 1..latest;
         recent.any(|number| self.slot(number).load(Relaxed) < number)
