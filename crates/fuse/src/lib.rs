@@ -1,25 +1,33 @@
 //! The FUSE adapter: Tarn as the Linux kernel sees it.
 //!
-//! `mount` connects to the kernel, `readers` take its requests, `requests` decodes them, and `adapter`
-//! and `namespace` carry them out on a [`tarn_fs::Filesystem`]. A `close()` goes from `requests` to `adapter/handles/close.rs`.
+//! Each row imports only those below it, and [`tarn_linux`], [`tarn_mirror`] and [`tarn_inotify`]:
+//!
+//! | modules | their job |
+//! | --- | --- |
+//! | `mount` | Makes the one `Dispatcher`, which owns all of a mount's state. |
+//! | `dispatch` | Decodes each request, and gives it its caller and its deadline. |
+//! | `adapter` | Holds the parts, and does what needs several: closes, `ioctl`s and other mounts' alerts. |
+//! | `names`, `attributes`, `files`, `locks` | Carry requests out on a [`tarn_fs::Filesystem`]. None imports another. |
+//! | `namespace` | Looks names up. |
+//! | `programs` | Has every rule about SQLite, LMDB, git and ld. |
+//! | `kernel_cache`, `driver` | Connect the mirror to Linux and to this mount's commits. |
+//! | `open_files`, `caller`, `timing` | Hold the table of open files, who makes a request, and every duration. |
 //!
 //! The kernel believes that it alone changes the tree. So the adapter lets it cache no attribute and no
-//! file's name, and makes `read` bypass its pages. The other modules deal with what the kernel still does:
+//! file's name, and makes `read` bypass its pages. These deal with what the kernel still does:
 //!
 //! | module | what the kernel would do without it |
 //! | --- | --- |
 //! | [`tarn_mirror`], through `driver` | It would go by a file's old mode or size, map its old pages, or use an unlinked inode that has been reclaimed. |
-//! | `sentinel` | It would go on mapping those pages once the daemon has been stopped or killed. |
+//! | [`tarn_linux::sentinel`] | It would go on mapping those pages once the daemon has been stopped or killed. |
 //! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
 //! | `cached_names` | It would walk through a directory that another mount has moved. |
 //! | `namespace` | It would leave a moved directory in its old parent, with its locks and watches. |
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
-//! | `rename_race` | It would let two mounts win one rename. |
+//! | `namespace::rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |
-//! | `missing_requests` | It would end a killed `write()` just as it ends one that returns a short count. |
-//! | `replay` | It would raise no inotify events for other mounts' changes. |
-//!
-//! Those modules act on the kernel through `notifier` and `own_calls`, and see its callers through `threads`.
+//! | [`tarn_linux::missing_requests`] | It would end a killed `write()` just as it ends one that returns a short count. |
+//! | [`tarn_inotify`] | It would raise no inotify events for other mounts' changes. |
 
 mod adapter;
 mod attributes;

@@ -1,4 +1,4 @@
-//! Guarding a node that is opened beside its rival (`nodes/open_directories.rs`).
+//! Guarding a node that is opened beside its rival (see [`tarn_mirror::Claim`]).
 //!
 //! Such a node has usually lost its name. A daemon that may neither open it by number nor see its caller
 //! lends it a made-up one, for as long as it takes to open it.

@@ -1,7 +1,7 @@
 """A mapping stores a record, some of whose bytes the file has already. Before it is synced, another mount writes the same record's range, without a lock.
 The file ends up with a mixture of the two records.
 
-Cause: the kernel does not say which bytes of a page were stored to, so a store that changes nothing cannot be told from none (crates/fuse/src/nodes/twins.rs).
+Cause: the kernel does not say which bytes of a page were stored to, so a store that changes nothing cannot be told from none (crates/fuse/src/twins.rs).
 Fix: none that keeps other mounts' writes to the rest of a page. The daemon gets the same requests if only the changed bytes are stored, and then the mixture is right.
 """
 import mmap

@@ -1,6 +1,6 @@
 """A program that has been left behind in a moved directory cannot lock it, for as long as another has it open by its new name.
 
-Cause: the two know it by different nodes, each with its own locks, so the daemon holds that of the second (crates/fuse/src/nodes/open_directories.rs).
+Cause: the two know it by different nodes, each with its own locks, so the daemon holds that of the second (crates/mirror/src/nodes/open_directories.rs).
 The refusal takes the place of a second holder: see journal/bugs/left-behind-program-cannot-open-its-directory.md.
 """
 import fcntl

@@ -1,6 +1,6 @@
 """In an outage, on a busy machine, a rename waits for well over 40 s if it is queued behind a script whose every swap of directories is a new process.
 
-Cause: only the thread whose time has run out gives way to the waiter that the kernel has woken. The next process takes the rename lock first, and has a fresh deadline (`requests/queues.rs`).
+Cause: only the thread whose time has run out gives way to the waiter that the kernel has woken. The next process takes the rename lock first, and has a fresh deadline (`dispatch/queues.rs`).
 Possible fix: have any call that begins just after such a timeout give way too.
 """
 import contextlib

@@ -1,6 +1,6 @@
 """Under a daemon that may not trace its callers, calls in a directory do not stall if another mount changes its mode while this one is changing its owner.
 
-The reply to the `chown` needs a stamp even if another call has seen the new owner first (crates/fuse/src/kernel_cache/stamps.rs).
+The reply to the `chown` needs a stamp even if another call has seen the new owner first (crates/mirror/src/mirror/stamps.rs).
 """
 import os
 import threading
