@@ -62,8 +62,8 @@ pub struct Batches {
     context: Arc<Context>,
     /// By the handle on which each was begun.
     running: Mutex<BTreeMap<Handle, Batch>>,
-    /// The tags of runs, and of the batches inside them, each with the handle of the run that gates it.
-    gated: RwLock<BTreeMap<BatchTag, Handle>>,
+    /// The tags of runs, and of the batches inside them, each with the handle and the spell of the run that gates it.
+    gated: RwLock<BTreeMap<BatchTag, (Handle, Spell)>>,
     /// How many those are. It spares a mount with no run the lock.
     gated_count: AtomicUsize,
 }
@@ -87,7 +87,7 @@ impl Batches {
         let batch = Batch { spell, tag: Some(tag), ..Batch::default() };
         batches.insert(directory, batch);
         self.change_gated(|gated| {
-            let run = spell.map(|_| directory).or(gated.get(&outer).copied());
+            let run = spell.map(|spell| (directory, spell)).or(gated.get(&outer).copied());
             gated.extend(run.map(|run| (tag, run)));
         });
         if kind == BatchKind::Run {
@@ -96,7 +96,7 @@ impl Batches {
         Ok(tag)
     }
 
-    fn change_gated(&self, change: impl FnOnce(&mut BTreeMap<BatchTag, Handle>)) {
+    fn change_gated(&self, change: impl FnOnce(&mut BTreeMap<BatchTag, (Handle, Spell)>)) {
         let mut gated = self.gated.write();
         change(&mut gated);
         self.gated_count.store(gated.len(), Ordering::SeqCst);
@@ -107,9 +107,10 @@ impl Batches {
         self.gated_count.load(Ordering::SeqCst) > 0
     }
 
-    /// Whether a process with `tag` is a member of a run on this mount.
-    pub fn is_gated(&self, tag: BatchTag) -> bool {
-        self.gated.read().contains_key(&tag)
+    /// The spell of the run on this mount that a process is a member of. `tag` is called only while there is a run.
+    pub fn run_of(&self, tag: impl FnOnce() -> Option<BatchTag>) -> Option<Spell> {
+        let tag = self.has_run().then(tag)??;
+        self.gated.read().get(&tag).map(|(_, spell)| *spell)
     }
 
     fn spell_of(&self, run: Handle) -> Result<Spell> {
@@ -202,7 +203,9 @@ impl Batches {
     pub(crate) fn note_release(&self, handle: Handle, has_lost_writes: bool) {
         let mut batches = self.running.lock();
         if let Some(Batch { tag: Some(ended), .. }) = batches.remove(&handle) {
-            self.change_gated(|gated| gated.retain(|tag, run| *tag != ended && *run != handle));
+            self.change_gated(|gated| {
+                gated.retain(|tag, (run, _)| *tag != ended && *run != handle)
+            });
         }
         for batch in batches.values_mut() {
             let answers = batch.unreleased.remove(&handle) | batch.opened.remove(&handle);

@@ -235,7 +235,7 @@ impl Handles {
     pub fn settle_later(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
         match Party::current() {
-            Party::Member if !open.is_writable() => {}
+            Party::Member(_) if !open.is_writable() => {}
             _ if self.context.mount.defer_if_member() => {}
             _ => self.context.mount.hurry(ASYNC_CLOSE_DELAY),
         }
@@ -330,7 +330,7 @@ impl Handles {
         self.batches.note_release(handle, has_lost_writes);
         if open.is_directory && self.context.open.openers(|it| it.is_members(handle)) {
             // The kernel keeps a directory's locks itself, and this may have ended one.
-            self.context.mount.withhold(&Key::new(open.file.ino, Part::Locks));
+            let _ = self.context.mount.withhold(&Key::new(open.file.ino, Part::Locks));
         }
         self.context.open.remove(handle);
         drop(turn);

@@ -87,6 +87,8 @@ pub(crate) struct Slot {
 pub(crate) struct OpenFiles {
     tables: Mutex<Tables>,
     pub(crate) losses: Losses,
+    /// Whether a member of a run and an outsider have the same directory open. It spares every request the lock.
+    pub(crate) is_any_directory_shared: AtomicBool,
 }
 
 #[derive(Default)]
@@ -281,7 +283,8 @@ impl OpenFiles {
             _in_use: in_use,
             _slot: slot,
         };
-        tables.openers.add(handle, (ino, open.is_directory), Party::current() == Party::Member);
+        tables.openers.add(handle, (ino, open.is_directory), Party::current().is_member());
+        self.note_sharing(&tables.openers);
         tables.handles.insert(handle, Arc::new(open));
         Ok(handle)
     }
@@ -290,6 +293,7 @@ impl OpenFiles {
         let mut tables = self.tables.lock();
         let Some(open) = tables.handles.remove(&handle) else { return };
         tables.openers.remove(handle, (open.file.ino, open.is_directory));
+        self.note_sharing(&tables.openers);
         open.file.rewriter.lock().take_if(|rewriter| *rewriter == handle);
         let (_, handles) = tables.files.get_mut(&open.file.ino).expect("a handle's file is open");
         handles.remove(&handle);
@@ -299,7 +303,15 @@ impl OpenFiles {
     }
 
     pub(crate) fn openers<T>(&self, action: impl FnOnce(&mut Openers) -> T) -> T {
-        action(&mut self.tables.lock().openers)
+        let openers = &mut self.tables.lock().openers;
+        let outcome = action(openers);
+        self.note_sharing(openers);
+        outcome
+    }
+
+    fn note_sharing(&self, openers: &Openers) {
+        self.is_any_directory_shared
+            .store(!openers.shared_directories.is_empty(), Ordering::SeqCst);
     }
 
     /// The handles on `ino`.

@@ -276,7 +276,8 @@ impl Shared {
             _ => return Err(Lack::ReadLease),
         };
         let has_room = state.has_room() && !state.view.is_full();
-        let may_write = self.setup.may_store && state.lapse.is_none() && has_room;
+        let is_barred = state.lapse.is_some() || state.has_failed_caller();
+        let may_write = self.setup.may_store && !is_barred && has_room;
         let mut transaction = Transaction {
             view: &state.view,
             holdings,
@@ -297,7 +298,7 @@ impl Shared {
             Err(Lack::Blocks(Box::new((state.view.index.clone(), miss)), state.view.generation))
         } else if effects.writes && !self.setup.may_store {
             fail(Unavailable::Forbidden)
-        } else if effects.writes && state.lapse.is_some() {
+        } else if effects.writes && is_barred {
             fail(Unavailable::Lapsed)
         } else if effects.writes && !may_write {
             Err(if state.view.is_full() { Lack::Checkpoint } else { Lack::Room })

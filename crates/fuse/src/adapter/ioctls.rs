@@ -1,47 +1,53 @@
 //! The daemon's side of the requests in `ioctls.rs`.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tarn_format::Ino;
 use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Result};
+use tarn_inotify::Replay;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::mount_table::MountEntry;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
-use super::lock_waits::LockWaits;
-use super::open_files::OpenFiles;
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
-use crate::dentry::NodeId;
 use crate::ioctls::{
     BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, SETTLE_RUN,
-    TAG_LIMIT, UNMARK_REBUILDABLE,
+    UNMARK_REBUILDABLE,
 };
 use crate::kernel_cache::KernelCache;
-use crate::mount_table::MountEntry;
-use crate::threads::Thread;
+use crate::locks::LockWaits;
+use crate::open_files::OpenFiles;
+use crate::timing::LOOK_INTERVAL;
 use crate::write_calls::Proof;
-
-const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Answers IOCTL.
 pub(crate) struct Ioctls {
-    filesystem: &'static Filesystem,
-    mount: &'static MountEntry,
-    nodes: &'static Nodes,
-    files: &'static OpenFiles,
+    filesystem: Arc<Filesystem>,
+    mount: MountEntry,
+    nodes: Arc<Nodes>,
+    files: Arc<OpenFiles>,
+    replay: Arc<Replay>,
     pub(crate) waits: LockWaits,
 }
 
 impl Ioctls {
-    pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, nodes, own_calls, .. } = cache;
-        Self { filesystem, mount: &own_calls.mount, nodes, files, waits: LockWaits::default() }
+    pub(super) fn new(cache: &Arc<KernelCache>, replay: &Arc<Replay>) -> Self {
+        Self {
+            filesystem: cache.filesystem.clone(),
+            mount: cache.own_calls.mount.clone(),
+            nodes: cache.nodes.clone(),
+            files: cache.files.clone(),
+            replay: replay.clone(),
+            waits: LockWaits::default(),
+        }
     }
 
     /// Returns what the kernel is to copy back to the caller.
     pub(crate) async fn ioctl(
-        &'static self,
+        &self,
         caller: Caller,
         (node, handle): (NodeId, Handle),
         number: u32,
@@ -51,9 +57,12 @@ impl Ioctls {
             BEGIN_BATCH | BEGIN_RUN => {
                 // If we cannot see the caller's limits, we could recognise none of the batch's members,
                 // and the batch would only mislead its user.
-                let outer = batch_tag(caller.thread).ok_or(Errno(libc::ESRCH))?;
+                let outer = caller.batch_tag().ok_or(Errno(libc::ESRCH))?;
                 let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
                 let BatchTag(tag) = self.filesystem.batches.begin(handle, kind, outer)?;
+                if kind == BatchKind::Run {
+                    self.replay.eavesdroppers.note_run().await;
+                }
                 return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
             }
             END_BATCH => {
@@ -73,8 +82,8 @@ impl Ioctls {
             BULK_STAT => {
                 let directory = self.nodes.ino(node);
                 return bulk_stat::answer(
-                    self.filesystem,
-                    self.mount,
+                    &self.filesystem,
+                    &self.mount,
                     caller,
                     directory,
                     &argument,
@@ -93,30 +102,25 @@ impl Ioctls {
 
     /// Answers the request `id`, which is a BARRIER or an AWAIT_FAILURE. Only a signal to its caller cuts that short.
     pub(crate) async fn wait(&self, id: u64, run: Handle, number: u32) -> Result<Bytes> {
-        let batches = &self.filesystem.batches;
         let wait = async {
-            if number == BARRIER {
-                batches.barrier(run).await
-            } else {
-                batches.await_failure(run).await
+            match number {
+                BARRIER => self.filesystem.batches.barrier(run).await,
+                _ => self.filesystem.batches.await_failure(run).await,
             }
         };
         self.waits.interruptibly(id, wait).await.map(|()| Bytes::new())
     }
 
     /// Commits what the members of the batch on `directory` have left in the handles that they have closed.
-    async fn commit_leftovers(&'static self, directory: Handle) -> Result<()> {
+    async fn commit_leftovers(&self, directory: Handle) -> Result<()> {
         for handle in self.filesystem.batches.end(directory)? {
             while self.filesystem.commits.has_staged(handle) {
                 // The kernel releases a file in the background, so that may be under way just now.
                 let Ok(file) = self.files.get(handle) else {
-                    sleep(RELEASE_POLL_INTERVAL).await;
+                    sleep(LOOK_INTERVAL).await;
                     continue;
                 };
-                match self
-                    .files
-                    .committing(&file, Proof::Nothing, self.filesystem.commits.commit(handle))
-                    .await
+                match file.committing(Proof::Nothing, self.filesystem.commits.commit(handle)).await
                 {
                     // A release that got there first has told the batch how its commit went.
                     Ok(()) | Err(Errno(libc::EBADF)) => break,
@@ -137,28 +141,6 @@ impl Ioctls {
         match is_rebuildable {
             true => self.filesystem.rebuildable.mark(parent, name, user).await,
             false => self.filesystem.rebuildable.unmark(parent, name, user).await,
-        }
-    }
-}
-
-/// The value of the resource limit that would carry `thread`'s batch tag. For most threads it
-/// matches no batch. `None` if the thread cannot be seen.
-///
-/// The thread is waiting for our reply, so its id cannot have passed to another.
-pub(super) fn batch_tag(thread: Thread) -> Option<BatchTag> {
-    // To `prlimit`, 0 means the daemon itself.
-    if thread.is_unseen() {
-        return None;
-    }
-    let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: it sets nothing, and writes to `limit` alone.
-    match unsafe { libc::prlimit64(thread.0 as _, TAG_LIMIT as _, std::ptr::null(), &mut limit) } {
-        0 => Some(BatchTag(limit.rlim_cur)),
-        // Asking about another user's process takes a capability, but anybody may read this file.
-        _ => {
-            let limits = thread.read("limits")?;
-            let soft = limits.split_once("Max file locks")?.1.split_whitespace().next()?;
-            Some(BatchTag(soft.parse().unwrap_or(libc::RLIM64_INFINITY)))
         }
     }
 }

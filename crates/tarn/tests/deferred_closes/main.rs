@@ -1,12 +1,17 @@
 //! The closes that a user has spared the wait for the store, and those that still wait.
 
+mod barriers;
 mod batches;
+mod outsiders;
 mod rebuildable;
 mod running;
 
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
+use tarn_fuse::Run;
 use tarn_testbed::{Mount, Testbed};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
@@ -53,6 +58,23 @@ impl Rig {
     fn script_waits(&self, mount: &Mount<'_>, script: &str) -> bool {
         self.waits(mount, || drop(mount.run(script)))
     }
+}
+
+fn begin_run(mount: &Mount<'_>) -> Run {
+    Run::begin(File::open(mount.path()).unwrap()).unwrap()
+}
+
+/// A member of `run` that has no gate, and gives `script` to `interpreter`.
+fn member(run: &Run, mount: &Mount<'_>, interpreter: &str, script: &str) -> Command {
+    let (mut command, join) = (Command::new(interpreter), run.joiner());
+    command.args(["-c", script]).current_dir(mount.path());
+    let join = move || {
+        join();
+        Ok(())
+    };
+    // SAFETY: joining makes one system call.
+    unsafe { command.pre_exec(join) };
+    command
 }
 
 /// Lets other users through the directory that holds the mount point, and write in the mount.

@@ -52,23 +52,25 @@ struct Episode<'a> {
     is_ending: Cell<bool>,
 }
 
-fn member(client: &Client) -> Program {
-    Program { client: client.clone(), thread: 1, is_member: true, is_held: true }
+type Run = (Handle, BatchTag);
+
+fn member(client: &Client, (_, tag): Run) -> Program {
+    Program { thread: 1, tag: Some(tag), ..outsider(client) }
 }
 
 fn outsider(client: &Client) -> Program {
-    Program { thread: 2, is_member: false, ..member(client) }
+    Program { client: client.clone(), thread: 2, tag: None, is_held: true }
 }
 
-async fn begin(client: &Client) -> Result<Handle> {
+async fn begin(client: &Client) -> Result<Run> {
     let begin = async |filesystem: Arc<tarn_fs::Filesystem>| {
         let (run, _) = filesystem.handles.open(Ino::ROOT, OpenMode::default()).await?;
-        filesystem.batches.begin(run, BatchKind::Run, BatchTag(0)).map(|_| run)
+        filesystem.batches.begin(run, BatchKind::Run, BatchTag(0)).map(|tag| (run, tag))
     };
     outsider(client).call(begin).await
 }
 
-async fn barrier(client: &Client, run: Handle) -> Result<()> {
+async fn barrier(client: &Client, (run, _): Run) -> Result<()> {
     outsider(client).call(async move |filesystem| filesystem.batches.barrier(run).await).await
 }
 
@@ -97,31 +99,26 @@ impl Episode<'_> {
         !client.process.is_dead()
     }
 
-    /// Closes files, and passes on word of its own closes and of other runs'.
+    /// Closes files, and passes on word of its own closes and of other runs'. Nobody kills it if its run fails.
     async fn work_in_run(&self, client: &Client) {
-        let (dice, member) = (&self.world.dice, member(client));
-        // A child that has lost its tag knows all that its parent did.
-        let stray = Program { thread: 3, ..outsider(client) };
         let Ok(run) = begin(client).await else { return };
+        let (dice, member) = (&self.world.dice, member(client, run));
+        // A child that has lost its tag knows of its parent's closes. Only a lapse stops it once the run has failed.
+        let stray = Program { thread: 3, ..outsider(client) };
         let (chattiness, mut known) = (dice.pick(&[0.0, 0.0, 0.3]), BTreeSet::new());
         while self.rest(client).await {
+            let mut is_own = false;
             if dice.chance(0.5) {
                 let number = self.closes.replace(self.closes.get() + 1);
-                known.extend(member.save(self.places, number).await.map(|()| number));
+                is_own = member.save(self.places, number).await.is_ok();
+                known.extend(is_own.then_some(number));
             } else {
                 let signs = member.read_signs(self.places, dice.pick(&self.signs));
                 known.extend(signs.await.unwrap_or_default());
             }
-            // The keeper kills the members of a run that has failed.
-            let has_failed = async move |filesystem: Arc<tarn_fs::Filesystem>| {
-                futures::FutureExt::now_or_never(filesystem.batches.await_failure(run))
-                    .unwrap_or(Ok(()))
-            };
-            if member.call(has_failed).await.is_err() {
-                return assert!(barrier(client, run).await.is_err(), "a failure is final");
-            }
             if let Some(&number) = known.last() {
-                let signer = if dice.chance(0.15) { &stray } else { &member };
+                let strays = is_own && !self.world.plan.rejoins && dice.chance(0.3);
+                let signer = if strays { &stray } else { &member };
                 let _ = signer.leave_sign(self.places, dice.pick(&self.signs), number).await;
             }
             if dice.chance(chattiness)
@@ -234,14 +231,18 @@ fn only_an_outsider_that_looks_at_the_work_of_a_run_waits_for_the_store() {
         let outage_end = Instant::now() + Duration::from_secs(1);
         let work = async {
             barrier(&clients[1], run).await.unwrap();
-            member(&clients[1]).save(places, 7).await.unwrap();
+            member(&clients[1], run).save(places, 7).await.unwrap();
             for sign in [Sign::Directory, Sign::Lock, Sign::Lock] {
-                member(&clients[1]).leave_sign(places, sign, 7).await.unwrap();
+                member(&clients[1], run).leave_sign(places, sign, 7).await.unwrap();
             }
             outsider(&clients[1]).leave_sign(places, Sign::Rename, 8).await.unwrap();
             for client in &clients {
-                assert_eq!(member(client).read_signs(places, Sign::Directory).await, Ok(vec![7]));
-                assert!(member(client).is_saved(places, 7).await);
+                let run = begin(client).await.unwrap();
+                assert_eq!(
+                    member(client, run).read_signs(places, Sign::Directory).await,
+                    Ok(vec![7])
+                );
+                assert!(member(client, run).is_saved(places, 7).await);
                 assert_eq!(outsider(client).read_signs(places, Sign::Closed).await, Ok(vec![]));
             }
             assert!(Instant::now() < outage_end);
@@ -261,11 +262,11 @@ fn a_barrier_outlasts_an_outage_but_a_lapse_fails_the_run_even_after_a_rejoin() 
         let client = mount(world).await;
         let places = outsider(&client).make_places().await.unwrap();
         let run = begin(&client).await.unwrap();
-        member(&client).save(places, 1).await.unwrap();
+        member(&client, run).save(places, 1).await.unwrap();
         let outage = world.outage((None, Outage::Silent), 3 * Timing::OPERATION_DEADLINE);
         assert_eq!(join(outage, barrier(&client, run)).await.1, Ok(()));
 
-        member(&client).save(places, 2).await.unwrap();
+        member(&client, run).save(places, 2).await.unwrap();
         client.process.pause();
         sleep(2 * Timing::LEASE).await;
         client.process.resume();

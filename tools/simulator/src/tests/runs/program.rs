@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
-    CallerId, Errno, Filesystem, Handle, Learnt, LockRequest, NewNode, OpenMode, Party, Position,
-    RenameMode, Result, Trusted,
+    BatchTag, CallerId, Errno, Filesystem, Handle, Learnt, LockRequest, NewNode, OpenMode, Party,
+    Position, RenameMode, Result, Trusted,
 };
 
 use crate::client::Client;
@@ -41,7 +41,7 @@ pub(super) struct Places {
 pub(super) struct Program {
     pub(super) client: Client,
     pub(super) thread: u32,
-    pub(super) is_member: bool,
+    pub(super) tag: Option<BatchTag>,
     /// Whether its replies wait for what is withheld.
     pub(super) is_held: bool,
 }
@@ -60,7 +60,7 @@ async fn write(filesystem: &Filesystem, file: Ino, number: u64) -> Result<Handle
 async fn close(filesystem: &Filesystem, handle: Handle) -> Result<()> {
     filesystem.commits.commit(handle).await?;
     let settled = match Party::current() {
-        Party::Member => filesystem.handles.settle_later(handle),
+        Party::Member(_) => filesystem.handles.settle_later(handle),
         _ => filesystem.handles.settle(handle).await,
     };
     filesystem.handles.release(handle).await;
@@ -102,7 +102,8 @@ impl Program {
             outcome
         };
         let thread = CallerId(self.thread);
-        let party = if self.is_member { Party::Member } else { Party::Outsider(Some(thread)) };
+        let spell = self.client.filesystem.batches.run_of(|| self.tag);
+        let party = spell.map_or(Party::Outsider(Some(thread)), Party::Member);
         let answer = self.client.process.run(thread.run(party.run(answer))).await;
         answer.unwrap_or(Err(Errno(libc::ENOTCONN)))
     }

@@ -1,0 +1,268 @@
+//! Gives each request its [`Caller`] and its deadline, and runs its work on the thread that read it, or else as a task.
+
+mod arguments;
+mod fifos;
+mod heading;
+mod lost_locks;
+mod meter;
+mod outsiders;
+mod queues;
+mod rejoined;
+mod replayed;
+mod replies;
+mod requests;
+mod unseen;
+
+use std::fs::File;
+use std::io;
+use std::sync::{Arc, Once, Weak};
+use std::task::{Context, Poll, Waker};
+
+use fuse_abi::linux::fuse_opcode;
+use futures::future::OptionFuture;
+use futures::{FutureExt, TryFutureExt};
+use tarn_fs::{Call, CallerId, Errno, Result, Timing};
+use tarn_linux::channel::{Answer, Channel};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::mount_table::MountEntry;
+use tarn_linux::readers::Server;
+use tarn_linux::request::Request;
+use tarn_linux::scope::{Scope, scope};
+use tarn_linux::sharded::{Sharded, sharded};
+
+use self::fifos::Fifos;
+use self::heading::Heading;
+use self::lost_locks::LostLocks;
+pub use self::meter::Timings;
+use self::meter::{Meter, Operation};
+use self::queues::{Queues, give_way_to};
+use self::replies::Reply;
+use crate::adapter::Adapter;
+use crate::caller::Caller;
+use crate::kernel_cache::KernelCache;
+
+pub(crate) struct Dispatcher {
+    pub(crate) adapter: Adapter,
+    pub(crate) meter: Meter,
+    lost_locks: LostLocks,
+    /// The log says once why unseen callers are refused.
+    explanation: Once,
+    pub(crate) channel: Channel<Reply>,
+    queues: Queues,
+    fifos: Fifos,
+    /// The changes that are under way, by the ids of their requests. None may outlast both a lost lock and a rejoin.
+    calls: Sharded<u64, Call>,
+}
+
+impl Server for Dispatcher {
+    type Reply = Reply;
+
+    fn channel(&self) -> &Channel<Reply> {
+        &self.channel
+    }
+
+    fn serve(self: &Arc<Self>, request: Request<'_>) -> Option<Answer<Reply>> {
+        self.dispatch(request)
+    }
+}
+
+fn answer_to(id: u64, outcome: Result<Reply>) -> Answer<Reply> {
+    Answer { id, outcome: outcome.map_err(|Errno(number)| number) }
+}
+
+impl Dispatcher {
+    pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File) -> io::Result<Self> {
+        let (meter, queues, fifos) = Default::default();
+        let (channel, lost_locks, explanation) =
+            (Channel::new(device)?, LostLocks::new(mount), Once::new());
+        Ok(Self {
+            adapter,
+            meter,
+            lost_locks,
+            explanation,
+            channel,
+            queues,
+            fifos,
+            calls: sharded(),
+        })
+    }
+
+    /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
+    fn dispatch(self: &Arc<Self>, request: Request<'_>) -> Option<Answer<Reply>> {
+        let (id, is_release) = (request.id(), request.is_release());
+        self.adapter.cache.oversight.missing_requests.note_arrival(id);
+        let caller = Caller::of(&request, &self.adapter.cache.own_calls, &self.adapter.replay);
+        if let Err(refusal) = self.admit(&request, caller) {
+            return Some(answer_to(id, Err(refusal)));
+        }
+        let is_change = request.is_change();
+        if is_change || request.is_close() || request.kind() == Ok(fuse_opcode::FUSE_FSYNC) {
+            let call = self.adapter.cache.filesystem.rejoining.begin_call();
+            let follows_lapse = call.follows_lapse;
+            if is_change {
+                self.calls.insert(id, call);
+            }
+            if follows_lapse && self.start_after_lapse(&request, caller) {
+                return None;
+            }
+        }
+        let outcome = self.start(request, caller).transpose();
+        if is_release {
+            self.channel.note_release_begun();
+        }
+        if is_change && outcome.is_some() {
+            self.calls.remove(&id);
+        }
+        outcome.map(|outcome| answer_to(id, outcome))
+    }
+
+    /// Lets the filesystem wait for the releases that the kernel has queued, before it refuses a lock or finds the volume full.
+    pub(crate) fn report_releases(self: &Arc<Self>) {
+        let (filesystem, weak) = (&self.adapter.cache.filesystem, Arc::downgrade(self));
+        let finish = async |weak: Weak<Self>, ino| {
+            if let Some(this) = weak.upgrade() {
+                this.channel.drain().await;
+                this.adapter.locks.await_releases(ino).await;
+            }
+        };
+        filesystem
+            .locks
+            .finish_releases_with(Box::new(move |ino| finish(weak.clone(), ino).boxed()));
+        let weak = Arc::downgrade(self);
+        let catch_up = async |weak: Weak<Self>| {
+            if let Some(this) = weak.upgrade() {
+                this.channel.catch_up().await;
+            }
+        };
+        filesystem.quotas.outlast_releases_with(Box::new(move || catch_up(weak.clone()).boxed()));
+    }
+
+    fn answer_late(&self, id: u64, outcome: Result<Reply>) {
+        self.calls.remove(&id);
+        self.channel.answer_late(answer_to(id, outcome));
+    }
+
+    /// Returns the reply, if there is one to send now.
+    fn start(self: &Arc<Self>, request: Request<'_>, caller: Caller) -> Result<Option<Reply>> {
+        let heading = Heading::of(&request);
+        scope(self, |scope| Exchange { scope, heading, caller }.decode_and_start(request))
+    }
+
+    /// The inodes whose locks the call holds, besides the one that its request is addressed to.
+    fn files_locked_by(&self, request: Heading) -> Vec<NodeId> {
+        let looked_up = match request.kind {
+            Ok(fuse_opcode::FUSE_UNLINK) => 1,
+            Ok(fuse_opcode::FUSE_RENAME | fuse_opcode::FUSE_RENAME2) => 2,
+            _ => 0,
+        };
+        let found = self.adapter.namespace.sightings.last_found_by(request.thread);
+        let found = found.into_iter().take(looked_up).flatten().map(NodeId::from);
+        let named = [request.second_node, request.copied_to].into_iter().chain(request.directories);
+        found.chain(named.flatten()).collect()
+    }
+}
+
+/// One request, on its way to the part that answers it.
+struct Exchange<'a> {
+    scope: Scope<'a, Dispatcher>,
+    heading: Heading,
+    caller: Caller,
+}
+
+impl<'a> Exchange<'a> {
+    /// Runs `work` on this thread for as long as it need not wait, which is usually to its end. Handing
+    /// it to another thread would triple the cost of a cache hit.
+    fn answer<T: Into<Reply> + 'a>(
+        &self,
+        operation: Operation,
+        work: impl Future<Output = Result<T>> + Send + 'a,
+    ) -> Result<Option<Reply>> {
+        use Operation::*;
+        let (dispatcher, heading) = (self.scope.get(), self.heading);
+        let stopwatch = dispatcher.meter.start(operation);
+        let KernelCache { filesystem, nodes, .. } = &*dispatcher.adapter.cache;
+        let arrival = filesystem.begin_waiting();
+        // A write-back that fails loses its stores, so it is not hurried.
+        let began =
+            heading.is_part_of_call.then(|| dispatcher.queues.start_of(heading, arrival, nodes));
+        let party = dispatcher.party_of(heading, self.caller);
+        let work = work.map_ok(T::into).then(move |outcome| dispatcher.hold(heading, outcome));
+        let work = CallerId(heading.thread.0).run(party.run(work));
+        let mut work = Box::pin(match began {
+            Some(began) => began.run(work).left_future(),
+            None => work.right_future(),
+        });
+        let waiters = dispatcher.queues.waiters_ahead_of(heading);
+        let mark = party.is_member().then(|| dispatcher.mark_before(heading)).flatten();
+        if waiters.is_empty()
+            && mark.is_none()
+            && let Poll::Ready(outcome) =
+                work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        {
+            return outcome.map(Some);
+        }
+        self.scope.spawn(async move {
+            give_way_to(waiters).await;
+            let wait = mark.map(|mark| party.run(dispatcher.outsiders().await_mark(mark)));
+            let outcome = match began.unwrap_or(arrival).run(OptionFuture::from(wait)).await {
+                Some(Err(errno)) => Err(errno),
+                _ => work.await,
+            };
+            drop(stopwatch);
+            // SQLite's reads time out with ENOLCK.
+            let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));
+            // A change of a name that waits to be stored succeeds even if its time runs out.
+            let age = filesystem.begin_waiting().moment() - began.unwrap_or(arrival).moment();
+            let is_overdue =
+                matches!(operation, Create | Remove | Rename) && age >= Timing::OPERATION_DEADLINE;
+            if (has_failed || is_overdue) && filesystem.is_in_outage() {
+                dispatcher.queues.note_failure(heading, arrival, began == Some(arrival));
+                for node in dispatcher.files_locked_by(heading) {
+                    dispatcher.queues.note_failure(Heading { node, ..heading }, arrival, false);
+                }
+            }
+            dispatcher.answer_late(heading.id, outcome);
+        });
+        Ok(None)
+    }
+
+    /// Like [`Self::answer`], for work on the bytes of an open file. If that has been reclaimed, which takes a
+    /// mount that was out of reach, its bytes are lost. ESTALE would say that its name is worth another try.
+    fn answer_for_open_file<T: Into<Reply> + 'a>(
+        &self,
+        operation: Operation,
+        work: impl Future<Output = Result<T>> + Send + 'a,
+    ) -> Result<Option<Reply>> {
+        let lost = |errno| if errno == Errno(libc::ESTALE) { Errno(libc::EIO) } else { errno };
+        self.answer(operation, work.map_err(lost))
+    }
+
+    /// Answers a request that may wait for ever, and so has no deadline and is not timed.
+    fn answer_whenever(
+        &self,
+        wait: impl Future<Output = Result<Reply>> + Send + 'a,
+    ) -> Result<Option<Reply>> {
+        let mut wait = Box::pin(wait);
+        if let Some(outcome) = wait.as_mut().now_or_never() {
+            return outcome.map(Some);
+        }
+        let (dispatcher, id) = (self.scope.get(), self.heading.id);
+        self.scope.spawn(async move { dispatcher.answer_late(id, wait.await) });
+        Ok(None)
+    }
+
+    /// Nobody waits for a release, so its reply does not wait for the work.
+    fn acknowledge(&self, release: impl Future<Output = ()> + Send + 'a) -> Result<Option<Reply>> {
+        let dispatcher = self.scope.get();
+        let stopwatch = dispatcher.meter.start(Operation::Release);
+        let mut release =
+            Box::pin(dispatcher.adapter.cache.filesystem.begin_waiting().run(release));
+        if release.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.scope.spawn(async move {
+                release.await;
+                drop(stopwatch);
+            });
+        }
+        Ok(Some(().into()))
+    }
+}

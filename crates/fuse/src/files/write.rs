@@ -1,0 +1,302 @@
+//! Changing a file's bytes.
+
+mod copy;
+mod meaning;
+mod synchronous;
+mod write_back;
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustix::thread::CapabilitySet;
+use tarn_format::Ino;
+use tarn_fs::{Began, Errno, Filesystem, Handle, Position, Result, Timing};
+use tarn_linux::notifier::Notifier;
+use tarn_linux::threads::Thread;
+use tarn_mirror::{Nodes, Receipt};
+use tokio::time::sleep;
+
+use self::meaning::{Meaning, Syncing};
+use super::logs::Logs;
+use super::read::Reads;
+use crate::bypass::Change;
+use crate::caller::Caller;
+use crate::kernel_cache::KernelCache;
+use crate::open_files::{OpenFile, OpenFiles, has_no_descriptor};
+use crate::permissions::set_id;
+use crate::timing::SILENCE_STEP;
+use crate::write_calls::Proof;
+
+/// A WRITE request.
+pub(crate) struct Write {
+    pub(crate) caller: Caller,
+    pub(crate) offset: u64,
+    pub(crate) data: Bytes,
+    /// The bytes are dirty pages of a shared mapping, and so belong to no `write()` call.
+    pub(crate) is_from_mapping: bool,
+    /// The bytes are part of a `copy_file_range`, which cannot append.
+    pub(crate) is_copied: bool,
+    /// The write must clear the set-id bits.
+    pub(crate) drops_privileges: bool,
+    /// The descriptor's `O_` flags.
+    pub(crate) open_flags: i32,
+}
+
+/// Answers WRITE, FALLOCATE, COPY_FILE_RANGE and FSYNC.
+pub(crate) struct Writes {
+    cache: Arc<KernelCache>,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    notifier: Arc<Notifier>,
+    files: Arc<OpenFiles>,
+    reads: Arc<Reads>,
+    logs: Arc<Logs>,
+}
+
+impl Writes {
+    pub(crate) fn new(cache: &Arc<KernelCache>, reads: &Arc<Reads>, logs: &Arc<Logs>) -> Self {
+        Self {
+            cache: cache.clone(),
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            notifier: cache.notifier.clone(),
+            files: cache.files.clone(),
+            reads: reads.clone(),
+            logs: logs.clone(),
+        }
+    }
+
+    /// Returns how much was written.
+    pub(crate) async fn write(&self, handle: Handle, write: Write) -> Result<u32> {
+        let file = self.files.get(handle)?;
+        let _holding = self.notifier.holding(file.ino);
+        if self.filesystem.writes.is_full(handle) {
+            // Sequential writes all look like one call, which would leave no moment for a commit.
+            file.write_calls.cut();
+        }
+        let writer = (!write.is_from_mapping).then_some(write.caller.thread);
+        self.files.note_writer(file.ino, writer, self.filesystem.writes.is_emptied(handle));
+        if write.is_from_mapping {
+            self.nodes.note_stores(file.ino);
+            let Write { offset, data, .. } = write;
+            let length = data.len() as u32;
+            let write_back = Box::pin(self.write_back((handle, &file), offset, data));
+            let end = offset + u64::from(length);
+            if let Err(errno) = self.cache.holding_pages(file.ino, end, write_back).await {
+                // The kernel drops the stores either way, and would tell whoever next reads or closes the file.
+                self.filesystem.writes.note_refused(handle, errno)?;
+            }
+            return Ok(length);
+        }
+        file.holders.lock().note_bytes(write.caller.thread);
+        let meaning = self.meaning_of((handle, &file), &write).await;
+        if let Some(outcome) = file.write_calls.saved_already(meaning.piece) {
+            let length = outcome?;
+            // The kernel raises its size for these bytes now, whatever it has been told since they were saved.
+            let end = write.offset + u64::from(length);
+            self.nodes.begin_write(file.ino, write.caller.thread, end);
+            self.nodes.end_write(file.ino, false);
+            self.nodes.note_written_to(write.caller.thread, file.ino, end);
+            return Ok(length);
+        }
+        let outcome = match meaning.syncing {
+            Syncing::Call { calls_before } => {
+                Box::pin(self.save_call((handle, &file), write, meaning, calls_before)).await
+            }
+            Syncing::Piece | Syncing::No => self.write_piece((handle, &file), write, meaning).await,
+        };
+        file.has_write_failed.store(outcome == Err(Errno(libc::EIO)), Ordering::Relaxed);
+        if outcome.is_err() {
+            file.write_calls.note_refusal().await;
+        }
+        outcome
+    }
+
+    async fn write_piece(
+        &self,
+        (handle, file): (Handle, &OpenFile),
+        write: Write,
+        meaning: Meaning,
+    ) -> Result<u32> {
+        let (ino, thread) = (file.ino, write.caller.thread);
+        let Meaning { piece, position, call_length, syncing } = meaning;
+        let Write { caller, offset, mut data, drops_privileges, .. } = write;
+        if !file.access.is_direct {
+            self.nodes.note_pages_made(ino);
+            self.filesystem.handles.note_page_fill(ino);
+        }
+        let (end, appends) = (piece.bytes().end, matches!(position, Position::End));
+        data.truncate((end - offset) as usize);
+        let length = data.len() as u32;
+        let make_room = self.filesystem.writes.commit_if_crowded(handle);
+        let turn = file.write_calls.admit(piece, make_room).await?;
+        if let Some(call_length) = call_length {
+            self.filesystem.writes.set_savepoint(ino, position, call_length);
+        }
+        let lost = set_id::drop_known_bits(&self.cache, caller, ino, drops_privileges).await?;
+        self.filesystem.writes.drop_privileges(handle, lost)?;
+        let stage = async {
+            self.nodes.begin_write(ino, thread, end);
+            let staged = self.filesystem.writes.write(handle, position, data).await;
+            self.nodes.end_write(ino, staged.is_err());
+            staged
+        };
+        if file.access.is_direct && appends {
+            stage.await?;
+            drop(turn);
+        } else {
+            let change = file.bypass.begin(offset..end, stage).await;
+            // Dropping the pages waits for whoever has one locked, who may be waiting for the turn.
+            drop(turn);
+            let change = match (change, position) {
+                (Err(Errno(libc::EIO)), Position::InDoubt(_)) if file.access.is_direct => {
+                    return Err(Box::pin(self.dispel_doubt(thread, ino, offset)).await);
+                }
+                (change, _) => change?,
+            };
+            let drop_pages = self.drop_pages_before(file, change);
+            match file.access.is_direct || !self.nodes.may_be_mapped(ino) {
+                true => tokio::select! {
+                    biased;
+                    () = drop_pages => {}
+                    never = async { Box::pin(self.hurry_readers(file, offset..end)).await } => match never {},
+                },
+                // This request may hold one of them. The FSYNC that follows it waits instead.
+                false => drop(tokio::spawn(drop_pages)),
+            }
+        }
+        self.nodes.note_written_to(thread, ino, end);
+        if appends {
+            self.nodes.note_appended(ino);
+            self.logs.commit_soon(handle, file);
+        }
+        if syncing == Syncing::Piece {
+            self.sync(handle, thread).await?;
+            if piece.may_have_sequel() {
+                Box::pin(file.write_calls.cut_synced(piece)).await;
+            }
+        } else if piece.may_have_sequel() {
+            if file.access.is_direct && !appends && self.would_doubt_sequel(file, piece) {
+                Box::pin(self.forestall_doubt(thread, ino, end)).await;
+            }
+            let may_meet_pages = appends || self.nodes.may_be_stored_to_after_close(ino);
+            file.write_calls.watch_if_cuttable((piece, may_meet_pages)).await;
+            // This comes last, since an address can go bad while the piece waits to be staged.
+            Box::pin(file.write_calls.look_ahead(piece)).await;
+        }
+        Ok(length)
+    }
+
+    pub(crate) async fn sync(&self, handle: Handle, thread: Thread) -> Result<()> {
+        let file = self.files.get(handle)?;
+        file.bypass.outlast_changes().await;
+        drop(file.write_calls.while_locked().await);
+        self.nodes.copy(file.ino, |copy| {
+            copy.accept(Receipt::Lock(file.ino.into()));
+            copy.note_writers_excluded();
+        });
+        let synced = self.filesystem.handles.sync(handle).await;
+        // Revoked pages are gone already, and a fault that is waiting for one would hold this call up.
+        let are_revoked = || self.nodes.has_lost_pages(file.ino) && self.cache.is_silent();
+        if synced.is_err() && self.nodes.may_be_dirty(file.ino) && !are_revoked() {
+            // Pages may hold bytes that have been lost, and storing those again would change nothing.
+            self.notifier.drop_pages_at_once(file.ino.into(), 0..i64::MAX as u64).await;
+        }
+        synced?;
+        self.cache.correct_size(file.ino, thread).await;
+        Ok(())
+    }
+
+    pub(crate) async fn allocate(
+        &self,
+        caller: Caller,
+        handle: Handle,
+        offset: u64,
+        length: u64,
+        mode: i32,
+    ) -> Result<()> {
+        let zeroing = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE;
+        if mode & !(zeroing | libc::FALLOC_FL_KEEP_SIZE) != 0 {
+            return Err(Errno(libc::EOPNOTSUPP));
+        }
+        // Holding the turn keeps a commit from falling between the punching and the growing.
+        let file = self.files.get(handle)?;
+        let _holding = self.notifier.holding(file.ino);
+        file.holders.lock().note_change(caller.thread);
+        let turn = file.write_calls.while_locked().await;
+        let (mut hole, mut grown) = (None, Ok(()));
+        if mode & zeroing != 0 {
+            self.filesystem.writes.commit_if_crowded(handle).await?;
+        }
+        let must_drop = !caller.has_everywhere(CapabilitySet::FSETID);
+        let lost = set_id::drop_known_bits(&self.cache, caller, file.ino, must_drop).await?;
+        self.filesystem.writes.drop_privileges(handle, lost)?;
+        if mode & zeroing != 0 {
+            let punch = self.filesystem.writes.punch_hole(handle, offset, length);
+            hole = Some(file.bypass.begin(offset..offset.saturating_add(length), punch).await?);
+        }
+        if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
+            grown = self.filesystem.writes.grow(handle, offset + length).await.inspect(|()| {
+                if self.nodes.is_open_to_read(file.ino) {
+                    self.nodes.copy(file.ino, |copy| copy.note_extending(offset + length));
+                }
+                self.nodes.note_written_to(caller.thread, file.ino, offset + length);
+            });
+        }
+        drop(turn);
+        if let Some(hole) = hole {
+            self.drop_pages_before(&file, hole).await;
+        }
+        if has_no_descriptor(self.cache.looks(), &file, caller.thread).await {
+            Box::pin(self.sync(handle, caller.thread)).await?;
+        }
+        grown
+    }
+
+    /// Drops the pages that may have been read before `change` was staged, which ends that change.
+    fn drop_pages_before(
+        &self,
+        file: &OpenFile,
+        change: Change,
+    ) -> impl Future<Output = ()> + use<> {
+        let (nodes, notifier, ino, bypass) =
+            (self.nodes.clone(), self.notifier.clone(), file.ino, file.bypass.clone());
+        async move {
+            if nodes.may_be_mapped(ino) && !change.bytes.is_empty() {
+                notifier.drop_pages_at_once(ino.into(), change.bytes.clone()).await;
+            }
+            bypass.end(change).await;
+        }
+    }
+
+    /// Makes the deadline of a write that is waiting to drop the pages in `bytes` that of whoever has them locked.
+    /// A `sendfile` that began while the write was being staged would keep them until its own.
+    ///
+    /// To stop waiting would not do, since the kernel then drops those pages itself.
+    async fn hurry_readers(&self, file: &OpenFile, bytes: Range<u64>) -> Infallible {
+        let now = self.filesystem.begin_waiting().moment();
+        let age = Began::current().map_or(Duration::ZERO, |began| now - began.moment());
+        // Steps are counted and not time, so that a pause of the daemon is not taken for an outage.
+        let mut waited = age.min(tarn_fs::Writes::PATIENCE);
+        loop {
+            sleep(SILENCE_STEP).await;
+            waited = if self.cache.is_silent() { waited + SILENCE_STEP } else { Duration::ZERO };
+            // A read takes a moment to give up, and the kernel tries it again.
+            if waited + Timing::READ_LEASE >= Timing::OPERATION_DEADLINE {
+                self.filesystem.note_giving_up();
+                file.bypass.note_overdue(bytes.clone());
+            }
+        }
+    }
+}
+
+/// Runs a `commit` that no request has asked for, at a moment when no `write()` call on the file is half-way through.
+pub(crate) async fn between_calls(cache: &KernelCache, ino: Ino, commit: impl Future<Output = ()>) {
+    let Some(write_calls) = cache.files.write_calls(ino) else { return commit.await };
+    let _turn = write_calls.between_calls(Proof::Nothing).await;
+    commit.await
+}

@@ -1,0 +1,75 @@
+//! `copy_file_range`, which the kernel would otherwise carry out from its pages.
+
+use rustix::thread::CapabilitySet;
+use tarn_fs::{Errno, Handle, Result};
+
+use super::{Write, Writes};
+use crate::caller::Caller;
+use crate::files::read::Read;
+
+const PIECE_BYTES: u32 = 1 << 20;
+
+impl Writes {
+    /// Returns how much was copied. Each end is a handle and an offset.
+    pub(crate) async fn copy(
+        &self,
+        caller: Caller,
+        (source, from): (Handle, u64),
+        (target, to): (Handle, u64),
+        length: u32,
+    ) -> Result<u32> {
+        let file = self.files.get(target)?;
+        // After our reply the kernel does not sync the target, and it drops the target's pages even
+        // if a mapping has just stored to them. EOPNOTSUPP makes it copy by itself instead.
+        if file.is_synchronous || self.nodes.may_be_mapped(file.ino) {
+            return Err(Errno(libc::EOPNOTSUPP));
+        }
+        file.holders.lock().note_change(caller.thread);
+        let drops_privileges = !caller.has_everywhere(CapabilitySet::FSETID);
+        // Earlier calls are over, so no commit need wait for the kernel's lock while we wait for the source.
+        drop(file.write_calls.while_locked().await);
+        let mut copied = 0;
+        // All the pieces come from one commit, as those of a `read` do.
+        let layout = match length > PIECE_BYTES {
+            true => Some(self.reads.lay_out(source, from..from + u64::from(length), None).await?),
+            false => None,
+        };
+        // The kernel takes none of the target's attributes until we reply. So if somebody is waiting
+        // for it to, the copy ends with a short count.
+        let _holding = self.notifier.holding(file.ino);
+        let is_in_the_way = || self.nodes.copy(file.ino, |copy| copy.is_awaited());
+        while copied < length && (copied == 0 || !is_in_the_way()) {
+            let piece = async {
+                let (done, wanted) = (u64::from(copied), PIECE_BYTES.min(length - copied));
+                let read = Read { offset: from + done, length: wanted, caller: None };
+                let excerpt = self.reads.excerpt(source, read).await?;
+                let data = match &layout {
+                    Some(layout) => self.reads.as_laid_out(layout, read, excerpt).await?,
+                    None => excerpt.bytes,
+                };
+                if data.is_empty() {
+                    return Ok(0);
+                }
+                self.write(
+                    target,
+                    Write {
+                        caller,
+                        offset: to + done,
+                        data,
+                        is_from_mapping: false,
+                        is_copied: true,
+                        drops_privileges,
+                        open_flags: 0,
+                    },
+                )
+                .await
+            };
+            match piece.await {
+                Err(error) if copied == 0 => return Err(error),
+                Err(_) | Ok(0) => break,
+                Ok(written) => copied += written,
+            }
+        }
+        Ok(copied)
+    }
+}
