@@ -230,7 +230,7 @@ impl Thread {
 
     /// Whether we may look at its descriptors, which takes the same right as a look at its working directory.
     pub fn shows_descriptors(self) -> bool {
-        self.path_of("cwd").is_some_and(|link| link.read_link().is_ok())
+        self.path_of("cwd").is_some_and(|link| fs::read_link(link).is_ok())
     }
 
     /// The process that it belongs to.

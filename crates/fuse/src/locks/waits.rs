@@ -23,7 +23,7 @@ struct Waits {
 
 impl LockWaits {
     /// Runs `wait` for the request `id`, unless that is interrupted first.
-    pub(super) async fn interruptibly(
+    pub(crate) async fn interruptibly(
         &self,
         id: u64,
         wait: impl Future<Output = Result<()>>,
