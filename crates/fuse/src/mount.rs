@@ -43,7 +43,7 @@ pub struct Serving {
 impl Mount {
     /// Mounts on `directory`, a path from [`resolve`](crate::resolve). Root lets other users in.
     ///
-    /// The caller holds the directory's [`MountLock`], or a rival's mount could be taken for this one.
+    /// The caller holds the directory's [`MountLock`](crate::MountLock), or a rival's mount could be taken for this one.
     /// The mount stops working when the calling thread ends. The program must have called
     /// [`serve_if_sentinel`](crate::serve_if_sentinel).
     ///

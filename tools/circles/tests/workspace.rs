@@ -1,6 +1,5 @@
 //! No crate of the workspace has a circle of imports.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 
