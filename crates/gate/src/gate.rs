@@ -1,6 +1,14 @@
 //! The gate, at which all that would leave the run waits for a barrier.
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll};
+
 use tokio::sync::{mpsc, oneshot};
+
+/// Once a run's streams hold this much between them, none reads more than one piece ahead.
+const HELD_BYTES_MAX: usize = 64 << 20;
 
 /// A barrier has failed, so nothing will ever leave again.
 #[derive(Clone, Copy, Debug)]
@@ -10,6 +18,7 @@ pub struct Shut;
 #[derive(Clone)]
 pub struct Gate {
     waiting: mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>,
+    held_bytes: Arc<AtomicUsize>,
 }
 
 impl Gate {
@@ -22,19 +31,52 @@ impl Gate {
                 actions.drain(..).for_each(|action| action());
             }
         });
-        Gate { waiting }
+        Gate { waiting, held_bytes: Arc::default() }
     }
 
-    /// Returns after a barrier that began after this call.
-    pub async fn pass(&self) -> Result<(), Shut> {
+    /// Resolves after a barrier that began after this call, however late it is first polled.
+    pub fn pass(&self) -> Passing {
         let (tell, told) = oneshot::channel();
         self.on_passing(move || _ = tell.send(()));
-        told.await.map_err(|_| Shut)
+        Passing(told)
     }
 
     /// Runs a brief `action` after a barrier that began after this call, and before any later
     /// [`pass`](Self::pass) returns. If the gate is shut, it is dropped instead.
     pub fn on_passing(&self, action: impl FnOnce() + Send + 'static) {
         _ = self.waiting.send(Box::new(action));
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.held_bytes.load(Relaxed) < HELD_BYTES_MAX
+    }
+
+    pub(crate) fn take_room(&self, bytes: usize) -> Room {
+        self.held_bytes.fetch_add(bytes, Relaxed);
+        Room { bytes, held_bytes: self.held_bytes.clone() }
+    }
+}
+
+/// A place in the queue at the gate.
+#[must_use]
+pub struct Passing(oneshot::Receiver<()>);
+
+impl Future for Passing {
+    type Output = Result<(), Shut>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(context).map_err(|_| Shut)
+    }
+}
+
+/// Memory that counts against the run's bound until this is dropped.
+pub(crate) struct Room {
+    pub(crate) bytes: usize,
+    held_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.held_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }

@@ -1,49 +1,122 @@
 //! Copying between the inside and the outside.
 
-use std::io::{self, Read};
-use std::net::Shutdown;
-use std::os::fd::OwnedFd;
-use std::time::Duration;
+mod copy;
+mod end;
+mod sockets;
 
-use socket2::Socket;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use std::io;
+use std::os::fd::{OwnedFd, RawFd};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::task::TaskTracker;
 
 use crate::gate::Gate;
+use copy::{Flushes, Stop};
+pub(crate) use end::is_deserted;
+use end::{Blocking, End, deserted};
+pub use sockets::relay;
 
-/// Joins two connected stream sockets until both directions have ended. Bytes, an end of file and
-/// a reset go inward at once, and outward after passing the gate.
-pub async fn relay(gate: &Gate, inside: OwnedFd, outside: OwnedFd) -> io::Result<()> {
-    let register = |socket: Socket| {
-        socket.set_nonblocking(true)?;
-        // SAFETY: a `Socket` owns its descriptor.
-        io::Result::Ok(unsafe { AsyncFd::register(socket) }?)
-    };
-    let (inside, outside) = (register(inside.into())?, register(outside.into())?);
-    let copied =
-        tokio::try_join!(copy(&inside, &outside, Some(gate)), copy(&outside, &inside, None));
-    if copied.is_err() {
-        inside.into_inner().set_linger(Some(Duration::ZERO))?;
-        outside.get_ref().set_linger(Some(Duration::ZERO))?;
-        _ = gate.pass().await;
-    }
-    copied.map(drop)
+/// All that is held must still scroll past after an interrupt.
+const TERMINAL_AHEAD_BYTES: usize = 1 << 20;
+
+/// The keeper's end of what the command has in the place of `outside`.
+pub(crate) struct Channel {
+    pub(crate) kind: Kind,
+    pub(crate) inside: OwnedFd,
+    pub(crate) outside: OwnedFd,
 }
 
-async fn copy(from: &AsyncFd<Socket>, to: &AsyncFd<Socket>, gate: Option<&Gate>) -> io::Result<()> {
-    let mut buffer = vec![0; 256 << 10];
-    loop {
-        let length = from.async_io(Interest::READABLE, |mut from| from.read(&mut buffer)).await?;
-        if let Some(gate) = gate {
-            gate.pass().await.map_err(|_| io::ErrorKind::ConnectionAborted)?;
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    Terminal,
+    Socket,
+    /// A pipe or a file, which the command has under this number.
+    Output(RawFd),
+}
+
+/// The relays of the descriptors that the command inherits.
+#[derive(Default)]
+pub(crate) struct Relays {
+    tasks: TaskTracker,
+    flushes: Vec<(Kind, mpsc::UnboundedSender<oneshot::Sender<()>>)>,
+    unwritten: Arc<Mutex<Option<(RawFd, io::Error)>>>,
+}
+
+impl Relays {
+    pub(crate) fn start(gate: &Gate, channels: Vec<Channel>) -> io::Result<Self> {
+        let mut relays = Self::default();
+        for channel in channels {
+            let (flush, flushes) = mpsc::unbounded_channel();
+            relays.flushes.push((channel.kind, flush));
+            relays.add(gate.clone(), channel, flushes)?;
         }
-        if length == 0 {
-            return to.get_ref().shutdown(Shutdown::Write);
+        relays.tasks.close();
+        Ok(relays)
+    }
+
+    fn add(&self, gate: Gate, channel: Channel, mut flushes: Flushes) -> io::Result<()> {
+        let Channel { kind, inside, outside } = channel;
+        let ahead_bytes = match kind {
+            Kind::Terminal => TERMINAL_AHEAD_BYTES,
+            Kind::Output(_) => sockets::AHEAD_BYTES,
+            Kind::Socket => {
+                let (inside, outside) = (End::socket(inside)?, End::socket(outside)?);
+                self.tasks.spawn(async move {
+                    sockets::join(&gate, &inside, &outside, Some(flushes)).await
+                });
+                return Ok(());
+            }
+        };
+        let (inside, outside) = (End::own(inside)?, Blocking(outside.into()));
+        let unwritten = self.unwritten.clone();
+        self.tasks.spawn(async move {
+            // Closing the inside gives members the broken pipe, or the hang-up.
+            let stop = tokio::select! {
+                stop = copy::outward(&gate, &inside, &outside, ahead_bytes, Some(&mut flushes)) => stop,
+                () = deserted(&outside.0) => return,
+            };
+            if let (Kind::Output(number), Stop::Unwritable(error)) = (kind, stop)
+                && error.kind() != io::ErrorKind::BrokenPipe
+            {
+                unwritten.lock().get_or_insert((number, error));
+            }
+        });
+        Ok(())
+    }
+
+    /// Waits until all that members have written so far has left, or never can.
+    pub(crate) async fn flush(&self) {
+        self.flush_those(|_| true).await;
+    }
+
+    /// The same for the terminal alone. When a job is stopped, so are the readers of its pipes.
+    pub(crate) async fn flush_terminal(&self) {
+        self.flush_those(|kind| matches!(kind, Kind::Terminal)).await;
+    }
+
+    async fn flush_those(&self, is_chosen: fn(Kind) -> bool) {
+        let mut asked = Vec::new();
+        for (_, relay) in self.flushes.iter().filter(|(kind, _)| is_chosen(*kind)) {
+            let (flush, flushed) = oneshot::channel();
+            _ = relay.send(flush);
+            asked.push((flushed, relay));
         }
-        let mut rest = &buffer[..length];
-        while !rest.is_empty() {
-            let send = |to: &Socket| to.send_with_flags(rest, libc::MSG_NOSIGNAL);
-            rest = &rest[to.async_io(Interest::WRITABLE, send).await?..];
+        for (flushed, relay) in asked {
+            if flushed.await.is_err() {
+                relay.closed().await;
+            }
         }
+    }
+
+    /// Waits until every copy of the descriptors has been closed inside, and all has left.
+    pub(crate) async fn finish(&self) {
+        self.tasks.wait().await;
+    }
+
+    /// A descriptor whose file refused bytes that a member believes it has written, as a full disk does.
+    pub(crate) fn take_unwritten(&self) -> Option<(RawFd, io::Error)> {
+        self.unwritten.lock().take()
     }
 }

@@ -15,6 +15,7 @@ mod quota;
 mod rebuildable;
 mod rejoin;
 mod rekey;
+mod run;
 mod snapshot;
 mod status;
 mod store;
@@ -42,6 +43,8 @@ pub(crate) enum Command {
     Umount(umount::Args),
     /// Have a mount that has lapsed write again, without unmounting it
     Rejoin(rejoin::Args),
+    /// Run a shell or a job whose closes do not wait for the store, and whose output does instead
+    Run(run::Args),
     /// Run a command whose closes do not wait for the store, and then wait for all that it wrote
     Batch(batch::Args),
     /// Mark directories such as node_modules, so that closes below them do not wait for the store
@@ -84,6 +87,7 @@ impl Command {
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
             Self::Rejoin(args) => rejoin::run(args),
+            Self::Run(args) => run::run(args),
             Self::Batch(args) => batch::run(args),
             Self::Rebuildable(args) => rebuildable::run(args),
             Self::Status(args) => status::run(args),

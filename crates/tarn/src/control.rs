@@ -18,7 +18,7 @@ const SAVED: &str = "saved";
 const VACATE: &str = "vacate ";
 
 /// It depends on no variable, since the daemon and the command may not share an environment.
-fn socket_folder(user: u32) -> PathBuf {
+pub(crate) fn socket_folder(user: u32) -> PathBuf {
     let runtime = if user == 0 { "/run".to_owned() } else { format!("/run/user/{user}") };
     match Path::new(&runtime) {
         runtime if runtime.is_dir() => runtime.join("tarn"),

@@ -4,7 +4,6 @@ mod commands;
 mod control;
 mod daemon;
 mod failure;
-mod foreground;
 mod idle;
 mod logging;
 mod metrics;
@@ -19,6 +18,7 @@ mod runtime;
 mod unmounting;
 mod volume;
 mod will;
+mod wrapping;
 
 use std::process::ExitCode;
 
@@ -44,6 +44,7 @@ RUST_LOG sets how much is logged.
 Examples:
   tarn create s3://workspaces/ws-42 --from ~/project
   tarn mount s3://workspaces/ws-42 /mnt/ws-42
+  tarn run /mnt/ws-42 -- bash
   tarn status /mnt/ws-42
   tarn umount /mnt/ws-42";
 

@@ -1,39 +1,30 @@
-//! Running a command so that whoever started us can treat this process as that command.
+//! Running a command with no gate, so that whoever started us can treat this process as that command.
 //!
 //! The command stays in our process group, so it has the terminal, and job control stops and continues
 //! both of us. Signals that are sent to this process alone are passed on.
 
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{self, Command, ExitStatus};
-use std::{io, mem, ptr};
+use std::{io, mem};
 
-use libc::{SIGALRM, SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH, c_int};
+use libc::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGWINCH, c_int};
+use nix::sys::signal::{SigSet, Signal};
 use rustix::process::{
     DumpableBehavior, Pid, WaitOptions, getpid, getsid, set_dumpable_behavior, wait,
 };
 
-const PASSED_ON: [c_int; 8] =
-    [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGWINCH];
+use crate::signals::Blocked;
 
 /// Runs `command` to its end. This process must have one thread, and those signals stay blocked in it.
-pub(crate) fn run(mut command: Command) -> io::Result<ExitStatus> {
-    let awaited = set_of(PASSED_ON.into_iter().chain([SIGCHLD]));
-    let inherited = change_mask(libc::SIG_BLOCK, &awaited);
-    // SAFETY: the default action runs no code. If SIGCHLD were ignored, there would be no status.
-    let on_child = unsafe { libc::signal(SIGCHLD, libc::SIG_DFL) };
-    let restore = move || {
-        // SAFETY: this process has installed no handler, so that action runs no code either.
-        unsafe { libc::signal(SIGCHLD, on_child) };
-        change_mask(libc::SIG_SETMASK, &inherited);
-        Ok(())
-    };
+pub fn run(mut command: Command) -> io::Result<ExitStatus> {
+    let blocked = Blocked::new(&[])?;
     // SAFETY: it makes two system calls.
-    let child = Pid::from_child(&unsafe { command.pre_exec(restore) }.spawn()?);
+    let child = Pid::from_child(&unsafe { command.pre_exec(move || blocked.restore()) }.spawn()?);
     loop {
         // SAFETY: all zeros are a valid `siginfo_t`, which is all that the call writes.
         let (signal, origin) = unsafe {
             let mut details: libc::siginfo_t = mem::zeroed();
-            (libc::sigwaitinfo(&awaited, &mut details), details.si_code)
+            (libc::sigwaitinfo(blocked.awaited.as_ref(), &mut details), details.si_code)
         };
         if signal == SIGCHLD {
             // As the first process of a container, this one also inherits the orphans.
@@ -59,7 +50,7 @@ fn has_reached_command(signal: c_int, origin: c_int) -> bool {
 }
 
 /// Ends this process as the command ended. A shell stops its script only for a death by SIGINT.
-pub(crate) fn exit_like(status: ExitStatus) -> ! {
+pub fn exit_like(status: ExitStatus) -> ! {
     let Some(signal) = status.signal() else { process::exit(status.code().unwrap_or(1)) };
     // The command has left its own core dump.
     let _ = set_dumpable_behavior(DumpableBehavior::NotDumpable);
@@ -68,24 +59,7 @@ pub(crate) fn exit_like(status: ExitStatus) -> ! {
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
     }
-    change_mask(libc::SIG_UNBLOCK, &set_of([signal]));
+    _ = Signal::try_from(signal).and_then(|signal| SigSet::from(signal).thread_unblock());
     // The first process of a container is immune to its own signals.
     process::exit(128 + signal)
-}
-
-fn set_of(signals: impl IntoIterator<Item = c_int>) -> libc::sigset_t {
-    // SAFETY: all zeros are the empty set, and adding to it writes nothing else.
-    unsafe {
-        let mut set = mem::zeroed();
-        signals.into_iter().for_each(|signal| _ = libc::sigaddset(&mut set, signal));
-        set
-    }
-}
-
-/// Returns the mask as it was.
-fn change_mask(how: c_int, signals: &libc::sigset_t) -> libc::sigset_t {
-    let mut earlier = set_of([]);
-    // SAFETY: both point to whole sets.
-    unsafe { libc::sigprocmask(how, ptr::from_ref(signals), &mut earlier) };
-    earlier
 }

@@ -1,0 +1,170 @@
+//! The descriptors that the command would inherit, and what it gets in the place of each.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::unix::fs::fchown;
+use std::os::unix::net::UnixStream;
+
+use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, fcntl_getfl, makedev, statx, tell};
+use rustix::net::SocketType;
+use rustix::net::sockopt::{socket_acceptconn, socket_type};
+
+use crate::plan::{Failure, Plan};
+use crate::relay::{Channel, Kind};
+use crate::terminal::Terminal;
+
+/// null, zero, full, random and urandom.
+const MUTE_DEVICES: [(u32, u32); 5] = [(1, 3), (1, 5), (1, 7), (1, 8), (1, 9)];
+
+/// A device and an inode. Descriptors of one file share a relay, which keeps their writes in order.
+type FileId = (u64, u64);
+
+#[derive(Clone, Copy)]
+enum Treatment {
+    AsItIs,
+    /// Standard input that could also be written.
+    ReopenToRead,
+    Terminal,
+    Output(FileId),
+    Socket(FileId),
+}
+
+pub(crate) struct Inherited(Vec<(RawFd, Treatment)>);
+
+impl Inherited {
+    pub(crate) fn survey(plan: &Plan, terminal: Option<&Terminal>) -> Result<Self, Failure> {
+        let mut treatments = Vec::new();
+        for entry in fs::read_dir("/proc/self/fd")? {
+            let Ok(number) = entry?.file_name().to_string_lossy().parse() else { continue };
+            // Whatever this program has opened itself is closed on `exec`.
+            if rustix::io::fcntl_getfd(borrow(number)).is_ok_and(|flags| flags.is_empty()) {
+                treatments.push((number, treatment(number, plan, terminal)?));
+            }
+        }
+        Ok(Self(treatments))
+    }
+
+    /// Puts the stand-ins under the descriptors' numbers in this process, for a child to inherit.
+    pub(crate) fn replace(
+        &self,
+        terminal: Option<&OwnedFd>,
+        owner: Option<u32>,
+    ) -> io::Result<Vec<Channel>> {
+        let (mut channels, mut stand_ins) = (Vec::new(), HashMap::<FileId, OwnedFd>::new());
+        for &(number, treatment) in &self.0 {
+            match treatment {
+                Treatment::AsItIs => {}
+                Treatment::Terminal => put(terminal.expect("the survey has seen it"), number)?,
+                Treatment::ReopenToRead => {
+                    let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::CLOEXEC;
+                    let path = format!("/proc/self/fd/{number}");
+                    let mut file = File::from(rustix::fs::open(path, flags, 0.into())?);
+                    if let Ok(position) = tell(borrow(number)) {
+                        file.seek(SeekFrom::Start(position))?;
+                    }
+                    put(file, number)?;
+                }
+                Treatment::Output(file) | Treatment::Socket(file) => {
+                    if let Entry::Vacant(vacancy) = stand_ins.entry(file) {
+                        let (kind, inside, stand_in) = if let Treatment::Socket(_) = treatment {
+                            let ends = UnixStream::pair()?;
+                            (Kind::Socket, ends.0.into(), ends.1.into())
+                        } else {
+                            let ends = io::pipe()?;
+                            (Kind::Output(number), ends.0.into(), ends.1.into())
+                        };
+                        let outside = borrow(number).try_clone_to_owned()?;
+                        channels.push(Channel { kind, inside, outside });
+                        vacancy.insert(stand_in);
+                    }
+                    put(&stand_ins[&file], number)?;
+                }
+            }
+        }
+        // Only the owner can open one again, as `/dev/stdout`.
+        stand_ins.values().chain(terminal).try_for_each(|it| fchown(it, owner, None))?;
+        Ok(channels)
+    }
+
+    /// For the keeper, which must keep nothing open for longer than the members do.
+    pub(crate) fn close_all(&self) {
+        self.0.iter().for_each(|&(number, _)| close(number));
+    }
+
+    /// For the front, so that a reader sees the end when the command closes its output. It keeps standard
+    /// error for its own messages, and the inputs, whose writers would learn early of the command's end.
+    pub(crate) fn close_outputs(&self) {
+        for &(number, treatment) in &self.0 {
+            if matches!(treatment, Treatment::Output(_) | Treatment::Socket(_)) && number != 2 {
+                close(number);
+            }
+        }
+    }
+}
+
+fn treatment(
+    number: RawFd,
+    plan: &Plan,
+    terminal: Option<&Terminal>,
+) -> Result<Treatment, Failure> {
+    let descriptor = borrow(number);
+    if plan.exempt_descriptors.contains(&number) {
+        return Ok(Treatment::AsItIs);
+    } else if terminal.is_some_and(|terminal| terminal.is_behind(descriptor)) {
+        return Ok(Treatment::Terminal);
+    }
+    let access = fcntl_getfl(descriptor).map_err(io::Error::from)? & OFlags::RWMODE;
+    if access == OFlags::RDONLY {
+        return Ok(Treatment::AsItIs);
+    }
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let stat = statx(descriptor, "", flags, StatxFlags::TYPE | StatxFlags::INO)
+        .map_err(io::Error::from)?;
+    let file = (makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino);
+    let is_mute = MUTE_DEVICES.contains(&(stat.stx_rdev_major, stat.stx_rdev_minor));
+    let refuse = |kind: &str| Err(Failure::Unholdable(number, kind.to_owned()));
+    match FileType::from_raw_mode(stat.stx_mode.into()) {
+        FileType::RegularFile if file.0 == plan.gated_device => Ok(Treatment::AsItIs),
+        FileType::CharacterDevice if is_mute => Ok(Treatment::AsItIs),
+        FileType::Socket if socket_acceptconn(descriptor) == Ok(true) => {
+            refuse("a listening socket")
+        }
+        FileType::Socket if socket_type(descriptor) == Ok(SocketType::STREAM) => {
+            Ok(Treatment::Socket(file))
+        }
+        FileType::Socket => refuse("a socket that is not a stream"),
+        FileType::RegularFile
+        | FileType::Fifo
+        | FileType::CharacterDevice
+        | FileType::BlockDevice => match number {
+            _ if access == OFlags::WRONLY => Ok(Treatment::Output(file)),
+            0 => Ok(Treatment::ReopenToRead),
+            1 | 2 => Ok(Treatment::Output(file)),
+            _ => refuse("open for both reading and writing"),
+        },
+        _ => refuse("not a file, a pipe or a socket"),
+    }
+}
+
+fn borrow(number: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: nothing in this program owns an inherited descriptor, and none is used after `close`.
+    unsafe { BorrowedFd::borrow_raw(number) }
+}
+
+fn put(stand_in: impl AsFd, number: RawFd) -> io::Result<()> {
+    // SAFETY: as for `borrow`.
+    nix::errno::Errno::result(unsafe { libc::dup2(stand_in.as_fd().as_raw_fd(), number) })?;
+    Ok(())
+}
+
+fn close(number: RawFd) {
+    if number > 2 {
+        // SAFETY: as for `borrow`.
+        unsafe { libc::close(number) };
+    } else if let Ok(null) = File::options().read(true).write(true).open("/dev/null") {
+        _ = put(null, number);
+    }
+}

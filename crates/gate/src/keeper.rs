@@ -1,0 +1,231 @@
+//! The process that holds the gate. It is every member's ancestor, and lives as long as the last of them.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::{io, process, thread};
+
+use nix::sys::signal::{SigSet, Signal, kill, killpg};
+use nix::unistd::{Pid, getpid, getppid, tcgetpgrp, tcsetpgrp};
+use rustix::io::retry_on_intr;
+use rustix::process::{WaitOptions, WaitStatus, wait};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::gate::Gate;
+use crate::launch::{self, Launch, Launched, Session};
+use crate::link::{Link, Report, Resume};
+use crate::members;
+use crate::net::Network;
+use crate::plan::{Barrier, Failure};
+use crate::relay::Relays;
+
+/// Relays only copy, and every thread adds to the time that a run takes to start.
+const WORKERS: usize = 2;
+
+enum Event {
+    Command(WaitStatus),
+    Resume(Resume),
+    /// The command's status may be told, and all its output has left.
+    Settled {
+        status: i32,
+    },
+    /// No member is left, and nothing is held.
+    Drained,
+    FrontGone,
+    Shut(io::Error),
+}
+
+pub(crate) fn keep(launch: Launch, barrier: impl Barrier, link: Link) -> ! {
+    // Whoever signals every process of a service is heard by the members, whose last words must still leave.
+    _ = SigSet::all().thread_block();
+    let link = Arc::new(link);
+    let runtime = launch::gain_privilege().and_then(|()| {
+        Ok(tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(WORKERS)
+            .enable_all()
+            .build()?)
+    });
+    let fail = |failure| -> ! {
+        if members::has_children() {
+            members::kill_all(&[]);
+        }
+        link.send(&Report::Finished { outcome: Err(failure), is_last: true });
+        process::exit(1)
+    };
+    let runtime = runtime.unwrap_or_else(|failure| fail(failure));
+    let served = runtime.block_on(serve(launch, Arc::new(barrier), link.clone()));
+    served.unwrap_or_else(|failure| fail(failure));
+    process::exit(0)
+}
+
+async fn serve(launch: Launch, barrier: Arc<dyn Barrier>, link: Arc<Link>) -> Result<(), Failure> {
+    let front = getppid();
+    let (events, mut arrivals) = unbounded_channel();
+    let gate = open_gate(barrier.clone(), events.clone());
+    let on_refusal = refusal_reporter(gate.clone(), link.clone());
+    let Launched { command, session, relays, network } = launch.start(&gate, on_refusal).await?;
+    link.send(&Report::Started { command: command.as_raw() });
+    let keeper = Arc::new(Keeper { barrier, gate, link, relays, network, events });
+    keeper.listen(command);
+    let mut job =
+        session.map(|session| Job { session, command, front, foreground: command, stop: None });
+    let (mut settled, mut is_told, mut is_drained) = (None, false, false);
+    while !(is_told && is_drained) {
+        match arrivals.recv().await.expect("the keeper has a sender") {
+            Event::Command(status) => {
+                job.iter_mut().for_each(|job| job.follow(status, &keeper));
+                if status.exited() || status.signaled() {
+                    job.take().into_iter().for_each(Job::end);
+                    keeper.link.send(&Report::Ended);
+                    tokio::spawn(keeper.clone().settle(status.as_raw()));
+                }
+            }
+            Event::Resume(resume) => job.iter_mut().for_each(|job| job.resume(&resume)),
+            Event::Settled { status } => settled = Some(status),
+            Event::Drained => is_drained = true,
+            Event::FrontGone if is_told => {}
+            Event::FrontGone => return Err(Failure::Abandoned),
+            Event::Shut(error) => return Err(Failure::Shut(error.to_string())),
+        }
+        // If nobody is left behind, the run's ports are free by the time that the caller has its status.
+        if let Some(status) = settled.take_if(|_| is_drained || members::has_children()) {
+            let outcome = match keeper.relays.take_unwritten() {
+                Some((number, error)) => Err(Failure::Unwritten(number, error.to_string())),
+                None => Ok(status),
+            };
+            keeper.link.send(&Report::Finished { outcome, is_last: is_drained });
+            is_told = true;
+        }
+    }
+    Ok(())
+}
+
+fn open_gate(barrier: Arc<dyn Barrier>, events: UnboundedSender<Event>) -> Gate {
+    Gate::new(move || {
+        barrier.pass().map_err(|error| {
+            let kind = error.kind();
+            _ = events.send(Event::Shut(error));
+            kind.into()
+        })
+    })
+}
+
+/// The path is a member's word, so it passes the gate too.
+fn refusal_reporter(gate: Gate, link: Arc<Link>) -> Box<dyn Fn(&Path) + Send + Sync> {
+    let runtime = tokio::runtime::Handle::current();
+    Box::new(move |path| {
+        let (passing, link, report) =
+            (gate.pass(), link.clone(), Report::Refused { socket: path.into() });
+        runtime.spawn(async move {
+            if passing.await.is_ok() {
+                spawn_blocking(move || link.send(&report));
+            }
+        });
+    })
+}
+
+struct Keeper {
+    barrier: Arc<dyn Barrier>,
+    gate: Gate,
+    link: Arc<Link>,
+    relays: Relays,
+    network: Network,
+    events: UnboundedSender<Event>,
+}
+
+impl Keeper {
+    /// Gives a thread to each of the calls that block until something happens.
+    fn listen(self: &Arc<Self>, command: Pid) {
+        let keeper = self.clone();
+        thread::spawn(move || keeper.tell(Event::Shut(keeper.barrier.await_failure())));
+        let keeper = self.clone();
+        thread::spawn(move || {
+            while let Some(resume) = keeper.link.receive() {
+                keeper.tell(Event::Resume(resume));
+            }
+            keeper.tell(Event::FrontGone);
+        });
+        let (keeper, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        thread::spawn(move || {
+            let changes = WaitOptions::UNTRACED | WaitOptions::CONTINUED;
+            while let Ok(Some((member, status))) = retry_on_intr(|| wait(changes)) {
+                if member.as_raw_pid() == command.as_raw() {
+                    keeper.tell(Event::Command(status));
+                }
+            }
+            runtime.block_on(keeper.drain());
+            keeper.tell(Event::Drained);
+        });
+    }
+
+    fn tell(&self, event: Event) {
+        _ = self.events.send(event);
+    }
+
+    async fn settle(self: Arc<Self>, status: i32) {
+        let barrier = self.barrier.clone();
+        let (settled, ()) =
+            tokio::join!(spawn_blocking(move || barrier.settle()), self.relays.flush());
+        match settled.unwrap_or_else(|panic| Err(panic.into())) {
+            Ok(()) => self.tell(Event::Settled { status }),
+            Err(error) => self.tell(Event::Shut(error)),
+        }
+    }
+
+    async fn drain(&self) {
+        tokio::join!(self.relays.finish(), self.network.drain());
+    }
+}
+
+/// The command as a job of the keeper's session.
+struct Job {
+    session: Session,
+    command: Pid,
+    front: Pid,
+    /// The process group that has the terminal whenever the run is in the foreground.
+    foreground: Pid,
+    /// Reports a stop, from which the front has not resumed yet.
+    stop: Option<JoinHandle<()>>,
+}
+
+impl Job {
+    fn follow(&mut self, status: WaitStatus, keeper: &Arc<Keeper>) {
+        if let Some(stop) = self.stop.take() {
+            // Somebody has continued or killed the command itself.
+            stop.abort();
+            _ = kill(self.front, Signal::SIGCONT);
+        }
+        if let Some(signal) = status.stopping_signal() {
+            let keeper = keeper.clone();
+            self.stop = Some(tokio::spawn(async move {
+                if tokio::join!(keeper.gate.pass(), keeper.relays.flush_terminal()).0.is_ok() {
+                    keeper.link.send(&Report::Stopped { signal });
+                }
+            }));
+        }
+    }
+
+    fn resume(&mut self, &Resume { in_foreground }: &Resume) {
+        self.stop.take().inspect(|stop| stop.abort());
+        let Session { terminal, in_foreground: was_in_foreground, .. } = &mut self.session;
+        if in_foreground && !*was_in_foreground {
+            _ = tcsetpgrp(&terminal, self.foreground)
+                .or_else(|_| tcsetpgrp(&terminal, self.command));
+        } else if !in_foreground && *was_in_foreground {
+            self.foreground = tcgetpgrp(&terminal).unwrap_or(self.command);
+            _ = tcsetpgrp(&terminal, getpid());
+        }
+        *was_in_foreground = in_foreground;
+        _ = killpg(self.command, Signal::SIGCONT);
+    }
+
+    /// When a session's leader exits, the kernel hangs up on the group in the foreground.
+    fn end(self) {
+        if self.session.is_login {
+            let group = tcgetpgrp(&self.session.terminal).ok().filter(|&group| group != getpid());
+            for signal in [Signal::SIGHUP, Signal::SIGCONT] {
+                _ = killpg(group.unwrap_or(self.command), signal);
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! How the keeper starts the command: its namespaces, its session, its descriptors and its user.
+
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::{fs, io};
+
+use nix::sched::{CloneFlags, unshare};
+use nix::unistd::{Pid, getegid, geteuid, getpid, setsid, tcsetpgrp};
+use rustix::process::{Resource, Rlimit, getrlimit, ioctl_tiocsctty, setrlimit};
+
+use crate::gate::Gate;
+use crate::inherited::Inherited;
+use crate::net::{Network, NetworkOptions};
+use crate::plan::{Account, Failure, Plan};
+use crate::relay::{Channel, Relays};
+use crate::signals::Blocked;
+
+/// A child can report only an error number. This is added to those of entering the run, to tell them from `exec`'s.
+const NOT_ENTERED: i32 = 1 << 16;
+
+/// The session of a command that has a terminal. The keeper leads it, since the kernel would not let ^Z
+/// stop a command that led its own.
+pub(crate) struct Session {
+    pub(crate) terminal: OwnedFd,
+    pub(crate) in_foreground: bool,
+    /// Whether the front leads the caller's session, as the command would have.
+    pub(crate) is_login: bool,
+}
+
+pub(crate) struct Launch {
+    pub(crate) plan: Plan,
+    pub(crate) inherited: Inherited,
+    pub(crate) blocked: Blocked,
+    pub(crate) session: Option<Session>,
+    /// The output of the session's terminal.
+    pub(crate) screen: Option<Channel>,
+}
+
+pub(crate) struct Launched {
+    pub(crate) command: Pid,
+    pub(crate) session: Option<Session>,
+    pub(crate) relays: Relays,
+    pub(crate) network: Network,
+}
+
+/// Without root, only a user namespace allows the others. This process must have one thread.
+pub(crate) fn gain_privilege() -> Result<(), Failure> {
+    let (user, group) = (geteuid(), getegid());
+    let enter = || {
+        unshare(CloneFlags::CLONE_NEWUSER)?;
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
+        fs::write("/proc/self/gid_map", format!("{group} {group} 1"))
+    };
+    if user.is_root() {
+        return Ok(());
+    }
+    enter().map_err(|error| Failure::Unprivileged(format!("cannot make a user namespace: {error}")))
+}
+
+impl Launch {
+    pub(crate) async fn start(
+        self,
+        gate: &Gate,
+        on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
+    ) -> Result<Launched, Failure> {
+        let Self { plan, inherited, blocked, session, screen } = self;
+        let Plan { mut command, account, exempt_sockets, .. } = plan;
+        let user = account.as_ref().map(|account| account.user);
+        nix::sys::prctl::set_child_subreaper(true).map_err(io::Error::from)?;
+        // The keeper has two sockets for each of all the members' connections.
+        let files = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+        let options = NetworkOptions { exempt_sockets, user, on_refusal };
+        let network = Network::start(gate.clone(), options).await.map_err(not_entered)?;
+        let terminal = session.as_ref().map(|session| &session.terminal);
+        let mut channels = inherited.replace(terminal, user.map(|user| user.uid))?;
+        channels.extend(screen);
+        let relays = Relays::start(gate, channels)?;
+        if let Some(session) = &session {
+            session.begin(&mut command)?;
+        }
+
+        let entrance = network.entrance();
+        let enter = move || {
+            unshare(CloneFlags::CLONE_NEWIPC)?;
+            entrance()?;
+            account.iter().try_for_each(Account::assume)?;
+            setrlimit(Resource::Nofile, files)?;
+            blocked.restore()
+        };
+        let mark = |error: io::Error| {
+            io::Error::from_raw_os_error(NOT_ENTERED + error.raw_os_error().unwrap_or(libc::EINVAL))
+        };
+        // SAFETY: it only makes system calls.
+        let spawned = unsafe { command.pre_exec(move || enter().map_err(mark)) }.spawn();
+        inherited.close_all();
+        let child = spawned.map_err(|error| match error.raw_os_error() {
+            Some(code @ NOT_ENTERED..) => {
+                not_entered(io::Error::from_raw_os_error(code - NOT_ENTERED))
+            }
+            Some(code) => Failure::Exec(code),
+            None => error.into(),
+        })?;
+        if session.is_none() {
+            // The command stays in the caller's process group. The keeper must survive that group, to end the rest.
+            _ = setsid();
+        }
+        _ = std::env::set_current_dir("/");
+        Ok(Launched { command: Pid::from_raw(child.id() as i32), session, relays, network })
+    }
+}
+
+impl Session {
+    fn begin(&self, command: &mut Command) -> io::Result<()> {
+        setsid()?;
+        ioctl_tiocsctty(&self.terminal)?;
+        command.process_group(0);
+        if self.in_foreground {
+            let terminal = self.terminal.try_clone()?;
+            // SAFETY: it makes two system calls.
+            unsafe { command.pre_exec(move || Ok(tcsetpgrp(&terminal, getpid())?)) };
+        }
+        Ok(())
+    }
+}
+
+fn not_entered(error: io::Error) -> Failure {
+    match error.kind() {
+        io::ErrorKind::ResourceBusy => Failure::Supervised,
+        io::ErrorKind::PermissionDenied => Failure::Unprivileged(error.to_string()),
+        _ => error.into(),
+    }
+}

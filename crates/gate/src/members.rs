@@ -1,0 +1,73 @@
+//! Ending a run's members, which are the descendants of a subreaper.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+use std::{fs, io, process, thread};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, getpid};
+use rustix::process::{WaitId, WaitIdOptions, waitid};
+
+/// One that waits for a paused filesystem cannot die yet, but will never run again.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Fails unless `/proc` numbers processes as this one does.
+pub(crate) fn check_numbering() -> io::Result<()> {
+    match fs::read_link("/proc/self") {
+        Ok(own) if own.as_os_str() == process::id().to_string().as_str() => Ok(()),
+        _ => Err(io::Error::other("/proc is not mounted for this pid namespace")),
+    }
+}
+
+pub(crate) fn has_children() -> bool {
+    waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT)
+        .is_ok()
+}
+
+pub(crate) fn children() -> Vec<Pid> {
+    let children = has_children().then(|| families().remove(&getpid())).flatten();
+    children.into_iter().flatten().map(|child| child.pid).collect()
+}
+
+/// Kills every descendant, but for the children `spared` and theirs.
+pub(crate) fn kill_all(spared: &[Pid]) {
+    let (mut killed, since) = (std::collections::HashSet::new(), Instant::now());
+    loop {
+        let (mut families, mut parents, mut is_done) = (families(), vec![getpid()], true);
+        while let Some(parent) = parents.pop() {
+            let children = families.remove(&parent).into_iter().flatten();
+            for Process { pid, is_dead } in children.filter(|child| !spared.contains(&child.pid)) {
+                _ = kill(pid, Signal::SIGKILL);
+                // One that was only now killed may have forked since the list was read.
+                is_done &= !killed.insert(pid) && (is_dead || since.elapsed() > PATIENCE);
+                parents.push(pid);
+            }
+        }
+        if is_done {
+            return;
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+struct Process {
+    pid: Pid,
+    is_dead: bool,
+}
+
+/// Every process, under its parent.
+fn families() -> HashMap<Pid, Vec<Process>> {
+    let read = |entry: fs::DirEntry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?);
+        let stat = fs::read(entry.path().join("stat")).ok()?;
+        let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+        let mut fields = after_name.split_whitespace();
+        let is_dead = fields.next()? == "Z";
+        Some((Pid::from_raw(fields.next()?.parse().ok()?), Process { pid, is_dead }))
+    };
+    let mut families = HashMap::<_, Vec<_>>::new();
+    for (parent, child) in fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(read) {
+        families.entry(parent).or_default().push(child);
+    }
+    families
+}

@@ -1,0 +1,84 @@
+//! What a run is asked to do, and how it can fail.
+
+use std::io;
+use std::os::fd::RawFd;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use nix::unistd::{Gid, setgid, setgroups, setuid};
+use serde::{Deserialize, Serialize};
+
+use crate::net::User;
+
+/// What a run's output waits for. Each call may block, and every failure is final.
+pub trait Barrier: Send + Sync + 'static {
+    /// Returns once all that members have done or seen so far may be told.
+    fn pass(&self) -> io::Result<()>;
+    /// The same, for the command's exit status.
+    fn settle(&self) -> io::Result<()>;
+    /// Returns once [`pass`](Self::pass) would fail.
+    fn await_failure(&self) -> io::Error;
+}
+
+/// A user, with all its groups.
+#[derive(Clone)]
+pub struct Account {
+    /// Its own ids.
+    pub user: User,
+    /// Its supplementary groups.
+    pub groups: Vec<Gid>,
+}
+
+impl Account {
+    /// Makes this process the user's. It may be called between `fork` and `exec`.
+    pub fn assume(&self) -> io::Result<()> {
+        setgroups(&self.groups)?;
+        setgid(self.user.gid.into())?;
+        Ok(setuid(self.user.uid.into())?)
+    }
+}
+
+/// A command, and what it may reach without passing the gate.
+pub struct Plan {
+    /// It inherits this process's descriptors, or their stand-ins.
+    pub command: Command,
+    /// Whom it runs as, if not as the caller.
+    pub account: Option<Account>,
+    /// The device of a filesystem that holds back what members write by itself.
+    pub gated_device: u64,
+    /// Descriptors that the command inherits as they are.
+    pub exempt_descriptors: Vec<RawFd>,
+    /// Unix sockets outside the run that members may use.
+    pub exempt_sockets: Vec<PathBuf>,
+    /// The line to print when a member is refused any other.
+    pub describe_refusal: fn(&Path) -> String,
+}
+
+/// Why a run has no exit status to give. Each text is the system's reason.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Failure {
+    /// It did not start, for want of the privilege to make namespaces or to supervise calls.
+    Unprivileged(String),
+    /// It did not start, because another run or a container's runtime supervises this process's calls.
+    Supervised,
+    /// It did not start, because this descriptor, which is of the kind named, cannot be held.
+    Unholdable(RawFd, String),
+    /// It did not start for another reason.
+    Setup(String),
+    /// The command could not be executed, with this error number.
+    Exec(i32),
+    /// A barrier has failed. Every member has been killed.
+    Shut(String),
+    /// The keeper has died. Every member has been killed.
+    KeeperDied,
+    /// The caller would not wait for the last barrier. Every member has been killed.
+    Abandoned,
+    /// The command has ended, but some of what it wrote to this descriptor could not be passed on.
+    Unwritten(RawFd, String),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Setup(error.to_string())
+    }
+}

@@ -1,0 +1,115 @@
+//! One direction of a relay.
+
+use std::collections::VecDeque;
+use std::io;
+
+use tokio::sync::{mpsc, oneshot};
+
+use super::end::{End, PIECE_BYTES, Sink};
+use crate::gate::{Gate, Passing, Room};
+
+/// What a piece costs besides its bytes, so that a stream of single bytes is bounded too.
+const PIECE_OVERHEAD_BYTES: usize = 256;
+
+/// Why a copy has stopped. All that came before has been written, unless it says otherwise.
+pub(super) enum Stop {
+    Ended,
+    Reset,
+    Unwritable(io::Error),
+    Shut,
+}
+
+/// Each is answered once all that had been written inside, when it was sent, has left.
+pub(super) type Flushes = mpsc::UnboundedReceiver<oneshot::Sender<()>>;
+
+pub(super) async fn inward(from: &End, to: &End) -> Stop {
+    loop {
+        if let Some(stop) = deliver(from.read().await, to).await {
+            return stop;
+        }
+    }
+}
+
+/// Reads, passes the gate, and writes. It reads up to `ahead_bytes` while it waits at the gate, so that
+/// barriers do not cap its throughput, but nothing while it waits for `to`, so a slow reader is felt inside.
+pub(super) async fn outward(
+    gate: &Gate,
+    from: &End,
+    to: &impl Sink,
+    ahead_bytes: usize,
+    mut flushes: Option<&mut Flushes>,
+) -> Stop {
+    let mut held = Held { gate, pieces: VecDeque::new(), bytes: 0, is_complete: false };
+    loop {
+        let has_room = held.pieces.is_empty() || held.bytes < ahead_bytes && gate.has_room();
+        tokio::select! {
+            biased;
+            Some(flush) = async { flushes.as_mut()?.recv().await } => {
+                held.take_all_from(from);
+                held.push(Piece::Flush(flush));
+            }
+            Some(passed) = async { Some((&mut held.pieces.front_mut()?.0).await) } => {
+                let (Ok(()), Some((_, piece, room))) = (passed, held.pieces.pop_front()) else {
+                    return Stop::Shut;
+                };
+                held.bytes -= room.bytes;
+                match piece {
+                    Piece::Flush(flush) => _ = flush.send(()),
+                    Piece::Read(read) => if let Some(stop) = deliver(read, to).await {
+                        return stop;
+                    }
+                }
+            }
+            read = from.read(), if has_room && !held.is_complete => held.push(Piece::Read(read)),
+        }
+    }
+}
+
+async fn deliver(read: io::Result<Vec<u8>>, to: &impl Sink) -> Option<Stop> {
+    match read {
+        Ok(bytes) if bytes.is_empty() => Some(Stop::Ended),
+        Ok(bytes) => to.write(bytes).await.err().map(Stop::Unwritable),
+        Err(_) => Some(Stop::Reset),
+    }
+}
+
+enum Piece {
+    Read(io::Result<Vec<u8>>),
+    Flush(oneshot::Sender<()>),
+}
+
+/// What one stream has waiting at the gate.
+struct Held<'a> {
+    gate: &'a Gate,
+    pieces: VecDeque<(Passing, Piece, Room)>,
+    bytes: usize,
+    /// The stream's end is among the pieces.
+    is_complete: bool,
+}
+
+impl Held<'_> {
+    fn push(&mut self, piece: Piece) {
+        let mut bytes = PIECE_OVERHEAD_BYTES;
+        match &piece {
+            Piece::Read(Ok(read)) if !read.is_empty() => bytes += read.len(),
+            Piece::Read(_) => self.is_complete = true,
+            Piece::Flush(_) => {}
+        }
+        self.bytes += bytes;
+        self.pieces.push_back((self.gate.pass(), piece, self.gate.take_room(bytes)));
+    }
+
+    /// Takes all that the kernel has now, but does not chase a program that goes on writing.
+    fn take_all_from(&mut self, from: &End) {
+        // A terminal counts only its first 4 KiB.
+        let mut left = rustix::io::ioctl_fionread(from).unwrap_or(0) as usize + PIECE_BYTES;
+        while left > 0 && !self.is_complete {
+            let read = from.read_now();
+            match &read {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                read => left = left.saturating_sub(read.as_ref().map_or(0, Vec::len)),
+            }
+            self.push(Piece::Read(read));
+        }
+    }
+}

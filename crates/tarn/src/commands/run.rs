@@ -1,0 +1,159 @@
+//! `tarn run`
+
+mod git_hook;
+mod login;
+
+use std::ffi::OsString;
+use std::os::fd::RawFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, io};
+
+use rustix::fs::{AtFlags, StatxFlags, makedev, statx};
+use rustix::process::geteuid;
+use tarn_fuse::Run;
+use tarn_gate::{Barrier, Failure as GateFailure, Plan, foreground};
+
+use self::login::Login;
+use crate::control::socket_folder;
+use crate::failure::Failure;
+use crate::wrapping::{Wrapper, fail, join_before_exec};
+
+/// Holds the device number of the run's mount. Believing it wrongly is safe: closes are then durable.
+const INSIDE: &str = "TARN_RUN";
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Closes by the command and its descendants in that mount do not wait for the store. Instead, nothing
+leaves the run until they are durable: not its terminal, its output, its packets or its exit status.
+So nobody outside can learn of a close that a crash could take back. If one is lost, what was held
+is dropped, every program in the run is killed, and this exits with 125.
+
+Examples:
+  tarn run /mnt/ws-42 --user dev -- bash --login
+  tarn run . --pass-socket \"$SSH_AUTH_SOCK\" -- git clone git@github.com:django/django")]
+pub(crate) struct Args {
+    /// Any directory in the mount that the command writes to
+    dir: PathBuf,
+    /// Run the command as this user, which takes root: a name, an id, or UID:GID
+    #[arg(long, value_parser = Login::parse)]
+    user: Option<Login>,
+    /// Let the command inherit this descriptor as it is, so that what it writes there is not held
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(RawFd).range(0..))]
+    pass_fd: Vec<RawFd>,
+    /// Let the run use this Unix socket outside it, such as an ssh agent's, without being held
+    #[arg(long, value_name = "PATH")]
+    pass_socket: Vec<PathBuf>,
+    /// The command, and its arguments
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+pub(crate) fn run(Args { dir, user, pass_fd, pass_socket, command: words }: Args) -> ! {
+    let wrapper = Wrapper::new("run", dir, words);
+    if user.is_some() && !geteuid().is_root() {
+        wrapper.refuse(Failure::new("only root may pass --user"));
+    }
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let mount = statx(&wrapper.directory, "", flags, StatxFlags::empty())
+        .unwrap_or_else(|error| wrapper.refuse(Failure::at(&wrapper.path, error.into())));
+    let device = format!("{}:{}", mount.stx_dev_major, mount.stx_dev_minor);
+    let prepared = || {
+        let mut command = wrapper.command();
+        command
+            .envs(git_hook::variables())
+            .envs(user.iter().flat_map(|user| user.variables.clone()));
+        command
+    };
+    let ungated = || as_user(prepared(), user.as_ref());
+    if env::var(INSIDE).is_ok_and(|outer| outer == device) {
+        wrapper.cannot_run(ungated().exec());
+    }
+    let run = wrapper
+        .begin(Run::begin)
+        .unwrap_or_else(|reason| wrapper.run_with_durable_closes(ungated(), reason));
+    let mut command = prepared();
+    join_before_exec(command.env(INSIDE, &device), run.joiner());
+    let absolute = |path: &PathBuf| {
+        std::path::absolute(path).unwrap_or_else(|error| wrapper.refuse(Failure::at(path, error)))
+    };
+    // The daemon knows of every close already, so `tarn status` tells it nothing.
+    let control_sockets = [0, user.as_ref().map_or(geteuid().as_raw(), |it| it.account.user.uid)]
+        .map(|owner| socket_folder(owner).join(&device));
+    let plan = Plan {
+        command,
+        account: user.as_ref().map(|user| user.account.clone()),
+        gated_device: makedev(mount.stx_dev_major, mount.stx_dev_minor),
+        exempt_descriptors: pass_fd,
+        exempt_sockets: pass_socket.iter().map(absolute).chain(control_sockets).collect(),
+        describe_refusal,
+    };
+    match tarn_gate::run(plan, Durability(run)) {
+        Ok(status) => foreground::exit_like(status),
+        Err(failure) => explain(&wrapper, failure, ungated),
+    }
+}
+
+struct Durability(Run);
+
+impl Barrier for Durability {
+    fn pass(&self) -> io::Result<()> {
+        self.0.barrier()
+    }
+
+    fn settle(&self) -> io::Result<()> {
+        self.0.settle()
+    }
+
+    fn await_failure(&self) -> io::Error {
+        self.0.await_failure()
+    }
+}
+
+fn as_user(mut command: Command, user: Option<&Login>) -> Command {
+    if let Some(account) = user.map(|user| user.account.clone()) {
+        // SAFETY: it only makes system calls.
+        unsafe { command.pre_exec(move || account.assume()) };
+    }
+    command
+}
+
+fn describe_refusal(socket: &Path) -> String {
+    format!(
+        "Warning: refused {socket:?}, a socket outside the run. `tarn run --pass-socket` allows one."
+    )
+}
+
+fn explain(wrapper: &Wrapper, failure: GateFailure, ungated: impl Fn() -> Command) -> ! {
+    let because = |reason: String| Failure::from(io::Error::other(reason));
+    let ended = |failure: Failure| failure.during("the run was ended, and its last output dropped");
+    match failure {
+        GateFailure::Exec(code) => wrapper.cannot_run(io::Error::from_raw_os_error(code)),
+        GateFailure::Supervised => wrapper.run_with_durable_closes(
+            ungated(),
+            "another run or the container's runtime already supervises this process",
+        ),
+        GateFailure::Setup(reason) => wrapper.refuse(because(reason)),
+        GateFailure::Unprivileged(reason) => wrapper.refuse(because(reason).hint(
+            "A run needs root with CAP_SYS_ADMIN, CAP_NET_ADMIN, CAP_NET_RAW and CAP_SYS_PTRACE, \
+             or another user who may make a user namespace.",
+        ).hint("Without `tarn run` the command is as safe, and slower.")),
+        GateFailure::Unholdable(number, kind) => wrapper.refuse(
+            Failure::new(format!("descriptor {number} cannot be held, because it is {kind}"))
+                .hint(format!("Close it with {number}>&-, or let it through with --pass-fd {number}.")),
+        ),
+        GateFailure::Shut(reason) => fail(
+            ended(because(reason).during(format_args!("changes in {} may be lost", wrapper.path.display())))
+                .hint("All that the run had told of is safe. Mount the volume again if need be, and start another."),
+        ),
+        GateFailure::KeeperDied => fail(ended(Failure::new("the process that held its gate was killed"))),
+        GateFailure::Abandoned => fail(
+            ended(Failure::new("it was told to stop while its output was waiting"))
+                .hint("`tarn status` shows whether the store can be reached."),
+        ),
+        GateFailure::Unwritten(number, reason) => {
+            fail(because(reason).during(format_args!("cannot write the command's output to descriptor {number}")))
+        }
+    }
+}
