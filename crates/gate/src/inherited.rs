@@ -61,11 +61,7 @@ impl Inherited {
                 Treatment::ReopenToRead => {
                     let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::CLOEXEC;
                     let path = format!("/proc/self/fd/{number}");
-                    let mut file = File::from(rustix::fs::open(path, flags, 0.into())?);
-                    if let Ok(position) = tell(borrow(number)) {
-                        file.seek(SeekFrom::Start(position))?;
-                    }
-                    put(file, number)?;
+                    put(rustix::fs::open(path, flags, 0.into())?, number)?;
                 }
                 Treatment::Output(file) | Treatment::Socket(file) => {
                     if let Entry::Vacant(vacancy) = stand_ins.entry(file) {
