@@ -13,8 +13,7 @@ use tarn_format::{Ino, Key, WriterId};
 use tarn_host::Moment;
 
 use super::copies::Urge;
-use super::losses::Loss;
-use super::outbox::Pending;
+use super::outbox::{Loss, OFFER_BYTES_MAX, Pending};
 use super::pacing::Role;
 use super::shared::{Mount, Shared};
 use super::state::State;
@@ -25,9 +24,6 @@ use crate::message::ToSteward;
 use crate::previews::{News, Preview};
 use crate::timing::FLUSH;
 
-/// The most that is normally offered at once. More would hold up the lease messages that queue
-/// behind it on the link.
-pub(super) const OFFER_BYTES_MAX: usize = 256 << 10;
 const SLOW_OFFER_BYTES_MAX: usize = 4 << 20;
 const SEGMENT_BYTES_MAX: usize = 4 << 20;
 
@@ -54,8 +50,11 @@ impl Mount {
     }
 
     /// Waits until every change that this mount has made is durable, other than to locks. Free if
-    /// they are. It waits for no other mount, so the caller may be keeping a file's writers out.
+    /// they are. It waits for no other mount, so the caller may be keeping a file's writers out. A member of a run does not wait.
     pub async fn store_changes(&self) -> Result<(), Unavailable> {
+        if self.check_lease().is_ok() && self.defer_if_member() {
+            return Ok(());
+        }
         self.pass(|state| {
             if !state.lost.is_empty() {
                 return Err(Unavailable::Lapsed);
@@ -375,7 +374,10 @@ impl State {
         let Some(writer) = &mut self.writer else { return };
         let Some(batch) = writer.outbox.close(self.now, self.view.stamp + 1) else { return };
         self.view.note_applied(&batch);
-        Preview::all_in(&batch).into_iter().for_each(|preview| writer.previews.insert(preview));
+        // A preview brings no batch that its reader could wait for. A `stat` takes the leases that do.
+        if writer.outbox.pending_mark().is_none() {
+            Preview::all_in(&batch).into_iter().for_each(|it| writer.previews.insert(it));
+        }
     }
 
     /// Announces the gathered changes, and has them leave for the store at `due_at`.

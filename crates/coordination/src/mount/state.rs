@@ -8,15 +8,14 @@ use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
 use tarn_host::{Moment, Task};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::bursts::Bursts;
 use super::deputy::Kept;
 use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
-use super::losses::Loss;
-use super::revival::{EarlierLoss, Revivals};
+use super::outbox::Loss;
 use super::session::Session;
 use super::view::View;
 use super::writer::{Life, Writer};
@@ -24,6 +23,20 @@ use crate::MountError;
 use crate::keeper::Deputy;
 use crate::message::{Roster, ToSteward};
 use crate::timing::drift_over;
+
+/// How often a lapse may end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Revivals {
+    Never,
+    Once,
+    Always,
+}
+
+/// The last life in which an inode lost changes.
+pub(super) struct EarlierLoss {
+    pub(super) life: Life,
+    pub(super) is_reported: bool,
+}
 
 pub(super) struct State {
     /// The time when the lock was taken.
@@ -63,6 +76,8 @@ pub(super) struct State {
     pub(super) lost: BTreeMap<Ino, Loss>,
     pub(super) revivals: Revivals,
     pub(super) life: Life,
+    /// How often this mount has lapsed, or given up changes that it carried.
+    pub(super) spells: watch::Sender<u64>,
     /// The inodes whose changes were lost in earlier lives.
     pub(super) lost_earlier: BTreeMap<Ino, EarlierLoss>,
     /// The open inodes with changes that this mount was carrying when its id expired, until its next welcome.
@@ -135,6 +150,7 @@ impl State {
             lost: BTreeMap::new(),
             revivals: Revivals::Never,
             life: Life::default(),
+            spells: watch::Sender::default(),
             lost_earlier: BTreeMap::new(),
             dropped: BTreeSet::new(),
             mount_failure: None,
