@@ -71,6 +71,13 @@ show "make -C builder -j8 --silent build/program0/run"
 show "tester/build/program0/run | grep 'revision 42'"
 show "git -C tester status --short"
 
+heading "Each close waits for the store. In a run only the output does, so 'saved' is as true"
+# shellcheck disable=SC2016 # The script expands these itself.
+echo 'mkdir -p "$1"; for n in {1..100}; do echo "$n" >"$1/$n"; done; echo saved' >fill.sh
+export TIMEFORMAT='%2R s'
+show "time bash fill.sh editor/build/plain"
+show "time tarn run editor -- bash fill.sh editor/build/gated" || echo "(This machine allows no run.)"
+
 heading "The main job, at its small size: resume a paused workspace on five cold mounts"
 tarn-bench resume --size small --mounts 5 --resumes 1 --endpoint "$AWS_ENDPOINT_URL" --bucket demo
 
@@ -81,6 +88,7 @@ editor/, builder/ and tester/ are the same volume. Try:
 
     echo hello > editor/note && cat tester/note
     tarn status $volume
+    tarn run builder -- git clone builder builder/clone
     kill -9 \$(cat .state/editor.pid); cat builder/note
 
 Type 'exit' to unmount and clean up.

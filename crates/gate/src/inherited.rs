@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::fs::{self, File};
-use std::io::{self, Seek, SeekFrom};
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::fchown;
 use std::os::unix::net::UnixStream;
 
-use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, fcntl_getfl, makedev, statx, tell};
+use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, fcntl_getfl, makedev, statx};
 use rustix::net::SocketType;
 use rustix::net::sockopt::{socket_acceptconn, socket_type};
 
@@ -122,7 +122,8 @@ fn treatment(
     let file = (makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino);
     let is_mute = MUTE_DEVICES.contains(&(stat.stx_rdev_major, stat.stx_rdev_minor));
     let refuse = |kind: &str| Err(Failure::Unholdable(number, kind.to_owned()));
-    match FileType::from_raw_mode(stat.stx_mode.into()) {
+    let kind = FileType::from_raw_mode(stat.stx_mode.into());
+    match kind {
         FileType::RegularFile if file.0 == plan.gated_device => Ok(Treatment::AsItIs),
         FileType::CharacterDevice if is_mute => Ok(Treatment::AsItIs),
         FileType::Socket if socket_acceptconn(descriptor) == Ok(true) => {
@@ -137,6 +138,8 @@ fn treatment(
         | FileType::CharacterDevice
         | FileType::BlockDevice => match number {
             _ if access == OFlags::WRONLY => Ok(Treatment::Output(file)),
+            // A copy would not share its position, and other filesystems can be written anyway.
+            0 if kind == FileType::RegularFile => Ok(Treatment::AsItIs),
             0 => Ok(Treatment::ReopenToRead),
             1 | 2 => Ok(Treatment::Output(file)),
             _ => refuse("open for both reading and writing"),

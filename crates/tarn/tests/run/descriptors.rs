@@ -61,14 +61,14 @@ fn what_cannot_be_held_or_written_is_an_error() {
         "
         tarn run . -- echo ran 5<>$local/both || echo $?
         tarn run . --pass-fd 5 -- sh -c 'test -f /dev/fd/5 && echo passed' 5<>$local/both
-        tarn run . -- echo text >/dev/full || echo $?",
+        prlimit --fsize=2 tarn run . -- echo text >$local/small || echo $?",
     );
     assert_snapshot!(said, @"
     Error: cannot begin a run: descriptor 5 cannot be held, because it is open for both reading and writing
     Hint: Close it with 5>&-, or let it through with --pass-fd 5.
     125
     passed
-    Error: cannot write the command's output to descriptor 1: No space left on device
+    Error: cannot write the command's output to descriptor 1: File too large
     125
     ");
 }

@@ -30,8 +30,9 @@ impl Pty {
         tcsetwinsize(&master, size(24, 200)).unwrap();
         let slave = || ioctl_tiocgptpeer(&master, flags).unwrap();
         let mut bash = Command::new("bash");
-        bash.args(["-c", &format!("{}; exec {command}", rig.preamble())]).current_dir(mount.path());
-        bash.envs([("TERM", "dumb"), ("PS1", "ready> "), ("HISTFILE", ""), ("LC_ALL", "C")]);
+        bash.args(["-c", &format!("{}; PS1='ready> ' exec {command}", rig.preamble())])
+            .current_dir(mount.path());
+        bash.envs([("TERM", "dumb"), ("HISTFILE", ""), ("LC_ALL", "C")]);
         bash.stdin(slave()).stdout(slave()).stderr(slave());
         let lead = || {
             rustix::process::setsid()?;
