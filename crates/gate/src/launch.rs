@@ -12,6 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, ioctl_tiocsctty, setrlimit};
 
 use crate::gate::Gate;
 use crate::inherited::Inherited;
+use crate::members;
 use crate::net::{Network, NetworkOptions};
 use crate::plan::{Account, Failure, Plan};
 use crate::relay::{Channel, Relays};
@@ -69,7 +70,7 @@ impl Launch {
         let Self { plan, inherited, blocked, session, screen } = self;
         let Plan { mut command, account, exempt_sockets, .. } = plan;
         let user = account.as_ref().map(|account| account.user);
-        nix::sys::prctl::set_child_subreaper(true).map_err(io::Error::from)?;
+        members::become_keeper()?;
         // The keeper has two sockets for each of all the members' connections.
         let files = getrlimit(Resource::Nofile);
         _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });

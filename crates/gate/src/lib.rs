@@ -21,6 +21,7 @@ mod terminal;
 
 pub use front::run;
 pub use gate::{Gate, Passing, Shut};
+pub use members::is_member;
 pub use net::{Network, NetworkOptions, User};
 pub use plan::{Account, Barrier, Failure, Plan};
 pub use relay::relay;

@@ -1,15 +1,34 @@
-//! Ending a run's members, which are the descendants of a subreaper.
+//! A run's members, which stay its keeper's descendants because that is a subreaper.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::ffi::CStr;
+use std::iter::successors;
 use std::time::{Duration, Instant};
 use std::{fs, io, process, thread};
 
+use nix::sys::prctl;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, getpid};
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
 /// One that waits for a paused filesystem cannot die yet, but will never run again.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+const KEEPER_NAME: &CStr = c"tarn-keeper";
+
+pub(crate) fn become_keeper() -> io::Result<()> {
+    prctl::set_name(KEEPER_NAME)?;
+    Ok(prctl::set_child_subreaper(true)?)
+}
+
+/// Whether this process is in a run, even if it has lost its environment and its limits, as under `sudo`.
+pub fn is_member() -> bool {
+    let mut lineage = successors(Some(getpid()), |&pid| Some(look_up(pid)?.0));
+    lineage.any(|pid| {
+        fs::read(format!("/proc/{pid}/comm"))
+            .is_ok_and(|name| name.trim_ascii_end() == KEEPER_NAME.to_bytes())
+    })
+}
 
 /// Fails unless `/proc` numbers processes as this one does.
 pub(crate) fn check_numbering() -> io::Result<()> {
@@ -31,7 +50,7 @@ pub(crate) fn children() -> Vec<Pid> {
 
 /// Kills every descendant, but for the children `spared` and theirs.
 pub(crate) fn kill_all(spared: &[Pid]) {
-    let (mut killed, since) = (std::collections::HashSet::new(), Instant::now());
+    let (mut killed, since) = (HashSet::new(), Instant::now());
     loop {
         let (mut families, mut parents, mut is_done) = (families(), vec![getpid()], true);
         while let Some(parent) = parents.pop() {
@@ -55,16 +74,19 @@ struct Process {
     is_dead: bool,
 }
 
+/// A process's parent, and the process.
+fn look_up(pid: Pid) -> Option<(Pid, Process)> {
+    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+    let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+    let mut fields = after_name.split_whitespace();
+    let is_dead = fields.next()? == "Z";
+    Some((Pid::from_raw(fields.next()?.parse().ok()?), Process { pid, is_dead }))
+}
+
 /// Every process, under its parent.
 fn families() -> HashMap<Pid, Vec<Process>> {
-    let read = |entry: fs::DirEntry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?);
-        let stat = fs::read(entry.path().join("stat")).ok()?;
-        let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
-        let mut fields = after_name.split_whitespace();
-        let is_dead = fields.next()? == "Z";
-        Some((Pid::from_raw(fields.next()?.parse().ok()?), Process { pid, is_dead }))
-    };
+    let read =
+        |entry: fs::DirEntry| look_up(Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
     let mut families = HashMap::<_, Vec<_>>::new();
     for (parent, child) in fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(read) {
         families.entry(parent).or_default().push(child);

@@ -66,17 +66,15 @@ impl Wrapper {
 
     pub(crate) fn run_with_durable_closes(&self, command: Command, reason: &str) -> ! {
         eprintln!("Warning: every close will wait for the store, because {reason}.");
-        // `None` if the daemon is too old to count them.
-        let losses_before = count_losses(&self.directory).ok();
+        let losses_before = count_losses(&self.directory)
+            .unwrap_or_else(|error| self.refuse(Failure::at(&self.path, error)));
         self.run_ungated(command, || {
             // Each close was durable, but a rename, a removal or an unmapping after the last one need not be yet.
             self.directory.sync_all()?;
             // The daemon cannot tell the command's writes from the rest, so the loss of anybody's fails it.
-            match losses_before {
-                Some(before) if count_losses(&self.directory)? != before => {
-                    Err(io::Error::from_raw_os_error(libc::EIO))
-                }
-                _ => Ok(()),
+            match count_losses(&self.directory)? == losses_before {
+                true => Ok(()),
+                false => Err(io::Error::from_raw_os_error(libc::EIO)),
             }
         })
     }

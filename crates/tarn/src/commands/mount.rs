@@ -111,6 +111,12 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
+    // There every address is local, so it would take other machines' mounts for dead neighbours.
+    if tarn_gate::is_member() {
+        return Err(
+            Failure::new("cannot mount inside a run").hint("Mount first, and then start the run.")
+        );
+    }
     if !args.foreground && !args.is_daemon {
         return daemon::start(args.log_file.as_deref());
     }

@@ -116,3 +116,20 @@ fn runs_batches_and_other_commands_work_inside_and_no_close_waits() {
     ran
     ");
 }
+
+#[test]
+fn nothing_can_be_mounted_inside() {
+    let rig = &Rig::new();
+    let store = format!(
+        "AWS_ENDPOINT_URL={} AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b",
+        rig.testbed.endpoint()
+    );
+    let script = &format!(
+        "tarn run . -- env -i {store} $local/tarn mount s3://bucket/volume $local/nowhere || echo $?"
+    );
+    assert_snapshot!(rig.run(&rig.testbed.mount(), script), @"
+    Error: cannot mount inside a run
+    Hint: Mount first, and then start the run.
+    1
+    ");
+}
