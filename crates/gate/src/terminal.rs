@@ -28,6 +28,7 @@ pub(crate) struct Terminal {
     master: OwnedFd,
     /// Whether to take the keyboard whenever the run is in the foreground.
     is_wanted: bool,
+    was_ever_taken: bool,
     /// The outer terminal's own modes, while the keyboard is taken.
     saved: Option<Termios>,
     /// Whether the inner terminal's processing of output is off because the outer one's is on.
@@ -54,6 +55,7 @@ impl Terminal {
             outer,
             master,
             is_wanted,
+            was_ever_taken: false,
             saved: None,
             is_processing_lent: false,
             typed: Vec::new(),
@@ -95,6 +97,11 @@ impl Terminal {
         if !self.is_wanted || !self.is_in_foreground() {
             self.give_back();
         } else if let Ok(mut modes) = tcgetattr(&self.outer) {
+            // Until now the outer terminal may have had the modes of a shell's line editor.
+            if !std::mem::replace(&mut self.was_ever_taken, true) {
+                _ = tcsetattr(&self.master, OptionalActions::Now, &modes);
+                self.is_processing_lent = false;
+            }
             self.read_whole_lines(&modes);
             self.saved.get_or_insert(modes.clone());
             modes.make_raw();
