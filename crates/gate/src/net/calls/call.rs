@@ -34,8 +34,20 @@ impl Calls {
                 SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP,
             )
         };
+        hurry_this_thread();
         Calls(Arc::new(listener))
     }
+}
+
+/// Asks for the shortest time slice, which is run soonest after waking, and so leaves signals less time to
+/// interrupt a call. It takes no privilege, and kernels before 6.12 ignore it.
+fn hurry_this_thread() {
+    // SAFETY: it consists of numbers.
+    let mut wish: libc::sched_attr = unsafe { std::mem::zeroed() };
+    wish.sched_nice = rustix::process::getpriority_process(None).unwrap_or(0);
+    wish.sched_runtime = 100_000;
+    // SAFETY: the kernel reads a `sched_attr`.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &mut wish, 0) };
 }
 
 impl Iterator for Calls {
@@ -150,7 +162,8 @@ impl Call {
             caller => caller,
         }?;
         self.ensure_waiting()?;
-        Ok(pidfd_getfd(caller, self.arguments()[0] as i32, PidfdGetfdFlags::empty())?)
+        let number = i32::try_from(self.arguments()[0] as u32).map_err(|_| Errno::BADF)?;
+        Ok(pidfd_getfd(caller, number, PidfdGetfdFlags::empty())?)
     }
 
     pub(super) fn socket(&self) -> io::Result<Socket> {
@@ -178,8 +191,8 @@ impl Call {
     /// Reads a socket's address, unless it is of a kind that cannot lead outside, or the kernel will reject it.
     pub(super) fn address(&self, at: u64, length: u64) -> io::Result<Option<Address>> {
         let mut bytes = [0; size_of::<libc::sockaddr_storage>()];
-        let length = bytes.len().min(length as u32 as usize);
-        if at == 0 || length == 0 {
+        let length = length as u32 as usize;
+        if at == 0 || length == 0 || length > bytes.len() {
             return Ok(None);
         }
         self.read(at, &mut bytes[..length])?;
@@ -211,7 +224,10 @@ impl Call {
         for header in headers.chunks(size_of::<libc::mmsghdr>()) {
             let name = u64::from_ne_bytes(part(header, offset_of!(libc::msghdr, msg_name)));
             let length = u32::from_ne_bytes(part(header, offset_of!(libc::msghdr, msg_namelen)));
-            addresses.extend(self.address(name, length.into())?);
+            // Here the kernel shortens a length that it would reject elsewhere.
+            addresses.extend(
+                self.address(name, length.min(size_of::<libc::sockaddr_storage>() as u32).into())?,
+            );
         }
         addresses.dedup();
         Ok(addresses)
