@@ -44,13 +44,18 @@ impl Outsiders {
         self.context.open.is_any_directory_shared.load(Ordering::SeqCst)
     }
 
+    /// Whether an outsider would have to wait to look `name` up.
+    pub fn is_withheld(&self, directory: Ino, name: &[u8]) -> bool {
+        self.context.mount.learnt_from(&Key::new(directory, Part::Entry(name))).keys.is_some()
+    }
+
     /// Has the running call answer for showing the bytes of `file` to an outsider.
     pub fn show_bytes(&self, file: Ino) {
-        self.context.mount.show(&Key::first_of(file));
+        self.context.mount.learnt_from(&Key::first_of(file)).note();
     }
 
     /// The same for showing that no member holds the kernel's lock on `directory` any more.
     pub fn show_lock(&self, directory: Ino) {
-        self.context.mount.show(&Key::new(directory, Part::Locks));
+        self.context.mount.learnt_from(&Key::new(directory, Part::Locks)).note();
     }
 }

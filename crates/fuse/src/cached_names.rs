@@ -14,15 +14,19 @@
 //! (see [`Owed`]).
 //!
 //! overlayfs uses a layer's names without passing the gate, so none is cached in a layer.
+//!
+//! The gate also holds an outsider for the names that a run has made. One that has passed it already may yet meet a
+//! new name, so while outsiders use a directory, no name that is withheld is cached there.
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Errno, Party, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 use tarn_mirror::timing::NAME_LIFE;
@@ -35,6 +39,9 @@ use crate::kernel_cache::KernelCache;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A withdrawal that takes this long is probably waiting for a lock whose holder waits at the gate.
 const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(50);
+/// How long an outsider that has passed the gate may take to reach the next name.
+const PASSAGE: Duration = Duration::from_secs(5);
+const PASSAGE_SLOTS: u64 = 509;
 
 pub(crate) struct CachedNames {
     cache: Arc<KernelCache>,
@@ -42,6 +49,8 @@ pub(crate) struct CachedNames {
     receipts: Owed,
     /// These must not be cached for the present.
     barred: Mutex<Vec<Dentry>>,
+    /// Until which second an outsider may be in each directory. Those that share a slot count as one.
+    passages: Box<[AtomicU64]>,
 }
 
 impl CachedNames {
@@ -51,6 +60,7 @@ impl CachedNames {
             cache: cache.clone(),
             receipts: Owed::default(),
             barred: Mutex::default(),
+            passages: (0..PASSAGE_SLOTS).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 
@@ -106,6 +116,7 @@ impl CachedNames {
         }
         let is_admitted = !self.barred.lock().contains(dentry)
             && self.nodes.is_at(node, dentry)
+            && !self.may_tell_outsider(dentry)
             // Caching is not worth a wait. One that an outage ended would give the call a second deadline.
             && self.is_true(&name).now_or_never() == Some(Ok(true));
         if !is_admitted {
@@ -119,6 +130,11 @@ impl CachedNames {
     /// Names cannot change during a tenure, so each is checked at most once in each.
     pub(crate) async fn confirm(&self, thread: Thread, directory: NodeId) -> Result<()> {
         self.receipts.note_request(thread, self.observer());
+        let filesystem = &self.cache.filesystem;
+        if filesystem.batches.has_run() && matches!(Party::current(), Party::Outsider(_)) {
+            let end = filesystem.begin_waiting().moment().0 + PASSAGE;
+            self.passage(directory).store(end.as_secs(), Ordering::SeqCst);
+        }
         let Some(confirmed) = self.nodes.confirmation(directory) else { return Ok(()) };
         let tenure = self.cache.filesystem.names.tenure().await?;
         if tenure.is_some() && tenure == confirmed {
@@ -193,7 +209,7 @@ impl CachedNames {
             self.nodes.family(moved.dentry.directory, |family| family.add(moved.clone()));
             tokio::select! {
                 biased;
-                Ok(true) = self.is_true(&moved) => {}
+                Ok(true) = self.is_true(&moved), if !self.may_tell_outsider(&moved.dentry) => {}
                 () = expiry(&moved, self.observer()) => {}
             }
         }
@@ -279,6 +295,19 @@ impl CachedNames {
 
     fn observer(&self) -> &dyn Observer {
         &*self.nodes.observer
+    }
+
+    fn passage(&self, directory: NodeId) -> &AtomicU64 {
+        &self.passages[(directory.0 % PASSAGE_SLOTS) as usize]
+    }
+
+    /// Whether an outsider could learn of a run's work, if the kernel had `dentry` cached.
+    fn may_tell_outsider(&self, Dentry { directory, name }: &Dentry) -> bool {
+        let filesystem = &self.cache.filesystem;
+        let now = || filesystem.begin_waiting().moment().0.as_secs();
+        Party::current().is_member()
+            && now() < self.passage(*directory).load(Ordering::SeqCst)
+            && filesystem.outsiders.is_withheld(self.nodes.ino(*directory), name)
     }
 
     async fn is_true(&self, name: &CachedName) -> Result<bool> {

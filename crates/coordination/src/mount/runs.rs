@@ -84,11 +84,11 @@ impl Mount {
         Ok(())
     }
 
-    /// Has the running call, even a member's, learn what any outsider would from `key`.
-    pub fn show(&self, key: &Key) {
-        if let Some(writer) = &self.shared.state.read().writer {
-            Learnt::note(writer.outbox.withheld_within(key..=key, Party::Outsider(None)));
-        }
+    /// What any outsider would learn from `key`.
+    pub fn learnt_from(&self, key: &Key) -> Learnt {
+        let state = self.shared.state.read();
+        let outbox = state.writer.as_ref().map(|writer| &writer.outbox);
+        outbox.map(|it| it.withheld_within(key..=key, Party::Outsider(None))).unwrap_or_default()
     }
 
     /// Hurries everything before `mark` to the store, and waits until it is durable. It may be dropped.

@@ -97,7 +97,7 @@ impl Learnt {
     }
 
     /// Adds this to what the running call has learnt.
-    pub(super) fn note(self) {
+    pub fn note(self) {
         let _ = CALL.try_with(|(_, learnt)| {
             learnt.update(|known| Self {
                 keys: Mark::stricter(known.keys, self.keys),

@@ -118,14 +118,17 @@ fn by_the_attributes_of_a_directory() {
 
 #[test]
 fn by_a_write_that_is_only_staged() {
-    check_calls("os.pwrite(file(), b'more', 2)", "os.stat('signs/file').st_size > 2");
+    check_calls(
+        "os.write(os.open('signs/file', os.O_WRONLY | os.O_APPEND), b'more')",
+        "os.stat('signs/file').st_size > 2",
+    );
 }
 
 #[test]
 fn by_a_page_that_the_member_has_filled() {
     Channel {
         member_prepares: "pages = mapped()",
-        tell: "os.write(file(), b'1'); pages[0]",
+        tell: "sign = file(); os.write(sign, b'1'); pages[0]; os.close(sign)",
         outsider_prepares: "pages = mapped()",
         listen: "until(lambda: time.sleep(0.05) or pages[:1] == b'1')",
     }
