@@ -127,17 +127,42 @@ At four times its load, on 25 hosts at 0.3 ms that share the whole machine with 
 
 **It kept up in none of three runs, and a8b8603e in two.** That load is near a8b8603e's limit here too, so 25 machines would be a fairer test. It was not run, and the highest load at which the new build keeps up is not known.
 
-## What is left
+## When a maker and its keeper stall together
 
-A mount lapses as soon as the maker of a batch that it carried is suspended without it, though that maker may yet come back and store it. So a freeze of
-all mounts for 20 s lapsed 2 of 12 in one run of the checker. To wait for the maker would save most, but two mounts that carry each other's batches would wait for ever, and the model has not tried it.
+At first a mount lapsed as soon as the maker of a batch that it carried was suspended without it. So a freeze of all mounts for 20 s lapsed 2 of 12 in one run of the checker,
+and a pause of the steward with one other mount lapsed a mount that had only read. a8b8603e did neither.
+
+| Option | Verdict |
+| --- | --- |
+| The carrier waits for the maker | Not built. The steward's mount and its deputy usually carry each other's batches, so each would wait for the other, and a dead maker would cost 30 s. |
+| **The carrier brings the batches back** | Chosen. It has them, with all that they depend on. They become offers on the maker's own condition, that nobody has had their keys since its seal. |
+| **A carrier with nothing to lose starts afresh** | Chosen. It is what such a mount does after 30 s away. We first asked only whether it had changes, locks or files open for writing. Two reproducers then had an `fsync` succeed for a file that was not at its path. So it must also carry no change of paths, and none to a file that it has open. |
+| **A mount's own pause does not count as its steward's silence** | Chosen. The steward already allowed as much for the mounts. After a common freeze it had 0.45 s to show itself, and now has the usual 1.1 s, and then the usual time to join. |
+| A third copy | Not built. It would mend the rest, but add to the cost of every change. |
+
+The model came first. It breaks a promise in 10 steps if the keys are not checked, and in 12 if the carrier's own earlier batches are left out because their calls had not returned.
+Its scenario `salvage` stores nothing, to stay small. It also passed once with PUTs, in 53 million states.
+
+Five simulated mounts at random work on shared names were paused for 8 s, with 40 seeds for each row. The three chosen options went in together, and a seed means something else on each build, so the last two columns differ only by chance.
+Takeovers depend on the third option alone. The lapses here were saved by starting afresh: the mounts that went on had always used the keys, so nothing was brought back.
+With those mounts idle, batches were brought back in 4 of 40 pauses of two, and nobody lapsed.
+
+| Paused | Takeovers: before | after | Lapses over a carried batch: before | after | Over their own: before | after |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| All, waking together | 0 | 0 | 0 | 0 | 0 | 0 |
+| All, waking within 1 s | 3 | 0 | 0 | 0 | 0 | 0 |
+| All, within 3 s | 19 | 17 | 1 | 0 | 0 | 0 |
+| All, within 10 s | 28 | 29 | 5 | 2 | 5 | 7 |
+| The steward and one other | 40 | 40 | 8 | 1 | 10 | 6 |
+
+**What is left.** If the rest go on, and use a key whose change only the two had, they have answered without it. Its maker must then lapse, and so must a carrier that has something to lose.
 
 ## The checks
 
 Somebody who wrote none of this ran these at ead46306, on one machine with a load average of 70 to 320.
 
 **The simulator** ran 37,000 plain seeds (from 815000000), 31,000 with a fast log (from 816000000) and 46,000 contested (from 817000000): 227 million calls.
-The last 51,000 or so ran at e47196f5. Eight failed, none by a loss of confirmed data or a wrong read. All are among the known issues.
+The last 51,000 or so ran at e47196f5. Eight failed, none by a loss of confirmed data or a wrong read. [All have been mended since](bugs/eight-seeds-after-the-second-copy.md).
 
 | Seeds | What happened |
 | --- | --- |
@@ -146,7 +171,9 @@ The last 51,000 or so ran at e47196f5. Eight failed, none by a loss of confirmed
 | Fast log 816006197 and 816030386 | A read-only mount waited 15 or 16 s for the only writer, whose store was crawling. That writer was taking over in the first, and suspending that mount in the second. |
 | Fast log 816002682 | An unmount ran out of its 10 s: 5.8 s to take over on a crawling store, and the rest in a wait for mounts that had lost power. It has no test, since no other run of its plan was seen to fail. |
 
-The contested seeds 7360601, 7362171, 7362574, 7362627 and 7362934, which failed on an earlier build, pass. That does not explain the last two's wrong reads, since a seed means something else on each build.
+The contested seeds 7360601, 7362171, 7362574, 7362627 and 7362934, which failed on an earlier build, pass. A seed means something else on each build, so we built that one, 86da62a9, to trace the last two's wrong reads.
+**Both were faults of the reference**, which replayed a stalled mount's edits on the file as others had since left it. In 7362934 it punched two holes that had lain beyond the end when they were made, and so had done nothing.
+In 7362627 it put an append at the end of a file that had been cut to 7 bytes, and let a later write cover it, which had not touched it. Tarn kept both. With only the reference of 193f7334 put into that build, both seeds give the same transcripts, and pass.
 
 **The history checker** ran with seed 580272, and with the narrower excuses of 924c8aaf.
 

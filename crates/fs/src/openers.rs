@@ -12,7 +12,7 @@ pub(crate) struct Openers {
     of_members: BTreeSet<Handle>,
     counts: BTreeMap<Ino, Counts>,
     /// The directories that both have open.
-    shared_directories: BTreeSet<Ino>,
+    pub(crate) shared_directories: BTreeSet<Ino>,
     /// The handles on which runs were begun, which count for neither.
     of_runs: BTreeSet<Handle>,
 }
@@ -59,10 +59,5 @@ impl Openers {
 
     pub(crate) fn has_outsider(&self, ino: Ino) -> bool {
         self.counts.get(&ino).is_some_and(|counts| counts.outsiders > 0)
-    }
-
-    pub(crate) fn share_directory(&self, ino: Option<Ino>) -> bool {
-        let shared = &self.shared_directories;
-        ino.map_or(!shared.is_empty(), |ino| shared.contains(&ino))
     }
 }

@@ -14,53 +14,59 @@
 //! (see [`Owed`]).
 //!
 //! overlayfs uses a layer's names without passing the gate, so none is cached in a layer.
+//!
+//! The gate also holds an outsider for the names that a run has made. One that has passed it already may yet meet a
+//! new name, so while outsiders use a directory, no name that is withheld is cached there.
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Errno, Party, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::Thread;
 use tarn_mirror::timing::NAME_LIFE;
 use tarn_mirror::{CachedName, Nodes, Observer, Owed, Unsent};
 use tokio::time::sleep;
 
-use crate::caller::{Caller, Rights};
-use crate::dentry::{Dentry, NodeId};
+use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
-use crate::threads::{SystemCall, Thread};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A withdrawal that takes this long is probably waiting for a lock whose holder waits at the gate.
 const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(50);
+/// How long an outsider that has passed the gate may take to reach the next name.
+const PASSAGE: Duration = Duration::from_secs(5);
+const PASSAGE_SLOTS: u64 = 509;
 
 pub(crate) struct CachedNames {
-    cache: &'static KernelCache,
-    nodes: &'static Nodes,
-    observer: &'static dyn Observer,
+    cache: Arc<KernelCache>,
+    nodes: Arc<Nodes>,
     receipts: Owed,
     /// These must not be cached for the present.
     barred: Mutex<Vec<Dentry>>,
+    /// Until which second an outsider may be in each directory. Those that share a slot count as one.
+    passages: Box<[AtomicU64]>,
 }
 
 impl CachedNames {
-    pub(crate) fn new(cache: &'static KernelCache) -> Self {
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
-            cache,
-            nodes: &cache.nodes,
-            observer: &*cache.nodes.observer,
+            nodes: cache.nodes.clone(),
+            cache: cache.clone(),
             receipts: Owed::default(),
             barred: Mutex::default(),
+            passages: (0..PASSAGE_SLOTS).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 
     /// Call this for each STATFS. overlayfs sends one to every layer as it is mounted.
     pub(crate) async fn note_statfs(&self, caller: Caller, node: NodeId) -> Result<()> {
-        let is_mounting =
-            |call: SystemCall| [libc::SYS_mount, libc::SYS_fsconfig].contains(&call.number);
-        match caller.thread.waiting_call().await.is_some_and(is_mounting) {
+        match caller.thread.waiting_call().await.is_some_and(|call| call.mounts()) {
             true => Box::pin(self.become_layer(caller, node)).await,
             false => Ok(()),
         }
@@ -99,17 +105,18 @@ impl CachedNames {
         {
             return None;
         }
-        let (receipt, unsent) = self.receipts.expect(thread, self.observer);
+        let (receipt, unsent) = self.receipts.expect(thread, self.observer());
         let name = Arc::new(CachedName::new(dentry.clone(), node, self.nodes.ino(node), receipt));
         if !self
             .nodes
-            .family(dentry.directory, |family| family.try_add(name.clone(), self.observer))
+            .family(dentry.directory, |family| family.try_add(name.clone(), self.observer()))
         {
             self.live_names(dentry.directory);
             return None;
         }
         let is_admitted = !self.barred.lock().contains(dentry)
             && self.nodes.is_at(node, dentry)
+            && !self.may_tell_outsider(dentry)
             // Caching is not worth a wait. One that an outage ended would give the call a second deadline.
             && self.is_true(&name).now_or_never() == Some(Ok(true));
         if !is_admitted {
@@ -122,7 +129,12 @@ impl CachedNames {
     ///
     /// Names cannot change during a tenure, so each is checked at most once in each.
     pub(crate) async fn confirm(&self, thread: Thread, directory: NodeId) -> Result<()> {
-        self.receipts.note_request(thread, self.observer);
+        self.receipts.note_request(thread, self.observer());
+        let filesystem = &self.cache.filesystem;
+        if filesystem.batches.has_run() && matches!(Party::current(), Party::Outsider(_)) {
+            let end = filesystem.begin_waiting().moment().0 + PASSAGE;
+            self.passage(directory).store(end.as_secs(), Ordering::SeqCst);
+        }
         let Some(confirmed) = self.nodes.confirmation(directory) else { return Ok(()) };
         let tenure = self.cache.filesystem.names.tenure().await?;
         if tenure.is_some() && tenure == confirmed {
@@ -165,8 +177,9 @@ impl CachedNames {
     pub(crate) async fn await_receipts(&self, dentries: [&Dentry; 2]) -> Result<()> {
         for name in dentries.into_iter().flat_map(|dentry| self.names_at(dentry)) {
             name.note_lock_taken();
-            while name.is_condemned() && name.probe_is_live(self.observer) && !name.has_receipt() {
-                if name.is_overdue(self.observer) {
+            while name.is_condemned() && name.probe_is_live(self.observer()) && !name.has_receipt()
+            {
+                if name.is_overdue(self.observer()) {
                     return Err(Errno(libc::ESTALE));
                 }
                 sleep(POLL_INTERVAL).await;
@@ -188,7 +201,7 @@ impl CachedNames {
                 self.names_at(from).into_iter().map(move |name| (name, to))
             }));
         let (receipt, unsent) =
-            (!moved.is_empty()).then(|| self.receipts.expect(thread, self.observer))?;
+            (!moved.is_empty()).then(|| self.receipts.expect(thread, self.observer()))?;
         for (name, destination) in moved {
             name.note_removal(receipt.clone());
             // The kernel moves a name together with the rest of its life. As in `admit`, the record comes first.
@@ -196,8 +209,8 @@ impl CachedNames {
             self.nodes.family(moved.dentry.directory, |family| family.add(moved.clone()));
             tokio::select! {
                 biased;
-                Ok(true) = self.is_true(&moved) => {}
-                () = expiry(&moved, self.observer) => {}
+                Ok(true) = self.is_true(&moved), if !self.may_tell_outsider(&moved.dentry) => {}
+                () = expiry(&moved, self.observer()) => {}
             }
         }
         Some(unsent)
@@ -228,10 +241,10 @@ impl CachedNames {
     ) -> Option<T> {
         *self.barred.lock() = dentries.to_vec();
         let has_expired = |name: Arc<CachedName>| {
-            while name.probe_is_live(self.observer) && !name.is_overdue(self.observer) {
+            while name.probe_is_live(self.observer()) && !name.is_overdue(self.observer()) {
                 std::thread::sleep(POLL_INTERVAL);
             }
-            !name.probe_is_live(self.observer)
+            !name.probe_is_live(self.observer())
         };
         let outcome = dentries.iter().flat_map(|at| self.names_at(at)).all(has_expired).then(call);
         self.barred.lock().clear();
@@ -246,13 +259,13 @@ impl CachedNames {
             Ok(())
         };
         // The check may need a lease from a mount that has stalled, and then expiry is quicker.
-        tokio::select! { biased; outcome = withdraw_if_false => outcome, () = expiry(name, self.observer) => Ok(()) }
+        tokio::select! { biased; outcome = withdraw_if_false => outcome, () = expiry(name, self.observer()) => Ok(()) }
     }
 
     /// A caller that computes without ever sleeping gives no receipt. The kernel is then told to drop the
     /// name, after which a late reply revives nothing. That needs the directory's lock, so it is the last resort.
     async fn withdraw_once_overdue(&self, thread: Thread, name: &CachedName) -> Result<()> {
-        while !name.is_overdue(self.observer) {
+        while !name.is_overdue(self.observer()) {
             sleep(POLL_INTERVAL).await;
         }
         // Showing the node there again would bring the dropped name back.
@@ -280,6 +293,23 @@ impl CachedNames {
         }
     }
 
+    fn observer(&self) -> &dyn Observer {
+        &*self.nodes.observer
+    }
+
+    fn passage(&self, directory: NodeId) -> &AtomicU64 {
+        &self.passages[(directory.0 % PASSAGE_SLOTS) as usize]
+    }
+
+    /// Whether an outsider could learn of a run's work, if the kernel had `dentry` cached.
+    fn may_tell_outsider(&self, Dentry { directory, name }: &Dentry) -> bool {
+        let filesystem = &self.cache.filesystem;
+        let now = || filesystem.begin_waiting().moment().0.as_secs();
+        Party::current().is_member()
+            && now() < self.passage(*directory).load(Ordering::SeqCst)
+            && filesystem.outsiders.is_withheld(self.nodes.ino(*directory), name)
+    }
+
     async fn is_true(&self, name: &CachedName) -> Result<bool> {
         let parent = self.nodes.ino(name.dentry.directory);
         Ok(self.cache.filesystem.names.resolve(parent, &name.dentry.name).await? == Some(name.ino))
@@ -287,16 +317,17 @@ impl CachedNames {
 
     /// Looks for receipts that are late, and forgets the names that have expired.
     fn live_names(&self, directory: NodeId) -> Vec<Arc<CachedName>> {
-        let mut names = self.nodes.family(directory, |family| family.live(self.observer).to_vec());
+        let mut names =
+            self.nodes.family(directory, |family| family.live(self.observer()).to_vec());
         // This can read `/proc`, so it must not hold the lock on the nodes.
-        names.retain(|name| name.probe_is_live(self.observer));
+        names.retain(|name| name.probe_is_live(self.observer()));
         names
     }
 
     fn names_at(&self, dentry: &Dentry) -> Vec<Arc<CachedName>> {
         self.nodes.family(dentry.directory, |family| {
             family
-                .live(self.observer)
+                .live(self.observer())
                 .iter()
                 .filter(|name| name.dentry == *dentry)
                 .cloned()

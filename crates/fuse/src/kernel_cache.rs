@@ -7,17 +7,17 @@ use std::sync::Arc;
 
 use tarn_format::Ino;
 use tarn_fs::Filesystem;
+use tarn_linux::notifier::Notifier;
+use tarn_linux::own_calls::OwnCalls;
+use tarn_linux::sentinel::Sentinel;
+use tarn_linux::threads::{Looks, Thread};
 use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::driver::{KernelReferences, Linux, Mirror};
-use crate::missing_requests::MissingRequests;
-use crate::notifier::Notifier;
-use crate::open_inodes::OpenInodes;
-use crate::own_calls::OwnCalls;
-use crate::sentinel::Sentinel;
-use crate::threads::Thread;
-pub(crate) use tarn_linux::sentinel::REVOCATION_TIME;
+use crate::open_files::OpenFiles;
+use crate::twins::TwinRoom;
+use crate::write_calls::Oversight;
 
 /// What the kernel has cached of a filesystem, and the two means of changing that: notifications, and
 /// calls on our own mount.
@@ -25,11 +25,11 @@ pub(crate) struct KernelCache {
     pub(crate) filesystem: Arc<Filesystem>,
     pub(crate) mirror: Arc<Mirror>,
     pub(crate) nodes: Arc<Nodes>,
-    pub(crate) open_inodes: Arc<OpenInodes>,
+    pub(crate) oversight: Arc<Oversight>,
+    pub(crate) files: Arc<OpenFiles>,
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
-    pub(crate) missing_requests: MissingRequests,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
     stopping: SetOnce<()>,
@@ -40,38 +40,52 @@ pub(crate) struct KernelCache {
 impl KernelCache {
     pub(crate) fn new(
         filesystem: Arc<Filesystem>,
+        nodes: Arc<Nodes>,
         notifier: Arc<Notifier>,
         own_calls: Arc<OwnCalls>,
         sentinel: Sentinel,
+        twin_room: TwinRoom,
     ) -> Self {
-        let open_inodes = Arc::new(OpenInodes::new());
-        let mirror = Linux::mirror(
+        let oversight = Arc::new(Oversight::new(
             filesystem.clone(),
+            nodes.clone(),
             notifier.clone(),
             own_calls.clone(),
-            open_inodes.clone(),
+        ));
+        let files = Arc::new(OpenFiles::new(oversight.clone(), Arc::new(twin_room)));
+        let mirror = Linux::mirror(
+            filesystem.clone(),
+            nodes.clone(),
+            notifier.clone(),
+            own_calls.clone(),
+            files.clone(),
         );
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
-        let (missing_requests, revocations, stopping, withdrawal) = Default::default();
+        let (revocations, stopping, withdrawal) = Default::default();
         Self {
             filesystem,
-            nodes: mirror.nodes.clone(),
+            nodes,
+            oversight,
             mirror,
-            open_inodes,
+            files,
             notifier,
             own_calls,
             sentinel,
-            missing_requests,
+
             revocations,
             stopping,
             withdrawal,
         }
     }
 
+    pub(crate) fn looks(&self) -> &Looks {
+        &self.oversight.looks
+    }
+
     /// Ends a handle on a file that has been open `since` then.
     pub(crate) fn release(&self, ino: Ino, access: Access, since: ReplyMark) {
         self.nodes.release(ino, access, since);
-        self.open_inodes.release(ino, access);
+        self.files.release(ino, access);
     }
 
     /// Returns once every mount's kernel knows of this mount's commits to a file, durable or not.
@@ -107,7 +121,7 @@ impl KernelCache {
     /// Deals with the last `write()` call on a file, for a request whose caller has the file's lock
     /// and that may commit it. The call may have been that of a program which is being killed.
     pub(crate) async fn end_write_call(&self, ino: Ino) {
-        if let Some(write_calls) = self.open_inodes.write_calls(ino) {
+        if let Some(write_calls) = self.files.write_calls(ino) {
             drop(Box::pin(write_calls.while_locked()).await);
         }
     }

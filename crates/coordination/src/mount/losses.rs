@@ -4,7 +4,7 @@
 //! on keys, and cannot store its changes until it has resumed. If it lapses, it loses those changes,
 //! and with them its right to write.
 
-use tarn_format::WriterId;
+use tarn_format::{Ino, WriterId};
 use tarn_host::Moment;
 
 use super::deputy::Kept;
@@ -16,6 +16,13 @@ use super::writer::Writer;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
+
+impl State {
+    fn unsaved_inodes(&self) -> impl Iterator<Item = Ino> {
+        let losses = self.writer.iter().flat_map(|writer| writer.outbox.losses());
+        losses.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino)
+    }
+}
 
 impl Shared {
     /// Gives up the link, or stops polling. What is not durable now goes to this mount's own lane.
@@ -62,20 +69,22 @@ impl Shared {
 
     /// Carries on as a new writer, since the id of `writer` is no longer kept for it.
     pub(super) fn expire(&self, state: &mut State, writer: WriterId) {
-        if state.writer_id() != Some(writer) {
-            return;
+        if state.writer_id() == Some(writer) {
+            self.lose_id(state, "it was suspended, and did not come back within its lease");
         }
-        // Within its lease, a mount expires only if it was taken for dead. Changes that it has
-        // already stored then do not make it lapse; only what it still holds does.
+    }
+
+    /// Carries on as a new writer, which has lapsed for `reason` if the old one had anything to lose.
+    pub(super) fn lose_id(&self, state: &mut State, reason: &str) {
+        // Within its lease, changes that a mount has already stored do not make it lapse; only what it still holds does.
         let renewed_at = self.liveness.lock().renewed_at();
         let as_of = renewed_at.filter(|at| state.now - *at > LEASE).unwrap_or(state.now + LEASE);
         if self.holds_write_lease(state, as_of) {
-            self.lapse(state, "it was suspended, and did not come back within its lease");
+            self.lapse(state, reason);
         } else {
+            let writer = state.writer_id().unwrap_or_default();
             tracing::info!(%writer, "this mount's lane has ended, and it had nothing to lose");
-            let carried = state.writer.iter().flat_map(|writer| writer.outbox.losses());
-            let shown = carried.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino);
-            let open = self.in_use.open_among(shown);
+            let open = self.in_use.open_among(state.unsaved_inodes());
             state.dropped.extend(open);
             let has_shown_any = |writer: &Writer| writer.outbox.pending_changes().is_some();
             if self.setup.may_store && state.writer.as_ref().is_some_and(has_shown_any) {
@@ -83,6 +92,13 @@ impl Shared {
             }
             self.start_afresh(state);
         }
+    }
+
+    /// Whether a program may yet sync a file that it has reached through a change which this mount carries. Working
+    /// directories are not known, so any change of paths counts.
+    pub(super) fn may_rely_on_carried(&self, state: &State) -> bool {
+        state.writer.as_ref().is_some_and(|writer| writer.outbox.last_change_of_paths().is_some())
+            || !self.in_use.open_among(state.unsaved_inodes()).is_empty()
     }
 
     /// Whether this mount has a write lease to lose: it has unsaved changes, locks or files open

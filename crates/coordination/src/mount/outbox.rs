@@ -144,7 +144,7 @@ impl Outbox {
         if record.changes.keys().any(is_besides_locks) {
             self.last_besides_locks = self.open_id.sequence;
             self.changes += 1;
-            if party == Party::Member {
+            if party.is_member() {
                 (self.marked, self.untold_mark) = (self.changes, self.changes);
             }
         }

@@ -1,0 +1,184 @@
+//! Making, moving, removing and listing names.
+
+mod listing;
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tarn_format::Ino;
+use tarn_fs::{Filesystem, NewNode, RenameMode, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::Thread;
+use tarn_mirror::{Nodes, Unconditional, Unlinking, Unsent};
+
+pub(crate) use self::listing::Listings;
+use crate::kernel_cache::KernelCache;
+use crate::namespace::{Entry, Namespace, RENAME_LOCK};
+use crate::permissions::Check;
+use crate::programs::git;
+
+/// Answers the requests that change a name.
+pub(crate) struct Names {
+    cache: Arc<KernelCache>,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    namespace: Arc<Namespace>,
+}
+
+impl Names {
+    pub(crate) fn new(cache: &Arc<KernelCache>, namespace: &Arc<Namespace>) -> Self {
+        let (filesystem, nodes) = (cache.filesystem.clone(), cache.nodes.clone());
+        Self { cache: cache.clone(), filesystem, nodes, namespace: namespace.clone() }
+    }
+
+    pub(crate) async fn make(
+        &self,
+        check: &Check<'_>,
+        dentry: Dentry,
+        node: NewNode,
+    ) -> Result<Unconditional<Entry>> {
+        let _changing = self.namespace.changing(dentry.directory);
+        let made = self
+            .filesystem
+            .names
+            .make(check, self.nodes.ino(dentry.directory), &dentry.name, &node)
+            .await?;
+        let (node, unsent) = self.namespace.begin_naming(check.caller.thread, &dentry, &made);
+        self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
+        let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
+        self.nodes.tell_by(node, &unsent, &stat);
+        Ok(Unconditional(Entry { node, stat }, unsent))
+    }
+
+    pub(crate) async fn link(
+        &self,
+        check: &Check<'_>,
+        ino: Ino,
+        dentry: Dentry,
+    ) -> Result<Unconditional<Entry>> {
+        let _changing = self.namespace.changing(dentry.directory);
+        let node = NodeId::from(ino);
+        self.cache.end_write_call(ino).await;
+        self.cache.write_back_whole(ino).await?;
+        // This waits for alerts, which wait for every reply that has been registered. So it comes first.
+        self.filesystem.commits.publish(ino).await?;
+        let unsent = self.nodes.begin_unconditional(node, check.caller.thread, node);
+        let stat = self
+            .filesystem
+            .names
+            .link(check, ino, self.nodes.ino(dentry.directory), &dentry.name)
+            .await?;
+        self.nodes.introduce(&dentry, &stat, self.nodes.mark());
+        self.nodes.tell_by(node, &unsent, &stat);
+        Ok(Unconditional(Entry { node, stat }, unsent))
+    }
+
+    pub(crate) async fn unlink(&self, check: &Check<'_>, dentry: Dentry) -> Result<()> {
+        let _changing = self.namespace.changing(dentry.directory);
+        let lock_file = git::own_lock_file(&self.cache, check.caller.thread, &dentry).await;
+        let mut unlinking = self.begin_unlinking(&dentry).await;
+        self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
+        self.note_unlinked(check.caller.thread, &mut unlinking);
+        self.store_change_of(lock_file).await;
+        Ok(())
+    }
+
+    /// If the directory is a lock, `hand_over` commits the file that it guards, and returns that file.
+    pub(crate) async fn remove_directory(
+        &self,
+        check: &Check<'_>,
+        dentry: Dentry,
+        hand_over: impl Future<Output = Result<Option<Ino>>>,
+    ) -> Result<Option<Unsent>> {
+        let _changing = self.namespace.changing(dentry.directory);
+        let doomed = self.nodes.directory_found_at(&dentry);
+        let guarded = Box::pin(hand_over).await?;
+        self.filesystem
+            .names
+            .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
+            .await?;
+        self.retire_if_alive(doomed).await;
+        // An earlier wait would store the lock without its removal.
+        self.store_change_of(guarded).await;
+        Ok(self.namespace.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
+    }
+
+    pub(crate) async fn rename(
+        &self,
+        check: &Check<'_>,
+        from: &Dentry,
+        to: &Dentry,
+        mode: RenameMode,
+    ) -> Result<Option<Unsent>> {
+        let thread = check.caller.thread;
+        let locked = self.namespace.sightings.note_rename(thread, [from, to]);
+        let _changing = [from, to].map(|dentry| self.namespace.changing(dentry.directory));
+        let _moving =
+            (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
+        let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
+        let [source, target] =
+            [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
+        // A file that has taken the name since the kernel looked may be in the middle of a write.
+        let is_locked = |ino| locked.contains(&Some(ino));
+        let moving = if mode == RenameMode::Exchange { &locked[..] } else { &locked[..1] };
+        for ino in moving.iter().flatten() {
+            self.cache.end_write_call(*ino).await;
+            self.cache.write_back_whole(*ino).await?;
+        }
+        let may_move = |at_source, at_target: Option<Ino>| {
+            self.namespace.cached_names.may_move(from, at_source)
+                & at_target.is_none_or(|ino| self.namespace.cached_names.may_move(to, ino))
+        };
+        let lock_file = git::own_lock_file(&self.cache, thread, from).await;
+        let mut unlinking = match mode {
+            RenameMode::Replace => self.begin_unlinking(to).await,
+            _ => None,
+        };
+        let names = &self.filesystem.names;
+        while !names.rename_if(check, source, target, mode, is_locked, may_move).await? {
+            self.namespace.cached_names.await_receipts([from, to]).await?;
+        }
+        self.note_unlinked(thread, &mut unlinking);
+        self.retire_if_alive(doomed).await;
+        self.nodes.note_renamed(from, to, mode);
+        for (ino, dentry) in moving.iter().zip([to, from]) {
+            ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
+        }
+        self.store_change_of(lock_file).await;
+        let back = (mode == RenameMode::Exchange).then_some(from);
+        Ok(self.namespace.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+    }
+
+    /// Notes that the file at `dentry`, if there is one, is about to lose that name.
+    async fn begin_unlinking(&self, dentry: &Dentry) -> Option<Unlinking<'_>> {
+        self.nodes.begin_unlinking(&Box::pin(self.namespace.find(dentry)).await.ok()?)
+    }
+
+    /// Notes that it has lost it. If another mount has taken the file already, the count is not ours to foresee.
+    fn note_unlinked(&self, thread: Thread, unlinking: &mut Option<Unlinking<'_>>) {
+        if let Some(unlinking) = unlinking {
+            let stat = self.filesystem.inodes.stat(unlinking.ino()).now_or_never();
+            unlinking.note_done(thread, stat.and_then(Result::ok));
+        }
+    }
+
+    /// Deals with the directory that the kernel has at a name which a call has removed or replaced.
+    ///
+    /// The kernel marks that node as dead, and will never list it or make a name in it again. But another
+    /// mount may have moved its directory away since the kernel looked.
+    async fn retire_if_alive(&self, doomed: Option<NodeId>) {
+        let Some(node) = doomed else { return };
+        match Box::pin(self.filesystem.inodes.stat(self.nodes.ino(node))).await {
+            Ok(stat) if stat.attributes.links == 0 => {}
+            _ => self.nodes.note_dead(node),
+        }
+    }
+
+    /// Waits until the change of a name of `inode` is stored.
+    async fn store_change_of(&self, inode: Option<Ino>) {
+        if let Some(ino) = inode {
+            // The name has gone whatever becomes of this, so the call must not fail.
+            let _ = Box::pin(self.filesystem.handles.store_as_close_would(ino)).await;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Running a command with no gate, so that whoever started us can treat this process as that command.
+//!
+//! The command stays in our process group, so it has the terminal, and job control stops and continues
+//! both of us. Signals that are sent to this process alone are passed on.
+
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{self, Command, ExitStatus};
+use std::{io, mem};
+
+use libc::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGWINCH, c_int};
+use nix::sys::signal::{SigSet, Signal};
+use rustix::process::{
+    DumpableBehavior, Pid, WaitOptions, getpid, getsid, set_dumpable_behavior, wait,
+};
+
+use crate::signals::Blocked;
+
+/// Runs `command` to its end. This process must have one thread, and those signals stay blocked in it.
+pub fn run(mut command: Command) -> io::Result<ExitStatus> {
+    let blocked = Blocked::new(&[])?;
+    // SAFETY: it makes two system calls.
+    let child = Pid::from_child(&unsafe { command.pre_exec(move || blocked.restore()) }.spawn()?);
+    loop {
+        // SAFETY: all zeros are a valid `siginfo_t`, which is all that the call writes.
+        let (signal, origin) = unsafe {
+            let mut details: libc::siginfo_t = mem::zeroed();
+            (libc::sigwaitinfo(blocked.awaited.as_ref(), &mut details), details.si_code)
+        };
+        if signal == SIGCHLD {
+            // As the first process of a container, this one also inherits the orphans.
+            while let Some((ended, status)) = wait(WaitOptions::NOHANG)? {
+                if ended == child {
+                    return Ok(ExitStatus::from_raw(status.as_raw()));
+                }
+            }
+        } else if signal > 0 && !has_reached_command(signal, origin) {
+            // SAFETY: it touches no memory. The child has not been reaped, so the id is still its own.
+            unsafe { libc::kill(child.as_raw_pid(), signal) };
+        }
+    }
+}
+
+/// The terminal signals a whole process group, except that it hangs up on the session's leader alone.
+fn has_reached_command(signal: c_int, origin: c_int) -> bool {
+    origin == libc::SI_KERNEL
+        && match signal {
+            SIGHUP => getsid(None) != Ok(getpid()),
+            signal => matches!(signal, SIGINT | SIGQUIT | SIGWINCH),
+        }
+}
+
+/// Ends this process as the command ended. A shell stops its script only for a death by SIGINT.
+pub fn exit_like(status: ExitStatus) -> ! {
+    let Some(signal) = status.signal() else { process::exit(status.code().unwrap_or(1)) };
+    // The command has left its own core dump.
+    let _ = set_dumpable_behavior(DumpableBehavior::NotDumpable);
+    // SAFETY: the default action runs no code.
+    unsafe {
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+    }
+    _ = Signal::try_from(signal).and_then(|signal| SigSet::from(signal).thread_unblock());
+    // The first process of a container is immune to its own signals.
+    process::exit(128 + signal)
+}
