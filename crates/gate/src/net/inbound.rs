@@ -124,7 +124,7 @@ async fn serve(sides: Arc<Sides>, opened: oneshot::Receiver<Socket>) -> io::Resu
         let Some(peer) = peer.as_socket() else { continue };
         let _coming = sides.coming_relay();
         match dial_inside(&sides, canonical(peer), &outside).await {
-            Ok(inside) => _ = sides.join(inside, outside),
+            Ok(inside) => sides.join(inside, outside),
             Err(_) => {
                 _ = outside.set_linger(Some(Duration::ZERO));
                 sides.pass().await?;

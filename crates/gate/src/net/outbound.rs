@@ -151,12 +151,12 @@ impl Outbound {
         };
         let connected = connected.await;
         let Some(Attempt { syn, .. }) = self.state.lock().attempts.remove(&flow) else { return };
-        _ = match connected.map_err(|error| Errno::from_io_error(&error)) {
+        match connected.map_err(|error| Errno::from_io_error(&error)) {
             Ok((inside, outside, _coming)) => self.sides.join(inside, outside),
             // The member has given up, or soon will.
-            Err(None | Some(Errno::TIMEDOUT)) => Ok(()),
-            Err(Some(error)) => self.sides.packets.refuse(&Packet::Syn(flow, syn), error),
-        };
+            Err(None | Some(Errno::TIMEDOUT)) => {}
+            Err(Some(error)) => _ = self.sides.packets.refuse(&Packet::Syn(flow, syn), error),
+        }
     }
 
     async fn dial_outside(&self, flow: Flow) -> io::Result<Socket> {

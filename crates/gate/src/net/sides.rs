@@ -1,7 +1,7 @@
 //! The two sides of the gate, and the relays between them.
 
 use std::io;
-use std::net::{Shutdown, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustix::io::Errno;
@@ -63,18 +63,11 @@ impl Sides {
     }
 
     /// Relays between two connected streams, in the background.
-    pub(super) fn join(&self, inside: Socket, outside: Socket) -> io::Result<()> {
-        let (gate, deserted, handle) =
-            (self.gate.clone(), self.deserted.clone(), outside.try_clone()?);
+    pub(super) fn join(&self, inside: Socket, outside: Socket) {
+        let (gate, deserted) = (self.gate.clone(), self.deserted.clone());
         self.relays.spawn(async move {
-            let mut relay = std::pin::pin!(relay(&gate, inside.into(), outside.into()));
-            if deserted.run_until_cancelled(&mut relay).await.is_none() {
-                // Nobody is left to read, so a peer that never closes must not keep the keeper.
-                _ = handle.shutdown(Shutdown::Read);
-                _ = relay.await;
-            }
+            relay(&gate, inside.into(), outside.into(), deserted.cancelled()).await
         });
-        Ok(())
     }
 
     /// Counts as a relay while it is held, since a member may write and exit before its relay has begun.

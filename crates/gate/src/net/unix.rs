@@ -115,7 +115,8 @@ impl UnixSockets {
         let peer = getsockopt(&accepted, PeerCredentials)?;
         let peer = User { uid: peer.uid(), gid: peer.gid() };
         let (members, keepers) = peer.make(|| Socket::pair(Domain::UNIX, Type::STREAM, None))?;
-        self.sides.join(keepers, accepted).map(|()| members)
+        self.sides.join(keepers, accepted);
+        Ok(members)
     }
 }
 

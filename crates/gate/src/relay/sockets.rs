@@ -22,8 +22,20 @@ const RESET_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Joins two connected stream sockets until both directions have ended. Bytes, an end of file and
 /// a reset go inward at once, and outward after passing the gate.
-pub async fn relay(gate: &Gate, inside: OwnedFd, outside: OwnedFd) -> io::Result<()> {
-    join(gate, &End::socket(inside)?, &End::socket(outside)?, None).await
+/// Once `no_members` resolves, it no longer waits for a peer that never closes.
+pub async fn relay(
+    gate: &Gate,
+    inside: OwnedFd,
+    outside: OwnedFd,
+    no_members: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let (inside, outside) = (End::socket(inside)?, End::socket(outside)?);
+    let mut joined = pin!(join(gate, &inside, &outside, None));
+    tokio::select! {
+        outcome = &mut joined => return outcome,
+        () = no_members => { _ = shutdown(&outside, Shutdown::Read) }
+    }
+    joined.await
 }
 
 /// Only an inherited socket has `flushes`.
