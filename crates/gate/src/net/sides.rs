@@ -66,6 +66,8 @@ impl Sides {
     pub(super) fn join(&self, inside: Socket, outside: Socket) {
         let (gate, deserted) = (self.gate.clone(), self.deserted.clone());
         self.relays.spawn(async move {
+            inside.set_nonblocking(true)?;
+            outside.set_nonblocking(true)?;
             relay(&gate, inside.into(), outside.into(), deserted.cancelled()).await
         });
     }

@@ -24,8 +24,12 @@ pub(super) type Flushes = mpsc::UnboundedReceiver<oneshot::Sender<()>>;
 
 pub(super) async fn inward(from: &End, to: &End) -> Stop {
     loop {
-        if let Some(stop) = deliver(from.read().await, to).await {
+        let read = from.read().await;
+        let is_bulk = read.as_ref().is_ok_and(|bytes| bytes.len() == PIECE_BYTES);
+        if let Some(stop) = deliver(read, to).await {
             return stop;
+        } else if is_bulk && let Err(error) = to.splice_from(from).await {
+            return Stop::Unwritable(error);
         }
     }
 }

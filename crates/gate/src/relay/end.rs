@@ -2,6 +2,8 @@
 //!
 //! An inherited descriptor shares its flags with the caller's, so none of those is made non-blocking.
 
+mod splice;
+
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -55,6 +57,13 @@ impl End {
         }
         Ok(bytes.to_vec())
     }
+
+    fn note_reset(&self, moved: Result<usize, Errno>) -> io::Result<usize> {
+        if moved.is_err_and(|error| !matches!(error, Errno::AGAIN | Errno::PIPE)) {
+            self.was_reset.store(true, Relaxed);
+        }
+        Ok(moved?)
+    }
 }
 
 impl AsFd for End {
@@ -70,10 +79,7 @@ impl Sink for End {
             let send = |socket: &OwnedFd| {
                 let sent =
                     rustix::net::send(socket, rest, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-                if sent.is_err_and(|error| !matches!(error, Errno::AGAIN | Errno::PIPE)) {
-                    self.was_reset.store(true, Relaxed);
-                }
-                Ok(sent?)
+                self.note_reset(sent)
             };
             rest = &rest[self.descriptor.async_io(Interest::WRITABLE, send).await?..];
         }

@@ -227,3 +227,15 @@ fn a_member_gains_no_privilege_from_the_keeper() {
         "[row[7] for row in map(str.split, open('/proc/net/tcp')) if row[2] == '0100007F:0051']";
     assert_eq!(outsider.ask(owner), "['1234']");
 }
+
+#[test]
+fn a_download_arrives_whole_and_one_that_is_cut_short_says_so() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    let digest = outsider.ask("l = listening(('127.0.0.1', 80)); data = os.urandom(64 << 20); hashlib.md5(data).hexdigest()");
+    for (end, expected) in [("c.close()", &*digest), (RESET, "ECONNRESET")] {
+        member.begin("hashlib.md5(read_all(connected(('127.0.0.1', 80)))).hexdigest()");
+        outsider.run(&format!("c, _ = l.accept(); c.sendall(data); {end}"));
+        assert_eq!(member.answer(), expected);
+    }
+}
