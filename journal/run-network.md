@@ -1,0 +1,80 @@
+# How is a run's network held at the gate?
+
+Closes in a run do not wait, so no packet may leave until they are durable. Yet a run must feel like a login shell on the
+host: its loopback services, its resolver, servers that people reach. It must need no eBPF, no outside program and no
+change to the host, from Linux 6.6 on, with or without root.
+
+All figures are from a machine with a load of 20 to 200 on 32 cores, with Python at both ends. They are rough.
+
+## The options
+
+Only the first and the last were built. The rest were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| Hold packets, by a veth and NFQUEUE or a tun | An earlier toy did: 0.13 ms an echo, and 100 MB took 2.1 s with ACKs held 50 ms, or 0.4 s with bare ones let through. It needs rules and routes on the host, and the host's loopback is out of reach. |
+| A tun, and a TCP stack or address rewriting in the keeper | Every packet crosses the keeper, containers often lack `/dev/net/tun`, and `::1` cannot be routed through it. |
+| Stay on the host's network, and stop every write by seccomp | A filter cannot tell a socket from a file, so every `write` would pay. |
+| Swap the member's socket at `connect` | Its copies and its epoll registration would still be the old socket's. |
+| **A namespace where every address is local, and relays of streams and datagrams** | Chosen. The kernel does TCP on both sides, no ACK is held, and what is not relayed goes nowhere. |
+
+## What it took
+
+- **True errors without blocking.** If the keeper simply accepted, every `connect` would succeed, and loops that wait for a
+  port would be deceived. So a stand-in listener drops the SYN by a classic socket filter. After dialling, the keeper sends
+  the SYN again with a mark, or a reset, or an ICMP error.
+- **Ports.** A stand-in for another machine's port 443 conflicts with a member on `0.0.0.0:443`. `TCP_REPAIR` lets it bind
+  anyway, and it steps aside while a member binds or listens.
+- **UDP has no socket of the keeper's inside.** A packet socket sees each datagram, and a raw one forges the answer, so
+  nothing conflicts. A routing rule forbids the kernel's own "port unreachable".
+- **An open port is news.** So the twin outside is bound at once, for `EADDRINUSE`, but listens only on passing the gate.
+  Making `listen` itself wait would have held test servers in an outage. Instead the gate runs the action before it releases
+  any later output, so "listening" is never printed too early.
+- **Closes are not hooked.** sock_diag announces destroyed sockets, and `bind` and `connect` look for a stale twin first.
+- **Outsiders can connect to a member's Unix socket**, so the keeper makes each `accept` on one. The accepted socket is in the
+  connector's namespace, which tells members from outsiders. A call that the keeper has taken cannot be interrupted, but a
+  signal moves its caller from state S to D. The keeper looks for that every 50 ms, and answers `ERESTARTSYS`.
+
+`seccompiler` was not used, since the socket filters need the same few helpers anyway. The netlink messages are few and fixed,
+and are written by hand. Packets are parsed and built by `etherparse`.
+
+## Figures
+
+Three alternating runs against the host's loopback, with a barrier that returns at once, and one with a barrier of 30 ms.
+Times are medians of 2,000.
+
+| | No run | Within a run | Through the gate | Every barrier 30 ms |
+| --- | --- | --- | --- | --- |
+| Download, GB/s | 2.2-2.8 | 1.9-2.7 | 1.5-1.8 (1.0-1.3 before `splice`) | 1.0 before `splice` |
+| Upload, GB/s | 2.1-2.7 | 1.8-2.6 | 0.75-0.93 | 0.26 |
+| TCP echo, µs | 15-16 | 14-18 | 60-82 | 30,400 |
+| UDP echo, µs | 15 | 81-93 | 73-90 | 30,500 |
+| Connect and echo, µs | 95-110 | 167-175 | 450-540 | 121,000 |
+| `sendmsg` and `recv` on a socket pair, µs | 2-3 | 11-12 | | |
+
+Setting up takes 3 ms. Loopback copies each byte twice, and the plain relay five times, which explains its two fifths of
+the speed. Downloads are therefore spliced, through a pipe that exists only during a burst. Uploads are still copied, since
+they must be held. Without reading ahead during a barrier, an upload at 30 ms made only 8 MB/s.
+
+A new connection passes the gate twice, to dial and to send, and each time may first wait out a barrier that had already begun.
+
+## Wrong guesses
+
+- **That segmentation could just be turned off.** One `send` with `UDP_SEGMENT` reaches the packet socket as one packet. Setting
+  `gso_max_segs` to 1 mended that, but TCP within the run fell from 2.2-2.9 GB/s to 1.6-2.4. The tap now reads the
+  segment size from a `virtio_net_hdr`.
+- **That our own tests were enough.** CPython's tests of sockets, asyncio, HTTP, FTP and TLS found that a call on descriptor -1
+  stopped the supervisor. Of those 1,325 tests, only one now fails in a run, and it fails outside too.
+- **That `WAIT_KILLABLE_RECV` ends spurious `EINTR`.** It protects a call only once the keeper has taken it. dash handles
+  `SIGCHLD` without `SA_RESTART`, so in `kill A B C` the death of A can interrupt the kill of B. Of 15,000 such kills:
+
+  | The supervisor's thread | Interrupted |
+  | --- | --- |
+  | As any other | 63, 66, 72 |
+  | With a time slice of 0.1 ms (chosen, since it takes no privilege) | 22, 33, 41 |
+  | The same, at nice -20 | 13 |
+  | `SCHED_FIFO` | 19 |
+
+  No priority closes the window, and a filter cannot tell a member's pid from another's. bash had none in 4,500. Landlock's
+  scope for signals would be exact, but it needs Linux 6.12 and can only refuse, so nobody could stop a server that they had
+  started in another run. This remains a flaw.
