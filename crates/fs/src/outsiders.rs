@@ -1,6 +1,7 @@
 //! What the programs that are in no run are told of those that are (journal/run-volume.md).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tarn_coordination::Mark;
 use tarn_format::{Ino, Key, Part};
@@ -33,18 +34,28 @@ impl Outsiders {
         self.context.open.openers(|openers| openers.has_outsider(ino))
     }
 
-    /// Whether an outsider and a member have the directory `ino` open, or any one directory.
-    pub fn share_directory(&self, ino: Option<Ino>) -> bool {
-        self.context.open.openers(|openers| openers.share_directory(ino))
+    /// Whether an outsider and a member have the directory `ino` open.
+    pub fn share_directory(&self, ino: Ino) -> bool {
+        self.context.open.openers(|openers| openers.shared_directories.contains(&ino))
+    }
+
+    /// Whether that is so of any directory.
+    pub fn share_any_directory(&self) -> bool {
+        self.context.open.is_any_directory_shared.load(Ordering::SeqCst)
+    }
+
+    /// Whether an outsider would have to wait to look `name` up.
+    pub fn is_withheld(&self, directory: Ino, name: &[u8]) -> bool {
+        self.context.mount.learnt_from(&Key::new(directory, Part::Entry(name))).keys.is_some()
     }
 
     /// Has the running call answer for showing the bytes of `file` to an outsider.
     pub fn show_bytes(&self, file: Ino) {
-        self.context.mount.show(&Key::first_of(file));
+        self.context.mount.learnt_from(&Key::first_of(file)).note();
     }
 
     /// The same for showing that no member holds the kernel's lock on `directory` any more.
     pub fn show_lock(&self, directory: Ino) {
-        self.context.mount.show(&Key::new(directory, Part::Locks));
+        self.context.mount.learnt_from(&Key::new(directory, Part::Locks)).note();
     }
 }

@@ -1,35 +1,33 @@
-//! Looking names up. The requests that change them are in `changes`, and `moves` follows the
-//! directories that other mounts move.
+//! Looking names up. `moves` follows the directories that other mounts move.
 
-mod changes;
 mod contests;
 mod guards;
 mod moves;
 mod parents;
+mod rename_race;
 mod rivals;
 mod unseen_renames;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
-use tarn_mirror::{Nodes, Unsent};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::notifier::{Holding, Notifier};
+use tarn_linux::own_calls::{GuardPermits, NAME_BYTES, OwnCalls};
+use tarn_linux::threads::{Shares, Thread};
+use tarn_mirror::{Nodes, Receipt, Unsent};
 
-pub(crate) use self::changes::LOCK_FILE_SUFFIX;
 use self::contests::Contests;
 use self::moves::Moves;
+pub(crate) use self::moves::RENAME_LOCK;
+use self::rename_race::{Sightings, Verdict};
 use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
-use crate::dentry::{Dentry, NodeId};
+use crate::caller::{Caller, Origin};
 use crate::kernel_cache::KernelCache;
-use crate::notifier::Notifier;
-use crate::own_calls::{NAME_BYTES, OwnCalls};
-use crate::rename_race::{Sightings, Verdict};
-use crate::threads::Thread;
+use crate::timing::FORGETTING_TIME;
 
-/// How long to wait for the FORGET requests that follow an eviction.
-const FORGETTING_TIME: Duration = Duration::from_millis(200);
 /// Fails a lookup, and yet leaves alone what the kernel has for that name.
 const UNANSWERED: Errno = Errno(libc::ENOMEM);
 
@@ -42,41 +40,45 @@ pub(crate) struct Entry {
 /// The answer to a LOOKUP. The kernel may cache the name if this has an [`Unsent`].
 pub(crate) struct Found(pub(crate) Entry, pub(crate) Option<Unsent>);
 
-/// Answers the requests that look up, make, move or remove a name.
+/// Answers LOOKUP, and keeps the kernel's tree of names true.
 pub(crate) struct Namespace {
-    cache: &'static KernelCache,
-    filesystem: &'static Filesystem,
-    nodes: &'static Nodes,
-    notifier: &'static Arc<Notifier>,
-    own_calls: &'static Arc<OwnCalls>,
+    cache: Arc<KernelCache>,
+    filesystem: Arc<Filesystem>,
+    nodes: Arc<Nodes>,
+    notifier: Arc<Notifier>,
+    own_calls: Arc<OwnCalls>,
     pub(crate) sightings: Sightings,
     pub(crate) cached_names: CachedNames,
     moves: Moves,
+    /// The threads that wait for a directory's lock, which a user can keep for as long as they like.
+    waiters: Shares,
+    guard_permits: GuardPermits,
     contests: Contests,
     restarts: Restarts,
 }
 
 impl Namespace {
-    pub(crate) fn new(cache: &'static KernelCache) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
+    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
-            cache,
-            filesystem,
-            nodes,
-            notifier,
-            own_calls,
+            cache: cache.clone(),
+            filesystem: cache.filesystem.clone(),
+            nodes: cache.nodes.clone(),
+            notifier: cache.notifier.clone(),
+            own_calls: cache.own_calls.clone(),
             sightings: Sightings::new(),
             cached_names: CachedNames::new(cache),
             moves: Moves::default(),
+            waiters: Shares::of(32),
+            guard_permits: GuardPermits::default(),
             contests: Contests::new(),
             restarts: Restarts::default(),
         }
     }
 
-    pub(crate) async fn lookup(&'static self, thread: Thread, dentry: &Dentry) -> Result<Found> {
+    pub(crate) async fn lookup(self: &Arc<Self>, caller: Caller, dentry: &Dentry) -> Result<Found> {
         let mut _holding = self.notifier.holding(dentry.directory);
-        let sought = self.own_calls.node_of(thread);
-        if let Some(sought) = sought {
+        let (thread, is_own) = (caller.thread, caller.is_own());
+        if let Origin::Own(sought) = caller.origin {
             if let Some(entry) = Box::pin(self.look_up_for_move(thread, dentry)).await? {
                 return Ok(Found(entry, None));
             }
@@ -89,21 +91,21 @@ impl Namespace {
                 return Ok(Found(self.look_up_directory(thread, node, dentry).await?, None));
             }
         }
-        if sought.is_none() && self.contests.has(dentry.directory) {
+        if !is_own && self.contests.has(dentry.directory) {
             Box::pin(self.note_queued(thread, dentry.directory)).await?;
         }
         let mut entry = tokio::select! {
             biased;
-            entry = self.look_up_name(thread, dentry) => entry?,
+            entry = self.look_up_name(thread, is_own, dentry) => entry?,
             never = self.account_for_rename_lock(thread) => match never {},
         };
-        if sought.is_none() && self.nodes.is_stand_in(entry.node) {
+        if !is_own && self.nodes.is_stand_in(entry.node) {
             // A request that waits for a move must not count as a reason for another to wait.
             drop(_holding);
             let _stand_in = self.nodes.withhold(entry.node);
             Box::pin(self.bring_main_node(thread, entry.stat.ino, dentry)).await;
             _holding = self.notifier.holding(dentry.directory);
-            entry = Box::pin(self.look_up_name(thread, dentry)).await?;
+            entry = Box::pin(self.look_up_name(thread, is_own, dentry)).await?;
         }
         // The next lookup must come to us, since the main node may be free to move by then.
         if self.nodes.is_stand_in(entry.node) {
@@ -125,7 +127,7 @@ impl Namespace {
     }
 
     /// Has the kernel forget the inodes that are not in use, and gives the number that are left.
-    pub(crate) async fn shed_inodes(&self) -> usize {
+    pub(crate) async fn shed_inodes(self: Arc<Self>) -> usize {
         let mut left = usize::MAX;
         // A directory can go only after all that is in it, which may take another pass.
         loop {
@@ -139,8 +141,9 @@ impl Namespace {
     }
 
     pub(crate) async fn look_up_name(
-        &'static self,
+        &self,
         thread: Thread,
+        is_own: bool,
         dentry: &Dentry,
     ) -> Result<Entry> {
         let mark = self.nodes.mark();
@@ -167,7 +170,7 @@ impl Namespace {
                 Verdict::Refuse => return Err(Errno(libc::ESTALE)),
             }
         }
-        if self.own_calls.node_of(thread).is_none() {
+        if !is_own {
             self.cache
                 .mirror
                 .settle_stamp_before(self.nodes.likely_node(dentry, &stat), &stat, Some(thread))
@@ -204,6 +207,29 @@ impl Namespace {
         Ok(entry)
     }
 
+    /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its
+    /// directory. The attributes in that reply must be read after this call.
+    pub(crate) fn begin_naming(
+        &self,
+        thread: Thread,
+        dentry: &Dentry,
+        named: &Stat,
+    ) -> (NodeId, Unsent) {
+        let (node, _) = self.nodes.introduce(dentry, named, self.nodes.mark());
+        // No other reply can show a new directory's node until the kernel has taken this one.
+        if named.attributes.kind == Kind::Directory {
+            return (node, Unsent::default());
+        }
+        (node, self.nodes.begin_unconditional(node, thread, dentry.directory))
+    }
+
+    /// Records a request whose caller holds `directory`'s lock exclusively.
+    pub(crate) fn changing(&self, directory: NodeId) -> Holding<'_> {
+        self.nodes.accept(directory, Receipt::Lock(directory));
+        self.nodes.note_used(directory);
+        self.notifier.holding(directory)
+    }
+
     fn entry(&self, thread: Thread, node: NodeId, mut stat: Stat, is_contradicted: bool) -> Entry {
         self.cache.mirror.finish_lookup(thread, node, &mut stat, is_contradicted);
         Entry { node, stat }
@@ -218,7 +244,7 @@ impl Namespace {
         found.attributes.links <= 1 || !self.find(&other).await.is_ok_and(|it| it.ino == found.ino)
     }
 
-    async fn find(&self, dentry: &Dentry) -> Result<Stat> {
+    pub(crate) async fn find(&self, dentry: &Dentry) -> Result<Stat> {
         self.filesystem.names.lookup(self.nodes.ino(dentry.directory), &dentry.name).await
     }
 }

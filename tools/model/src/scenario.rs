@@ -186,6 +186,22 @@ pub static SCENARIOS: &[Scenario] = &[
         },
         milestones: &[CarriedBatchCutOff, CallRunAgain],
     },
+    // Two mounts that have built on each other's batches stall together, and nothing is stored.
+    Scenario {
+        name: "salvage",
+        is_large: false,
+        bounds: Bounds {
+            mounts: 3,
+            heir: Some(2),
+            grants: 3,
+            seals: 2,
+            takeovers: 1,
+            suspensions: 2,
+            puts_in_flight: 0,
+            ..STALL
+        },
+        milestones: &[BuiltOnCarriedBatch, Lapse],
+    },
     // The store is read with no lease, as by a fork, while a lost batch comes back.
     Scenario {
         name: "looking-on",

@@ -82,7 +82,7 @@ pub(super) fn greetings() -> Vec<Greeting> {
         may_store: true,
         heartbeat: HEARTBEAT,
         read_leases_left: Some((42, Duration::new(1, 2))),
-        resumption: Some(Resumption { slot: 299, carried: vec![BATCH] }),
+        resumption: Some(Resumption { slot: 299, carried: vec![BATCH], outbox: Vec::new() }),
         levels: LEVELS,
     };
     vec![

@@ -7,17 +7,13 @@ use tarn_format::Key;
 
 use super::shared::{Mount, Shared};
 use super::state::State;
-use super::withheld::{Learnt, Mark, Party};
+use super::withheld::{Learnt, Mark, Party, Spell};
 use crate::Unavailable;
 use crate::timing::TRIP;
 
 /// A barrier has a segment sent no sooner than this after the last, so that a program which prints a line for each file
 /// costs 20 PUTs a second. One that finds the mount quiet waits for a single PUT.
 const BARRIER_PACE: Duration = TRIP;
-
-/// The time until a mount next lapses, or gives up changes that it has shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Spell(u64);
 
 impl Mount {
     /// The present spell. It fails if this mount has lapsed.
@@ -62,7 +58,7 @@ impl Mount {
     /// Whether the caller is a member of a run. If so it need not wait for the store, since whoever could
     /// learn of its call now waits instead.
     pub fn defer_if_member(&self) -> bool {
-        let is_member = Party::current() == Party::Member;
+        let is_member = Party::current().is_member();
         if is_member {
             self.shared.with_state(|it| it.writer.iter_mut().for_each(|it| it.outbox.defer()));
         }
@@ -75,19 +71,24 @@ impl Mount {
     }
 
     /// Withholds `key` as if it had been written. Call it before changing anything outside the view that `key` stands for.
-    pub fn withhold(&self, key: &Key) {
-        let has_mark = |state: &State| state.writer.as_ref()?.outbox.pending_mark();
-        if has_mark(&self.shared.state.read()).is_some() {
+    /// It fails as a transaction would for a member of a run that has failed.
+    pub fn withhold(&self, key: &Key) -> Result<(), Unavailable> {
+        let has_mark = match &*self.shared.state.read() {
+            state if state.has_failed_caller() => return Err(Unavailable::Lapsed),
+            state => state.writer.as_ref().is_some_and(|it| it.outbox.pending_mark().is_some()),
+        };
+        if has_mark {
             self.shared
                 .with_state(|it| it.writer.iter_mut().for_each(|it| it.outbox.withhold(key)));
         }
+        Ok(())
     }
 
-    /// Has the running call, even a member's, learn what any outsider would from `key`.
-    pub fn show(&self, key: &Key) {
-        if let Some(writer) = &self.shared.state.read().writer {
-            Learnt::note(writer.outbox.withheld_within(key..=key, Party::Outsider(None)));
-        }
+    /// What any outsider would learn from `key`.
+    pub fn learnt_from(&self, key: &Key) -> Learnt {
+        let state = self.shared.state.read();
+        let outbox = state.writer.as_ref().map(|writer| &writer.outbox);
+        outbox.map(|it| it.withheld_within(key..=key, Party::Outsider(None))).unwrap_or_default()
     }
 
     /// Hurries everything before `mark` to the store, and waits until it is durable. It may be dropped.
@@ -97,7 +98,7 @@ impl Mount {
             return Ok(());
         }
         self.shared.with_state(|state| {
-            if let (Party::Member, Some(writer)) = (Party::current(), &mut state.writer) {
+            if let (Party::Member(_), Some(writer)) = (Party::current(), &mut state.writer) {
                 // It waits as a close outside a run does, and must be no slower.
                 writer.lane.pacing.note_awaited(state.now);
             }
@@ -121,6 +122,11 @@ impl Shared {
 }
 
 impl State {
+    /// Whether the caller is a member of a run that has failed. Any change of its could tell of a close that is lost.
+    pub(super) fn has_failed_caller(&self) -> bool {
+        matches!(Party::current(), Party::Member(spell) if spell.0 != *self.spells.borrow())
+    }
+
     /// `None` while `mark` may yet become durable.
     fn fate_of(&self, mark: Mark) -> Option<Result<(), Unavailable>> {
         match self.writer.as_ref().filter(|writer| writer.id == mark.writer) {

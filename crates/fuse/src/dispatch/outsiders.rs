@@ -1,0 +1,161 @@
+//! No program outside a run learns of a close inside one until it is durable (journal/run-volume.md).
+//!
+//! **A reply waits for the marks of whatever it lets an outsider learn.** For an outsider's own call, those are the
+//! marks of the keys that it has read. But the kernel also tells outsiders of a member's calls by itself: through a watch, a
+//! mapping, a FIFO or a directory's lock. There the member is the one who waits.
+
+use fuse_abi::linux::fuse_opcode::*;
+use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
+use tarn_fs::{CallerId, Handle, Learnt, Mark, Outsiders, Party, Result};
+use tarn_linux::dentry::NodeId;
+use zerocopy::FromBytes;
+
+use super::Dispatcher;
+use super::heading::Heading;
+use super::replies::Reply;
+use crate::caller::{Caller, Origin};
+
+impl Dispatcher {
+    pub(super) fn party_of(&self, request: Heading, caller: Caller) -> Party {
+        match caller.origin {
+            _ if !request.is_part_of_call => Party::Mount,
+            Origin::Own(_) | Origin::Replay => Party::Mount,
+            Origin::Unseen => Party::Outsider(None),
+            Origin::Program => {
+                let spell = self.adapter.cache.filesystem.batches.run_of(|| caller.batch_tag());
+                let outsider = Party::Outsider(Some(CallerId(caller.thread.0)));
+                spell.map_or(outsider, Party::Member)
+            }
+        }
+    }
+
+    /// What a member's request must wait for before it is carried out, since the kernel will tell an outsider of it.
+    pub(super) fn mark_before(&self, request: Heading) -> Option<Mark> {
+        let ino = || self.adapter.cache.nodes.ino(request.copied_to.unwrap_or(request.node));
+        // A truncation takes pages from the outsider's mapping, for one.
+        let changes_mapping = request.is_change
+            && self.adapter.cache.nodes.may_be_mapped(ino())
+            && self.outsiders().have_open(ino());
+        // A close waits afterwards, and so for itself too.
+        let is_overheard = request.closed.is_none() && self.is_overheard(request);
+        (changes_mapping || is_overheard).then(|| self.outsiders().last_close())?
+    }
+
+    /// Returns `outcome` once it may be sent, or else an error that tells nothing.
+    pub(super) async fn hold(&self, request: Heading, outcome: Result<Reply>) -> Result<Reply> {
+        let Some(mark) = self.mark_after(request, outcome.as_ref().ok()).await else {
+            return outcome;
+        };
+        Box::pin(async move {
+            let (cache, wait) = (&self.adapter.cache, self.outsiders().await_mark(mark));
+            let waited = match (request.read_from.filter(|_| request.fills_pages), &outcome) {
+                (Some(offset), Ok(reply)) => {
+                    let (ino, length) = (cache.nodes.ino(request.node), reply.as_ref().len());
+                    let _holding = cache.notifier.holding(ino);
+                    cache.holding_pages(ino, offset + length as u64, wait).await
+                }
+                _ => wait.await,
+            };
+            if let (Err(_), Ok(reply)) = (&waited, &outcome) {
+                self.take_back(request, reply).await;
+            }
+            waited.and(outcome)
+        })
+        .await
+    }
+
+    async fn mark_after(&self, request: Heading, reply: Option<&Reply>) -> Option<Mark> {
+        let is_member = match Party::current() {
+            Party::Mount => return None,
+            party => party.is_member(),
+        };
+        let (outsiders, thread) = (self.outsiders(), request.thread);
+        let ino = || self.adapter.cache.nodes.ino(request.node);
+        let mut is_joined =
+            is_member && (self.fifos.is_any_shared() || outsiders.share_any_directory());
+        match request.kind {
+            Ok(FUSE_READ) if request.fills_pages && is_member && outsiders.have_open(ino()) => {
+                outsiders.show_bytes(ino());
+            }
+            Ok(FUSE_FLUSH) if is_member => is_joined |= self.is_overheard(request),
+            Ok(FUSE_OPENDIR) if !is_member => {
+                is_joined = outsiders.share_directory(ino());
+                outsiders.show_lock(ino());
+            }
+            Ok(FUSE_GETATTR) => {
+                if !is_member && self.adapter.cache.filesystem.batches.has_run() {
+                    Box::pin(self.adapter.replay.eavesdroppers.note_stat(thread, ino())).await;
+                }
+                if reply.is_some_and(is_of_fifo)
+                    && Box::pin(thread.waiting_call()).await.is_none_or(|call| call.opens_file())
+                {
+                    is_joined |= self.fifos.note_open(request.node, is_member);
+                }
+            }
+            _ => {}
+        }
+        let Learnt { keys, tallies } = Learnt::current();
+        let shows_tallies = match request.kind {
+            _ if tallies.is_none() => false,
+            Ok(FUSE_GETATTR) => !Box::pin(thread.is_checking_permissions()).await,
+            kind => matches!(kind, Ok(FUSE_STATFS | FUSE_IOCTL)),
+        };
+        let last_close = is_joined.then(|| outsiders.last_close()).flatten();
+        Mark::stricter(Mark::stricter(keys, tallies.filter(|_| shows_tallies)), last_close)
+    }
+
+    /// Whether the kernel may raise an event for `request` at an outsider's watch.
+    fn is_overheard(&self, request: Heading) -> bool {
+        let (cache, eavesdroppers) = (&self.adapter.cache, &self.adapter.replay.eavesdroppers);
+        if !eavesdroppers.has_any() {
+            return false;
+        }
+        let writes = |handle| cache.files.get(handle).is_ok_and(|file| file.access.writes);
+        let only_reads = match request.kind {
+            _ if request.is_change || request.closed.is_some_and(writes) => false,
+            Ok(FUSE_OPEN | FUSE_READ | FUSE_FLUSH | FUSE_OPENDIR | FUSE_READDIR) => true,
+            _ => return false,
+        };
+        let is_watched = |node| eavesdroppers.may_hear(cache.nodes.ino(node), only_reads);
+        let subject = request.copied_to.unwrap_or(request.node);
+        self.files_locked_by(request).into_iter().chain([request.node]).any(is_watched)
+            || !request.changes_names()
+                && subject != NodeId::ROOT
+                && cache.nodes.sole_directory_of(subject).is_none_or(is_watched)
+    }
+
+    /// Ends the handle and the reference that `reply` would have given the kernel.
+    async fn take_back(&self, request: Heading, reply: &Reply) {
+        let number_at = |offset| Some(u64::read_from_prefix(reply.as_ref().get(offset..)?).ok()?.0);
+        let (node, handle) = match request.kind {
+            Ok(FUSE_LOOKUP | FUSE_MKNOD | FUSE_MKDIR | FUSE_SYMLINK | FUSE_LINK) => {
+                (number_at(0), None)
+            }
+            Ok(FUSE_CREATE) => (number_at(0), number_at(size_of::<fuse_entry_out>())),
+            Ok(FUSE_OPEN | FUSE_OPENDIR) => (None, number_at(0)),
+            _ => return,
+        };
+        match handle.map(Handle) {
+            Some(handle) if request.kind == Ok(FUSE_OPENDIR) => {
+                self.adapter.listings.release_directory(handle).await;
+            }
+            Some(handle) => self.adapter.release(handle).await,
+            None => {}
+        }
+        node.inspect(|node| self.forget(NodeId(*node), 1));
+    }
+
+    pub(super) fn forget(&self, node: NodeId, lookups: u64) {
+        self.adapter.namespace.forget(node, lookups);
+        self.fifos.note_forget(node, || !self.adapter.cache.nodes.has(node));
+    }
+
+    pub(super) fn outsiders(&self) -> &Outsiders {
+        &self.adapter.cache.filesystem.outsiders
+    }
+}
+
+fn is_of_fifo(attributes: &Reply) -> bool {
+    fuse_attr_out::read_from_prefix(attributes.as_ref())
+        .is_ok_and(|(it, _)| it.attr.mode & libc::S_IFMT == libc::S_IFIFO)
+}

@@ -1,0 +1,333 @@
+//! Each of the kernel's requests, and which part of the adapter answers it.
+
+use std::io;
+
+use bytes::Bytes;
+use fuse_abi::linux::fuse_opcode::*;
+use fuse_abi::linux::*;
+use futures::TryFutureExt;
+use tarn_format::Ino;
+use tarn_fs::{Errno, Handle, NewNode, Result};
+use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::request::Request;
+use tarn_mirror::LIMBO;
+
+use super::Exchange;
+use super::arguments::*;
+use super::meter::Operation;
+use super::replies::{Page, Reply};
+use crate::caller::{Caller, Origin};
+use crate::files::{Read, Write};
+use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN};
+use crate::locks::Locking;
+
+impl Exchange<'_> {
+    /// Returns the reply, if there is one to send now.
+    pub(super) fn decode_and_start(mut self, mut request: Request<'_>) -> Result<Option<Reply>> {
+        let (adapter, node, caller) = (&self.scope.get().adapter, request.node(), self.caller);
+        // A file's node id is its inode number. Only a directory can have a node with another id.
+        let (file, thread) = (Ino(node.0), caller.thread);
+        if caller.origin == Origin::Replay && request.is_part_of_call() {
+            return self.start_replayed(request);
+        }
+        match request.kind().map_err(io::Error::from)? {
+            // It stands for no directory that a program could mean, and `chmod ..` sends no GETATTR first.
+            kind if node == LIMBO && kind != FUSE_FORGET && !caller.is_own() => {
+                Err(Errno(libc::ESTALE))
+            }
+            // A program whose write has been refused must not go on to remove or replace its old copy.
+            FUSE_CREATE | FUSE_MKNOD | FUSE_MKDIR | FUSE_SYMLINK | FUSE_LINK | FUSE_UNLINK
+            | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2
+                if adapter.cache.is_stopping() =>
+            {
+                Err(Errno(libc::ENOTCONN))
+            }
+
+            // Lookups and attributes.
+            FUSE_LOOKUP => {
+                let dentry = request.take_dentry()?;
+                self.answer(Operation::Lookup, async move {
+                    adapter.namespace.lookup(caller, &dentry).await
+                })
+            }
+            FUSE_FORGET => {
+                self.scope.get().forget(node, request.take::<fuse_forget_in>()?.nlookup);
+                Ok(None)
+            }
+            FUSE_BATCH_FORGET => {
+                for _ in 0..request.take::<fuse_batch_forget_in>()?.count {
+                    let fuse_forget_one { nodeid, nlookup } = request.take()?;
+                    self.scope.get().forget(NodeId(nodeid), nlookup);
+                }
+                Ok(None)
+            }
+            FUSE_GETATTR => {
+                let fuse_getattr_in { getattr_flags, fh, .. } = request.take()?;
+                let handle = (getattr_flags & FUSE_GETATTR_FH != 0).then_some(Handle(fh));
+                self.answer(Operation::Stat, adapter.attributes.stat(caller, node, handle))
+            }
+            FUSE_SETATTR => {
+                let set: fuse_setattr_in = request.take()?;
+                let handle = (set.valid & FATTR_FH != 0).then_some(Handle(set.fh));
+                if let Some(handle) = handle.filter(|_| set.valid & FATTR_LOCKOWNER != 0) {
+                    adapter.note_writer(handle, set.lock_owner, caller.user);
+                }
+                let (changes, drops_privileges) =
+                    (attribute_changes(&set), set.valid & FATTR_KILL_SUIDGID != 0);
+                let check = adapter.check(caller, [node; 2]);
+                self.answer(Operation::SetAttr, async move {
+                    adapter
+                        .attributes
+                        .set_attributes(&check, node, handle, changes, drops_privileges)
+                        .await
+                })
+            }
+            FUSE_READLINK => {
+                self.answer(Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
+            }
+            FUSE_STATFS => self.answer(Operation::Stat, async move {
+                adapter.namespace.cached_names.note_statfs(caller, node).await?;
+                let filesystem = &adapter.cache.filesystem;
+                Ok((filesystem.totals(), filesystem.quotas.space().await?))
+            }),
+
+            // Names.
+            FUSE_MKNOD => {
+                let fuse_mknod_in { mode, rdev, .. } = request.take()?;
+                let new = NewNode { device: rdev, ..new_node(caller, mode)? };
+                self.make(caller, request.take_dentry()?, new)
+            }
+            FUSE_MKDIR => {
+                let new = new_node(
+                    caller,
+                    request.take::<fuse_mkdir_in>()?.mode & 0o7777 | libc::S_IFDIR,
+                )?;
+                self.make(caller, request.take_dentry()?, new)
+            }
+            FUSE_SYMLINK => {
+                let (dentry, target) = (request.take_dentry()?, request.take_name()?);
+                let new = NewNode { target, ..new_node(caller, libc::S_IFLNK | 0o777)? };
+                self.make(caller, dentry, new)
+            }
+            FUSE_LINK => {
+                let linked = Ino(request.take::<fuse_link_in>()?.oldnodeid);
+                let (dentry, check) =
+                    (request.take_dentry()?, adapter.check(caller, [node, linked.into()]));
+                self.answer(Operation::Create, async move {
+                    adapter.names.link(&check, linked, dentry).await
+                })
+            }
+            FUSE_UNLINK => {
+                let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
+                self.answer(
+                    Operation::Remove,
+                    async move { adapter.names.unlink(&check, dentry).await },
+                )
+            }
+            FUSE_RMDIR => {
+                let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
+                self.heading.directories = [adapter.cache.nodes.directory_found_at(&dentry), None];
+                self.answer(Operation::Remove, async move {
+                    let hand_over = adapter.sqlite.hand_over_guarded_database(caller, &dentry);
+                    adapter.names.remove_directory(&check, dentry.clone(), hand_over).await
+                })
+            }
+            kind @ (FUSE_RENAME | FUSE_RENAME2) => {
+                let directory = NodeId(request.take()?);
+                let [flags, _padding] = if kind == FUSE_RENAME2 { request.take()? } else { [0; 2] };
+                let (from, to) =
+                    (request.take_dentry()?, Dentry { directory, name: request.take_name()? });
+                let (mode, check) = (rename_mode(flags)?, adapter.check(caller, [node, directory]));
+                self.heading.directories =
+                    [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
+                self.answer(Operation::Rename, async move {
+                    adapter.names.rename(&check, &from, &to, mode).await
+                })
+            }
+
+            // Open files.
+            FUSE_OPEN => {
+                let fuse_open_in { flags, open_flags } = request.take()?;
+                self.answer(
+                    Operation::Open,
+                    adapter.handles.open(file, open(caller, flags, open_flags)),
+                )
+            }
+            FUSE_CREATE => {
+                let fuse_create_in { flags, mode, open_flags, .. } = request.take()?;
+                let (new, how) = (new_node(caller, mode)?, open(caller, flags, open_flags));
+                let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
+                let work = async move { adapter.handles.create(&check, dentry, new, how).await };
+                self.answer(Operation::Create, work.map_ok(Reply::of_created))
+            }
+            FUSE_READ => {
+                let fuse_read_in { fh, offset, size, read_flags, .. } = request.take()?;
+                // Only a direct read names its caller. One that fills the page cache does not.
+                let caller = (read_flags & FUSE_READ_LOCKOWNER != 0).then_some(thread);
+                if caller.is_some() && offset == 0 {
+                    adapter.sqlite.note_start_read(Handle(fh), size);
+                }
+                let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
+                let work = adapter.reads.read(handle, thread, read).map_err(move |error| {
+                    if caller.is_some() { adapter.sqlite.read_error(handle, error) } else { error }
+                });
+                self.answer_for_open_file(Operation::Read, work)
+            }
+            FUSE_WRITE => {
+                let fuse_write_in { fh, offset, size, write_flags, lock_owner, flags, .. } =
+                    request.take()?;
+                adapter.note_handle_used(Handle(fh));
+                if write_flags & FUSE_WRITE_LOCKOWNER != 0 {
+                    adapter.note_writer(Handle(fh), lock_owner, caller.user);
+                }
+                let write = Write {
+                    caller,
+                    offset,
+                    data: Bytes::copy_from_slice(request.take_bytes(size)?),
+                    is_from_mapping: write_flags & FUSE_WRITE_CACHE != 0,
+                    is_copied: false,
+                    drops_privileges: write_flags & FUSE_WRITE_KILL_SUIDGID != 0,
+                    open_flags: flags as i32,
+                };
+                self.answer_for_open_file(
+                    Operation::Write,
+                    adapter.writes.write(Handle(fh), write).map_ok(Reply::of_written),
+                )
+            }
+            FUSE_FALLOCATE => {
+                let fuse_fallocate_in { fh, offset, length, mode, .. } = request.take()?;
+                self.answer_for_open_file(
+                    Operation::Write,
+                    adapter.writes.allocate(caller, Handle(fh), offset, length, mode as i32),
+                )
+            }
+            FUSE_COPY_FILE_RANGE => {
+                let fuse_copy_file_range_in { fh_in, off_in, fh_out, off_out, len, .. } =
+                    request.take()?;
+                let (source, target) = ((Handle(fh_in), off_in), (Handle(fh_out), off_out));
+                let work =
+                    adapter.writes.copy(caller, source, target, len.try_into().unwrap_or(u32::MAX));
+                self.answer_for_open_file(Operation::Write, work.map_ok(Reply::of_written))
+            }
+            FUSE_LSEEK => {
+                let fuse_lseek_in { fh, offset, whence, .. } = request.take()?;
+                let work = adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE);
+                self.answer_for_open_file(Operation::Read, work.map_ok(|offset| Reply::of(&offset)))
+            }
+            FUSE_FLUSH => {
+                let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
+                adapter.note_handle_used(Handle(fh));
+                let close = adapter.close(Handle(fh), caller, lock_owner);
+                self.answer_for_open_file(Operation::Close, close)
+            }
+            FUSE_FSYNC => {
+                let sync = adapter.writes.sync(Handle(request.take()?), thread);
+                self.answer_for_open_file(Operation::Fsync, sync)
+            }
+            FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all()),
+            FUSE_RELEASE => self.acknowledge(adapter.release(Handle(request.take()?))),
+
+            // Open directories.
+            FUSE_OPENDIR => self.answer(Operation::Open, async move {
+                let claim = adapter.namespace.claim(caller, node).await?;
+                adapter.listings.open_directory(node, claim).await
+            }),
+            FUSE_READDIR => {
+                let fuse_read_in { fh, offset, size, .. } = request.take()?;
+                self.answer(Operation::List, async move {
+                    let mut page = Page::new(size);
+                    adapter
+                        .listings
+                        .list(node, Handle(fh), offset, |line, next| page.add(line, next))
+                        .await?;
+                    Ok(page)
+                })
+            }
+            FUSE_FSYNCDIR => {
+                let sync = adapter.listings.sync_directory(node, Handle(request.take()?));
+                self.answer(Operation::Fsync, sync)
+            }
+            FUSE_IOCTL => {
+                let fuse_ioctl_in { fh, cmd, in_size, .. } = request.take()?;
+                if matches!(cmd, BARRIER | AWAIT_FAILURE) {
+                    let wait = adapter.ioctls.wait(request.id(), Handle(fh), cmd);
+                    return self.answer_whenever(wait.map_ok(Reply::of_ioctl));
+                }
+                if cmd == BEGIN_RUN && !adapter.cache.filesystem.batches.has_run() {
+                    self.scope.get().fifos.forget_members();
+                }
+                let argument = Bytes::copy_from_slice(request.take_bytes(in_size)?);
+                let work = adapter.ioctls.ioctl(caller, (node, Handle(fh)), cmd, argument);
+                self.answer(Operation::Stat, work.map_ok(Reply::of_ioctl))
+            }
+            FUSE_RELEASEDIR => {
+                self.acknowledge(adapter.listings.release_directory(Handle(request.take()?)))
+            }
+
+            // Extended attributes. Before a `chown`, even one of ours that changes nothing, the kernel
+            // removes a file's capabilities if it finds any.
+            FUSE_GETXATTR | FUSE_REMOVEXATTR if caller.is_own() => Err(Errno(libc::ENODATA)),
+            FUSE_GETXATTR => {
+                let (fuse_getxattr_in { size, .. }, name) = (request.take()?, request.take_name()?);
+                let work = async move {
+                    adapter.namespace.cached_names.note_xattr(caller, node, &name).await?;
+                    Reply::of_xattr(adapter.xattrs.get_xattr(node, name).await?, size)
+                };
+                self.answer(Operation::Xattr, work)
+            }
+            FUSE_LISTXATTR => {
+                let fuse_getxattr_in { size, .. } = request.take()?;
+                let work = async move {
+                    Reply::of_xattr(adapter.xattrs.list_xattrs(caller, node).await?, size)
+                };
+                self.answer(Operation::Xattr, work)
+            }
+            FUSE_SETXATTR => {
+                // This is the short form of the structure, since we do not ask for the long one.
+                let ([size, flags], name) = (request.take()?, request.take_name()?);
+                let (value, mode) = (request.take_bytes(size)?.to_vec(), xattr_mode(flags)?);
+                let check = adapter.check(caller, [node; 2]);
+                self.answer(Operation::Xattr, async move {
+                    adapter.xattrs.set_xattr(&check, node, name, value, mode).await
+                })
+            }
+            FUSE_REMOVEXATTR => {
+                let (name, check) = (request.take_name()?, adapter.check(caller, [node; 2]));
+                self.answer(Operation::Xattr, async move {
+                    adapter.xattrs.remove_xattr(&check, node, name).await
+                })
+            }
+
+            // Locks.
+            FUSE_GETLK => {
+                self.answer(Operation::Lock, adapter.locks.test_lock(file, lock(&request.take()?)))
+            }
+            kind @ (FUSE_SETLK | FUSE_SETLKW) => {
+                let set: fuse_lk_in = request.take()?;
+                let locking = match kind {
+                    _ if set.lk.type_ == libc::F_UNLCK as u32 => Locking::Unlock,
+                    FUSE_SETLKW => Locking::Wait(request.id()),
+                    _ => Locking::Try,
+                };
+                let work = adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking);
+                self.answer(Operation::Lock, work)
+            }
+            FUSE_INTERRUPT => {
+                let fuse_interrupt_in { unique } = request.take()?;
+                adapter.locks.interrupt(unique);
+                adapter.ioctls.waits.interrupt(unique);
+                Ok(None)
+            }
+
+            // After ENOSYS the kernel stops sending that kind of request. For example, it sends a
+            // GETATTR in place of each STATX.
+            _ => Err(Errno(libc::ENOSYS)),
+        }
+    }
+
+    fn make(self, caller: Caller, dentry: Dentry, new: NewNode) -> Result<Option<Reply>> {
+        let adapter = &self.scope.get().adapter;
+        let check = adapter.check(caller, [dentry.directory; 2]);
+        self.answer(Operation::Create, async move { adapter.names.make(&check, dentry, new).await })
+    }
+}

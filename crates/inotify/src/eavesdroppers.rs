@@ -1,0 +1,130 @@
+//! The watches of programs that are in no run, to which the kernel reports the calls of a run's members without asking us.
+//!
+//! The lookout finds a watch up to seconds late, which is too late for this. So a run begins with a survey of the processes
+//! that have used the mount, and while it lasts each new watch is noted before it is added.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tarn_format::Ino;
+use tarn_linux::threads::Thread;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout};
+
+use crate::lookout::search::{device_field, rest_after, timed, watches_of};
+
+/// How long a thread may take to add its watch, once we have answered it.
+const SUSPICION: Duration = Duration::from_secs(3);
+const SURVEY_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// How long a run waits for its first survey. Until that ends, everything counts as watched.
+const SURVEY_PATIENCE: Duration = Duration::from_millis(200);
+/// The events of calls that change nothing.
+const READING: u32 = libc::IN_ACCESS | libc::IN_OPEN | libc::IN_CLOSE_NOWRITE;
+
+/// What outsiders may be watching.
+#[derive(Default)]
+pub struct Eavesdroppers {
+    known: RwLock<Known>,
+    /// It spares the members' requests the lock.
+    has_any: AtomicBool,
+    is_survey_awaited: Notify,
+    has_suspect: Notify,
+}
+
+#[derive(Default)]
+struct Known {
+    /// The events that the last survey found to be watched.
+    found: HashMap<Ino, u32>,
+    /// Those that no survey is sure to have found, each with the time from which one will.
+    suspected: HashMap<Ino, (u32, Option<Instant>)>,
+    /// The runs that are waiting for a survey.
+    beginning: Vec<oneshot::Sender<()>>,
+}
+
+impl Eavesdroppers {
+    /// Whether anything may be watched.
+    pub fn has_any(&self) -> bool {
+        self.has_any.load(Ordering::SeqCst)
+    }
+
+    /// Whether a watch on `ino` may report a call, which `only_reads` or not.
+    pub fn may_hear(&self, ino: Ino, only_reads: bool) -> bool {
+        let Known { found, suspected, beginning } = &*self.known.read();
+        let mut masks = found.get(&ino).into_iter().chain(suspected.get(&ino).map(|it| &it.0));
+        !beginning.is_empty() || masks.any(|mask| !only_reads || mask & READING != 0)
+    }
+
+    /// Call this once a run has begun, and before it has members.
+    pub async fn note_run(&self) {
+        let (sender, surveyed) = oneshot::channel();
+        self.change(|known| known.beginning.push(sender));
+        self.is_survey_awaited.notify_one();
+        let _ = timeout(SURVEY_PATIENCE, surveyed).await;
+    }
+
+    /// Call this while there is a run, before an outsider's `thread` is told the attributes of `ino`.
+    pub async fn note_stat(&self, thread: Thread, ino: Ino) {
+        let soon = Some(Instant::now() + SUSPICION);
+        let (mask, until) = match thread.waiting_call().await {
+            Some(call) if call.number == libc::SYS_inotify_add_watch => {
+                (call.arguments[2] as u32, soon)
+            }
+            Some(_) => return,
+            None => (0, soon.filter(|_| thread.shows_descriptors())),
+        };
+        self.change(|known| {
+            let suspicion = known.suspected.entry(ino).or_insert((mask, until));
+            *suspicion = (suspicion.0 | mask, suspicion.1.and(until));
+        });
+        self.has_suspect.notify_one();
+    }
+
+    /// Surveys the processes that `outsiders` lists, for as long as there may be a watch. That gives `None` if there
+    /// is no run. `device` is the mount's `major:minor`. The future never ends.
+    pub(crate) async fn keep_surveying(
+        &self,
+        device: &str,
+        outsiders: Arc<dyn Fn() -> Option<Vec<Thread>> + Send + Sync>,
+    ) {
+        let mut rest = SURVEY_INTERVAL_MIN;
+        loop {
+            let routine = async {
+                while !self.has_any() {
+                    self.has_suspect.notified().await;
+                }
+                tokio::time::sleep(rest).await;
+            };
+            tokio::select! { () = self.is_survey_awaited.notified() => {}, () = routine => {} }
+            let (began, runs) = (Instant::now(), self.known.read().beginning.len());
+            let (outsiders, device) = (outsiders.clone(), device_field(device));
+            let (found, cost) = timed(move || Some(survey(outsiders()?, &device))).await;
+            rest = rest_after(cost).max(SURVEY_INTERVAL_MIN);
+            self.change(|known| {
+                known.beginning.drain(..runs);
+                let has_run = found.is_some() || !known.beginning.is_empty();
+                known
+                    .suspected
+                    .retain(|_, (_, until)| has_run && until.is_none_or(|it| it > began));
+                known.found = found.unwrap_or_default();
+            });
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Known)) {
+        let known = &mut *self.known.write();
+        change(known);
+        let count = known.found.len() + known.suspected.len() + known.beginning.len();
+        self.has_any.store(count > 0, Ordering::SeqCst);
+    }
+}
+
+fn survey(processes: Vec<Thread>, device: &str) -> HashMap<Ino, u32> {
+    let mut found = HashMap::new();
+    for ((ino, _), mask) in processes.into_iter().flat_map(|it| watches_of(it, device)) {
+        *found.entry(ino).or_default() |= mask;
+    }
+    found
+}
