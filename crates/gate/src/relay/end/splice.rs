@@ -12,7 +12,7 @@ const PIPE_BYTES: usize = 1 << 20;
 
 impl End {
     /// Writes all that `from` has ready, if it can do so without copying. The next read of `from` tells of any end or reset.
-    pub(in crate::relay) async fn splice_from(&self, from: &End) -> io::Result<()> {
+    pub(crate) async fn splice_from(&self, from: &End) -> io::Result<()> {
         // No flag keeps `splice` from waiting for a blocking socket, as an inherited one may be.
         let may_block = |end| !fcntl_getfl(end).is_ok_and(|flags| flags.contains(OFlags::NONBLOCK));
         if may_block(self) || may_block(from) {
