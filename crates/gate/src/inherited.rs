@@ -44,6 +44,8 @@ impl Inherited {
                 treatments.push((number, treatment(number, plan, terminal)?));
             }
         }
+        // A socket that is read under any of its numbers stays a socket under all.
+        treatments.sort_by_key(|(_, treatment)| !matches!(treatment, Treatment::Socket(_)));
         Ok(Self(treatments))
     }
 
@@ -130,7 +132,8 @@ fn treatment(
             refuse("a listening socket")
         }
         FileType::Socket if socket_type(descriptor) == Ok(SocketType::STREAM) => {
-            Ok(Treatment::Socket(file))
+            // What arrives on a socket that is only the command's output is the caller's to read.
+            Ok(if let 1 | 2 = number { Treatment::Output(file) } else { Treatment::Socket(file) })
         }
         FileType::Socket => refuse("a socket that is not a stream"),
         FileType::RegularFile

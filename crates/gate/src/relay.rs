@@ -4,7 +4,7 @@ mod copy;
 mod end;
 mod sockets;
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::fd::{OwnedFd, RawFd};
 use std::sync::Arc;
 
@@ -69,16 +69,18 @@ impl Relays {
                 return Ok(());
             }
         };
-        let (inside, outside) = (End::own(inside)?, Blocking(outside.into()));
+        let inside = End::own(inside)?;
+        let outside =
+            Blocking { descriptor: outside.into(), is_terminal: matches!(kind, Kind::Terminal) };
         let unwritten = self.unwritten.clone();
         self.tasks.spawn(async move {
             // Closing the inside gives members the broken pipe, or the hang-up.
             let stop = tokio::select! {
                 stop = copy::outward(&gate, &inside, &outside, ahead_bytes, Some(&mut flushes)) => stop,
-                () = deserted(&outside.0) => return,
+                () = deserted(&outside.descriptor) => return,
             };
             if let (Kind::Output(number), Stop::Unwritable(error)) = (kind, stop)
-                && error.kind() != io::ErrorKind::BrokenPipe
+                && !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)
             {
                 unwritten.lock().get_or_insert((number, error));
             }

@@ -14,8 +14,8 @@ use rustix::io::Errno;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::stdio::{stderr, stdin, stdout};
 use rustix::termios::{
-    LocalModes, OptionalActions, OutputModes, SpecialCodeIndex, Termios, isatty, tcgetattr,
-    tcgetwinsize, tcsetattr, tcsetwinsize,
+    LocalModes, OptionalActions, SpecialCodeIndex, Termios, isatty, tcgetattr, tcgetwinsize,
+    tcsetattr, tcsetwinsize,
 };
 
 use crate::relay::{Channel, Kind, is_deserted};
@@ -31,8 +31,8 @@ pub(crate) struct Terminal {
     was_ever_taken: bool,
     /// The outer terminal's own modes, while the keyboard is taken.
     saved: Option<Termios>,
-    /// Whether the inner terminal's processing of output is off because the outer one's is on.
-    is_processing_lent: bool,
+    /// Whether other programs of a pipeline write to the outer terminal, and need its processing of newlines.
+    is_piped: bool,
     /// What has been typed, and the inner terminal has had no room for.
     typed: Vec<u8>,
 }
@@ -57,10 +57,9 @@ impl Terminal {
             is_wanted,
             was_ever_taken: false,
             saved: None,
-            is_processing_lent: false,
+            is_piped,
             typed: Vec::new(),
         };
-        terminal.lend_processing(true);
         terminal.copy_size();
         Ok(Some((terminal, slave)))
     }
@@ -100,36 +99,22 @@ impl Terminal {
             // Until now the outer terminal may have had the modes of a shell's line editor.
             if !std::mem::replace(&mut self.was_ever_taken, true) {
                 _ = tcsetattr(&self.master, OptionalActions::Now, &modes);
-                self.is_processing_lent = false;
             }
             self.read_whole_lines(&modes);
-            self.saved.get_or_insert(modes.clone());
+            let saved = self.saved.get_or_insert(modes.clone());
             modes.make_raw();
+            if self.is_piped {
+                modes.output_modes = saved.output_modes;
+            }
             _ = tcsetattr(&self.outer, OptionalActions::Now, &modes);
-            self.lend_processing(false);
         }
         self.is_taken()
     }
 
     pub(crate) fn give_back(&mut self) {
         let Some(modes) = self.saved.take() else { return };
-        self.lend_processing(true);
         if self.is_in_foreground() {
             _ = tcsetattr(&self.outer, OptionalActions::Now, &modes);
-        }
-    }
-
-    /// Exactly one of the two terminals must turn a newline into two bytes.
-    fn lend_processing(&mut self, is_lent: bool) {
-        let Ok(mut modes) = tcgetattr(&self.master) else { return };
-        if if is_lent {
-            modes.output_modes.contains(OutputModes::OPOST)
-        } else {
-            self.is_processing_lent
-        } {
-            modes.output_modes.set(OutputModes::OPOST, !is_lent);
-            _ = tcsetattr(&self.master, OptionalActions::Now, &modes);
-            self.is_processing_lent = is_lent;
         }
     }
 

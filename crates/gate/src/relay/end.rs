@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
+use rustix::termios::{OutputModes, tcgetattr};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -82,11 +83,20 @@ impl Sink for End {
 }
 
 /// The caller's pipe, terminal or file, which is written on a thread that may block.
-pub(super) struct Blocking(pub(super) Arc<OwnedFd>);
+pub(super) struct Blocking {
+    pub(super) descriptor: Arc<OwnedFd>,
+    pub(super) is_terminal: bool,
+}
 
 impl Sink for Blocking {
-    async fn write(&self, bytes: Vec<u8>) -> io::Result<()> {
-        let sink = self.0.clone();
+    async fn write(&self, mut bytes: Vec<u8>) -> io::Result<()> {
+        let sink = self.descriptor.clone();
+        // Unless it is raw, a terminal puts a return before each newline, as the inner one already has.
+        let returns = OutputModes::OPOST | OutputModes::ONLCR;
+        if self.is_terminal && tcgetattr(&sink).is_ok_and(|it| it.output_modes.contains(returns)) {
+            let kept = (0..bytes.len()).filter(|&at| !bytes[at..].starts_with(b"\r\n"));
+            bytes = kept.map(|at| bytes[at]).collect();
+        }
         let write = move || {
             let mut rest = &bytes[..];
             while !rest.is_empty() {

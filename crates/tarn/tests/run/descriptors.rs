@@ -118,3 +118,16 @@ fn a_unix_socket_outside_is_refused_by_name_unless_it_is_passed() {
     0
     "#);
 }
+
+#[test]
+fn a_socket_that_is_only_the_output_is_not_read() {
+    let rig = &Rig::new();
+    let mount = rig.testbed.mount();
+    let (mut ours, theirs) = UnixStream::pair().unwrap();
+    ours.write_all(b"for the caller").unwrap();
+    ours.shutdown(Shutdown::Write).unwrap();
+    let output = OwnedFd::from(theirs.try_clone().unwrap());
+    assert!(rig.command(&mount, "echo out").stdout(output).status().unwrap().success());
+    assert_eq!(std::io::read_to_string(theirs).unwrap(), "for the caller");
+    assert_eq!(std::io::read_to_string(ours).unwrap(), "out\n");
+}

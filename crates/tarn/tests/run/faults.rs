@@ -109,3 +109,16 @@ fn if_the_keeper_is_killed_the_front_ends_the_run() {
     kill_process(Pid::from_raw(held.keeper.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
     assert_eq!(held.ends_silently(), Some(125));
 }
+
+#[test]
+fn a_lapse_ends_it_and_releases_nothing_though_the_store_is_back() {
+    let rig = &Rig::new();
+    let mount = rig.testbed.mount();
+    let held = Held::start(rig, &mount, "await end");
+    mount.signal(Signal::STOP);
+    rig.testbed.set_store(r#"{"down": false}"#);
+    // A daemon that is stopped for over 30 s with unsaved changes lapses.
+    std::thread::sleep(std::time::Duration::from_secs(33));
+    mount.signal(Signal::CONT);
+    assert_eq!(held.ends_silently(), Some(125));
+}

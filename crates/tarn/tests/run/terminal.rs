@@ -97,7 +97,7 @@ fn in_a_pipeline_it_takes_the_keyboard_only_if_its_command_reads_it() {
         "tarn run . -- bash -c 'read -sp word$?: word </dev/tty; echo $word' </dev/null | rev\n",
     )
     .expect("word0:");
-    assert_eq!(pty.press("secret\r").expect("terces"), "");
+    assert_eq!(pty.press("secret\r").expect("terces\r\n"), "");
 }
 
 #[test]
