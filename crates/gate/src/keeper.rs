@@ -4,15 +4,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{io, process, thread};
 
-use nix::sys::signal::{SigSet, Signal, kill, killpg};
-use nix::unistd::{Pid, getpid, getppid, tcgetpgrp, tcsetpgrp};
+use nix::sys::signal::SigSet;
+use nix::unistd::{Pid, getppid};
 use rustix::io::retry_on_intr;
 use rustix::process::{WaitOptions, WaitStatus, wait};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use crate::gate::Gate;
-use crate::launch::{self, Launch, Launched, Session};
+use crate::job::Job;
+use crate::launch::{self, Launch, Launched};
 use crate::link::{Link, Report, Resume};
 use crate::members;
 use crate::net::Network;
@@ -23,7 +24,7 @@ use crate::relay::Relays;
 const WORKERS: usize = 2;
 
 enum Event {
-    Command(WaitStatus),
+    Child(Pid, WaitStatus),
     Resume(Resume),
     /// The command's status may be told, and all its output has left.
     Settled {
@@ -66,21 +67,38 @@ async fn serve(launch: Launch, barrier: Arc<dyn Barrier>, link: Arc<Link>) -> Re
     let Launched { command, session, relays, network } = launch.start(&gate, on_refusal).await?;
     link.send(&Report::Started { command: command.as_raw() });
     let keeper = Arc::new(Keeper { barrier, gate, link, relays, network, events });
-    keeper.listen(command);
-    let mut job =
-        session.map(|session| Job { session, command, front, foreground: command, stop: None });
+    let mut job = session.map(|session| Job::new(session, command, front));
+    keeper.listen();
+    let mut running = Some(command);
     let (mut settled, mut is_told, mut is_drained) = (None, false, false);
     while !(is_told && is_drained) {
         match arrivals.recv().await.expect("the keeper has a sender") {
-            Event::Command(status) => {
-                job.iter_mut().for_each(|job| job.follow(status, &keeper));
+            Event::Child(child, status) if Some(child) == running => {
+                match (&mut job, status.stopping_signal()) {
+                    (Some(job), Some(signal)) => job.on_stop(keeper.clone().report_stop(signal)),
+                    (Some(job), None) => job.on_waking(),
+                    (None, _) => {}
+                }
                 if status.exited() || status.signaled() {
                     job.take().into_iter().for_each(Job::end);
+                    // A program that is left behind may be given its number.
+                    running = None;
                     keeper.link.send(&Report::Ended);
                     tokio::spawn(keeper.clone().settle(status.as_raw()));
                 }
             }
-            Event::Resume(resume) => job.iter_mut().for_each(|job| job.resume(&resume)),
+            Event::Child(child, status) => {
+                let Some(job) = job.as_mut().filter(|job| job.witness == Some(child)) else {
+                    continue;
+                };
+                match status.stopping_signal() {
+                    Some(signal) => job.on_stop(keeper.clone().report_stop(signal)),
+                    None => _ = job.witness.take_if(|_| status.signaled()),
+                }
+            }
+            Event::Resume(resume) => {
+                job.iter_mut().for_each(|job| job.resume(resume.in_foreground))
+            }
             Event::Settled { status } => settled = Some(status),
             Event::Drained => is_drained = true,
             Event::FrontGone if is_told => {}
@@ -135,7 +153,7 @@ struct Keeper {
 
 impl Keeper {
     /// Gives a thread to each of the calls that block until something happens.
-    fn listen(self: &Arc<Self>, command: Pid) {
+    fn listen(self: &Arc<Self>) {
         let keeper = self.clone();
         thread::spawn(move || keeper.tell(Event::Shut(keeper.barrier.await_failure())));
         let keeper = self.clone();
@@ -149,9 +167,7 @@ impl Keeper {
         thread::spawn(move || {
             let changes = WaitOptions::UNTRACED | WaitOptions::CONTINUED;
             while let Ok(Some((member, status))) = retry_on_intr(|| wait(changes)) {
-                if member.as_raw_pid() == command.as_raw() {
-                    keeper.tell(Event::Command(status));
-                }
+                keeper.tell(Event::Child(Pid::from_raw(member.as_raw_pid()), status));
             }
             runtime.block_on(keeper.drain());
             keeper.tell(Event::Drained);
@@ -160,6 +176,12 @@ impl Keeper {
 
     fn tell(&self, event: Event) {
         _ = self.events.send(event);
+    }
+
+    async fn report_stop(self: Arc<Self>, signal: i32) {
+        if tokio::join!(self.gate.pass(), self.relays.flush_terminal()).0.is_ok() {
+            self.link.send(&Report::Stopped { signal });
+        }
     }
 
     async fn settle(self: Arc<Self>, status: i32) {
@@ -174,58 +196,5 @@ impl Keeper {
 
     async fn drain(&self) {
         tokio::join!(self.relays.finish(), self.network.drain());
-    }
-}
-
-/// The command as a job of the keeper's session.
-struct Job {
-    session: Session,
-    command: Pid,
-    front: Pid,
-    /// The process group that has the terminal whenever the run is in the foreground.
-    foreground: Pid,
-    /// Reports a stop, from which the front has not resumed yet.
-    stop: Option<JoinHandle<()>>,
-}
-
-impl Job {
-    fn follow(&mut self, status: WaitStatus, keeper: &Arc<Keeper>) {
-        if let Some(stop) = self.stop.take() {
-            // Somebody has continued or killed the command itself.
-            stop.abort();
-            _ = kill(self.front, Signal::SIGCONT);
-        }
-        if let Some(signal) = status.stopping_signal() {
-            let keeper = keeper.clone();
-            self.stop = Some(tokio::spawn(async move {
-                if tokio::join!(keeper.gate.pass(), keeper.relays.flush_terminal()).0.is_ok() {
-                    keeper.link.send(&Report::Stopped { signal });
-                }
-            }));
-        }
-    }
-
-    fn resume(&mut self, &Resume { in_foreground }: &Resume) {
-        self.stop.take().inspect(|stop| stop.abort());
-        let Session { terminal, in_foreground: was_in_foreground, .. } = &mut self.session;
-        if in_foreground && !*was_in_foreground {
-            _ = tcsetpgrp(&terminal, self.foreground)
-                .or_else(|_| tcsetpgrp(&terminal, self.command));
-        } else if !in_foreground && *was_in_foreground {
-            self.foreground = tcgetpgrp(&terminal).unwrap_or(self.command);
-            _ = tcsetpgrp(&terminal, getpid());
-        }
-        *was_in_foreground = in_foreground;
-        _ = killpg(self.command, Signal::SIGCONT);
-    }
-
-    /// When a session's leader exits, the kernel hangs up on the group in the foreground.
-    fn end(self) {
-        if self.session.is_login {
-            let group = tcgetpgrp(&self.session.terminal).ok().filter(|&group| group != getpid());
-            for signal in [Signal::SIGHUP, Signal::SIGCONT] {
-                _ = killpg(group.unwrap_or(self.command), signal);
-            }
-        }
     }
 }

@@ -9,6 +9,7 @@ pub mod foreground;
 mod front;
 mod gate;
 mod inherited;
+mod job;
 mod keeper;
 mod launch;
 mod link;

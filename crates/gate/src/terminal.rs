@@ -51,7 +51,7 @@ impl Terminal {
             matches!(FileType::from_raw_mode(stat.st_mode), FileType::Fifo | FileType::Socket)
         });
         let is_wanted = device(stdin()) == device(&outer) && !is_piped;
-        let mut terminal = Self {
+        let terminal = Self {
             outer,
             master,
             is_wanted,

@@ -141,3 +141,12 @@ fn when_the_mount_dies_nothing_more_is_shown_and_the_terminal_is_restored() {
     assert!(!pty.is_raw());
     rig.testbed.set_store(r#"{"down": false}"#);
 }
+
+#[test]
+fn a_child_gets_the_keyboard_though_the_command_ignores_the_signal_that_asks_for_it() {
+    let rig = &Rig::new();
+    let mount = rig.testbed.mount();
+    let mut pty = Pty::shell(rig, &mount);
+    pty.press("tarn run . -- timeout 600 sh -c 'echo up$? >&2; head -1' | rev\n").expect("up0");
+    pty.press("typed\n").expect("depyt\r\nready> ");
+}
