@@ -40,6 +40,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Does racing pay on a store like the real ones?](real-stores.md) | A second copy does on S3, and none on S3 Express. |
 | [Can the log live in a quicker bucket?](fast-log.md) | Yes: the store routes by key, and an anchor shows if that bucket was emptied. |
 | [How does the daemon know which closes need not wait?](batches.md) | By a resource limit that children inherit, or by a mark on a directory's name. |
+| [How does `tarn run` stand between a command and its caller?](run.md) | A front takes its signals and keys, and a keeper relays what it says. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
 ## The wait for a cold read

@@ -196,5 +196,6 @@ impl Keeper {
 
     async fn drain(&self) {
         tokio::join!(self.relays.finish(), self.network.drain());
+        self.network.prepare_to_exit();
     }
 }

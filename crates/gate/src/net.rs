@@ -97,6 +97,11 @@ impl Network {
             sides.finish_relays()
         );
     }
+
+    /// Lets this process exit without waiting for the kernel to take the network down.
+    pub(crate) fn prepare_to_exit(&self) {
+        _ = self.supervisor.sides.packets.leave_to_kernel();
+    }
 }
 
 async fn carry_packets(supervisor: Arc<Supervisor>) {

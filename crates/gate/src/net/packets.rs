@@ -2,10 +2,13 @@
 
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::os::fd::{AsRawFd, IntoRawFd};
+use std::os::unix::net::UnixDatagram;
 
 use etherparse::{
     IpHeaders, NetSlice, PacketBuilder, PacketBuilderStep, SlicedPacket, TcpHeader, TransportSlice,
 };
+use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
@@ -89,6 +92,21 @@ impl Packets {
             }
             packet => packet.into_iter().for_each(handle),
         }
+        Ok(())
+    }
+
+    /// Closing a packet socket waits out two RCU grace periods, which would hold up the exit of every run
+    /// (journal/run.md). A socket that has been sent to itself is left to the kernel's collector, with all that it holds.
+    pub(super) fn leave_to_kernel(&self) -> io::Result<()> {
+        let (sender, holder) = UnixDatagram::pair()?;
+        let held = [self.tap.as_raw_fd(), holder.into_raw_fd()];
+        sendmsg::<()>(
+            sender.as_raw_fd(),
+            &[],
+            &[ControlMessage::ScmRights(&held)],
+            MsgFlags::empty(),
+            None,
+        )?;
         Ok(())
     }
 
