@@ -133,8 +133,8 @@ impl Watch {
             // that has died and whose port this one now has.
             return Some(if facts.is_mounting { Succession::Crash } else { Succession::Vacancy });
         }
-        // Silence counts only while the store is answering.
-        let answering_since = self.answering_since;
+        // Silence counts only while the store is answering, and this mount is running.
+        let answering_since = self.answering_since.max(facts.awake_since);
         // A live steward renews the head briskly only while it has reason to: a listed mount is in
         // use or has gone silent, or a newcomer has asked to join. So a head that stands still
         // proves nothing until this mount has given it such a reason.
@@ -216,6 +216,15 @@ impl Watch {
         let has_long_one = facts.now < facts.read_lease_end
             && self.current().is_some_and(|current| current.head.long_read_lease_ms > 0);
         is_answering && !has_long_one && facts.now - self.began > 2 * (READ_LEASE + FLUSH)
+    }
+
+    /// For a read-only mount that has been served before: whether the steward has taken its call, but is too slow
+    /// with the store to welcome it.
+    pub(super) fn welcome_is_overdue(&self, facts: &Facts) -> bool {
+        let is_overdue = |since| facts.now - since > 2 * (READ_LEASE + FLUSH);
+        !facts.is_mounting
+            && facts.heard_at.is_none()
+            && self.connected_at.is_some_and(|at| is_overdue(at.max(facts.answered_at)))
     }
 
     fn has_reached_successor(&self, facts: &Facts) -> bool {

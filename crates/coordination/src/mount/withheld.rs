@@ -26,13 +26,17 @@ tokio::task_local! {
 /// For whom work is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Party {
-    /// A member of a run on this mount, whose gate holds whatever it learns.
-    Member,
+    /// A member of a run on this mount, which began in this spell, and whose gate holds whatever it learns.
+    Member(Spell),
     /// Any other program, with its thread if that is known.
     Outsider(Option<CallerId>),
     /// The mount itself, which tells nobody.
     Mount,
 }
+
+/// The time until a mount next lapses, or gives up changes that it has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spell(pub(super) u64);
 
 /// The first so many changes that a writer has made or carried, other than those of locks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +73,11 @@ impl Party {
         CALL.try_with(|(party, _)| *party).unwrap_or(Self::Mount)
     }
 
+    /// Whether it is [`Self::Member`].
+    pub fn is_member(self) -> bool {
+        matches!(self, Self::Member(_))
+    }
+
     fn thread(self) -> Option<CallerId> {
         if let Self::Outsider(thread) = self { thread } else { None }
     }
@@ -88,7 +97,7 @@ impl Learnt {
     }
 
     /// Adds this to what the running call has learnt.
-    pub(super) fn note(self) {
+    pub fn note(self) {
         let _ = CALL.try_with(|(_, learnt)| {
             learnt.update(|known| Self {
                 keys: Mark::stricter(known.keys, self.keys),

@@ -1,0 +1,383 @@
+//! Finds the inotify watches on this mount.
+//!
+//! The kernel does not tell a filesystem about watches. But adding a watch checks a permission,
+//! which sends us a GETATTR, and `/proc` lists every watch of a process. So soon after a thread has
+//! sent a GETATTR, we look at its process's entry in `/proc`. We also look once at each process that
+//! has started since the last look, which may have inherited a watch. A descriptor can also be sent to any process
+//! at all, and only a *sweep*, which looks at every one, finds that (`sweeps`). A watcher that ends may have done
+//! so, and its watches count until the next sweep.
+//!
+//! A user can make their own entries cost any amount to read. So each user's are searched apart
+//! (`search`), and a look does not wait for a search that is slow.
+
+pub(crate) mod search;
+mod sweeps;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tarn_format::Ino;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::sharded::{Sharded, sharded};
+use tarn_linux::threads::{Process, Thread};
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
+
+use self::search::{Processes, Searching, Since, Toll, device_field, rest_after, timed};
+use self::sweeps::Sweeps;
+
+const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// The same on a mount that has no watch. Most never will, and only the first one's first events wait.
+const UNWATCHED_LOOK_INTERVAL_MIN: Duration = Duration::from_millis(500);
+const LOOK_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// How long a look waits for the searches that it has started.
+const SEARCH_PATIENCE: Duration = Duration::from_millis(50);
+/// How many threads may be reading `/proc`, for all users together.
+const THREADS_MAX: usize = 32;
+
+/// The threads that have asked for attributes since the last look.
+pub(crate) struct Callers {
+    threads: Sharded<Thread, Option<Process>>,
+    has_some: Notify,
+    /// The living processes that ever have, or that have been found with a watch.
+    acquaintances: Arc<Mutex<HashSet<Thread>>>,
+}
+
+/// The nodes that are watched, for each inode that has any.
+#[derive(Default)]
+pub(crate) struct Watches(HashMap<Ino, Vec<NodeId>>);
+
+pub(crate) struct Lookout {
+    callers: Arc<Callers>,
+    searching: Arc<Searching>,
+    /// The processes that there were at the last look (see [`Thread::births`]).
+    known: HashSet<(Thread, u64)>,
+    users: HashMap<u32, User>,
+    watches: Arc<Watches>,
+    /// The watches whose holders have ended, each with the time of the sweep for it, once that has begun.
+    adrift: HashMap<(Ino, NodeId), Option<Instant>>,
+    sweeps: Sweeps,
+    /// When the last look began.
+    looked_at: Instant,
+    rests_until: Instant,
+}
+
+struct User {
+    /// The threads that have come under suspicion since the last search began, each with its leader.
+    suspects: HashMap<Thread, Thread>,
+    /// Processes that have started since then, and have made no request.
+    newcomers: HashSet<Thread>,
+    /// Whether a sweep has begun since then.
+    is_swept: bool,
+    /// Every watch of theirs that was added before this moment is in `watches`.
+    known_until: Instant,
+    watches: Arc<search::Found>,
+    state: State,
+}
+
+enum State {
+    Resting(Box<Processes>),
+    Searching { began: Instant, search: JoinHandle<Box<Processes>> },
+}
+
+/// The watches that a look has found, and the last one had not.
+pub(crate) struct Discovery {
+    pub(crate) watches: Watches,
+    /// None of them was added before this.
+    pub(crate) since: Instant,
+}
+
+impl Callers {
+    pub(crate) fn new() -> Self {
+        Self { threads: sharded(), has_some: Notify::new(), acquaintances: Arc::default() }
+    }
+
+    /// The thread must still be waiting for its answer, since it may end as soon as it has that.
+    pub(crate) fn note(&self, thread: Thread) {
+        if !thread.is_unseen() && !self.threads.contains_key(&thread) {
+            let process = thread.process();
+            self.acquaintances.lock().extend(process.map(|process| process.leader));
+            self.threads.insert(thread, process);
+            self.has_some.notify_one();
+        }
+    }
+
+    pub(super) fn acquaintances(&self) -> Vec<Thread> {
+        self.acquaintances.lock().iter().copied().collect()
+    }
+}
+
+impl Watches {
+    pub(crate) fn of(&self, ino: Ino) -> &[NodeId] {
+        self.0.get(&ino).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn has(&self, ino: Ino) -> bool {
+        self.0.contains_key(&ino)
+    }
+
+    pub(crate) fn inodes(&self) -> impl Iterator<Item = Ino> {
+        self.0.keys().copied()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn add(&mut self, (ino, node): (Ino, NodeId)) {
+        let nodes = self.0.entry(ino).or_default();
+        if !nodes.contains(&node) {
+            nodes.push(node);
+        }
+    }
+}
+
+impl Lookout {
+    /// `device` is the mount's `major:minor`.
+    pub(crate) fn new(callers: Arc<Callers>, device: &str) -> Self {
+        let (device, watchers) = (device_field(device), callers.acquaintances.clone());
+        let searching =
+            Arc::new(Searching { device, watchers, threads: Semaphore::new(THREADS_MAX) });
+        let (known, now) = (HashSet::from_iter(Thread::births()), Instant::now());
+        let sweeps = Sweeps::new(now, known.len());
+        let (users, watches, adrift) = Default::default();
+        let [looked_at, rests_until] = [now; 2];
+        Self { callers, searching, known, users, watches, adrift, sweeps, looked_at, rests_until }
+    }
+
+    /// Whether there could be a watch that the last look did not find.
+    pub(crate) fn has_suspects(&self) -> bool {
+        self.sweeps.is_owed() || self.has_leads()
+    }
+
+    /// The same, without the watches that only a sweep could find.
+    fn has_leads(&self) -> bool {
+        !self.callers.threads.is_empty()
+            || !self.adrift.is_empty()
+            || self.users.values().any(User::is_suspect)
+    }
+
+    pub(crate) async fn await_suspects(&self) {
+        while !self.has_suspects() {
+            self.callers.has_some.notified().await;
+        }
+    }
+
+    /// The earliest time for the next look.
+    pub(crate) fn rests_until(&self) -> Instant {
+        self.rests_until
+    }
+
+    pub(crate) fn watches(&self) -> Arc<Watches> {
+        self.watches.clone()
+    }
+
+    /// Call this before another mount's change is kept for the watches that are yet to be found.
+    pub(crate) fn note_change(&mut self) {
+        self.sweeps.note_change(self.has_leads());
+    }
+
+    /// No watch that is yet to be found can have missed a change from before this moment.
+    pub(crate) fn told_until(&self) -> Instant {
+        self.sweeps.owed_since().into_iter().fold(self.known_until(), Instant::min)
+    }
+
+    /// Every watch that was added before this moment has been found, if its own process still has it.
+    fn known_until(&self) -> Instant {
+        self.users.values().map(|user| user.known_until).fold(self.looked_at, Instant::min)
+    }
+
+    /// Searches the processes of each user that is not resting, and brings the watches up to date.
+    pub(crate) async fn look(&mut self) -> Discovery {
+        let began = Instant::now();
+        if !self.callers.threads.is_empty() || self.users.values().any(User::has_callers) {
+            self.sweeps.note_callers(began);
+        }
+        let is_sweep = self.sweeps.begin_if_due(began, self.adrift.values().any(Option::is_none));
+        if is_sweep {
+            self.known.clear();
+            self.adrift.values_mut().for_each(|swept_at| _ = swept_at.get_or_insert(began));
+        }
+        // Until a sweep is due, a mount that nobody uses or watches has no reason to list the processes.
+        let is_idle = !is_sweep && !self.has_leads() && self.users.is_empty();
+        let mut cost = if is_idle { Duration::ZERO } else { self.gather_suspects().await };
+        if is_sweep {
+            self.sweeps.add_to_toll(Toll { cost: std::mem::take(&mut cost), ..Toll::default() });
+        }
+        for user in self.users.values_mut() {
+            user.is_swept |= is_sweep;
+            user.start_search(&self.searching, began, self.sweeps.owed_since());
+        }
+        let (deadline, mut since) = (Instant::now() + SEARCH_PATIENCE, None);
+        for user in self.users.values_mut() {
+            let before = user.watches.clone();
+            since = since.into_iter().chain(user.finish_search(deadline).await).min();
+            let State::Resting(processes) = &mut user.state else { continue };
+            self.sweeps.add_to_toll(std::mem::take(&mut processes.toll));
+            if processes.has_lost_watcher {
+                self.adrift.extend(before.difference(&user.watches).map(|watch| (*watch, None)));
+            }
+        }
+        self.users.retain(|_, user| user.is_suspect() || !user.watches.is_empty());
+
+        let (known_until, adrift) = (self.known_until(), self.adrift.len());
+        self.adrift.retain(|_, swept_at| swept_at.is_none_or(|it| it > known_until));
+
+        let mut added = Watches::default();
+        if since.is_some() || self.adrift.len() < adrift {
+            let mut all = Watches::default();
+            let found = self.users.values().flat_map(|user| user.watches.iter());
+            for &(ino, node) in found.chain(self.adrift.keys()) {
+                all.add((ino, node));
+                if !self.watches.of(ino).contains(&node) {
+                    added.add((ino, node));
+                }
+            }
+            self.watches = Arc::new(all);
+        }
+        let is_unwatched = self.watches.is_empty() && !self.users.values().any(User::is_searching);
+        let rest_min = if is_unwatched { UNWATCHED_LOOK_INTERVAL_MIN } else { LOOK_INTERVAL_MIN };
+        self.rests_until = Instant::now() + rest_after(cost).clamp(rest_min, LOOK_INTERVAL_MAX);
+        self.looked_at = began;
+        self.sweeps.end_if_searched(self.known_until());
+        Discovery { watches: added, since: since.unwrap_or(began) }
+    }
+
+    /// Hands the callers and the new processes to their users. Returns the processor time that it took.
+    async fn gather_suspects(&mut self) -> Duration {
+        let mut callers = Vec::new();
+        self.callers.threads.retain(|thread, process| {
+            callers.extend(process.map(|process| (*thread, process)));
+            false
+        });
+        // This comes second, so that a caller's heir is listed if the caller is found to have ended.
+        let known = std::mem::take(&mut self.known);
+        let acquaintances = self.callers.acquaintances();
+        let (newcomers, cost);
+        ((self.known, newcomers), cost) = timed(move || {
+            let present = HashSet::<_>::from_iter(Thread::births());
+            let new = present.difference(&known).filter_map(|(leader, _)| leader.process());
+            let new = Vec::from_iter(new);
+            (present, new)
+        })
+        .await;
+        let living = HashSet::<_>::from_iter(self.known.iter().map(|(leader, _)| *leader));
+        for ended in acquaintances.iter().filter(|process| !living.contains(process)) {
+            self.callers.acquaintances.lock().remove(ended);
+        }
+        for (thread, Process { leader, user }) in callers {
+            self.user(user).suspects.insert(thread, leader);
+        }
+        for Process { leader, user } in newcomers {
+            self.user(user).newcomers.insert(leader);
+        }
+        cost
+    }
+
+    fn user(&mut self, user: u32) -> &mut User {
+        self.users.entry(user).or_insert_with(|| {
+            let (suspects, newcomers, watches) = Default::default();
+            let state = State::Resting(Box::default());
+            User {
+                suspects,
+                newcomers,
+                is_swept: false,
+                known_until: self.looked_at,
+                watches,
+                state,
+            }
+        })
+    }
+}
+
+impl User {
+    fn is_searching(&self) -> bool {
+        matches!(self.state, State::Searching { .. })
+    }
+
+    /// Whether a thread of theirs that has made a request may not have added its watch yet.
+    fn has_callers(&self) -> bool {
+        let State::Resting(processes) = &self.state else { return true };
+        processes.has_callers() || !self.suspects.is_empty()
+    }
+
+    fn is_suspect(&self) -> bool {
+        let State::Resting(processes) = &self.state else { return true };
+        processes.has_suspects() || !self.suspects.is_empty() || !self.newcomers.is_empty()
+    }
+
+    fn start_search(
+        &mut self,
+        searching: &Arc<Searching>,
+        began: Instant,
+        owed_since: Option<Instant>,
+    ) {
+        let is_suspect = self.is_suspect();
+        let State::Resting(processes) = &mut self.state else { return };
+        if processes.is_resting() {
+            if !is_suspect {
+                self.known_until = began;
+            }
+            return;
+        }
+        let (mut processes, searching) = (std::mem::take(processes), searching.clone());
+        let suspects = std::mem::take(&mut self.suspects);
+        let (newcomers, known_until) = (std::mem::take(&mut self.newcomers), self.known_until);
+        let is_sweep = std::mem::take(&mut self.is_swept);
+        let since = Since {
+            added: known_until,
+            received: owed_since.unwrap_or(known_until).min(known_until),
+        };
+        let search = tokio::spawn(async move {
+            processes.search(&searching, suspects, newcomers, since, is_sweep).await;
+            processes
+        });
+        self.state = State::Searching { began, search };
+    }
+
+    /// If a search ends by `deadline` and has changed the watches, returns how old a new one can be.
+    async fn finish_search(&mut self, deadline: Instant) -> Option<Instant> {
+        let State::Searching { began, search } = &mut self.state else { return None };
+        // A search that an earlier look has waited for is not waited for again.
+        let deadline = deadline.min(*began + LOOK_INTERVAL_MIN);
+        let processes = timeout_at(deadline, search).await.ok()?.ok()?;
+        self.known_until = *began;
+        let (watches, since) = processes.found();
+        self.state = State::Resting(processes);
+        let has_changed = !Arc::ptr_eq(&self.watches, &watches);
+        self.watches = watches;
+        since.filter(|_| has_changed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_alone_do_not_keep_sweeps_going() {
+        let mut lookout = Lookout::new(Arc::new(Callers::new()), "0:1");
+        let later = || {
+            std::thread::sleep(Duration::from_millis(1));
+            Instant::now()
+        };
+        lookout.sweeps = Sweeps::new(later(), 0);
+        lookout.sweeps.note_change(true);
+        assert!(lookout.sweeps.begin_if_due(later(), false));
+        let during = later();
+        lookout.note_change();
+        lookout.sweeps.end_if_searched(during);
+        assert!(!lookout.has_suspects());
+    }
+
+    #[test]
+    fn the_first_sweep_of_a_crowded_machine_is_put_off() {
+        let now = Instant::now();
+        let mut sweeps = Sweeps::new(now, 5000);
+        assert!(!sweeps.begin_if_due(now + Duration::from_secs(60), true));
+        assert!(sweeps.begin_if_due(now + Duration::from_secs(120), true));
+    }
+}
