@@ -18,8 +18,8 @@ def succeeds(call, *arguments):
 MEMBER = """
 {prepare}
 print(flush=True), sys.stdin.readline()
-with open("closed", "w") as file:
-    file.write("work")
+with open("closed", "w") as closed:
+    closed.write("work")
 {tell}
 time.sleep(600)
 """

@@ -14,7 +14,7 @@ ON_ANY_MOUNT = {
     "an attribute": (MAKES, OPENS, "os.setxattr(file, 'user.done', b'')", "until(lambda: os.listxattr(file))"),
     "a cached name": ("os.mkdir('old')", "os.stat('old')", "os.rename('old', 'new')", "until(lambda: not succeeds(os.open, 'old', os.O_PATH))"),
     "a time": ("os.mkdir('top')", "then = os.path.getmtime('top')", "os.mkdir('top/new')", "until(lambda: os.path.getmtime('top') != then)"),
-    "a filled page": (MAKES + MAPS, OPENS + MAPS, "os.pwrite(file, b'1', 0), pages[0]", "time.sleep(0.3), until(lambda: pages[:] == b'1')"),
+    "a filled page": (MAKES + MAPS, OPENS + MAPS, "os.pwrite(file, b'1', 0), os.close(os.dup(file)), pages[0]", "time.sleep(0.3), until(lambda: pages[:] == b'1')"),
     "an awaited lock": (MAKES + "; fcntl.flock(file, fcntl.LOCK_EX)", OPENS, "os._exit(0)", "fcntl.flock(file, fcntl.LOCK_EX)"),
 }
 ON_ONE_MACHINE = {
