@@ -41,3 +41,34 @@ fn signals_among_members_are_not_held() {
     }
     member.run("signal.raise_signal(signal.SIGURG)");
 }
+
+/// Sends a signal, and exits with 0 if both of its ways to make a socket were refused.
+#[cfg(target_arch = "x86_64")]
+const NARROW_PROGRAM: &str = r#"
+static int call(int number, int b, int c, int d) {
+    __asm__ volatile("int $0x80" : "+a"(number) : "b"(b), "c"(c), "d"(d) : "memory");
+    return number;
+}
+void _start(void) {
+    int stream[] = {1, 1, 0};
+    int refused = call(359, 1, 1, 0) == -13 && call(102, 1, (int)stream, 0) == -13;
+    call(1, call(37, PID, 15, 0) || !refused, 0, 0);
+}"#;
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_32_bit_program_runs_with_its_signals_held_and_no_sockets() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    let pid = outsider.ask(ORPHAN);
+    let compile =
+        r#"echo "$0" | cc -m32 -nostdlib -static -fno-pie -fno-stack-protector -DPID="$1" -xc -"#;
+    crate::host::output(host.outside("sh").args(["-c", compile, NARROW_PROGRAM, &pid]));
+    host.hold();
+    member.begin("subprocess.run('./a.out').returncode");
+    host.await_waiter();
+    assert_eq!(outsider.ask("silent(w)"), "True");
+    host.release();
+    assert_eq!(member.answer(), "0");
+    assert_eq!(outsider.ask("w.recv(1)"), "b''");
+}

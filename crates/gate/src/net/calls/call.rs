@@ -94,7 +94,7 @@ pub(super) struct Call {
 
 impl Call {
     pub(super) fn number(&self) -> i64 {
-        self.notice.data.nr.into()
+        super::policy::native_number(&self.notice.data)
     }
 
     pub(super) fn arguments(&self) -> [u64; 6] {

@@ -15,6 +15,40 @@ const ARCHITECTURE: u32 = 0xc000_003e;
 const ARCHITECTURE: u32 = 0xc000_00b7;
 const FIRST_X32_CALL: u32 = 0x4000_0000;
 
+/// A 32-bit program numbers its calls differently, and lays their arguments out differently.
+#[cfg(target_arch = "x86_64")]
+mod narrow {
+    pub(super) const ARCHITECTURE: u32 = 0x4000_0003;
+    /// `socketcall`, `socket`, `bind`, `connect`, `listen`, `accept4`, `sendto`, `sendmsg` and `sendmmsg`.
+    pub(super) const SOCKET_CALLS: &[i64] = &[102, 359, 361, 362, 363, 364, 369, 370, 345];
+    pub(super) const TGKILL: i64 = 270;
+    pub(super) const RT_TGSIGQUEUEINFO: i64 = 335;
+}
+#[cfg(target_arch = "aarch64")]
+mod narrow {
+    pub(super) const ARCHITECTURE: u32 = 0x4000_0028;
+    /// `socket`, `bind`, `connect`, `listen`, `accept`, `accept4`, `sendto`, `sendmsg` and `sendmmsg`.
+    pub(super) const SOCKET_CALLS: &[i64] = &[281, 282, 283, 284, 285, 366, 290, 296, 374];
+    pub(super) const TGKILL: i64 = 268;
+    pub(super) const RT_TGSIGQUEUEINFO: i64 = 363;
+}
+
+/// Each call that sends a signal: its number, that in a 32-bit program, and which argument is the signal.
+const SIGNALS: [(i64, i64, i32); 6] = [
+    (libc::SYS_kill, 37, 1),
+    (libc::SYS_tkill, 238, 1),
+    (libc::SYS_tgkill, narrow::TGKILL, 2),
+    (libc::SYS_rt_sigqueueinfo, 178, 1),
+    (libc::SYS_rt_tgsigqueueinfo, narrow::RT_TGSIGQUEUEINFO, 2),
+    (libc::SYS_pidfd_send_signal, 424, 1),
+];
+
+/// The number that a reported call has in a 64-bit program.
+pub(super) fn native_number(call: &seccomp_data) -> i64 {
+    let signal = SIGNALS.iter().find(|(_, narrow, _)| *narrow == i64::from(call.nr));
+    signal.filter(|_| call.arch != ARCHITECTURE).map_or(call.nr.into(), |(native, ..)| *native)
+}
+
 pub(super) fn program() -> Program {
     let (allow, report) = (|| verdict(SECCOMP_RET_ALLOW), || verdict(SECCOMP_RET_USER_NOTIF));
     let refuse = |error: i32| verdict(SECCOMP_RET_ERRNO | error as u32);
@@ -52,15 +86,21 @@ pub(super) fn program() -> Program {
         on(libc::SYS_socket, &families),
         // A ring connects and sends without system calls.
         on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
-        signal(libc::SYS_kill, 1),
-        signal(libc::SYS_tkill, 1),
-        signal(libc::SYS_tgkill, 2),
-        signal(libc::SYS_rt_sigqueueinfo, 1),
-        signal(libc::SYS_rt_tgsigqueueinfo, 2),
-        signal(libc::SYS_pidfd_send_signal, 1),
+        SIGNALS.map(|(call, _, index)| signal(call, index)).concat(),
         allow(),
     ];
-    let architecture = load_word(offset_of!(seccomp_data, arch) as i32);
-    // A 32-bit program numbers its calls differently, and dies of SIGSYS at its first.
-    [architecture, when(ARCHITECTURE, &native), verdict(SECCOMP_RET_KILL_PROCESS)].concat()
+    let narrow = [
+        load_word(offset_of!(seccomp_data, nr) as i32),
+        narrow::SOCKET_CALLS.iter().flat_map(|call| on(*call, &[refuse(libc::EACCES)])).collect(),
+        on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
+        SIGNALS.map(|(_, call, index)| signal(call, index)).concat(),
+        allow(),
+    ];
+    [
+        load_word(offset_of!(seccomp_data, arch) as i32),
+        when(ARCHITECTURE, &native),
+        when(narrow::ARCHITECTURE, &narrow),
+        verdict(SECCOMP_RET_KILL_PROCESS),
+    ]
+    .concat()
 }
