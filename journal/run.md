@@ -51,7 +51,12 @@ Release build without LTO, on a machine with a load of 70 to 170 on 32 cores, so
 
 The exit first took 41.5 ms. Closing the network's packet socket waits for RCU, and the front waits for the keeper. Not waiting would have left the mount
 busy after the exit, and a zombie in containers with no init. So the keeper sends that socket into a Unix socket that holds itself, which the kernel collects
-on a thread of its own. That alone gave the 18 ms.
+on a thread of its own, at the latest when the machine next closes a Unix socket. That alone gave the 18 ms.
+
+## One failure that we cannot explain
+
+Under an emulated Linux 6.18, the test that sends SIGTERM to the front alone once found the command's child gone. It did not recur in 32 tries there, and we see no path by which
+the front could signal that child. The test took any failure to read `/proc` for a death, and now tells them apart.
 
 ## Git's hook
 

@@ -77,6 +77,8 @@ impl Rig {
 
 /// The letter of a process's state, with `Z` also for one that has gone.
 fn state_of(pid: &str) -> char {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
-    stat.rsplit_once(") ").and_then(|(_, rest)| rest.chars().next()).unwrap_or('Z')
+    match fs::read_to_string(format!("/proc/{}/stat", pid.parse::<u32>().unwrap())) {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)) => 'Z',
+        stat => stat.unwrap().rsplit_once(") ").unwrap().1.chars().next().unwrap(),
+    }
 }
