@@ -1,6 +1,7 @@
 #!/bin/bash
 # Shows that the checker can fail: builds HEAD with each patch here, which breaks the promise that
-# its name starts with, and expects the verdict on that promise to be BROKEN. Needs root.
+# its name starts with, and expects the verdict on that promise to be BROKEN, or else the lines that
+# the patch `Expects`. Needs root.
 #
 #     tools/checker/sabotage/run.sh [PATCH...]
 set -euo pipefail
@@ -29,11 +30,19 @@ for patch in "${patches[@]}"; do
 done
 wait
 
+was_caught() {
+    local verdict=$work/evidence/$2.txt line
+    grep -q '^Expects: ' "$1" || grep -E "^BROKEN +(A )?${2%%-*}[. ]" "$verdict" || return
+    while read -r line; do
+        tr -s ' ' <"$verdict" | grep -F "$line" || return
+    done < <(sed -n 's/^Expects: //p' "$1")
+}
+
 missed=0
 for patch in "${patches[@]}"; do
     name=$(basename "$patch" .patch)
     echo "$name: $(head -n 1 "$patch")"
-    if ! grep -E "^BROKEN +(A )?${name%%-*}[. ]" "$work/evidence/$name.txt"; then
+    if ! was_caught "$patch" "$name"; then
         echo "MISSED; see $work/evidence/$name.txt"
         missed=1
     fi

@@ -27,7 +27,7 @@ pub(crate) struct History {
     pub faults: Vec<Fault>,
     pub inspections: Vec<Inspection>,
     pub notices: Vec<Notice>,
-    pub hearings: Vec<Hearing>,
+    pub hearings: BTreeMap<OperationId, Hearing>,
     pub sessions: BTreeMap<SessionId, Lifetime>,
     /// The directories that anybody ever tried to mark as rebuildable.
     pub marked: HashSet<PathBuf>,
@@ -83,7 +83,7 @@ impl History {
                     ended: fault.ended - margin,
                     ..fault
                 }),
-                Event::Hearing(hearing) => history.hearings.push(hearing),
+                Event::Hearing(hearing) => _ = history.hearings.insert(hearing.errand.run, hearing),
                 Event::Notice(notice) => history.notices.push(notice),
                 Event::Inspection(inspection) => history.inspections.push(inspection),
             }
@@ -95,6 +95,11 @@ impl History {
         history.operations.sort_by_key(|operation| operation.start);
         history.note_what_was_saved();
         Ok(history)
+    }
+
+    /// A run lasts for as long as its program likes, so its length is no wait.
+    pub(crate) fn is_run(&self, operation: &Operation) -> bool {
+        self.hearings.contains_key(&operation.id)
     }
 
     fn note_lifetimes(&mut self) {

@@ -11,7 +11,9 @@ const REJOINING: Time = 20 * SECOND;
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     for operation in &case.history.operations {
         if !case.timeline.excuses_failure(operation) {
-            if operation.action != Action::Read(Manner::Lingering) {
+            if operation.action != Action::Read(Manner::Lingering)
+                && !case.history.is_run(operation)
+            {
                 verdict.note_unexcused(operation);
                 if let Some(stall) = case.timeline.stall_beside(operation) {
                     verdict.note_beside_stall(stall, operation);

@@ -22,7 +22,7 @@ struct Run<'a> {
 }
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
-    for hearing in &case.history.hearings {
+    for hearing in case.history.hearings.values() {
         let id = hearing.errand.run;
         let calls = (1..).map_while(|number| case.by_id.get(&OperationId(id.0 + number)).copied());
         let closes = calls.take_while(|close| close.succeeded()).collect();

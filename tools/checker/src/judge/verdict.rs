@@ -99,7 +99,8 @@ impl Verdict {
         let load = || operations.iter().filter(|operation| operation.node() != SURVEYOR);
         let first = load().map(|operation| operation.start).min().unwrap_or(0);
         let last = load().map(|operation| operation.end).max().unwrap_or(0);
-        let longest = operations.iter().map(|operation| operation.end - operation.start).max();
+        let calls = operations.iter().filter(|it| !history.is_run(it));
+        let longest = calls.map(|operation| operation.end - operation.start).max();
         let is_change = |it: &Operation| it.succeeded() && it.action.is_change();
         let is_fsync = |it: &Operation| it.succeeded() && it.action.is_fsync();
         let usual = |test: fn(&Operation) -> bool| {
