@@ -32,7 +32,7 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use crate::history::{Action, Errand, OperationId, Outcome, Recorder, SessionId};
 use calls::Caller;
 pub(crate) use signs::look;
-pub(crate) use telling::DESCRIPTOR;
+pub(crate) use telling::{DESCRIPTOR, FINISHED};
 use workload::{Pace, Workload};
 
 const EVERYDAY_THREADS: usize = 4;

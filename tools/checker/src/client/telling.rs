@@ -19,6 +19,8 @@ use crate::history::{Action, Channel, Errand, Outcome, Recorder, Sign};
 
 /// The inherited descriptor.
 pub(crate) const DESCRIPTOR: i32 = 3;
+/// Its last line of output.
+pub(crate) const FINISHED: &str = "finished";
 /// Several files then fall within even the shortest fault.
 const PAUSE_MS_MAX: u64 = 300;
 
@@ -39,6 +41,7 @@ pub(super) fn tell(errand: Errand, observer: &str, recorder: &Recorder) -> Resul
         ensure!(outcome == Outcome::Done, "file {number}: {outcome:?}");
         tell(number).with_context(|| format!("cannot tell of file {number}"))?;
     }
+    println!("{FINISHED}");
     io::stdin().read_line(&mut String::new())?;
     Ok(())
 }

@@ -125,6 +125,6 @@ pub(crate) struct Hearing {
     pub status: Option<i32>,
     /// The program was still alive well after `tarn run` had exited.
     pub outlived: bool,
-    /// Whatever came on stderr, besides numbers.
-    pub complaints: Vec<String>,
+    /// Whatever was said besides numbers.
+    pub remarks: Vec<String>,
 }

@@ -157,10 +157,10 @@ impl Run<'_> {
     }
 
     fn accuse(&self, charge: &str) -> String {
-        let Hearing { errand, heard, status, complaints, .. } = self.hearing;
+        let Hearing { errand, heard, status, remarks, .. } = self.hearing;
         let numbers: Vec<_> = heard.iter().map(|(_, number)| number).collect();
         format!(
-            "{charge}\n{}\n{errand}: status {status:?}, heard {numbers:?} {complaints:?}",
+            "{charge}\n{}\n{errand}: status {status:?}, heard {numbers:?} {remarks:?}",
             self.command
         )
     }

@@ -19,14 +19,14 @@ use rustix::pty::{self, OpenptFlags};
 
 use self::ear::Ear;
 use super::PATIENCE;
-use crate::client::DESCRIPTOR;
+use crate::client::{DESCRIPTOR, FINISHED};
 use crate::history::{Action, Channel, Errand, Hearing, Outcome, Recorder};
 use crate::process::{self, wait_until};
 
 pub(crate) use self::sockets::RESOLVER;
 
 /// How long the observer waits for what is on its way, and for a killed program to go.
-const STRAGGLING: Duration = Duration::from_secs(5);
+const STRAGGLING: Duration = Duration::from_secs(10);
 
 pub(super) struct Observer {
     pub errand: Errand,
@@ -65,9 +65,9 @@ impl Observer {
             thread::spawn(move || looker.wait());
         }
         fs::remove_file(&self.socket).ok();
-        let (heard, complaints) = ear.close();
+        let (heard, remarks) = ear.close();
         let (errand, looked_on) = (self.errand, self.looks_on.0);
-        recorder.hearing(Hearing { errand, looked_on, heard, status, outlived, complaints });
+        recorder.hearing(Hearing { errand, looked_on, heard, status, outlived, remarks });
         Ok(outcome)
     }
 
@@ -102,16 +102,15 @@ impl Observer {
             sockets::connect(self.errand.channel, address, ear);
             if self.errand.channel.sign().is_some() {
                 let looker = looker.insert(self.look(ear)?);
-                let mut await_count = |count| {
-                    let has_ended = |child: &mut Child| !matches!(child.try_wait(), Ok(None));
-                    wait_until(STRAGGLING * 2, || {
-                        ear.has_heard(count) || has_ended(looker) || has_ended(&mut run)
-                    });
+                let has_ended = |child: &mut Child| !matches!(child.try_wait(), Ok(None));
+                let mut wait = |limit, is_over: &dyn Fn() -> bool| {
+                    wait_until(limit, || is_over() || has_ended(looker) || has_ended(&mut run))
                 };
-                await_count(0);
+                wait(PATIENCE, &|| ear.has_heard(0));
                 input.write_all(b"\n").ok();
-                // Its lock would go with it.
-                await_count(self.errand.files);
+                // The program stays until its last sign has been seen, since its lock would go with it.
+                wait(PATIENCE, &|| ear.has_heard_word(FINISHED));
+                wait(STRAGGLING, &|| ear.has_heard(self.errand.files));
             }
         }
         drop(input);

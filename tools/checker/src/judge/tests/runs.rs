@@ -12,8 +12,8 @@ impl Run {
         let (at, path) = (story.tick(), String::new());
         story.events.push(Event::Began { id: run, at, path, action: Action::Batch });
         let errand = Errand { run, channel: Channel::Stdout, files: 2 };
-        let (heard, complaints) = Default::default();
-        Self(Hearing { errand, looked_on: 0, heard, status: None, outlived: false, complaints })
+        let (heard, remarks) = Default::default();
+        Self(Hearing { errand, looked_on: 0, heard, status: None, outlived: false, remarks })
     }
 
     fn close(&self, story: &mut Story, number: u8) {

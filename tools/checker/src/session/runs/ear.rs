@@ -15,7 +15,7 @@ pub(super) struct Ear(Arc<Mutex<Notes>>);
 #[derive(Default)]
 struct Notes {
     heard: Vec<(Time, u8)>,
-    complaints: Vec<String>,
+    remarks: Vec<String>,
     is_closed: bool,
 }
 
@@ -24,12 +24,16 @@ impl Ear {
         let mut notes = self.0.lock();
         match text.trim().parse() {
             Ok(number) => notes.heard.push((now(), number)),
-            Err(_) => notes.complaints.push(text.trim().into()),
+            Err(_) => notes.remarks.push(text.trim().into()),
         }
     }
 
     pub(super) fn has_heard(&self, number: u8) -> bool {
         self.0.lock().heard.iter().any(|(_, heard)| *heard >= number)
+    }
+
+    pub(super) fn has_heard_word(&self, word: &str) -> bool {
+        self.0.lock().remarks.iter().any(|heard| heard == word)
     }
 
     pub(super) fn hear_lines(&self, stream: impl Read + Send + 'static) {
@@ -65,8 +69,8 @@ impl Ear {
     /// Returns the numbers but 0, and whatever else was said.
     pub(super) fn close(self) -> (Vec<(Time, u8)>, Vec<String>) {
         let closed = Notes { is_closed: true, ..Notes::default() };
-        let Notes { mut heard, complaints, .. } = std::mem::replace(&mut *self.0.lock(), closed);
+        let Notes { mut heard, remarks, .. } = std::mem::replace(&mut *self.0.lock(), closed);
         heard.retain(|(_, number)| *number > 0);
-        (heard, complaints)
+        (heard, remarks)
     }
 }
