@@ -29,6 +29,7 @@ Three guesses were wrong.
 
 A file on the same mount is inherited as it is, since the daemon holds back its readers; through a pipe it could not be sought or locked. Read-only
 descriptors are too, so input is never read ahead. Inherited descriptors share their flags with the caller, so none is made non-blocking: a thread writes them.
+Files on other filesystems were at first all relayed, so `flock 9` locked a pipe and excluded nobody. Only standard output and error are now: a member could open such a file anyway.
 A relayed socket has `SO_LINGER` 0 until it ends cleanly, so even a killed keeper leaves a reset and not an end of file.
 
 Without the privilege for a network namespace a run is refused. Falling back to durable closes would be as safe, but a platform would hardly notice
@@ -52,11 +53,6 @@ Release build without LTO, on a machine with a load of 70 to 170 on 32 cores, so
 The exit first took 41.5 ms. Closing the network's packet socket waits for RCU, and the front waits for the keeper. Not waiting would have left the mount
 busy after the exit, and a zombie in containers with no init. So the keeper sends that socket into a Unix socket that holds itself, which the kernel collects
 on a thread of its own, at the latest when the machine next closes a Unix socket. That alone gave the 18 ms.
-
-## One failure that we cannot explain
-
-Under an emulated Linux 6.18, the test that sends SIGTERM to the front alone once found the command's child gone. It did not recur in 32 tries there, and we see no path by which
-the front could signal that child. The test took any failure to read `/proc` for a death, and now tells them apart.
 
 ## Git's hook
 

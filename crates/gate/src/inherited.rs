@@ -127,6 +127,8 @@ fn treatment(
     let kind = FileType::from_raw_mode(stat.stx_mode.into());
     match kind {
         FileType::RegularFile if file.0 == plan.gated_device => Ok(Treatment::AsItIs),
+        // A stand-in would share neither its position nor its locks, and other filesystems can be written anyway.
+        FileType::RegularFile if !matches!(number, 1 | 2) => Ok(Treatment::AsItIs),
         FileType::CharacterDevice if is_mute => Ok(Treatment::AsItIs),
         FileType::Socket if socket_acceptconn(descriptor) == Ok(true) => {
             refuse("a listening socket")
@@ -141,8 +143,6 @@ fn treatment(
         | FileType::CharacterDevice
         | FileType::BlockDevice => match number {
             _ if access == OFlags::WRONLY => Ok(Treatment::Output(file)),
-            // A copy would not share its position, and other filesystems can be written anyway.
-            0 if kind == FileType::RegularFile => Ok(Treatment::AsItIs),
             0 => Ok(Treatment::ReopenToRead),
             1 | 2 => Ok(Treatment::Output(file)),
             _ => refuse("open for both reading and writing"),

@@ -8,7 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::end::{End, PIECE_BYTES, Sink};
 use crate::gate::{Gate, Passing, Room};
 
-/// What a piece costs besides its bytes, so that a stream of single bytes is bounded too.
+/// What a piece costs besides its bytes, so that a stream of single bytes meets the run's bound too.
 const PIECE_OVERHEAD_BYTES: usize = 256;
 
 /// Why a copy has stopped. All that came before has been written, unless it says otherwise.
@@ -56,7 +56,7 @@ pub(super) async fn outward(
                 let (Ok(()), Some((_, piece, room))) = (passed, held.pieces.pop_front()) else {
                     return Stop::Shut;
                 };
-                held.bytes -= room.bytes;
+                held.bytes -= room.bytes - PIECE_OVERHEAD_BYTES;
                 match piece {
                     Piece::Flush(flush) => _ = flush.send(()),
                     Piece::Read(read) => if let Some(stop) = deliver(read, to).await {
@@ -99,7 +99,7 @@ impl Held<'_> {
             Piece::Read(_) => self.is_complete = true,
             Piece::Flush(_) => {}
         }
-        self.bytes += bytes;
+        self.bytes += bytes - PIECE_OVERHEAD_BYTES;
         self.pieces.push_back((self.gate.pass(), piece, self.gate.take_room(bytes)));
     }
 

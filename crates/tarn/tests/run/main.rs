@@ -11,7 +11,7 @@ mod users;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use tarn_testbed::{Job, Mount, Testbed};
 
@@ -55,6 +55,8 @@ impl Rig {
         let mut command = self.testbed.tarn();
         command.current_dir(mount.path()).args(["run", ".", "--", "bash", "-c"]);
         command.arg(format!("{}\n{script}", self.preamble()));
+        // The tests may be run from a terminal, which the run would take for its own.
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
         command
     }
 
