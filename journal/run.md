@@ -29,7 +29,7 @@ Three guesses were wrong.
 
 A file on the same mount is inherited as it is, since the daemon holds back its readers; through a pipe it could not be sought or locked. Read-only
 descriptors are too, so input is never read ahead. Inherited descriptors share their flags with the caller, so none is made non-blocking: a thread writes them.
-Files on other filesystems were at first all relayed, so `flock 9` locked a pipe and excluded nobody. Only standard output and error are now: a member could open such a file anyway.
+Files on other filesystems were at first all relayed, so `flock 9` locked a pipe and excluded nobody. Passing them on would leak silently, so above descriptor 2 they are refused.
 A relayed socket has `SO_LINGER` 0 until it ends cleanly, so even a killed keeper leaves a reset and not an end of file.
 
 Without the privilege for a network namespace a run is refused. Falling back to durable closes would be as safe, but a platform would hardly notice

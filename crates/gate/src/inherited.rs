@@ -127,8 +127,10 @@ fn treatment(
     let kind = FileType::from_raw_mode(stat.stx_mode.into());
     match kind {
         FileType::RegularFile if file.0 == plan.gated_device => Ok(Treatment::AsItIs),
-        // A stand-in would share neither its position nor its locks, and other filesystems can be written anyway.
-        FileType::RegularFile if !matches!(number, 1 | 2) => Ok(Treatment::AsItIs),
+        // A copy would not share its position, and programs do not write to their input.
+        FileType::RegularFile if number == 0 => Ok(Treatment::AsItIs),
+        // It may be there to be locked, and a lock on a pipe would exclude nobody.
+        FileType::RegularFile if number > 2 => refuse("a writable file on another filesystem"),
         FileType::CharacterDevice if is_mute => Ok(Treatment::AsItIs),
         FileType::Socket if socket_acceptconn(descriptor) == Ok(true) => {
             refuse("a listening socket")

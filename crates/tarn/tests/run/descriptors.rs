@@ -43,7 +43,7 @@ fn redirections_are_complete_when_it_returns_and_those_on_the_volume_are_durable
         &mount,
         "
         { echo 1; tarn run . -- echo 2; echo 3; } >$local/out
-        tarn run . -- sh -c 'echo 4 >&7; flock 7; flock -n $local/out true || echo 5 >&7' 7>>$local/out
+        tarn run . -- sh -c 'echo 4 >&7; echo 5 >/dev/fd/7' 7>&1 >/dev/null | cat >>$local/out
         cat $local/out
         tarn run . -- sh -c 'echo out; test -f /dev/stdout && echo error >&2' &>'a log'",
     );
@@ -59,6 +59,7 @@ fn what_cannot_be_held_or_written_is_an_error() {
     let said = rig.run(
         &rig.testbed.mount(),
         "
+        tarn run . -- flock 9 9>$local/lock 2>/dev/null && echo locked a pipe
         mkfifo $local/both
         tarn run . -- echo ran 5<>$local/both || echo $?
         tarn run . --pass-fd 5 -- sh -c 'test -p /dev/fd/5 && echo passed' 5<>$local/both
