@@ -122,15 +122,25 @@ async fn serve(sides: Arc<Sides>, opened: oneshot::Receiver<Socket>) -> io::Resu
             continue;
         };
         let Some(peer) = peer.as_socket() else { continue };
-        let _coming = sides.coming_relay();
-        match dial_inside(&sides, canonical(peer), &outside).await {
-            Ok(inside) => sides.join(inside, outside),
-            Err(_) => {
-                _ = outside.set_linger(Some(Duration::ZERO));
-                sides.pass().await?;
-            }
+        let (sides, coming) = (sides.clone(), sides.coming_relay());
+        // A member may accept it and close its listener, which ends this task, before the dial has returned.
+        let admission = tokio::spawn(async move {
+            let _coming = coming;
+            admit(&sides, canonical(peer), outside).await
+        });
+        admission.await??;
+    }
+}
+
+async fn admit(sides: &Sides, peer: SocketAddr, outside: Socket) -> io::Result<()> {
+    match dial_inside(sides, peer, &outside).await {
+        Ok(inside) => sides.join(inside, outside),
+        Err(_) => {
+            _ = outside.set_linger(Some(Duration::ZERO));
+            sides.pass().await?;
         }
     }
+    Ok(())
 }
 
 /// Dials from the peer's own address, so that a server which trusts only loopback is not deceived.
