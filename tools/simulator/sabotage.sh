@@ -70,7 +70,7 @@ without "slots are acknowledged in order" sealing_the_shared_lane \
 without "a grant follows the offers that wrote its keys" an_offered_batch \
     coordination 's/peer.carry(offers);/drop(offers);/'
 without "a carried batch is stored" a_carried_batch \
-    coordination 's/writer.outbox.push(now, loose);//'
+    coordination 's/writer.outbox.carry(now, loose);//'
 without "a release spares the grants that it crossed" random_plans \
     coordination 's/\*number > grants_seen/*number > grants_seen + 1000/'
 without "a read lease counts from the heartbeat" a_slow_sealer \

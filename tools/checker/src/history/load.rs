@@ -221,7 +221,7 @@ fn read_events(path: &Path, events: &mut Vec<Event>) -> Result<()> {
         for line in BufReader::new(file).lines() {
             match serde_json::from_str(&line?) {
                 Ok(event) => events.push(event),
-                // The recorder died in the middle of its last line.
+                // The line is empty, or its recorder died in the middle of it.
                 Err(error) if error.is_eof() => {}
                 Err(error) => return Err(error).with_context(|| path.display().to_string()),
             }

@@ -61,8 +61,9 @@ impl Recorder {
     }
 
     fn write(&self, event: &Event) {
-        let mut line = serde_json::to_vec(event).expect("events are plain data");
-        line.push(b'\n');
+        // The newline comes first, since another process may have been killed in the middle of its line.
+        let mut line = vec![b'\n'];
+        serde_json::to_writer(&mut line, event).expect("events are plain data");
         (&self.file).write_all(&line).expect("a history with gaps cannot be judged");
     }
 }
