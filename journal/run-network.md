@@ -29,7 +29,7 @@ Only the first and the last were built. The rest were rejected by reasoning.
   nothing conflicts. A routing rule forbids the kernel's own "port unreachable".
 - **An open port is news.** So the twin outside is bound at once, for `EADDRINUSE`, but listens only on passing the gate.
   Making `listen` itself wait would have held test servers in an outage. Instead the gate runs the action before it releases
-  any later output, so "listening" is never printed too early.
+  any later output, so "listening" is never printed too early. A Unix socket has no twin, so there `listen` itself does wait.
 - **Closes are not hooked.** sock_diag announces destroyed sockets, and `bind` and `connect` look for a stale twin first.
 - **Outsiders can connect to a member's Unix socket**, so the keeper makes each `accept` on one. The accepted socket is in the
   connector's namespace, which tells members from outsiders. A call that the keeper has taken cannot be interrupted, but a

@@ -40,6 +40,7 @@ enum Work {
     BindTcp(Socket, SocketAddr),
     BindUdp(Socket, SocketAddr),
     Listen(Socket),
+    ListenAtPath,
     Accept,
     Reach(Vec<PathBuf>),
     Signal,
@@ -83,7 +84,11 @@ impl Supervisor {
             },
             libc::SYS_listen => {
                 let socket = call.socket()?;
-                Ok((self.kind(&socket)? == Kind::Tcp).then_some(Work::Listen(socket)))
+                Ok(match self.kind(&socket)? {
+                    Kind::Tcp => Some(Work::Listen(socket)),
+                    Kind::Unix => socket.local_addr()?.as_pathname().map(|_| Work::ListenAtPath),
+                    Kind::Udp | Kind::Other => None,
+                })
             }
             libc::SYS_accept | libc::SYS_accept4 => {
                 let socket = call.socket()?;
@@ -163,6 +168,8 @@ impl Supervisor {
                 self.datagrams.bind(&socket, address).await.map(|()| Answer::Done)
             }
             Work::Listen(socket) => self.inbound.listen(&socket).await.map(|()| Answer::Done),
+            // An outsider's `connect` succeeds from then on, and that is how it waits for a server to be ready.
+            Work::ListenAtPath => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Accept => accept::accept(&call, &self.unix).await,
             Work::Signal if signals::stays_inside(&call) => Ok(Answer::GoAhead),
             Work::Signal => self.sides.pass().await.map(|()| Answer::GoAhead),
