@@ -314,7 +314,7 @@ impl Handles {
         }
         let has_failed = committed.is_err();
         if has_staged && !has_failed {
-            self.context.mount.hurry(Duration::ZERO);
+            self.context.mount.hurry_unless_member();
         }
         // Left staged with no owner, these writes would hide what other mounts commit, and then
         // replace it. The turn is kept to the end, or two owners could each leave them to the other.
@@ -328,7 +328,7 @@ impl Handles {
         }
         let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
         self.batches.note_release(handle, has_lost_writes);
-        if open.is_directory && self.context.open.openers(|it| it.is_members(handle)) {
+        if open.is_directory && self.context.open.openers(|it| it.spell_of(handle)).is_some() {
             // The kernel keeps a directory's locks itself, and this may have ended one.
             let _ = self.context.mount.withhold(&Key::new(open.file.ino, Part::Locks));
         }

@@ -283,7 +283,7 @@ impl OpenFiles {
             _in_use: in_use,
             _slot: slot,
         };
-        tables.openers.add(handle, (ino, open.is_directory), Party::current().is_member());
+        tables.openers.add(handle, (ino, open.is_directory), Party::current());
         self.note_sharing(&tables.openers);
         tables.handles.insert(handle, Arc::new(open));
         Ok(handle)

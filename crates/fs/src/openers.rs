@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tarn_coordination::{Party, Spell};
 use tarn_format::Ino;
 
 use crate::Handle;
@@ -9,7 +10,7 @@ use crate::Handle;
 #[derive(Default)]
 pub(crate) struct Openers {
     /// The handles that members have opened.
-    of_members: BTreeSet<Handle>,
+    of_members: BTreeMap<Handle, Spell>,
     counts: BTreeMap<Ino, Counts>,
     /// The directories that both have open.
     pub(crate) shared_directories: BTreeSet<Ino>,
@@ -24,14 +25,16 @@ struct Counts {
 }
 
 impl Openers {
-    pub(crate) fn add(&mut self, handle: Handle, inode: (Ino, bool), is_member: bool) {
-        self.of_members.extend(is_member.then_some(handle));
-        self.count(inode, is_member, 1);
+    pub(crate) fn add(&mut self, handle: Handle, inode: (Ino, bool), opener: Party) {
+        if let Party::Member(spell) = opener {
+            self.of_members.insert(handle, spell);
+        }
+        self.count(inode, opener.is_member(), 1);
     }
 
     pub(crate) fn remove(&mut self, handle: Handle, inode: (Ino, bool)) {
         if !self.of_runs.remove(&handle) {
-            let is_member = self.of_members.remove(&handle);
+            let is_member = self.of_members.remove(&handle).is_some();
             self.count(inode, is_member, -1);
         }
     }
@@ -53,8 +56,9 @@ impl Openers {
         }
     }
 
-    pub(crate) fn is_members(&self, handle: Handle) -> bool {
-        self.of_members.contains(&handle)
+    /// `None` unless a member has opened `handle`.
+    pub(crate) fn spell_of(&self, handle: Handle) -> Option<Spell> {
+        self.of_members.get(&handle).copied()
     }
 
     pub(crate) fn has_outsider(&self, ino: Ino) -> bool {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tarn_coordination::Mark;
+use tarn_coordination::{Mark, Party};
 use tarn_format::{Ino, Key, Part};
 
-use crate::Result;
 use crate::context::Context;
+use crate::{Handle, Result};
 
 /// Keeps the closes of runs from outsiders until they are durable.
 pub struct Outsiders {
@@ -27,6 +27,15 @@ impl Outsiders {
     /// The mark of the last close in a run, unless it is durable.
     pub fn last_close(&self) -> Option<Mark> {
         self.context.mount.deferred()
+    }
+
+    /// For whom the kernel releases `handle`, or writes its pages back. It names nobody, so that is a
+    /// member only if no outsider has the file open, and the run has not failed.
+    pub fn party_behind(&self, handle: Handle) -> Party {
+        let Context { open, mount, .. } = &*self.context;
+        let Ok(ino) = open.handle(handle).map(|it| it.file.ino) else { return Party::Mount };
+        let spell = open.openers(|it| it.spell_of(handle).filter(|_| !it.has_outsider(ino)));
+        spell.filter(|spell| mount.spell() == Ok(*spell)).map_or(Party::Mount, Party::Member)
     }
 
     /// Whether a handle that no member has opened is open on `ino`.

@@ -35,12 +35,11 @@ use tokio::time::sleep;
 
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
+use crate::timing::PASSAGE;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A withdrawal that takes this long is probably waiting for a lock whose holder waits at the gate.
 const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(50);
-/// How long an outsider that has passed the gate may take to reach the next name.
-const PASSAGE: Duration = Duration::from_secs(5);
 const PASSAGE_SLOTS: u64 = 509;
 
 pub(crate) struct CachedNames {

@@ -255,6 +255,7 @@ impl<'a> Exchange<'a> {
     fn acknowledge(&self, release: impl Future<Output = ()> + Send + 'a) -> Result<Option<Reply>> {
         let dispatcher = self.scope.get();
         let stopwatch = dispatcher.meter.start(Operation::Release);
+        let release = dispatcher.party_of(self.heading, self.caller).run(release);
         let mut release =
             Box::pin(dispatcher.adapter.cache.filesystem.begin_waiting().run(release));
         if release.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {

@@ -8,11 +8,12 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::time::Duration;
 
 use rustix::ioctl::opcode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tarn_fs::BatchTag;
+
+use crate::timing::OUTAGE_REST;
 
 const GROUP: u8 = b'T';
 /// A name, filled up with zeros.
@@ -27,9 +28,6 @@ pub(crate) const BEGIN_RUN: u32 = opcode::read::<u64>(GROUP, 0x15) as _;
 pub(crate) const SETTLE_RUN: u32 = opcode::none(GROUP, 0x16) as _;
 pub(crate) const BARRIER: u32 = opcode::none(GROUP, 0x17) as _;
 pub(crate) const AWAIT_FAILURE: u32 = opcode::none(GROUP, 0x18) as _;
-
-/// How long a run rests before it tries again to commit what an outage has held up.
-const OUTAGE_REST: Duration = Duration::from_millis(200);
 
 /// The resource limit that carries a process's [`BatchTag`].
 ///

@@ -70,3 +70,10 @@ pub(crate) const CROWD_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.
 pub(crate) const WATCH_PATIENCE: Duration = Duration::from_secs(2);
+
+// Runs.
+
+/// How long an outsider that has been let through a directory may take to reach the next name.
+pub(crate) const PASSAGE: Duration = Duration::from_secs(5);
+/// How long a run rests before it tries again to commit what an outage has held up.
+pub(crate) const OUTAGE_REST: Duration = Duration::from_millis(200);

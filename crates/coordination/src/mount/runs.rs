@@ -65,6 +65,13 @@ impl Mount {
         is_member
     }
 
+    /// Starts to store a commit that stands in for a close. A member's gathers with its closes instead.
+    pub fn hurry_unless_member(&self) {
+        if !self.defer_if_member() {
+            self.hurry(Duration::ZERO);
+        }
+    }
+
     /// The mark of the last wait that a member has been spared, unless it is durable.
     pub fn deferred(&self) -> Option<Mark> {
         self.shared.state.read().writer.as_ref()?.outbox.pending_deferral()

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::time::Duration;
 
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, ObjectId};
@@ -28,7 +27,7 @@ impl Commits {
         let _turn = file.turn.lock().await;
         if is_due(&file) {
             self.commit_in_turn(&file).await?;
-            self.context.mount.hurry(Duration::ZERO);
+            self.context.mount.hurry_unless_member();
         }
         Ok(())
     }
@@ -66,7 +65,7 @@ impl Commits {
         if !self.commit_part(&file, (&earlier, &prepared), call).await? {
             return Ok(false);
         }
-        self.context.mount.hurry(Duration::ZERO);
+        self.context.mount.hurry_unless_member();
         self.spiller.bound_memory(&file).map(|()| true)
     }
 

@@ -27,8 +27,8 @@ pub(super) struct Heading {
     pub(super) directories: [Option<NodeId>; 2],
     /// The target, if it is a COPY_FILE_RANGE, whose `node` is the source.
     pub(super) copied_to: Option<NodeId>,
-    /// The handle, if it is a FLUSH.
-    pub(super) closed: Option<Handle>,
+    /// The handle, if it is a WRITE, a FLUSH or a RELEASE.
+    pub(super) handle: Option<Handle>,
     pub(super) is_part_of_call: bool,
     pub(super) is_change: bool,
     /// It reads into the kernel's pages, and not into its caller's buffer.
@@ -68,7 +68,9 @@ impl Heading {
             second_node,
             directories: [None; 2],
             copied_to,
-            closed: request.peek(fuse_opcode::FUSE_FLUSH).map(Handle),
+            handle: [fuse_opcode::FUSE_WRITE, fuse_opcode::FUSE_FLUSH, fuse_opcode::FUSE_RELEASE]
+                .into_iter()
+                .find_map(|kind| request.peek(kind).map(Handle)),
             is_part_of_call,
             is_change: request.is_change(),
             fills_pages,

@@ -17,12 +17,14 @@ use crate::caller::{Caller, Origin};
 
 impl Dispatcher {
     pub(super) fn party_of(&self, request: Heading, caller: Caller) -> Party {
+        let batches = &self.adapter.cache.filesystem.batches;
         match caller.origin {
-            _ if !request.is_part_of_call => Party::Mount,
+            _ if !request.is_part_of_call => (request.handle.filter(|_| batches.has_run()))
+                .map_or(Party::Mount, |handle| self.outsiders().party_behind(handle)),
             Origin::Own(_) | Origin::Replay => Party::Mount,
             Origin::Unseen => Party::Outsider(None),
             Origin::Program => {
-                let spell = self.adapter.cache.filesystem.batches.run_of(|| caller.batch_tag());
+                let spell = batches.run_of(|| caller.batch_tag());
                 let outsider = Party::Outsider(Some(CallerId(caller.thread.0)));
                 spell.map_or(outsider, Party::Member)
             }
@@ -37,7 +39,7 @@ impl Dispatcher {
             && self.adapter.cache.nodes.may_be_mapped(ino())
             && self.outsiders().have_open(ino());
         // A close waits afterwards, and so for itself too.
-        let is_overheard = request.closed.is_none() && self.is_overheard(request);
+        let is_overheard = request.kind != Ok(FUSE_FLUSH) && self.is_overheard(request);
         (changes_mapping || is_overheard).then(|| self.outsiders().last_close())?
     }
 
@@ -67,6 +69,7 @@ impl Dispatcher {
     async fn mark_after(&self, request: Heading, reply: Option<&Reply>) -> Option<Mark> {
         let is_member = match Party::current() {
             Party::Mount => return None,
+            _ if !request.is_part_of_call => return None,
             party => party.is_member(),
         };
         let (outsiders, thread) = (self.outsiders(), request.thread);
@@ -112,7 +115,8 @@ impl Dispatcher {
         }
         let writes = |handle| cache.files.get(handle).is_ok_and(|file| file.access.writes);
         let only_reads = match request.kind {
-            _ if request.is_change || request.closed.is_some_and(writes) => false,
+            _ if request.is_change => false,
+            Ok(FUSE_FLUSH) if request.handle.is_some_and(writes) => false,
             Ok(FUSE_OPEN | FUSE_READ | FUSE_FLUSH | FUSE_OPENDIR | FUSE_READDIR) => true,
             _ => return false,
         };

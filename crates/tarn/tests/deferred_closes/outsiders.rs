@@ -91,8 +91,8 @@ fn check_calls(tell: &str, heard: &str) {
 }
 
 #[test]
-fn by_reading_the_file() {
-    check_calls("", "os.path.exists('work/saved') and open('work/saved').read()");
+fn by_the_file_itself() {
+    check_calls("", "os.path.exists('work/saved') and os.path.getsize('work/saved')");
 }
 
 #[test]
