@@ -486,3 +486,23 @@ These were judged from their descriptions, and the first from its diff too.
 | Change | Verdict |
 | --- | --- |
 | `a_volume_whose_sessions_are_brief_and_end_in_a_crash_stays_small` measured the store after the crash and the pause, not before them (a0ce6e50). It had failed with 12 files' worth against a bound of 11. | **Looser, and it hid a fault. Restored.** A later measurement can miss a peak, and the test's reason, that the deletions had been sent, held by 2 ms. The steward began to delete inherited garbage as writes began, but lists the pins first. So the session's first change returned at 342.505 s, the deletions left at 342.575 s, and it was killed at 342.577 s. A slightly briefer session would have added a file and deleted nothing. After a crash, writes now wait for the deletion of inherited packs, for 0.5 s at most, and the old test passes. |
+
+## The last losses and wrong answers, and the tagged format
+
+We compared every reproducer's code with that of 58f9eee7, and read the changes to the simulator, the checker and the tests on real mounts. No rule was taken out to see a test fail.
+
+| Change | Verdict |
+| --- | --- |
+| `outage-loses-revoked-stores`, `two-stalls-lapse-without-conflict`, the fsync in `double_faults.rs`, and three simulations that no longer expect a panic | **Stricter.** The old lapses are still asserted, in a new variant each. |
+| `neglect.rs`, and the checker's `fcntl` counter | **Stricter.** Both are back as they were before they were eased. |
+| `read-only-mount-misses-a-lone-writers-change`, and two tests in `polling.rs` | **As strict as the new rule**, by which a reader waits where it was wrong. Other files must still be prompt. |
+| The judge of progress times such a reader's call from its next join | **Slightly looser than the rule.** With no join the call is not judged, so this judge would miss a wait of over 40 s. It also takes the mount's word for why it waits. |
+| `a_mount_that_carried_a_void_batch_lapses` opens a file first | **As strict as the new rule.** |
+| `destroy-interrupted-at-every-step` | **Stricter on what is left, and looser on the address**, as the new refusal forces. |
+| `untraced-direct-close-is-overtaken` | **Stricter on bytes and crashes, and looser on the count.** Its old program now fails: a loss became a refusal. |
+| `whole_writes.rs` and `killed-write-takes-only-itself` reach the pages by clearing `O_DIRECT` | **As strict.** The second keeps its old calls as a variant. |
+| `synchronous-write-outwaits-deadline`, `stat-beside-slow-sync-write`, `mapping-undoes-sync-write`, `writers-share-mapped-pages` and `extending-zeroes-mapped-append` were left alone | **Narrower.** Their handles had become direct, so they no longer guarded the path through the pages, which untraced callers still take. All five take it again, and hold. |
+| The bodies of `spoilt-buffer-takes-a-write-back` and `switched-append-shows-the-wrong-record` moved to helpers | **Each bug was narrowed, not ended**, and has a listed twin. |
+| The fuzzers of heads and peers, `cli.rs` and `status.rs` | **As strict**, in the new encoding. |
+| The golden heads, and the fuzzer of messages | **As strict as the new rule**, judged from their descriptions. |
+| `upgrade.py` expects the earlier build to refuse a converted volume | **The rule was changed:** there is no way back. The bytes are still checked. |

@@ -57,3 +57,28 @@ even if the other choice has a bug of its own.
 | `statx-dont-sync-is-stale` | **Does not stand.** | The case has no fault, and a mode could be pushed to other kernels as a size and an owner are. It may rather be no bug, since statx(2) promises only what is cached. But that is neither verdict. |
 | `untraced-failed-close-is-committed-much-later` | **Does not stand.** | A disk loses the old bytes at the open. Here other mounts read them for a minute after the failed close, and then they go, which no disk does. Tarn also knows that a `write` of that rewrite has failed. |
 | `syncfs-saves-nothing` | **Does not stand**, as its proposer says. | Root could prevent it with `fuseblk`, [at a price](syncfs.md). |
+
+## What the last fixes left
+
+None of these stands, by the standard above. We reread `fuse_direct_io`, `fuse_direct_write_iter`, `fuse_file_mmap`, `fuse_dir_operations` and `__d_unalias`. The counts of runs are their proposers'.
+
+| Case | Proposed | Why it stays open |
+| --- | --- | --- |
+| `untraced-synchronous-write-is-short` | Impossible | No FSYNC follows a direct write, as claimed. But this script's `O_SYNC` shows at the open, and a handle through the pages would pass it. The count is true, and we would keep that refusal. |
+| `spoilt-zeros-take-a-write-back` | Impossible | Deleting three lines makes it hold. That tore killed writes of zeros in 32 runs of 240, which is commoner, so we left it. |
+| `direct-read-into-mapping-lost` | Impossible | The target's daemon indeed cannot see the bytes. But this script's source is a Tarn mount, whose daemon could inspect the reader, for 18 µs on a read of 29. Only a read from a disk, across a pause, is beyond every daemon. |
+| `left-behind-program-is-refused-a-free-lock` | Impossible | The proof is sound from the LOOKUP on. But the script has no fault, so the other mount's rename could wait until this kernel had moved the directory. That would be slow, and is not impossible. Tarn refuses, and is not wrong. |
+| `getcwd-in-a-watched-parent-shows-a-made-up-name` | Impossible | Tarn can tell, and could refuse. That fails a tenth of contended swaps with `ESTALE`, so we left it. |
+| `late-read-only-mount-misses-an-unsynced-change` | As on a disk | Its evidence is a second mount of a live ext4 image with `noload`, which is not the same calls. A read-only bind mount that we made after the rename showed the new name. The reader can also tell that a writer is silent, though to wait would shut it out of every crashed volume. |
+| `unlock-outwaits-deadline` | None | Our earlier remedy was wrong: in a cut the mount has lapsed, and success would be false. It could still fail and keep the lock. |
+| `syncfs-saves-nothing` | None | `fuseblk` would mend it for root on a host. We think that worth a changed mount table, but it needs a way to detach from a paused daemon, and has not been built. |
+
+### What those fixes cost
+
+| Change | Judgement |
+| --- | --- |
+| A large write through io_uring or AIO is short on a descriptor with `O_WRONLY` and `O_SYNC` | **It breaks what a8b8603e documented**, that such a descriptor "has no such limit". The changelog says so. The gain is for a switch to `O_APPEND` that no known program makes, so this is a poor trade. |
+| An untraced ring's large write is short | **A break too**, and in the changelog, but it ends a loss after a successful close. |
+| Promise 23 excepts a ring's `O_TRUNC` in a process with registered files | **Weaker**, even for ordinary descriptors, and no case shows it. It is what a disk does, and it keeps the first promise, which ranks higher. |
+| Promise 53 excepts a living holder's unfinished rewrite of another file | **Weaker than it had become, but not than a8b8603e**, where only an exit committed other files. |
+| `statx-dont-sync-is-stale` holds | **Only the mode was mended.** `statx-dont-sync-shows-an-old-link-count` is listed for the rest. |
