@@ -50,6 +50,9 @@ At first the steward timed the answer itself. An answer to an earlier nomination
 
 A mount that is watching the head also reads from the fast log, and lets the others take over first if that takes over 0.3 s (`mount/log_probe.rs`).
 
+A steward can name no successor until its recovery has ended, which on a crawling log took 16 s (seed 821000433, with a fast log). So one that has been recovering for 3 s, and finds the log swamped, stands aside
+if a newcomer is waiting. It does not for an earlier mount, which had its chance, or a log that is slow for everybody would let no recovery end.
+
 ## Stuck mounts
 
 A mount whose task for the steward's messages is wedged used to say that it did not hear the steward. Enough of them deposed it, and then each other. We planned to stop its heartbeats, but silence from most mounts also makes a steward stand aside.

@@ -2,8 +2,9 @@
 
 use tarn_format::{Epoch, Head, WriterId};
 
-use super::peer::Standing;
+use super::peer::{Peer, Standing};
 use super::quorum_check::Situation;
+use super::recovery::Recovery;
 use super::{End, Steward};
 use crate::head::Swap;
 use crate::timing;
@@ -115,6 +116,17 @@ impl Steward {
         // A steward that cannot reach the fast log cannot finish its recovery, and cannot name a
         // successor until it has.
         if self.recovery.is_some() && self.is_cut_off_from_log {
+            return true;
+        }
+        // Nor should one that finds the log slow keep a newcomer waiting. It gives way to no earlier mount, or on a
+        // log that is slow for everybody the office would go round, and no recovery would end.
+        let is_newcomer = |recovery: &Recovery, peer: &Peer| {
+            peer.record.writer >= recovery.first_newcomer && peer.may_store && peer.link.is_some()
+        };
+        if let Some(recovery) = self.recovery.as_ref().filter(|_| self.is_log_swamped)
+            && self.renewal.watched(self.now, recovery.began) > timing::HOST_GRACE
+            && self.peers.others().any(|peer| is_newcomer(recovery, peer))
+        {
             return true;
         }
         let Some(host) = self.peers.host.and_then(|host| self.peers.get(host)) else {

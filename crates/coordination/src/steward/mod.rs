@@ -194,7 +194,7 @@ impl Steward {
             quorum_check: QuorumCheck::default(),
             fitness: Fitness::new(now, claim),
             succession: claim.succession,
-            recovery: Some(Recovery::new(now, claim)),
+            recovery: Some(Recovery::new(now, claim, current.head.next_writer)),
             inherited_read_lease: claim.inherited_read_lease,
             replaced_revision: current.head.revision.saturating_sub(1),
             strays_until: match has_inherited_strays {

@@ -15,7 +15,9 @@ use crate::timing;
 
 /// The batches that a recovery has found so far.
 pub(super) struct Recovery {
-    began: Moment,
+    pub(super) began: Moment,
+    /// The first id that this steward gives out.
+    pub(super) first_newcomer: WriterId,
     /// From when the predecessor's silence is counted.
     silent_since: Moment,
     /// As in [`Claim`].
@@ -32,11 +34,12 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub(super) fn new(now: Moment, claim: Claim) -> Self {
+    pub(super) fn new(now: Moment, claim: Claim, first_newcomer: WriterId) -> Self {
         let Claim { silent_since, is_first_successor, relieved, .. } = claim;
         let (durable, offers) = Default::default();
         Self {
             began: now,
+            first_newcomer,
             silent_since,
             is_first_successor,
             relieved,

@@ -179,3 +179,21 @@ fn an_unmount_outlasts_a_takeover_that_comes_late() {
     });
     assert_sound(&outcome);
 }
+
+/// A recovery takes many requests in turn, and no successor can be named until it has ended.
+#[test]
+fn a_newcomer_does_not_wait_for_a_recovery_on_a_log_that_crawls_for_the_steward_alone() {
+    let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    for seed in 0..16 {
+        let outcome = simulate(&plan, seed, async |world| {
+            let [steward, slow] = &mounts(world, 2).await[..] else { unreachable!() };
+            make_file(steward, "file").await;
+            [steward, slow].into_iter().for_each(harm);
+            world.log_bucket.outages.lock().push((Some(slow.process.id), Outage::Crawling));
+            world.crash(steward);
+            chronicle::next_mention("now the steward").await;
+            timeout(Duration::from_secs(8), mount(world)).await.expect("the newcomer stalled");
+        });
+        assert_sound(&outcome);
+    }
+}

@@ -111,12 +111,19 @@ async fn stall_both(world: &World, clients: &[Client], call: Call) -> tarn_fs::R
 fn a_steward_that_wakes_a_little_after_the_others_is_not_replaced() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let clients = mounts(world, 3).await;
-        join_all(clients.iter().zip([8800, 8000, 8000]).map(async |(client, millis)| {
+        let pauses = [(0, 8800), (50, 8000), (50, 8000)];
+        let pauses = clients.iter().zip(pauses).map(async |(client, (delay, millis))| {
+            sleep(Duration::from_millis(delay)).await;
             let node = world.node(client.process.id).unwrap();
             world.inflict(&node, Fault::Pause, Duration::from_millis(millis)).await;
-            client.call(Call::List(Ino::ROOT)).await.unwrap();
-        }))
-        .await;
+        });
+        let work = async {
+            sleep(Duration::from_millis(10)).await;
+            make_file(&clients[1], "file").await
+        };
+        join(join_all(pauses), work).await;
+        world.living().iter().for_each(|node| world.kill(node));
+        audit(world).await;
     });
     assert_sound(&outcome);
     assert_eq!(outcome.mentions("now the steward"), 1, "{}", outcome.transcript());
