@@ -1,44 +1,44 @@
 //! The daemon's side of the requests in `ioctls.rs`.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tarn_format::Ino;
 use tarn_fs::{BatchTag, Errno, Filesystem, Handle, Result};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::mount_table::MountEntry;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
-use super::open_files::OpenFiles;
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
-use crate::dentry::NodeId;
-use crate::ioctls::{
-    BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, TAG_LIMIT, UNMARK_REBUILDABLE,
-};
+use crate::ioctls::{BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
 use crate::kernel_cache::KernelCache;
-use crate::mount_table::MountEntry;
-use crate::threads::Thread;
+use crate::open_files::OpenFiles;
+use crate::timing::LOOK_INTERVAL;
 use crate::write_calls::Proof;
-
-const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Answers IOCTL.
 pub(crate) struct Ioctls {
-    filesystem: &'static Filesystem,
-    mount: &'static MountEntry,
-    nodes: &'static Nodes,
-    files: &'static OpenFiles,
+    filesystem: Arc<Filesystem>,
+    mount: MountEntry,
+    nodes: Arc<Nodes>,
+    files: Arc<OpenFiles>,
 }
 
 impl Ioctls {
-    pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, nodes, own_calls, .. } = cache;
-        Self { filesystem, mount: &own_calls.mount, nodes, files }
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+        Self {
+            filesystem: cache.filesystem.clone(),
+            mount: cache.own_calls.mount.clone(),
+            nodes: cache.nodes.clone(),
+            files: cache.files.clone(),
+        }
     }
 
     /// Returns what the kernel is to copy back to the caller.
     pub(crate) async fn ioctl(
-        &'static self,
+        &self,
         caller: Caller,
         (node, handle): (NodeId, Handle),
         number: u32,
@@ -47,7 +47,7 @@ impl Ioctls {
         match number {
             // If we cannot see the caller's limits, we could recognise none of the batch's members,
             // and the batch would only mislead its user.
-            BEGIN_BATCH if batch_tag(caller.thread).is_none() => return Err(Errno(libc::ESRCH)),
+            BEGIN_BATCH if caller.batch_tag().is_none() => return Err(Errno(libc::ESRCH)),
             BEGIN_BATCH => {
                 let BatchTag(tag) = self.filesystem.batches.begin(handle)?;
                 return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
@@ -60,8 +60,8 @@ impl Ioctls {
             BULK_STAT => {
                 let directory = self.nodes.ino(node);
                 return bulk_stat::answer(
-                    self.filesystem,
-                    self.mount,
+                    &self.filesystem,
+                    &self.mount,
                     caller,
                     directory,
                     &argument,
@@ -78,18 +78,15 @@ impl Ioctls {
         Ok(Bytes::new())
     }
 
-    async fn end_batch(&'static self, directory: Handle) -> Result<()> {
+    async fn end_batch(&self, directory: Handle) -> Result<()> {
         for handle in self.filesystem.batches.end(directory)? {
             while self.filesystem.commits.has_staged(handle) {
                 // The kernel releases a file in the background, so that may be under way just now.
                 let Ok(file) = self.files.get(handle) else {
-                    sleep(RELEASE_POLL_INTERVAL).await;
+                    sleep(LOOK_INTERVAL).await;
                     continue;
                 };
-                match self
-                    .files
-                    .committing(&file, Proof::Nothing, self.filesystem.commits.commit(handle))
-                    .await
+                match file.committing(Proof::Nothing, self.filesystem.commits.commit(handle)).await
                 {
                     // A release that got there first has told the batch how its commit went.
                     Ok(()) | Err(Errno(libc::EBADF)) => break,
@@ -110,28 +107,6 @@ impl Ioctls {
         match is_rebuildable {
             true => self.filesystem.rebuildable.mark(parent, name, user).await,
             false => self.filesystem.rebuildable.unmark(parent, name, user).await,
-        }
-    }
-}
-
-/// The value of the resource limit that would carry `thread`'s batch tag. For most threads it
-/// matches no batch. `None` if the thread cannot be seen.
-///
-/// The thread is waiting for our reply, so its id cannot have passed to another.
-pub(super) fn batch_tag(thread: Thread) -> Option<BatchTag> {
-    // To `prlimit`, 0 means the daemon itself.
-    if thread.is_unseen() {
-        return None;
-    }
-    let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: it sets nothing, and writes to `limit` alone.
-    match unsafe { libc::prlimit64(thread.0 as _, TAG_LIMIT as _, std::ptr::null(), &mut limit) } {
-        0 => Some(BatchTag(limit.rlim_cur)),
-        // Asking about another user's process takes a capability, but anybody may read this file.
-        _ => {
-            let limits = thread.read("limits")?;
-            let soft = limits.split_once("Max file locks")?.1.split_whitespace().next()?;
-            Some(BatchTag(soft.parse().unwrap_or(libc::RLIM64_INFINITY)))
         }
     }
 }

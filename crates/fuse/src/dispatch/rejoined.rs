@@ -1,0 +1,65 @@
+//! What a request must wait for on a mount that has lapsed.
+//!
+//! Its caller may have lost a lock (`lost_locks.rs`), and its file may have been open since before the lapse.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use fuse_abi::linux::fuse_opcode::*;
+use tarn_format::Ino;
+use tarn_linux::request::Request;
+
+use super::Dispatcher;
+use crate::caller::Caller;
+
+impl Dispatcher {
+    /// Returns true if it has left `request` to a task, which first sees to those two things.
+    pub(super) fn start_after_lapse(
+        self: &Arc<Self>,
+        request: &Request<'_>,
+        caller: Caller,
+    ) -> bool {
+        let filesystem = &self.adapter.cache.filesystem;
+        let rejoining = &filesystem.rejoining;
+        if caller.is_own() {
+            return false;
+        }
+        let file = file_used_by(request).filter(|ino| rejoining.has_lapsed_handle(*ino));
+        // The open of a newer descriptor has been vetted, and its writes need not be.
+        let is_vetted = request.begins_change()
+            || request.written_file().is_some_and(|node| rejoining.was_open_at_lapse(Ino(node.0)));
+        let lost = if is_vetted { filesystem.locks.lost() } else { BTreeSet::new() };
+        if lost.is_empty() && file.is_none() {
+            return false;
+        }
+        let awaits_rejoin = request.written_file().is_some() || request.kind() == Ok(FUSE_FSYNC);
+        let (id, bytes) = (request.id(), request.to_bytes());
+        let this = self.clone();
+        tokio::spawn(async move {
+            let rejoining = &this.adapter.cache.filesystem.rejoining;
+            let vetted = match lost.is_empty() {
+                true => Ok(()),
+                false => this.lost_locks.require_none_held(caller, lost).await,
+            };
+            if let Some(ino) = file.filter(|_| vetted.is_ok()) {
+                if awaits_rejoin {
+                    rejoining.await_rejoin(ino).await;
+                }
+                // If the file has lost anything, the request fails as it would have.
+                let _ = rejoining.resume(ino).await;
+            }
+            let request = Request::parse(&bytes).expect("it has been parsed before");
+            if let Some(outcome) = vetted.and_then(|()| this.start(request, caller)).transpose() {
+                this.answer_late(id, outcome);
+            }
+        });
+        true
+    }
+}
+
+/// The file whose handles from before a lapse could fail `request`.
+fn file_used_by(request: &Request<'_>) -> Option<Ino> {
+    let kind = request.kind();
+    let names_file = matches!(kind, Ok(FUSE_OPEN | FUSE_SETATTR | FUSE_FLUSH | FUSE_FSYNC));
+    request.written_file().or(names_file.then_some(request.node())).map(|node| Ino(node.0))
+}
