@@ -126,5 +126,6 @@ fn a_steward_that_wakes_a_little_after_the_others_is_not_replaced() {
         audit(world).await;
     });
     assert_sound(&outcome);
-    assert_eq!(outcome.mentions("now the steward"), 1, "{}", outcome.transcript());
+    // The second is the audit's.
+    assert_eq!(outcome.mentions("now the steward"), 2, "{}", outcome.transcript());
 }
