@@ -40,6 +40,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Does racing pay on a store like the real ones?](real-stores.md) | A second copy does on S3, and none on S3 Express. |
 | [Can the log live in a quicker bucket?](fast-log.md) | Yes: the store routes by key, and an anchor shows if that bucket was emptied. |
 | [How does the daemon know which closes need not wait?](batches.md) | By a resource limit that children inherit, or by a mark on a directory's name. |
+| [How does the volume keep a run's closes from other programs?](run-volume.md) | A reply waits for the marks of the keys that it has read. |
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
