@@ -97,7 +97,7 @@ fn in_a_pipeline_it_takes_the_keyboard_only_if_its_command_reads_it() {
         "tarn run . -- bash -c 'read -sp word$?: word </dev/tty; echo $word' </dev/null | rev\n",
     )
     .expect("word0:");
-    assert_eq!(pty.press("secret\r").expect("terces"), "");
+    assert_eq!(pty.press("secret\r").expect("terces\r\n"), "");
 }
 
 #[test]
@@ -140,4 +140,13 @@ fn when_the_mount_dies_nothing_more_is_shown_and_the_terminal_is_restored() {
     assert_eq!(pty.wait().code(), Some(125));
     assert!(!pty.is_raw());
     rig.testbed.set_store(r#"{"down": false}"#);
+}
+
+#[test]
+fn a_child_gets_the_keyboard_though_the_command_ignores_the_signal_that_asks_for_it() {
+    let rig = &Rig::new();
+    let mount = rig.testbed.mount();
+    let mut pty = Pty::shell(rig, &mount);
+    pty.press("tarn run . -- timeout 600 sh -c 'echo up$? >&2; head -1' | rev\n").expect("up0");
+    pty.press("typed\n").expect("depyt\r\nready> ");
 }
