@@ -44,6 +44,7 @@ There the member must wait, and the hard part is to know of the outsider in time
   `git status` outside would make a whole install wait.
 - **Mappings.** A page that a member fills is shown to everybody, so that fill is held if an outsider has the file open.
 - **FIFOs, and `flock` on a directory,** send no request. We can tell only that both sides have opened one, and then every close waits.
+- **Paths.** `getcwd` and `/proc/PID/fd` show a rename with no request, which we had missed until an independent probe found it. Working directories are now found as watches are, and a rename above one, or above an open file, waits.
 - **Cached names.** Our wrong guess was that the check of a directory's permissions was gate enough. But an outsider that had already passed it opened, with `O_PATH`, a directory that a member then moved there, and the first run of the
   tests lost a file that way. Now no withheld name is cached in a directory that an outsider has passed in the last 5 s. Caching none at all would cost each of an installer's renames of a directory up to 20 ms.
 

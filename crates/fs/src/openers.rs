@@ -61,6 +61,10 @@ impl Openers {
         self.of_members.get(&handle).copied()
     }
 
+    pub(crate) fn inodes_of_outsiders(&self) -> impl Iterator<Item = Ino> {
+        self.counts.iter().filter(|(_, counts)| counts.outsiders > 0).map(|(ino, _)| *ino)
+    }
+
     pub(crate) fn has_outsider(&self, ino: Ino) -> bool {
         self.counts.get(&ino).is_some_and(|counts| counts.outsiders > 0)
     }

@@ -43,6 +43,11 @@ impl Outsiders {
         self.context.open.openers(|openers| openers.has_outsider(ino))
     }
 
+    /// Up to `limit` of the inodes of which that is so.
+    pub fn open_inodes(&self, limit: usize) -> Vec<Ino> {
+        self.context.open.openers(|openers| openers.inodes_of_outsiders().take(limit).collect())
+    }
+
     /// Whether an outsider and a member have the directory `ino` open.
     pub fn share_directory(&self, ino: Ino) -> bool {
         self.context.open.openers(|openers| openers.shared_directories.contains(&ino))

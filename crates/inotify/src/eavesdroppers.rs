@@ -1,7 +1,8 @@
 //! The watches of programs that are in no run, to which the kernel reports the calls of a run's members without asking us.
 //!
 //! The lookout finds a watch up to seconds late, which is too late for this. So a run begins with a survey of the processes
-//! that have used the mount, and while it lasts each new watch is noted before it is added.
+//! that have used the mount, and while it lasts each new watch is noted before it is added. Working directories are
+//! found in the same way, since `getcwd` tells of a move as a watch would.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tarn_format::Ino;
 use tarn_linux::threads::Thread;
 use tokio::sync::{Notify, oneshot};
@@ -21,6 +23,8 @@ const SUSPICION: Duration = Duration::from_secs(3);
 const SURVEY_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// How long a run waits for its first survey. Until that ends, everything counts as watched.
 const SURVEY_PATIENCE: Duration = Duration::from_millis(200);
+/// With nothing watched, only this many working directories call for a survey, which drops those that have been left.
+const PLACES_BEFORE_SURVEY: usize = 64;
 /// The events of calls that change nothing.
 const READING: u32 = libc::IN_ACCESS | libc::IN_OPEN | libc::IN_CLOSE_NOWRITE;
 
@@ -40,6 +44,8 @@ struct Known {
     found: HashMap<Ino, u32>,
     /// Those that no survey is sure to have found, each with the time from which one will.
     suspected: HashMap<Ino, (u32, Option<Instant>)>,
+    /// The working directories, each with the time from which a survey is sure to find it.
+    places: HashMap<Ino, Instant>,
     /// The runs that are waiting for a survey.
     beginning: Vec<oneshot::Sender<()>>,
 }
@@ -52,9 +58,14 @@ impl Eavesdroppers {
 
     /// Whether a watch on `ino` may report a call, which `only_reads` or not.
     pub fn may_hear(&self, ino: Ino, only_reads: bool) -> bool {
-        let Known { found, suspected, beginning } = &*self.known.read();
+        let Known { found, suspected, beginning, .. } = &*self.known.read();
         let mut masks = found.get(&ino).into_iter().chain(suspected.get(&ino).map(|it| &it.0));
         !beginning.is_empty() || masks.any(|mask| !only_reads || mask & READING != 0)
+    }
+
+    /// Up to `limit` of the directories in which outsiders may be working.
+    pub fn working_directories(&self, limit: usize) -> Vec<Ino> {
+        self.known.read().places.keys().copied().take(limit).collect()
     }
 
     /// Call this once a run has begun, and before it has members.
@@ -71,6 +82,10 @@ impl Eavesdroppers {
         let (mask, until) = match thread.waiting_call().await {
             Some(call) if call.number == libc::SYS_inotify_add_watch => {
                 (call.arguments[2] as u32, soon)
+            }
+            Some(call) if matches!(call.number, libc::SYS_chdir | libc::SYS_fchdir) => {
+                self.change(|known| known.places.extend(soon.map(|soon| (ino, soon))));
+                return self.has_suspect.notify_one();
             }
             Some(_) => return,
             None => (0, soon.filter(|_| thread.shows_descriptors())),
@@ -92,14 +107,14 @@ impl Eavesdroppers {
         let mut rest = SURVEY_INTERVAL_MIN;
         loop {
             let routine = async {
-                while !self.has_any() {
+                while !self.has_any() && self.known.read().places.len() < PLACES_BEFORE_SURVEY {
                     self.has_suspect.notified().await;
                 }
                 tokio::time::sleep(rest).await;
             };
             tokio::select! { () = self.is_survey_awaited.notified() => {}, () = routine => {} }
             let (began, runs) = (Instant::now(), self.known.read().beginning.len());
-            let (outsiders, device) = (outsiders.clone(), device_field(device));
+            let (outsiders, device) = (outsiders.clone(), device.to_owned());
             let (found, cost) = timed(move || Some(survey(outsiders()?, &device))).await;
             rest = rest_after(cost).max(SURVEY_INTERVAL_MIN);
             self.change(|known| {
@@ -108,7 +123,10 @@ impl Eavesdroppers {
                 known
                     .suspected
                     .retain(|_, (_, until)| has_run && until.is_none_or(|it| it > began));
-                known.found = found.unwrap_or_default();
+                let (watches, places) = found.unwrap_or_default();
+                known.found = watches;
+                known.places.retain(|_, until| *until > began);
+                places.into_iter().for_each(|ino| _ = known.places.entry(ino).or_insert(began));
             });
         }
     }
@@ -121,10 +139,17 @@ impl Eavesdroppers {
     }
 }
 
-fn survey(processes: Vec<Thread>, device: &str) -> HashMap<Ino, u32> {
-    let mut found = HashMap::new();
-    for ((ino, _), mask) in processes.into_iter().flat_map(|it| watches_of(it, device)) {
+/// The watches and the working directories that `processes` have on the mount whose device is `major:minor`.
+fn survey(processes: Vec<Thread>, device: &str) -> (HashMap<Ino, u32>, Vec<Ino>) {
+    let (mut found, field) = (HashMap::new(), device_field(device));
+    for ((ino, _), mask) in processes.iter().flat_map(|it| watches_of(*it, &field)) {
         *found.entry(ino).or_default() |= mask;
     }
-    found
+    let place_of = |Thread(id)| {
+        let link = format!("/proc/{id}/cwd");
+        let stat = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        let is_ours = format!("{}:{}", stat.stx_dev_major, stat.stx_dev_minor) == device;
+        is_ours.then_some(Ino(stat.stx_ino))
+    };
+    (found, processes.into_iter().filter_map(place_of).collect())
 }

@@ -2,10 +2,11 @@
 //!
 //! **A reply waits for the marks of whatever it lets an outsider learn.** For an outsider's own call, those are the
 //! marks of the keys that it has read. But the kernel also tells outsiders of a member's calls by itself: through a watch, a
-//! mapping, a FIFO or a directory's lock. There the member is the one who waits.
+//! mapping, a FIFO, a directory's lock or `getcwd`. There the member is the one who waits.
 
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
+use tarn_format::Ino;
 use tarn_fs::{CallerId, Handle, Learnt, Mark, Outsiders, Party, Result};
 use tarn_linux::dentry::NodeId;
 use zerocopy::FromBytes;
@@ -14,6 +15,9 @@ use super::Dispatcher;
 use super::heading::Heading;
 use super::replies::Reply;
 use crate::caller::{Caller, Origin};
+
+/// If outsiders are in this many places, any move of a directory is taken to move one.
+const PLACES_MAX: usize = 256;
 
 impl Dispatcher {
     pub(super) fn party_of(&self, request: Heading, caller: Caller) -> Party {
@@ -40,7 +44,31 @@ impl Dispatcher {
             && self.outsiders().have_open(ino());
         // A close waits afterwards, and so for itself too.
         let is_overheard = request.kind != Ok(FUSE_FLUSH) && self.is_overheard(request);
-        (changes_mapping || is_overheard).then(|| self.outsiders().last_close())?
+        let is_told = changes_mapping || is_overheard || self.moves_outsider(request);
+        is_told.then(|| self.outsiders().last_close())?
+    }
+
+    /// Whether `request` may change the path that the kernel gives for an outsider's working directory or open file.
+    fn moves_outsider(&self, request: Heading) -> bool {
+        if !matches!(request.kind, Ok(FUSE_UNLINK | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2)) {
+            return false;
+        }
+        let nodes = &self.adapter.cache.nodes;
+        let moved = self.files_locked_by(Heading { second_node: None, ..request });
+        if request.directories == [None; 2] {
+            return moved.iter().any(|file| self.outsiders().have_open(nodes.ino(*file)));
+        }
+        let mut places = self.outsiders().open_inodes(PLACES_MAX);
+        places.extend(self.adapter.replay.eavesdroppers.working_directories(PLACES_MAX));
+        let is_moved = |ino: &Ino| {
+            let node = nodes.main_node(*ino).unwrap_or((*ino).into());
+            let is_below = |it| nodes.lineage(it).any(|above| moved.contains(&above));
+            match node == NodeId::ROOT || nodes.is_directory(node) {
+                true => is_below(node),
+                false => nodes.sole_directory_of(node).map_or(nodes.has(node), is_below),
+            }
+        };
+        places.len() >= PLACES_MAX || places.iter().any(is_moved)
     }
 
     /// Returns `outcome` once it may be sent, or else an error that tells nothing.

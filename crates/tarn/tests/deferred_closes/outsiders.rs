@@ -174,6 +174,19 @@ fn by_a_fifo() {
     .check(HERE);
 }
 
+#[test]
+fn by_the_path_of_its_working_directory_or_open_file() {
+    let tell = "os.rename('signs', 'done')";
+    let (outsider_prepares, listen) =
+        ("os.chdir('signs/old')", "until(lambda: '/done' in os.getcwd())");
+    Channel { tell, outsider_prepares, listen, ..Channel::default() }.check(HERE);
+    let outsider_prepares = "link = f'/proc/self/fd/{file()}'";
+    let listen = "until(lambda: '/done' in os.readlink(link))";
+    for tell in [tell, "os.rename('signs/file', 'done')"] {
+        Channel { tell, outsider_prepares, listen, ..Channel::default() }.check(HERE);
+    }
+}
+
 fn check_watch(tell: &str, (path, mask): (&str, u32), outsiders: &[Outsider]) {
     let outsider_prepares = &format!("watcher = watch('{path}', {mask})");
     let listen = "os.read(watcher, 4096)";
