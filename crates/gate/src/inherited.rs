@@ -127,6 +127,10 @@ fn treatment(
     let kind = FileType::from_raw_mode(stat.stx_mode.into());
     match kind {
         FileType::RegularFile if file.0 == plan.gated_device => Ok(Treatment::AsItIs),
+        // A copy would not share its position, and programs do not write to their input.
+        FileType::RegularFile if number == 0 => Ok(Treatment::AsItIs),
+        // It may be there to be locked, and a lock on a pipe would exclude nobody.
+        FileType::RegularFile if number > 2 => refuse("a writable file on another filesystem"),
         FileType::CharacterDevice if is_mute => Ok(Treatment::AsItIs),
         FileType::Socket if socket_acceptconn(descriptor) == Ok(true) => {
             refuse("a listening socket")
@@ -141,8 +145,6 @@ fn treatment(
         | FileType::CharacterDevice
         | FileType::BlockDevice => match number {
             _ if access == OFlags::WRONLY => Ok(Treatment::Output(file)),
-            // A copy would not share its position, and other filesystems can be written anyway.
-            0 if kind == FileType::RegularFile => Ok(Treatment::AsItIs),
             0 => Ok(Treatment::ReopenToRead),
             1 | 2 => Ok(Treatment::Output(file)),
             _ => refuse("open for both reading and writing"),
