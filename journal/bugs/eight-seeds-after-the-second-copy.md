@@ -10,3 +10,10 @@
 | An unmount failed 0.1 s after a new steward had taken over. | Its 10 s had gone on an outage and on two takeovers. | It gets another 10 s if the steward has changed meanwhile, up to 60 s. | `an_unmount_outlasts_a_takeover_that_comes_late` |
 
 **Cost.** If a daemon and its sentinel are both killed beside a working steward on one machine, a collection now spares orphans for their 30 s, as it does on two machines.
+
+**Three more** failed among the fresh seeds that followed.
+
+- With a fast log, 821000433: a newcomer waited for [a recovery on a crawling log](../fitness.md#a-slow-route).
+- Contested, 851002972: a steward that was cut off for 0.8 s suspended a token's holder, which still had only the 0.5 s of a mount that has just joined again.
+  One that has said on its new link that it is yielding now has the usual grace, and so the steward must first find that it is not cut off itself.
+- 841000335: the only writer died in an outage with no sentinel, and read-only mounts [refused what it had not stored](read-only-mount-misses-a-lone-writers-change.md). That is the new rule, so the last survey now allows it while no writer is alive.

@@ -108,6 +108,15 @@ pub(crate) fn has_lapsed_since(process: ProcessId, position: usize) -> bool {
     CURRENT.with_borrow(|chronicle| chronicle.history[position..].iter().any(is_lapse))
 }
 
+/// Whether a call of `process` has needed a silent writer's change since `position`, and it has had no steward since.
+pub(crate) fn is_withheld_since(process: ProcessId, position: usize) -> bool {
+    CURRENT.with_borrow(|chronicle| {
+        let own = chronicle.history[position..].iter().rev().filter(|it| it.process == process);
+        own.take_while(|it| !matches!(it.fact, Fact::Joined(_)))
+            .any(|it| matches!(it.fact, Fact::Withheld))
+    })
+}
+
 /// Whether `process` has made a change in the last `period`.
 pub(crate) fn has_changed_within(process: ProcessId, period: Duration) -> bool {
     CURRENT.with_borrow(|chronicle| {

@@ -115,9 +115,9 @@ pub(crate) async fn end_mounts(world: &Arc<World>) {
     join_all(clients(&writers).iter().map(show_recovery)).await;
     chronicle::record(NOBODY, Fact::Calm);
     join_all(clients(&writers).iter().map(survey)).await;
-    join_all(clients(&read_only_mounts).iter().map(survey)).await;
+    survey_from_read_only_mounts(&writers, &read_only_mounts).await;
     leave(world, &writers).await;
-    join_all(clients(&read_only_mounts).iter().map(survey)).await;
+    survey_from_read_only_mounts(&writers, &read_only_mounts).await;
     leave(world, &read_only_mounts).await;
 }
 
@@ -204,9 +204,23 @@ fn is_tidy(world: &World, report: &Report) -> bool {
         && data_bytes + index_bytes <= 2 * report.live_bytes + inode_bytes + SLACK_BYTES
 }
 
+/// If every writer has gone without a word, they must refuse what one had returned and not stored.
+async fn survey_from_read_only_mounts(writers: &[Arc<Node>], mounts: &[Arc<Node>]) {
+    let (began, _) = chronicle::position();
+    let is_deserted = writers.iter().all(|node| node.process.is_dead());
+    let must_refuse =
+        |it: &Client| is_deserted && chronicle::is_withheld_since(it.process.id, began);
+    join_all(clients(mounts).iter().map(|client| survey_unless(client, must_refuse))).await;
+}
+
 async fn survey(client: &Client) {
+    survey_unless(client, |_| false).await;
+}
+
+async fn survey_unless(client: &Client, is_excused: impl Fn(&Client) -> bool) {
     if let Err(error) = workload::survey(client).await
         && !client.process.is_dead()
+        && !is_excused(client)
     {
         let process = client.process.id;
         chronicle::violation(format!(

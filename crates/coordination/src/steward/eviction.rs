@@ -81,7 +81,10 @@ impl Steward {
     pub(super) fn evict_if_overdue(&mut self, writer: WriterId) {
         let peer = &self.peers[writer];
         let is_late = |since| self.renewal.watched(self.now, since) > timing::HICCUP;
-        if peer.in_arrears_since.is_some() && peer.recalled_at().is_some_and(is_late) {
+        if peer.in_arrears_since.is_some()
+            && !peer.is_yielding
+            && peer.recalled_at().is_some_and(is_late)
+        {
             // The mount has just joined again, so neither the network nor the steward is at fault.
             return self.seal(writer, "it joined again, and still did not give back a lease");
         }

@@ -44,6 +44,8 @@ pub(super) struct Peer {
     pub(super) in_arrears_since: Option<Moment>,
     /// Whether it has kept doing so for longer than yielding a token takes. It is then no longer believed that it is.
     pub(super) is_long_in_arrears: bool,
+    /// Whether it has been believed on its present link, and so has shown that it can answer.
+    pub(super) is_yielding: bool,
     /// Whether it has answered a summons, and has yet to join.
     pub(super) is_coming: bool,
     /// Whether a closed port is proof enough that it is gone.
@@ -160,6 +162,7 @@ impl Peer {
             demands: BTreeMap::new(),
             in_arrears_since: None,
             is_long_in_arrears: false,
+            is_yielding: false,
             is_coming: false,
             is_presumed_dead: false,
             is_gone: false,

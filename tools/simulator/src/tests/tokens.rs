@@ -201,3 +201,29 @@ fn a_rewrite_keeps_its_recalled_token_though_its_link_breaks_twice() {
     });
     assert_sound(&outcome);
 }
+
+/// Having said on its new link that it is yielding, it has the usual grace.
+#[test]
+fn a_rewrite_keeps_its_recalled_token_though_its_link_breaks_and_the_steward_is_then_cut_off() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let [steward, writer, rival] = &super::mounts(world, 3).await[..] else { unreachable!() };
+        let ino = make_file(writer, "file").await;
+        let rewrite = vec![Edit::Truncate(0), Edit::Write(0, Data("new".into()))];
+        let rewrite = writer.edit(ino, rewrite, sleep(Duration::from_secs(3)), Finish::Sync);
+        let append = async {
+            sleep(Duration::from_millis(20)).await;
+            rival.edit(ino, vec![Edit::Append(Data("x".into()))], async {}, Finish::Sync).await
+        };
+        let faults = async {
+            sleep(Duration::from_millis(100)).await;
+            world.switch.break_connections(writer.process.id, 1.0);
+            sleep(Duration::from_millis(400)).await;
+            let node = world.node(steward.process.id).unwrap();
+            world.inflict(&node, crate::Fault::Isolate, Duration::from_millis(800)).await;
+        };
+        let (rewritten, appended, ()) = futures::join!(rewrite, append, faults);
+        appended.unwrap();
+        rewritten.expect("the rewrite was refused");
+    });
+    assert_sound(&outcome);
+}
