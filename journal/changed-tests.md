@@ -506,3 +506,8 @@ We compared every reproducer's code with that of 58f9eee7, and read the changes 
 | The fuzzers of heads and peers, `cli.rs` and `status.rs` | **As strict**, in the new encoding. |
 | The golden heads, and the fuzzer of messages | **As strict as the new rule**, judged from their descriptions. |
 | `upgrade.py` expects the earlier build to refuse a converted volume | **The rule was changed:** there is no way back. The bytes are still checked. |
+| The closing survey excuses a read-only mount that needs a dead writer's change | **As strict as the new rule, which is looser:** such a mount now refuses until a writer or `tarn gc` comes. Its answers are still judged. |
+| The test of a common freeze counts two stewards | **As strict.** The second is that of its new audit. |
+| The mirror's judge lets a walk find the old name of a rename that has not returned | **Right**, since the calls overlap. |
+| It lets a size lie between two that are both fresh | **Looser than a disk**, since the file never had that size. It must be exact once only one is fresh. |
+| It excuses a call that overtakes a FORGET | **An open bug**, which an ignored test shows. It is not in `expected-failures.txt`. |
