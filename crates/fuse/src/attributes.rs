@@ -101,7 +101,7 @@ impl InodeAttributes {
         if stat.attributes.kind == Kind::Directory {
             self.namespace.confirm_parent(thread, node, &stat, prelude).await?;
         }
-        self.namespace.cached_names.confirm(thread, node).await?;
+        self.cache.mirror.confirm_names(thread, node).await?;
         self.cache.mirror.finish_getattr(thread, node, &stat);
         Ok(stat)
     }

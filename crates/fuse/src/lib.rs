@@ -18,10 +18,9 @@
 //!
 //! | module | what the kernel would do without it |
 //! | --- | --- |
-//! | [`tarn_mirror`], through `driver` | It would go by a file's old mode or size, map its old pages, or use an unlinked inode that has been reclaimed. |
+//! | [`tarn_mirror`], through `driver` | It would go by a file's old mode or size, map its old pages, walk through a directory that has moved, or use an unlinked inode that has been reclaimed. |
 //! | [`tarn_linux::sentinel`] | It would go on mapping those pages once the daemon has been stopped or killed. |
 //! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
-//! | `cached_names` | It would walk through a directory that another mount has moved. |
 //! | `namespace` | It would leave a moved directory in its old parent, with its locks and watches. |
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `namespace::rename_race` | It would let two mounts win one rename. |
@@ -33,7 +32,6 @@ mod adapter;
 mod attributes;
 mod bulk_stat;
 mod bypass;
-mod cached_names;
 mod caller;
 mod detours;
 mod dispatch;

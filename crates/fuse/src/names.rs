@@ -100,7 +100,7 @@ impl Names {
         self.retire_if_alive(doomed).await;
         // An earlier wait would store the lock without its removal.
         self.store_change_of(guarded).await;
-        Ok(self.namespace.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
+        Ok(self.cache.mirror.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 
     pub(crate) async fn rename(
@@ -126,8 +126,8 @@ impl Names {
             self.cache.write_back_whole(*ino).await?;
         }
         let may_move = |at_source, at_target: Option<Ino>| {
-            self.namespace.cached_names.may_move(from, at_source)
-                & at_target.is_none_or(|ino| self.namespace.cached_names.may_move(to, ino))
+            self.cache.mirror.may_move(from, at_source)
+                & at_target.is_none_or(|ino| self.cache.mirror.may_move(to, ino))
         };
         let lock_file = git::own_lock_file(&self.cache, thread, from).await;
         let mut unlinking = match mode {
@@ -136,7 +136,7 @@ impl Names {
         };
         let names = &self.filesystem.names;
         while !names.rename_if(check, source, target, mode, is_locked, may_move).await? {
-            self.namespace.cached_names.await_receipts([from, to]).await?;
+            self.cache.mirror.await_receipts([from, to]).await?;
         }
         self.note_unlinked(thread, &mut unlinking);
         self.retire_if_alive(doomed).await;
@@ -146,7 +146,7 @@ impl Names {
         }
         self.store_change_of(lock_file).await;
         let back = (mode == RenameMode::Exchange).then_some(from);
-        Ok(self.namespace.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+        Ok(self.cache.mirror.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }
 
     /// Notes that the file at `dentry`, if there is one, is about to lose that name.

@@ -2,6 +2,7 @@
 
 mod contests;
 mod guards;
+mod layers;
 mod moves;
 mod parents;
 mod rename_race;
@@ -23,7 +24,6 @@ use self::moves::Moves;
 pub(crate) use self::moves::RENAME_LOCK;
 use self::rename_race::{Sightings, Verdict};
 use self::rivals::Restarts;
-use crate::cached_names::CachedNames;
 use crate::caller::{Caller, Origin};
 use crate::kernel_cache::KernelCache;
 use crate::timing::FORGETTING_TIME;
@@ -48,7 +48,6 @@ pub(crate) struct Namespace {
     notifier: Arc<Notifier>,
     own_calls: Arc<OwnCalls>,
     pub(crate) sightings: Sightings,
-    pub(crate) cached_names: CachedNames,
     moves: Moves,
     /// The threads that wait for a directory's lock, which a user can keep for as long as they like.
     waiters: Shares,
@@ -66,7 +65,6 @@ impl Namespace {
             notifier: cache.notifier.clone(),
             own_calls: cache.own_calls.clone(),
             sightings: Sightings::new(),
-            cached_names: CachedNames::new(cache),
             moves: Moves::default(),
             waiters: Shares::of(32),
             guard_permits: GuardPermits::default(),
@@ -118,7 +116,7 @@ impl Namespace {
         if entry.stat.attributes.kind != Kind::Directory {
             return Ok(Found(entry, None));
         }
-        let unsent = self.cached_names.admit(thread, dentry, entry.node);
+        let unsent = self.cache.mirror.admit_name(thread, dentry, entry.node);
         Ok(Found(entry, unsent))
     }
 

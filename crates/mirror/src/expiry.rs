@@ -17,10 +17,10 @@ use crate::timing::NAME_LIFE;
 
 /// The reply for which each thread owes a receipt. Threads that share a slot displace each other, which leaves the
 /// older receipt to be found by a look.
-pub struct Owed([Mutex<Option<Arc<TimedDelivery>>>; 256]);
+pub(crate) struct Owed([Mutex<Option<Arc<TimedDelivery>>>; 256]);
 
 /// A reply of which it matters when it was taken.
-pub struct TimedDelivery {
+pub(crate) struct TimedDelivery {
     delivery: Delivery,
     begun_at: Duration,
     never_blocks: AtomicBool,
@@ -35,7 +35,11 @@ impl Default for Owed {
 
 impl Owed {
     /// Starts to wait for `thread` to take the reply that is being prepared for it.
-    pub fn expect(&self, thread: Thread, observer: &dyn Observer) -> (Arc<TimedDelivery>, Unsent) {
+    pub(crate) fn expect(
+        &self,
+        thread: Thread,
+        observer: &dyn Observer,
+    ) -> (Arc<TimedDelivery>, Unsent) {
         self.note_request(thread, observer);
         let ((delivery, unsent), (never_blocks, taken_by)) =
             (Delivery::begin(thread), Default::default());
@@ -46,7 +50,7 @@ impl Owed {
     }
 
     /// A thread that waits for a new request has taken the reply to its last.
-    pub fn note_request(&self, thread: Thread, observer: &dyn Observer) {
+    pub(crate) fn note_request(&self, thread: Thread, observer: &dyn Observer) {
         let owed = self.slot(thread).lock().take_if(|owed| owed.delivery.thread == thread);
         owed.inspect(|owed| _ = owed.taken_by.get_or_init(|| observer.now()));
     }

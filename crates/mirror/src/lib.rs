@@ -32,8 +32,6 @@ pub mod timing;
 
 pub use copy::{KernelCopy, Protection};
 pub use driver::{Action, Driver, HeldLock, Locking, Observer, Refresh};
-pub use expiry::{Owed, TimedDelivery};
-pub use family::{CachedName, Family};
 pub use file::Access;
 pub use links::Shown;
 pub use mirror::Mirror;

@@ -3,6 +3,7 @@
 mod catching_up;
 mod commits;
 mod deadlocks;
+mod names;
 mod outlasting;
 mod pages;
 mod references;
@@ -17,10 +18,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::Either::{Left, Right};
 use futures::future::select;
-use tarn_linux::dentry::NodeId;
+use parking_lot::Mutex;
+use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 
 use crate::driver::{Action, Driver, Locking};
+use crate::expiry::Owed;
 use crate::nodes::Nodes;
 use crate::timing::LOOK_INTERVAL;
 
@@ -30,6 +33,9 @@ pub struct Mirror<D> {
     pub nodes: Arc<Nodes>,
     /// The means.
     pub driver: D,
+    owed: Owed,
+    /// These names must not be cached for the present.
+    barred: Mutex<Vec<Dentry>>,
     /// For work that must outlast the request that began it.
     this: Weak<Self>,
 }
@@ -37,7 +43,8 @@ pub struct Mirror<D> {
 impl<D: Driver> Mirror<D> {
     /// A mirror of the kernel that `nodes` is the record of.
     pub fn new(nodes: Arc<Nodes>, driver: D) -> Arc<Self> {
-        Arc::new_cyclic(|this| Self { nodes, driver, this: this.clone() })
+        let (owed, barred) = Default::default();
+        Arc::new_cyclic(|this| Self { nodes, driver, owed, barred, this: this.clone() })
     }
 
     /// A wait for the lock of `node`, which counts against its owner, since a caller may not be visible.

@@ -40,8 +40,7 @@ pub struct Nodes {
     paged: Mutex<BTreeSet<Ino>>,
     settings: Settings,
     pub(crate) order: Order,
-    /// Its clock, and its view of threads.
-    pub observer: Arc<dyn Observer>,
+    pub(crate) observer: Arc<dyn Observer>,
 }
 
 /// Which names of files are recorded. Those of directories always are.
@@ -136,7 +135,7 @@ impl Nodes {
     }
 
     /// Runs `action` on the record of the names that are cached in `directory`.
-    pub fn family<T: Default>(
+    pub(crate) fn family<T: Default>(
         &self,
         directory: NodeId,
         action: impl FnOnce(&mut Family) -> T,
@@ -150,7 +149,7 @@ impl Nodes {
 
     /// The tenure in which the cached names in `directory` were last confirmed, if they ever were.
     /// The outer `None` means that it has no cached names.
-    pub fn confirmation(&self, directory: NodeId) -> Option<Option<Tenure>> {
+    pub(crate) fn confirmation(&self, directory: NodeId) -> Option<Option<Tenure>> {
         self.nodes.get(&directory)?.family.as_ref().map(|family| family.confirmed)
     }
 

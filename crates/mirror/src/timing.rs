@@ -27,6 +27,8 @@ pub const REVOCATION_TIME: Duration = Duration::from_millis(200);
 /// How long the kernel may remember a name. A busy program looks each one up again this often, which costs
 /// it next to nothing, so a longer life would only lengthen the wait for a name that has become false.
 pub const NAME_LIFE: Duration = Duration::from_millis(20);
+/// A withdrawal of a name that takes this long is probably waiting for a lock whose holder waits at the gate.
+pub(crate) const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(50);
 /// No name is cached in a directory for this long after one directory has taken another's name there.
 pub(crate) const UNSETTLED: Duration = Duration::from_secs(1);
 /// How long a change may take to be stored, outages aside.

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::task::Poll;
 
 use async_trait::async_trait;
 use tarn_format::Ino;
@@ -9,19 +10,26 @@ use tarn_fs::Result;
 use tarn_inotify::{Hook, Replay, Shown};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
+use tarn_mirror::timing::LOOK_INTERVAL;
 
+use crate::driver::Mirror;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::{Entry, Namespace};
 use crate::open_files::OpenFiles;
 
 struct Lookups {
+    mirror: Arc<Mirror>,
     namespace: Arc<Namespace>,
     files: Arc<OpenFiles>,
 }
 
 pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
     let KernelCache { filesystem, nodes, notifier, own_calls, files, .. } = cache;
-    let hook = Box::new(Lookups { namespace: namespace.clone(), files: files.clone() });
+    let hook = Box::new(Lookups {
+        mirror: cache.mirror.clone(),
+        namespace: namespace.clone(),
+        files: files.clone(),
+    });
     Replay::new(filesystem.clone(), nodes.clone(), notifier.clone(), own_calls.clone(), hook)
 }
 
@@ -40,7 +48,15 @@ impl Hook for Lookups {
     }
 
     fn while_uncached(&self, dentries: &[Dentry], call: Box<dyn FnOnce() + '_>) {
-        self.namespace.cached_names.while_uncached(dentries, call);
+        let mut are_uncached = self.mirror.bar_names(dentries);
+        loop {
+            match are_uncached() {
+                Poll::Pending => std::thread::sleep(LOOK_INTERVAL),
+                Poll::Ready(true) => break call(),
+                Poll::Ready(false) => break,
+            }
+        }
+        self.mirror.unbar_names();
     }
 
     fn note_watched(&self, inodes: HashSet<Ino>) {

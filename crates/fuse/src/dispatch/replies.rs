@@ -2,7 +2,7 @@
 //!
 //! Every attribute has a life of zero, so the kernel may repeat none. It would count a longer life from
 //! when the caller next runs, which may be after this mount has lost its leases. The same goes for every
-//! name but those that `cached_names` has admitted.
+//! name but those that the mirror has admitted.
 
 use bytes::Bytes;
 use fuse_abi::linux::*;

@@ -85,7 +85,7 @@ impl Exchange<'_> {
                 self.answer(Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
             }
             FUSE_STATFS => self.answer(Operation::Stat, async move {
-                adapter.namespace.cached_names.note_statfs(caller, node).await?;
+                adapter.namespace.note_statfs(caller, node).await?;
                 let filesystem = &adapter.cache.filesystem;
                 Ok((filesystem.totals(), filesystem.quotas.space().await?))
             }),
@@ -262,7 +262,7 @@ impl Exchange<'_> {
             FUSE_GETXATTR => {
                 let (fuse_getxattr_in { size, .. }, name) = (request.take()?, request.take_name()?);
                 let work = async move {
-                    adapter.namespace.cached_names.note_xattr(caller, node, &name).await?;
+                    adapter.namespace.note_xattr(caller, node, &name).await?;
                     Reply::of_xattr(adapter.xattrs.get_xattr(node, name).await?, size)
                 };
                 self.answer(Operation::Xattr, work)

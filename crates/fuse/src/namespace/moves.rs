@@ -359,7 +359,7 @@ impl Namespace {
             return outcome;
         }
         let may_arrive =
-            self.cached_names.may_arrive(*node, from.parent, goal.as_ref().unwrap_or(dentry)).await;
+            self.cache.mirror.may_arrive(*node, from.parent, goal.as_ref().unwrap_or(dentry)).await;
         let Some(goal) = goal else {
             self.moves.under_way.lock().remove(node);
             // Calls in the directory go ahead once the move has ended.

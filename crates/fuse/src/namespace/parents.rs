@@ -308,7 +308,7 @@ impl Namespace {
         }
         for (dentry, node) in below.into_iter().rev() {
             // A name that is still cached would not be looked up.
-            if self.cached_names.confirm(caller, dentry.directory).await.is_ok() {
+            if self.cache.mirror.confirm_names(caller, dentry.directory).await.is_ok() {
                 self.nodes.displace(node, &dentry);
                 let _ = self.show(caller, &dentry).await;
             }

@@ -25,7 +25,7 @@ impl<D: Driver> Mirror<D> {
     }
 
     /// Returns only if the refreshing of `node` has waited long for no visible reason.
-    pub async fn deadlock(&self, node: NodeId) -> Errno {
+    pub(super) async fn deadlock(&self, node: NodeId) -> Errno {
         self.await_unexplained(node, LOOKS_BEFORE_DEADLOCK).await;
         let ino = self.nodes.ino(node);
         tracing::warn!("a call starts again, since it holds up the refreshing of inode {ino}");

@@ -10,8 +10,6 @@
 //! A stand-in that a program uses becomes the main node, unless the directory is open by another
 //! (`open_directories.rs`). The old one goes on working for those inside it.
 
-#![expect(missing_docs, reason = "the text above covers them")]
-
 use std::collections::{HashMap, HashSet};
 use std::iter::successors;
 use std::sync::atomic::Ordering::SeqCst;
@@ -209,6 +207,7 @@ impl Nodes {
             })
     }
 
+    /// Whether `node` was made because its directory's main node is elsewhere, and no program has used it.
     pub fn is_stand_in(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.place.is_stand_in)
     }
@@ -226,6 +225,7 @@ impl Nodes {
         });
     }
 
+    /// Makes `directory` the main node, unless the kernel takes it for removed.
     pub fn make_main(&self, directory: NodeId) {
         let directories = &mut self.directories.lock();
         self.with(directory, |node| {
@@ -244,10 +244,12 @@ impl Nodes {
             && (self.is_stand_in(other) || (node != other && self.is_open(node)))
     }
 
+    /// Where the kernel has `directory`, if it holds that node.
     pub fn position(&self, directory: NodeId) -> Option<Position> {
         self.nodes.get(&directory).map(|node| node.place.position)
     }
 
+    /// What [`Self::begin_move`] needs to tell that no call has relied on the parent since.
     pub fn standing(&self, directory: NodeId) -> Standing {
         self.with(directory, |node| node.place.standing())
     }
@@ -302,7 +304,7 @@ impl Nodes {
     }
 
     /// Notes that overlayfs uses `directory`, and returns whether that is news.
-    pub fn note_layer(&self, directory: NodeId) -> bool {
+    pub(crate) fn note_layer(&self, directory: NodeId) -> bool {
         let is_known = self.is_in_layer(directory);
         self.has_had_layer.store(true, SeqCst);
         self.with(directory, |node| node.place.is_layer = true);
@@ -323,14 +325,14 @@ impl Nodes {
     }
 
     /// Whether one directory has lately taken the name of another in `parent`.
-    pub fn is_unsettled(&self, parent: NodeId) -> bool {
+    pub(crate) fn is_unsettled(&self, parent: NodeId) -> bool {
         self.with(parent, |node| {
             node.place.replaced_in_at.is_some_and(|at| self.observer.now() < at + UNSETTLED)
         })
     }
 
     /// Makes the directory that holds `dentry` count as unsettled for a while.
-    pub fn note_replaced(&self, dentry: &Dentry) {
+    pub(crate) fn note_replaced(&self, dentry: &Dentry) {
         self.with(dentry.directory, |parent| {
             parent.place.replaced_in_at = Some(self.observer.now())
         });
@@ -341,6 +343,7 @@ impl Nodes {
         directories.main.get(&ino).copied().or(first)
     }
 
+    /// Whether the kernel takes `directory` for removed, though it is not.
     pub fn is_dead(&self, directory: NodeId) -> bool {
         self.with(directory, |node| node.place.is_dead)
     }

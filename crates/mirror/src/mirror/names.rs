@@ -11,82 +11,33 @@
 //!
 //! The kernel counts a name's life from when the caller of the LOOKUP next runs, which may be much later
 //! than the reply. So expiry is counted from a *receipt*, which is proof that the caller has run
-//! (see [`Owed`]).
+//! (`expiry.rs`).
 //!
 //! overlayfs uses a layer's names without passing the gate, so none is cached in a layer.
 
 use std::future::pending;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::Poll;
 
 use futures::FutureExt;
-use parking_lot::Mutex;
-use tarn_format::{Ino, Kind};
+use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
-use tarn_mirror::timing::NAME_LIFE;
-use tarn_mirror::{CachedName, Nodes, Observer, Owed, Unsent};
-use tokio::time::sleep;
 
-use crate::caller::Caller;
-use crate::kernel_cache::KernelCache;
+use super::{Mirror, first};
+use crate::driver::{Action, Driver, HeldLock, Observer};
+use crate::family::CachedName;
+use crate::receipts::Unsent;
+use crate::timing::{LOOK_INTERVAL, NAME_LIFE, WITHDRAWAL_PATIENCE};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A withdrawal that takes this long is probably waiting for a lock whose holder waits at the gate.
-const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(50);
-
-pub(crate) struct CachedNames {
-    cache: Arc<KernelCache>,
-    nodes: Arc<Nodes>,
-    receipts: Owed,
-    /// These must not be cached for the present.
-    barred: Mutex<Vec<Dentry>>,
-}
-
-impl CachedNames {
-    pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
-        Self {
-            nodes: cache.nodes.clone(),
-            cache: cache.clone(),
-            receipts: Owed::default(),
-            barred: Mutex::default(),
-        }
-    }
-
-    /// Call this for each STATFS. overlayfs sends one to every layer as it is mounted.
-    pub(crate) async fn note_statfs(&self, caller: Caller, node: NodeId) -> Result<()> {
-        match caller.thread.waiting_call().await.is_some_and(|call| call.mounts()) {
-            true => Box::pin(self.become_layer(caller, node)).await,
-            false => Ok(()),
-        }
-    }
-
-    /// Call this for each GETXATTR. Since Linux 6.8 overlayfs asks every layer for its own attributes as it
-    /// is mounted, which shows even if its caller cannot be seen.
-    pub(crate) async fn note_xattr(&self, caller: Caller, node: NodeId, name: &[u8]) -> Result<()> {
-        match name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.") {
-            true => Box::pin(self.become_layer(caller, node)).await,
-            false => Ok(()),
-        }
-    }
-
-    /// All who use a layer pay for it, so only root and the directory's owner are taken at their word.
-    async fn become_layer(&self, caller: Caller, node: NodeId) -> Result<()> {
-        let attributes = self.cache.filesystem.inodes.stat(self.nodes.ino(node)).await?.attributes;
-        let has_right = caller.user == 0 || caller.owns(&attributes);
-        if attributes.kind == Kind::Directory && has_right && self.nodes.note_layer(node) {
-            sleep(2 * NAME_LIFE).await;
-        }
-        Ok(())
-    }
-
+impl<D: Driver> Mirror<D> {
     /// Decides whether the kernel may cache the directory `node`, which `thread` has just found at `dentry`.
     /// If so, the reply must hold what this returns until it has been sent.
     ///
     /// The name is recorded first and checked afterwards. A gate that has missed the record is therefore
     /// earlier than the check, and the name was true at some moment in the call that passed that gate.
-    pub(crate) fn admit(&self, thread: Thread, dentry: &Dentry, node: NodeId) -> Option<Unsent> {
+    pub fn admit_name(&self, thread: Thread, dentry: &Dentry, node: NodeId) -> Option<Unsent> {
         // Where directories are being replaced, names would soon be false. The kernel may also have the old
         // one there still. The caller then waits for the parent's lock, and gives no receipt meanwhile.
         if !thread.is_visible()
@@ -95,7 +46,7 @@ impl CachedNames {
         {
             return None;
         }
-        let (receipt, unsent) = self.receipts.expect(thread, self.observer());
+        let (receipt, unsent) = self.owed.expect(thread, self.observer());
         let name = Arc::new(CachedName::new(dentry.clone(), node, self.nodes.ino(node), receipt));
         if !self
             .nodes
@@ -117,10 +68,10 @@ impl CachedNames {
     /// The gate. Call it for each GETATTR of `directory`, and reply only if it returns `Ok`.
     ///
     /// Names cannot change during a tenure, so each is checked at most once in each.
-    pub(crate) async fn confirm(&self, thread: Thread, directory: NodeId) -> Result<()> {
-        self.receipts.note_request(thread, self.observer());
+    pub async fn confirm_names(&self, thread: Thread, directory: NodeId) -> Result<()> {
+        self.owed.note_request(thread, self.observer());
         let Some(confirmed) = self.nodes.confirmation(directory) else { return Ok(()) };
-        let tenure = self.cache.filesystem.names.tenure().await?;
+        let tenure = self.driver.tenure().await?;
         if tenure.is_some() && tenure == confirmed {
             return Ok(());
         }
@@ -133,11 +84,7 @@ impl CachedNames {
                 self.nodes.family(directory, |family| family.note_confirmed(tenure));
                 Ok(())
             };
-            tokio::select! {
-                biased;
-                outcome = check_all => outcome,
-                errno = self.cache.mirror.deadlock(directory) => Err(errno),
-            }
+            first(check_all, self.deadlock(directory).map(Err)).await
         })
         .await
     }
@@ -146,7 +93,7 @@ impl CachedNames {
     ///
     /// The kernel would carry a false name to the destination, and the rename would have to keep its locks
     /// until that expired. Without a receipt it never expires, and under those locks it cannot be withdrawn.
-    pub(crate) fn may_move(&self, dentry: &Dentry, ino: Ino) -> bool {
+    pub fn may_move(&self, dentry: &Dentry, ino: Ino) -> bool {
         let mut obstacles = self.names_at(dentry);
         obstacles.retain(|name| name.ino != ino && !name.has_receipt());
         for name in &obstacles {
@@ -158,7 +105,7 @@ impl CachedNames {
 
     /// Waits for the receipts that a rename of `dentries` lacked. If one is overdue, ESTALE makes the caller
     /// let go of its locks and start again at the gate, which withdraws the name.
-    pub(crate) async fn await_receipts(&self, dentries: [&Dentry; 2]) -> Result<()> {
+    pub async fn await_receipts(&self, dentries: [&Dentry; 2]) -> Result<()> {
         for name in dentries.into_iter().flat_map(|dentry| self.names_at(dentry)) {
             name.note_lock_taken();
             while name.is_condemned() && name.probe_is_live(self.observer()) && !name.has_receipt()
@@ -166,7 +113,7 @@ impl CachedNames {
                 if name.is_overdue(self.observer()) {
                     return Err(Errno(libc::ESTALE));
                 }
-                sleep(POLL_INTERVAL).await;
+                self.driver.after(LOOK_INTERVAL).await;
             }
         }
         Ok(())
@@ -175,7 +122,7 @@ impl CachedNames {
     /// Follows a rename or a removal by `thread`, which the kernel applies to its own names once it has the
     /// reply. Each of `moves` is a name that has changed, and where the kernel will put what it has there.
     /// The reply must hold what this returns until it has been sent.
-    pub(crate) async fn note_moves(
+    pub async fn note_moves(
         &self,
         thread: Thread,
         moves: &[(&Dentry, Option<&Dentry>)],
@@ -185,17 +132,18 @@ impl CachedNames {
                 self.names_at(from).into_iter().map(move |name| (name, to))
             }));
         let (receipt, unsent) =
-            (!moved.is_empty()).then(|| self.receipts.expect(thread, self.observer()))?;
+            (!moved.is_empty()).then(|| self.owed.expect(thread, self.observer()))?;
         for (name, destination) in moved {
             name.note_removal(receipt.clone());
-            // The kernel moves a name together with the rest of its life. As in `admit`, the record comes first.
+            // The kernel moves a name together with the rest of its life. As in `admit_name`, the record comes first.
             let Some(moved) = destination.map(|to| Arc::new(name.moved_to(to))) else { continue };
             self.nodes.family(moved.dentry.directory, |family| family.add(moved.clone()));
-            tokio::select! {
-                biased;
-                Ok(true) = self.is_true(&moved) => {}
-                () = expiry(&moved, self.observer()) => {}
-            }
+            let is_true = async {
+                if self.is_true(&moved).await != Ok(true) {
+                    pending().await
+                }
+            };
+            first(is_true, self.expiry(&moved)).await;
         }
         Some(unsent)
     }
@@ -203,7 +151,7 @@ impl CachedNames {
     /// Whether a lookup may put `node` at `dentry`, now that it has left `parent`.
     ///
     /// That lookup ends the life of its name, but an earlier reply which is taken late would begin a new one.
-    pub(crate) async fn may_arrive(&self, node: NodeId, parent: NodeId, dentry: &Dentry) -> bool {
+    pub async fn may_arrive(&self, node: NodeId, parent: NodeId, dentry: &Dentry) -> bool {
         let mut late = self.live_names(parent);
         late.retain(|name| name.node == node && !name.has_receipt());
         let moved = Vec::from_iter(late.iter().map(|name| Arc::new(name.moved_to(dentry))));
@@ -216,23 +164,31 @@ impl CachedNames {
         }
     }
 
-    /// Makes `call` at a time when the kernel has to look each of `dentries` up. It blocks until then, or
-    /// returns nothing if that could take long. Only one thread may use this.
-    pub(crate) fn while_uncached<T>(
-        &self,
-        dentries: &[Dentry],
-        call: impl FnOnce() -> T,
-    ) -> Option<T> {
+    /// Keeps `dentries` from being cached again, until [`Self::unbar_names`]. Only one thread may use this.
+    ///
+    /// The result tells whether the kernel now has to look each of them up. It is false if that could take long.
+    pub fn bar_names(&self, dentries: &[Dentry]) -> impl FnMut() -> Poll<bool> + use<'_, D> {
         *self.barred.lock() = dentries.to_vec();
-        let has_expired = |name: Arc<CachedName>| {
-            while name.probe_is_live(self.observer()) && !name.is_overdue(self.observer()) {
-                std::thread::sleep(POLL_INTERVAL);
+        let mut names = Vec::from_iter(dentries.iter().flat_map(|at| self.names_at(at)));
+        move || {
+            names.retain(|name| name.probe_is_live(self.observer()));
+            match names.first() {
+                Some(name) if !name.is_overdue(self.observer()) => Poll::Pending,
+                overdue => Poll::Ready(overdue.is_none()),
             }
-            !name.probe_is_live(self.observer())
-        };
-        let outcome = dentries.iter().flat_map(|at| self.names_at(at)).all(has_expired).then(call);
+        }
+    }
+
+    /// Lets those names be cached again.
+    pub fn unbar_names(&self) {
         self.barred.lock().clear();
-        outcome
+    }
+
+    /// Returns once no name is cached in `directory` or below it, since overlayfs is about to use that.
+    pub async fn become_layer(&self, directory: NodeId) {
+        if self.nodes.note_layer(directory) {
+            self.driver.after(2 * NAME_LIFE).await;
+        }
     }
 
     async fn outlast_if_false(&self, thread: Thread, name: &CachedName) -> Result<()> {
@@ -243,47 +199,43 @@ impl CachedNames {
             Ok(())
         };
         // The check may need a lease from a mount that has stalled, and then expiry is quicker.
-        tokio::select! { biased; outcome = withdraw_if_false => outcome, () = expiry(name, self.observer()) => Ok(()) }
+        first(withdraw_if_false, self.expiry(name).map(Ok)).await
     }
 
     /// A caller that computes without ever sleeping gives no receipt. The kernel is then told to drop the
     /// name, after which a late reply revives nothing. That needs the directory's lock, so it is the last resort.
     async fn withdraw_once_overdue(&self, thread: Thread, name: &CachedName) -> Result<()> {
         while !name.is_overdue(self.observer()) {
-            sleep(POLL_INTERVAL).await;
+            self.driver.after(LOOK_INTERVAL).await;
         }
         // Showing the node there again would bring the dropped name back.
         self.nodes.displace(name.node, &name.dentry);
         // A call that has to start again must not meet another such name.
         self.nodes.note_replaced(&name.dentry);
-        tokio::select! {
-            biased;
-            () = self.cache.notifier.drop_name(&name.dentry) => name.note_gone(),
-            errno = self.restart_if_holding(thread, name.dentry.directory) => return Err(errno),
-        }
-        Ok(())
+        let withdraw = async {
+            self.driver.carry_out(Action::DropName(name.dentry.clone())).await;
+            name.note_gone();
+            Ok(())
+        };
+        first(withdraw, self.restart_at_gate(thread, name.dentry.directory).map(Err)).await
     }
 
     /// Returns if `thread`, which waits at the gate, may hold the lock that a withdrawal needs.
     ///
     /// A call that changes a directory checks its permissions again once it has the lock. ESTALE makes it
     /// let go and start again. It then waits at the gate without the lock, so once is enough.
-    async fn restart_if_holding(&self, thread: Thread, directory: NodeId) -> Errno {
-        sleep(WITHDRAWAL_PATIENCE).await;
-        let may_hold = thread.waiting_call().await.is_some_and(|call| call.changes_names());
+    async fn restart_at_gate(&self, thread: Thread, directory: NodeId) -> Errno {
+        self.driver.after(WITHDRAWAL_PATIENCE).await;
+        let may_hold = self.driver.lock_held_by(thread).await == Some(HeldLock::Directory);
         match may_hold && self.nodes.family(directory, |family| family.note_restart(thread)) {
             true => Errno(libc::ESTALE),
             false => pending().await,
         }
     }
 
-    fn observer(&self) -> &dyn Observer {
-        &*self.nodes.observer
-    }
-
     async fn is_true(&self, name: &CachedName) -> Result<bool> {
         let parent = self.nodes.ino(name.dentry.directory);
-        Ok(self.cache.filesystem.names.resolve(parent, &name.dentry.name).await? == Some(name.ino))
+        Ok(self.driver.resolve(parent, &name.dentry.name).await? == Some(name.ino))
     }
 
     /// Looks for receipts that are late, and forgets the names that have expired.
@@ -305,10 +257,12 @@ impl CachedNames {
                 .collect()
         })
     }
-}
 
-async fn expiry(name: &CachedName, observer: &dyn Observer) {
-    while name.probe_is_live(observer) {
-        sleep(POLL_INTERVAL).await;
+    fn observer(&self) -> &dyn Observer {
+        &*self.nodes.observer
+    }
+
+    async fn expiry(&self, name: &CachedName) {
+        self.until(|| !name.probe_is_live(self.observer())).await;
     }
 }
