@@ -23,6 +23,8 @@ impl<D: Driver> Mirror<D> {
     /// Returns an inode's attributes. After this returns, the kernel uses no older attributes and
     /// shows no older page.
     ///
+    /// Unless a request keeps the kernel from forgetting `node`, it must be pinned: a new record numbers its changes afresh.
+    ///
     /// What is rare in it is boxed, or every request's future would be several times as large.
     pub async fn catch_up(&self, node: NodeId, caller: Option<Thread>) -> Result<Stat> {
         let Self { nodes, driver, .. } = self;

@@ -17,6 +17,7 @@ impl<D: Driver> Mirror<D> {
     /// Tells the kernel of another mount's commit to an open file. If that is slow, it calls `fall_behind`, which
     /// must note the file as stale. Should this then fail, the file is caught up with when the read lease is back.
     pub async fn pass_on(&self, ino: Ino, fall_behind: impl FnOnce()) {
+        let Some(_pinned) = self.nodes.pin(ino.into()) else { return };
         if self.nodes.is_open_to_read(ino) {
             let mut catching_up = pin!(self.catch_up(ino.into(), None));
             if self.within(CATCHING_UP_PATIENCE, &mut catching_up).await.is_none() {
@@ -36,7 +37,11 @@ impl<D: Driver> Mirror<D> {
         ino: Ino,
         caller: Option<Thread>,
     ) -> impl Future<Output = ()> + Send {
-        self.detach(move |this| async move { _ = this.catch_up(ino.into(), caller).await })
+        self.detach(move |this| async move {
+            if let Some(_pinned) = this.nodes.pin(ino.into()) {
+                let _ = this.catch_up(ino.into(), caller).await;
+            }
+        })
     }
 
     /// Whether the kernel's size may be wrong now that this mount's appends have been committed. It has
