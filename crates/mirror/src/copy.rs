@@ -67,10 +67,20 @@ struct Facts {
     size: u64,
 }
 
+/// Where a reply stands among the others.
+#[derive(Default)]
+pub(crate) struct Told {
+    pub(crate) change: u64,
+    /// One that has overtaken it showed other attributes, which may be the newer ones.
+    pub(crate) is_contradicted: bool,
+}
+
 /// When each of these last happened.
 #[derive(Default)]
 pub(crate) struct Marks {
     pub(crate) told: ReplyMark,
+    /// A reply differed from one that had overtaken it, so that the last to be told may not be the newest.
+    contradicted: ReplyMark,
     /// A WRITE was staged.
     written: ReplyMark,
     /// The kernel proved its size, by taking a reply or by a store to a page.
@@ -103,12 +113,17 @@ impl KernelCopy {
         attributes: &Attributes,
         mark: ReplyMark,
         now: ReplyMark,
-    ) -> u64 {
+    ) -> Told {
+        let (was_overtaken, changes) = (self.last.told > mark, self.changes);
         let mut attributes = attributes.clone();
         if self.last.written > mark && self.version_told == Some(attributes.version) {
             attributes.size = attributes.size.max(self.size_told());
         }
-        self.reply_since(mark, |copy| copy.tell(&attributes, now))
+        let change = self.reply_since(mark, |copy| copy.tell(&attributes, now));
+        if was_overtaken && change > changes {
+            self.last.contradicted = now;
+        }
+        Told { change, is_contradicted: self.last.contradicted > mark }
     }
 
     /// Like [`Self::tell`], for the unconditional reply about `node` that holds `unsent`.

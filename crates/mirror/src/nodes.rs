@@ -197,8 +197,7 @@ impl Nodes {
     fn name(&self, node: &mut Node, Stat { attributes, .. }: &Stat, mark: ReplyMark) -> bool {
         (node.lookups, node.kind) = (node.lookups + 1, Some(attributes.kind));
         node.place.position.replies = node.place.position.replies.wrapping_add(1);
-        let (is_overtaken, changes) = (node.copy.last.told > mark, node.copy.changes);
-        node.copy.tell_since(attributes, mark, self.order.next()) > changes && is_overtaken
+        node.copy.tell_since(attributes, mark, self.order.next()).is_contradicted
     }
 
     pub(crate) fn with_open<T: Default>(&self, ino: Ino, action: impl FnOnce(&mut Open) -> T) -> T {

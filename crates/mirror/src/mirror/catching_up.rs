@@ -42,7 +42,7 @@ impl<D: Driver> Mirror<D> {
         let is_lease_ending = driver.is_read_lease_ending();
         let stat = driver.stat(ino).await?;
         drop(holding);
-        let change = nodes.tell_since(node, &stat, mark);
+        let change = nodes.tell_since(node, &stat, mark).change;
         self.drop_old_pages(&stat).await;
         if nodes.copy(node, |copy| !copy.has(change)) {
             let deadlock = || self.watch_for_deadlock(node, caller).map(Err);

@@ -44,9 +44,14 @@ impl<D: Driver> Mirror<D> {
 
     /// Answers a GETATTR from one of the daemon's own threads. Catching up relies on those, so it cannot wait for that.
     pub async fn answer_own_getattr(&self, thread: Thread, node: NodeId) -> Result<Stat> {
-        let mark = self.nodes.mark();
-        let mut stat = self.driver.stat(self.nodes.ino(node)).await?;
-        self.nodes.tell_since(node, &stat, mark);
+        // Requests that began after this one rely on its reply too, so that must be no older than theirs.
+        let mut stat = loop {
+            let mark = self.nodes.mark();
+            let stat = self.driver.stat(self.nodes.ino(node)).await?;
+            if !self.nodes.tell_since(node, &stat, mark).is_contradicted {
+                break stat;
+            }
+        };
         self.drop_outgrown_pages(&stat).await;
         self.keep_size_for_setattr(stat.ino, stat.attributes.size);
         self.keep_stamp(thread, node, &stat);

@@ -6,7 +6,7 @@ use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
 
 use super::Nodes;
-use crate::copy::{KernelCopy, Unconditionals};
+use crate::copy::{KernelCopy, Told, Unconditionals};
 use crate::file::Growth;
 use crate::order::ReplyMark;
 use crate::receipts::{Receipt, Unsent};
@@ -44,8 +44,8 @@ impl Nodes {
         self.copy(id, |copy| copy.tell(&stat.attributes, self.order.next()));
     }
 
-    /// Like [`Self::tell`], for attributes that were read after `mark`. Returns the number of their change.
-    pub(crate) fn tell_since(&self, id: NodeId, stat: &Stat, mark: ReplyMark) -> u64 {
+    /// Like [`Self::tell`], for attributes that were read after `mark`.
+    pub(crate) fn tell_since(&self, id: NodeId, stat: &Stat, mark: ReplyMark) -> Told {
         self.with(id, |node| {
             node.kind = Some(stat.attributes.kind);
             node.copy.tell_since(&stat.attributes, mark, self.order.next())
