@@ -14,7 +14,7 @@ mod former;
 mod former_sizes;
 mod unconditional;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures_intrusive::sync::Mutex;
 use tarn_format::{Attributes, Time};
@@ -54,6 +54,8 @@ pub struct KernelCopy {
     least_size: u64,
     /// Where the WRITE that is being staged ends.
     writing_to: Option<u64>,
+    /// Shared by the notifications that are raising the size, with the largest size that any of them brings.
+    raising: (Weak<()>, u64),
     /// What a CREATE showed its caller, whose `open` has yet to ask again for the kernel's check of permissions.
     created: Option<Box<(Thread, Stat)>>,
     /// Held by the request that is bringing the copy up to date.
@@ -73,6 +75,8 @@ pub(crate) struct Told {
     pub(crate) change: u64,
     /// One that has overtaken it showed other attributes, which may be the newer ones.
     pub(crate) is_contradicted: bool,
+    /// A notification that is under way may leave the kernel with a larger size.
+    pub(crate) is_overshot: bool,
 }
 
 /// When each of these last happened.
@@ -123,7 +127,11 @@ impl KernelCopy {
         if was_overtaken && change > changes {
             self.last.contradicted = now;
         }
-        Told { change, is_contradicted: self.last.contradicted > mark }
+        Told {
+            change,
+            is_overshot: self.is_being_raised_beyond(attributes.size),
+            is_contradicted: self.last.contradicted > mark,
+        }
     }
 
     /// Like [`Self::tell`], for the unconditional reply about `node` that holds `unsent`.
@@ -293,6 +301,37 @@ impl KernelCopy {
                 copy.former_sizes.add(end, copy.changes);
             }
         });
+    }
+
+    /// Records that a notification is about to raise the size to `end`. Hold the result until it has.
+    pub(crate) fn begin_raising(&mut self, end: u64) -> Arc<()> {
+        let others = self.raising.0.upgrade();
+        let end = if others.is_some() { end.max(self.raising.1) } else { end };
+        let raising = others.unwrap_or_default();
+        self.raising = (Arc::downgrade(&raising), end);
+        raising
+    }
+
+    /// If a smaller size has been told meanwhile, the kernel may have taken that first.
+    pub(crate) fn end_raising(&mut self, end: u64) {
+        self.changes += u64::from(end > self.size_told());
+    }
+
+    pub(crate) fn is_being_raised(&self) -> bool {
+        self.raising.0.strong_count() > 0
+    }
+
+    pub(crate) fn is_being_raised_beyond(&self, size: u64) -> bool {
+        self.is_being_raised() && self.raising.1 > size
+    }
+
+    /// Whether a reply since `mark` may have shown a size that `is_sought`.
+    pub(crate) fn may_have_told_since(
+        &self,
+        mark: ReplyMark,
+        is_sought: impl Fn(u64) -> bool,
+    ) -> bool {
+        self.last.contradicted > mark || self.last.told > mark && is_sought(self.size_told())
     }
 
     pub(crate) fn size_told(&self) -> u64 {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 
 use tarn_format::Attributes;
 use tarn_fs::Handle;
@@ -39,8 +38,6 @@ pub(crate) struct Open {
     /// The pages that READs hold while they wait for the kernel to take a smaller size. Each then reads again.
     pub(crate) awaiting_size: Vec<Range<u64>>,
     pub(crate) growth: Option<Growth>,
-    /// Shared by the notifications that are raising the size.
-    pub(crate) raising: Arc<()>,
 }
 
 /// How a file has been written since it was last not open.

@@ -14,6 +14,7 @@ use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
 
 use super::{Mirror, first};
+use crate::copy::Told;
 use crate::driver::{Action, Driver, Refresh};
 use crate::file::Staleness;
 use crate::node::Node;
@@ -42,14 +43,21 @@ impl<D: Driver> Mirror<D> {
         let is_lease_ending = driver.is_read_lease_ending();
         let stat = driver.stat(ino).await?;
         drop(holding);
-        let change = nodes.tell_since(node, &stat, mark).change;
+        let Told { mut change, is_overshot, .. } = nodes.tell_since(node, &stat, mark);
         self.drop_old_pages(&stat).await;
+        if is_overshot {
+            self.until(|| {
+                !nodes.copy(node, |copy| copy.is_being_raised_beyond(stat.attributes.size))
+            })
+            .await;
+            change = nodes.copy(node, |copy| copy.changes);
+        }
         if nodes.copy(node, |copy| !copy.has(change)) {
             let deadlock = || self.watch_for_deadlock(node, caller).map(Err);
             Box::pin(first(self.bring(node, change, caller), deadlock())).await?;
         }
         if let Some(sizes) = caller.and_then(|caller| self.untaken_growth(&stat, caller)) {
-            self.hasten_growth(&stat, mark, sizes).await;
+            Box::pin(self.hasten_growth(&stat, mark, sizes)).await;
         }
         self.settle_stamp_before(node, &stat, caller).await;
         // Now that the kernel has the size, it leaves alone the pages that it reads again.

@@ -59,8 +59,7 @@ impl<D: Driver> Mirror<D> {
 
     /// Call this before a reply that sets the size, which a late notification would otherwise undo.
     pub async fn outlast_raising(&self, ino: Ino) {
-        self.until(|| !self.nodes.with_open(ino, |open| Arc::strong_count(&open.raising) > 1))
-            .await;
+        self.until(|| !self.nodes.copy(ino, |copy| copy.is_being_raised())).await;
     }
 
     /// Has the kernel discard the `size` in a reply, if the reply to a SETATTR could then change it back.
@@ -98,18 +97,34 @@ impl<D: Driver> Mirror<D> {
     async fn try_raising(
         &self,
         stat: &Stat,
-        mark: ReplyMark,
-        sizes: Range<u64>,
+        mut mark: ReplyMark,
+        mut sizes: Range<u64>,
     ) -> Option<Arc<()>> {
-        let raising = self.nodes.with(stat.ino, |Node { copy, open, .. }| {
-            if copy.last.imposed > mark || copy.unconditional.may_set_below(stat.attributes.size) {
-                return None;
+        let Stat { ino, mut attributes } = stat.clone();
+        let raising = loop {
+            let raising = self.nodes.with(ino, |Node { copy, open, .. }| {
+                if open.is_none()
+                    || copy.last.imposed > mark
+                    || copy.unconditional.may_set_below(attributes.size)
+                {
+                    return None;
+                }
+                let may_have_shrunk = copy.may_have_told_since(mark, |size| size < sizes.end);
+                Some((!may_have_shrunk).then(|| {
+                    copy.tell_since(&attributes, mark, self.nodes.order.next());
+                    copy.begin_raising(sizes.end)
+                }))
+            })?;
+            if let Some(raising) = raising {
+                break raising;
             }
-            let raising = open.as_ref()?.raising.clone();
-            copy.tell_since(&stat.attributes, mark, self.nodes.order.next());
-            Some(raising)
-        })?;
-        self.driver.carry_out(Action::RaiseSize(stat.ino.into(), sizes)).await;
+            mark = self.nodes.mark();
+            attributes = Box::pin(self.driver.stat(ino)).await.ok()?.attributes;
+            sizes =
+                Some(sizes.start..sizes.end.min(attributes.size)).filter(|it| !it.is_empty())?;
+        };
+        self.driver.carry_out(Action::RaiseSize(ino.into(), sizes.clone())).await;
+        self.nodes.copy(ino, |copy| copy.end_raising(sizes.end));
         Some(raising)
     }
 }
