@@ -164,8 +164,8 @@ impl Reads {
                 continue;
             }
             let end = offset + bytes.len() as u64;
-            if bytes.len() < length as usize {
-                self.cache.mirror.note_short_page(ino, end, mark);
+            if bytes.len() < length as usize && !self.cache.mirror.note_short_page(ino, end, mark) {
+                continue;
             }
             if bytes.len().next_multiple_of(page_size()) >= length as usize {
                 let twinned = self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));

@@ -48,12 +48,23 @@ impl<D: Driver> Mirror<D> {
     }
 
     /// Notes a READ that began after `mark`, and met the end of the file at `end`.
-    pub fn note_short_page(&self, ino: Ino, end: u64, mark: ReplyMark) {
-        self.nodes.with(ino, |node| {
-            node.pages.end = node.pages.end.min(end);
-            node.copy.read_short(end, mark);
+    ///
+    /// Returns false instead if a larger size has been told since, to which the file may have grown. The kernel
+    /// would lower its size to `end` again, so the bytes must be read afresh.
+    #[must_use]
+    pub fn note_short_page(&self, ino: Ino, end: u64, mark: ReplyMark) -> bool {
+        let is_outgrown = self.nodes.with(ino, |Node { pages, copy, .. }| {
+            let is_outgrown = copy.may_have_told_since(mark, |size| size > end);
+            if !is_outgrown {
+                pages.end = pages.end.min(end);
+                copy.read_short(end, mark);
+            }
+            is_outgrown
         });
-        self.keep_size_for_setattr(ino, end);
+        if !is_outgrown {
+            self.keep_size_for_setattr(ino, end);
+        }
+        !is_outgrown
     }
 
     /// Notes that the kernel is given `bytes` for the pages from `start`, and that its size is at least `size`.
