@@ -227,6 +227,10 @@ impl Observer for Proc {
         self.tick
     }
 
+    fn can_see(&self, thread: Thread) -> bool {
+        thread.is_visible()
+    }
+
     fn is_blocked(&self, thread: Thread) -> bool {
         thread.is_blocked()
     }

@@ -17,6 +17,8 @@ pub trait Observer: Send + Sync {
     fn last_tick(&self) -> Duration;
     /// The time between two ticks.
     fn tick(&self) -> Duration;
+    /// Whether the methods below can tell anything about `thread`.
+    fn can_see(&self, thread: Thread) -> bool;
     /// Whether `thread` is asleep in the kernel, lightly or deeply.
     fn is_blocked(&self, thread: Thread) -> bool;
     /// Whether `thread` has surely dealt with every reply that was sent before this look.

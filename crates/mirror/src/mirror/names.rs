@@ -40,7 +40,7 @@ impl<D: Driver> Mirror<D> {
     pub fn admit_name(&self, thread: Thread, dentry: &Dentry, node: NodeId) -> Option<Unsent> {
         // Where directories are being replaced, names would soon be false. The kernel may also have the old
         // one there still. The caller then waits for the parent's lock, and gives no receipt meanwhile.
-        if !thread.is_visible()
+        if !self.observer().can_see(thread)
             || self.nodes.is_in_layer(dentry.directory)
             || self.nodes.is_unsettled(dentry.directory)
         {
