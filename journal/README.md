@@ -59,6 +59,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | The question | The answer |
 | --- | --- |
 | [What may the kernel cache?](kernel-caching.md) | Nothing that it could repeat unasked, in the end. |
+| [How are races with the kernel's caches tested?](mirror.md) | By seed, against a model of the kernel, which found five. |
 | [Where do the twins of a large mapping go?](twins-on-disk.md) | Whole into a local file, and no longer into hashes. |
 | [What becomes of a mapping's stores in an outage?](stores-in-an-outage.md) | They are staged without the rest of their pages, and wait on the local disk. |
 | [Who commits what no close will follow?](changes-that-no-close-follows.md) | The request that brings it, before it is answered. |

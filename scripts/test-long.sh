@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Runs the tests that are too long for scripts/test.sh, which installs most of what they need.
 #
-#     scripts/test-long.sh [open] [large] [hostile] [model] [simulation] [random] [stores] [policy] [container] [boot] [releases] [conformance]
+#     scripts/test-long.sh [open] [large] [hostile] [model] [mirror] [simulation] [random] [stores] [policy] [container] [boot] [releases] [conformance]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
 
 parts=("$@")
-((${#parts[@]})) || parts=(open large hostile model simulation random stores policy container boot releases conformance)
+((${#parts[@]})) || parts=(open large hostile model mirror simulation random stores policy container boot releases conformance)
 tests=(cargo nextest run --locked --workspace --profile long)
 
 cargo build --locked --workspace --all-targets
@@ -26,6 +26,9 @@ for part in "${parts[@]}"; do
         ;;
     model)
         cargo run --locked -p tarn-model -- --large
+        ;;
+    mirror)
+        TARN_SEEDS=0..200000 cargo test --locked -p tarn-mirror --test seeds
         ;;
     simulation)
         cargo run --locked --profile simulation -p tarn-simulator -- \
