@@ -13,15 +13,16 @@ these handles direct too would cure it, since [a direct synchronous call is now 
 pages is followed by an FSYNC, so it is the one way in which io_uring, Linux's AIO and callers that cannot be seen get a large synchronous write whole. Databases rely on that,
 and we know of no program that makes this switch.
 
-**Fix.** Such a handle is direct if the daemon can inspect its `open`, unless it has `O_DIRECT`. That fills no pages, and is what databases use with AIO.
+**Tried, and undone.** 6aa7a96e made such a handle direct if the daemon could inspect its `open` and it had no `O_DIRECT`. The case held. But a large write through io_uring or AIO then returned a short count,
+where the manual had promised a full one, and the bug remained for all other such handles.
 
-`killed-write-takes-only-itself` then failed, by a fault that all direct synchronous calls had: after 2 s without the next page of the buffer, the daemon committed what it had. It now waits until the page comes or the writer is killed.
+That trial found a fault of all direct synchronous calls, whose fix stays: after 2 s without the next page of the buffer, the daemon committed what it had. It now waits until the page comes or the writer is killed.
+It also showed that two mounts' direct, synchronous appends beside a busy `sendfile` take 0.37 s each, which we have not traced.
 
-**Cost.** A large write through io_uring or AIO on such a handle returns a short count.
+| Other options, by reading the kernel | Why not |
+| --- | --- |
+| Drop the pages before the WRITE is answered | It only narrows the race. A `stat` can raise the kernel's size between its choice of the offset and its copy, and the wrong page is then readable before the WRITE is sent. The last page may also be locked by that very request. |
+| Fail the WRITE, which makes the kernel distrust its pages | The same race remains, and every such append would fail. |
+| Take the write token exclusively | The other mount's record is in place before the daemon hears of this one. |
 
-**What is left.** A handle whose `open` could not be inspected, or whose `O_DIRECT` is cleared, still goes through the pages. To make those direct too would end the bug and delete that path.
-But it gives a short count to every large `O_SYNC` write under a daemon that may not trace, where `whole_writes.rs` demands a full one.
-
-**Test.** `switched-append-shows-the-wrong-record`. `untraced-switched-append-shows-the-wrong-record` is expected to fail.
-
-The first takes 76 s, where it took 3. Two mounts' direct, synchronous appends beside a busy `sendfile` take 0.37 s each. They did so before too, with `O_APPEND` given at the open, and we have not traced that.
+**Test.** `switched-append-shows-the-wrong-record` is expected to fail. `queued-synchronous-write-is-short` guards what the trial broke.

@@ -8,14 +8,13 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, ptr, slice, thread};
 
-use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
 use rustix::mount::{UnmountFlags, unmount};
 use tarn_testbed::{Mount, Signal, Testbed, run_script, unprivileged, wait_until, without_tracing};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
-/// The flags that decide how a descriptor that only writes sends its bytes to a daemon that cannot inspect it.
+/// The flags that decide how a descriptor that only writes sends its bytes.
 const DIRECTLY: i32 = 0;
 const THROUGH_PAGES: i32 = libc::O_DSYNC;
 
@@ -140,9 +139,7 @@ fn stall_half_way(flags: i32, first_piece: usize) {
             &slice::from_raw_parts(start.unwrap().cast::<u8>(), bytes)[100..]
         };
         assert!(buffer[..first_piece - 100].iter().all(|byte| *byte == 7));
-        // Under any daemon, a synchronous descriptor that has had `O_DIRECT` goes through the pages.
-        let file = create(&here, name, flags | libc::O_DIRECT);
-        fcntl_setfl(&file, OFlags::empty()).unwrap();
+        let file = create(&here, name, flags);
         if ["detached", "both"].contains(&name) {
             unmount(here.path(), UnmountFlags::DETACH).unwrap();
         }

@@ -221,7 +221,7 @@ impl Handles {
         // Only a try shows whether a program can be inspected. Even root may be refused.
         let call = if open.writes() { open.caller.thread.waiting_call().await } else { None };
         let is_inspected = call.is_some_and(|call| call.opens_file());
-        let is_direct = open.writes_directly(is_inspected) || open.can_call_read();
+        let is_direct = open.writes_directly() || open.can_call_read();
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
         let named_after = if access.writes { self.sqlite.database_of(ino).await } else { None };
         // The node counts as open before its attributes are read, so that another mount's commit is
@@ -303,17 +303,11 @@ impl Open {
 
     /// Whether writes must bypass the page cache. Nearly all must, since any descriptor can be
     /// switched to `O_APPEND`, and the kernel would cache those bytes where it believes that the
-    /// file ends. The exception is a synchronous descriptor that does not append, if its calls may not be
-    /// ours to fetch, as those with `O_DIRECT` often come from a queue. Only for a write through the cache does
-    /// the kernel follow the call with an FSYNC, which is then the one way to commit a large call whole.
-    fn writes_directly(self, is_inspected: bool) -> bool {
-        let can_fetch_calls = || {
-            is_inspected
-                && self.flags & libc::O_DIRECT == 0
-                && self.caller.thread.finished_writes().is_some()
-        };
-        self.writes()
-            && (self.flags & (libc::O_APPEND | libc::O_DSYNC) != libc::O_DSYNC || can_fetch_calls())
+    /// file ends. The exception is a synchronous descriptor that does not append. Only for a write
+    /// through the cache does the kernel follow the call with an FSYNC, which is the one way to commit a
+    /// large call whole if it comes from a queue, or from a caller that cannot be inspected.
+    fn writes_directly(self) -> bool {
+        self.writes() && self.flags & (libc::O_APPEND | libc::O_DSYNC) != libc::O_DSYNC
     }
 
     fn writes(self) -> bool {

@@ -1,5 +1,4 @@
 """While one large synchronous write is waiting for a slow upload, a stat of its file neither fails nor waits for that call to end."""
-import fcntl
 import os
 import threading
 import time
@@ -9,8 +8,7 @@ def run(rig):
     rig.start(latency="5")
     a, data = rig.mount("a"), os.urandom(1 << 20) * 400
     rig.control(bandwidth_mb=1)
-    file = os.open(a / "file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC | os.O_DIRECT)
-    fcntl.fcntl(file, fcntl.F_SETFL, 0)  # A synchronous descriptor that has had O_DIRECT writes through the pages.
+    file = os.open(a / "file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
     threading.Thread(target=os.write, args=(file, data), daemon=True).start()
     deadline = time.monotonic() + 8
     while time.monotonic() < deadline and not rig.findings:

@@ -7,9 +7,8 @@ import sys
 import time
 
 CALLER = """
-import fcntl, os, sys, time
-file = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC | os.O_DIRECT)
-fcntl.fcntl(file, fcntl.F_SETFL, 0)  # A synchronous descriptor that has had O_DIRECT writes through the pages.
+import os, sys, time
+file = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC)
 print(flush=True), sys.stdin.readline()
 began = time.monotonic()
 try:

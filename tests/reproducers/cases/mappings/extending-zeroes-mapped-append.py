@@ -2,7 +2,6 @@
 mapping, before or behind them. That holds whether the page was read before the append's commit or after it.
 """
 import ctypes
-import fcntl
 import itertools
 import os
 
@@ -14,7 +13,6 @@ EXTENDERS = {
     "fallocate": (os.O_RDWR, lambda file: os.posix_fallocate(file, 0, 8192)),
     "a write": (os.O_RDWR, lambda file: os.pwrite(file, b"z", 8191)),
     "a synchronous write": (os.O_WRONLY | os.O_SYNC, lambda file: os.pwrite(file, b"z", 8191)),
-    "a write through the pages": (os.O_WRONLY | os.O_SYNC | os.O_DIRECT, lambda file: os.pwrite(file, b"z", 8191)),
     "fchmod": (os.O_RDWR, lambda file: os.fchmod(file, 0o600)),
 }
 
@@ -26,7 +24,6 @@ def run(rig):
         name = f"{how} {read} {stored} {round}"
         (a / name).write_bytes(b"h" * 100)
         log, file, extender = os.open(a / name, os.O_RDWR | os.O_APPEND), os.open(b / name, os.O_RDWR), os.open(b / name, flags)
-        fcntl.fcntl(extender, fcntl.F_SETFL, 0)  # A synchronous descriptor that has had O_DIRECT writes through the pages.
         page = libc.mmap(None, 4096, 3, 1, file, 0)
         if read == "before":
             ctypes.string_at(page, 1)

@@ -13,8 +13,7 @@ SOURCE = r"""
 #define SIZE 12000
 /* FILE OWNER OWNERS: changes the bytes whose offsets leave OWNER when divided by OWNERS, and prints their last values. */
 int main(int argc, char **argv) {
-    int file = open(argv[1], O_RDWR), synchronous = open(argv[1], O_WRONLY | O_SYNC | O_DIRECT), owner = atoi(argv[2]), owners = atoi(argv[3]);
-    if (fcntl(synchronous, F_SETFL, 0)) return 1; /* A synchronous descriptor that has had O_DIRECT writes through the pages. */
+    int file = open(argv[1], O_RDWR), synchronous = open(argv[1], O_WRONLY | O_SYNC), owner = atoi(argv[2]), owners = atoi(argv[3]);
     volatile char *pages = mmap(0, SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     static char own[SIZE];
     srand(owner + 1);

@@ -28,9 +28,7 @@ static void *call(void *unused) {
 }
 int main(int count, char **words) {
     how = words[3];
-    file = open(words[1], O_WRONLY | (strstr(how, "append") ? O_APPEND : 0) | (strstr(how, "pages") ? O_DSYNC | O_DIRECT : 0) | (strstr(how, "fetched") ? O_DSYNC : 0));
-    /* A synchronous descriptor that has had O_DIRECT writes through the pages. */
-    if (strstr(how, "pages") && fcntl(file, F_SETFL, 0)) return 1;
+    file = open(words[1], (strstr(how, "fetched") ? O_RDWR | O_DSYNC : O_WRONLY) | (strstr(how, "append") ? O_APPEND : 0) | (strstr(how, "pages") ? O_DSYNC : 0));
     if (write(file, "earlier", 7) != 7 || lseek(file, 2, SEEK_SET) != 2) return 1;
     /* Only the first half of the buffer is in memory. */
     buffer = mmap(0, 4 * MIB, PROT_READ, MAP_PRIVATE, open(words[2], O_RDONLY), 0);
