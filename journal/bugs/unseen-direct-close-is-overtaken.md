@@ -17,6 +17,11 @@ It could come back once late commits no longer have those two faults.
 **Why the count is short.** A call that fills one request and the start of a longer one send the same WRITE. The first must be saved before it is answered, since nothing may follow. Then the second must end there too,
 or a crash would tear it.
 
-**What stays.** A ring can make an `O_DIRECT` write on its program's own thread. If no worker has opened that file either, this looks like any `write`. `untraced-direct-close-loses-an-unbuffered-write` lost it in 7 runs of 8. To sync all those would give `dd oflag=direct` short counts.
+**Writes without a worker.** A ring can make an `O_DIRECT` write on its program's own thread. If no worker had opened that file either, this looked like any `write`, and a crash lost it in 7 runs of 8.
+To sync all such writes would give `dd oflag=direct` short counts. But `io_file_supports_nowait` polls the file first, for `EPOLLOUT` alone, where `poll`, `select` and `epoll` all ask for errors too.
+We had never seen that, since the first POLL got `ENOSYS`. A daemon that may not trace now answers them, and counts a handle that has been polled so as a ring's.
 
-**Tests.** `untraced-direct-close-is-overtaken`, whose program now carries on from a short count, and `io-uring-direct-changes-commit-late`.
+That costs such a daemon one request for each poll of a file, and so for each call that a ring tries without a worker. A daemon that traces still declines polls. Where no poll would come, as then or with `O_NONBLOCK`,
+any `O_DIRECT` write that cannot be inspected and follows a close is synced.
+
+**Tests.** `untraced-direct-close-is-overtaken`, whose program now carries on from a short count, `untraced-direct-close-loses-an-unbuffered-write`, `untraced-unbuffered-write-is-short` and `io-uring-direct-changes-commit-late`.

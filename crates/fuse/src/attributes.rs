@@ -181,8 +181,13 @@ impl InodeAttributes {
         let is_chown = changes.uid.or(changes.gid).is_some();
         let unattended = match handle.filter(|_| is_truncation && !is_own) {
             Some(handle)
-                if has_no_descriptor(self.cache.looks(), &*self.files.get(handle)?, thread)
-                    .await =>
+                if has_no_descriptor(
+                    self.cache.looks(),
+                    &*self.files.get(handle)?,
+                    thread,
+                    false,
+                )
+                .await =>
             {
                 Some(handle)
             }

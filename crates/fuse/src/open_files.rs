@@ -46,6 +46,8 @@ pub(crate) struct OpenFile {
     pub(crate) access: Access,
     pub(crate) is_synchronous: bool,
     pub(crate) closing: Mutex<Closing>,
+    /// Whether io_uring has asked if it can write through this handle.
+    pub(crate) is_polled_by_ring: AtomicBool,
     /// What the mirror needs to tell the handle's release from that of a later node's.
     pub(crate) open_since: ReplyMark,
     /// The latest change that the kernel's copy of the file had when the handle was opened.
@@ -89,6 +91,8 @@ pub(crate) struct OpenFiles {
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     inodes: Sharded<Ino, OpenInode>,
     is_stopping: AtomicBool,
+    /// Whether the kernel has been told to send no more POLLs.
+    has_declined_polls: AtomicBool,
     /// Told of each release of a handle.
     released: Notify,
     oversight: Arc<Oversight>,
@@ -97,8 +101,16 @@ pub(crate) struct OpenFiles {
 
 impl OpenFiles {
     pub(crate) fn new(oversight: Arc<Oversight>, twin_room: Arc<TwinRoom>) -> Self {
-        let (files, is_stopping, released) = Default::default();
-        Self { files, inodes: sharded(), is_stopping, released, oversight, twin_room }
+        let (files, is_stopping, has_declined_polls, released) = Default::default();
+        Self {
+            files,
+            inodes: sharded(),
+            is_stopping,
+            has_declined_polls,
+            released,
+            oversight,
+            twin_room,
+        }
     }
 
     /// Adds a file. It fails once writes have been stopped, since nothing would stop this file's.

@@ -213,6 +213,11 @@ impl Exchange<'_> {
                 let work = adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE);
                 self.answer_for_open_file(Operation::Read, work.map_ok(|offset| Reply::of(&offset)))
             }
+            FUSE_POLL => {
+                let fuse_poll_in { fh, events, .. } = request.take()?;
+                let work = adapter.cache.files.poll(Handle(fh), thread, events);
+                self.answer(Operation::Stat, work.map_ok(|ready| Reply::of(&[ready, 0])))
+            }
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));

@@ -263,6 +263,7 @@ impl Handles {
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             closing: closing.into(),
+            is_polled_by_ring: false.into(),
             open_since,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             is_commit_due,

@@ -251,7 +251,7 @@ impl Writes {
         if let Some(hole) = hole {
             self.drop_pages_before(&file, hole).await;
         }
-        if has_no_descriptor(self.cache.looks(), &file, caller.thread).await {
+        if has_no_descriptor(self.cache.looks(), &file, caller.thread, false).await {
             Box::pin(self.sync(handle, caller.thread)).await?;
         }
         grown

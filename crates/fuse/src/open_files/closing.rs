@@ -1,8 +1,12 @@
 //! Whether a close will follow a handle's changes. None follows those through one of io_uring's direct descriptors.
 
+use std::sync::atomic::Ordering;
+
+use rustix::thread::{CapabilitySet, capabilities};
+use tarn_fs::{Errno, Handle, Result};
 use tarn_linux::threads::{Looks, SystemCall, Thread};
 
-use super::OpenFile;
+use super::{OpenFile, OpenFiles};
 
 /// Whether a FLUSH will follow a write through a handle.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,8 +47,39 @@ impl Closing {
     }
 }
 
+impl OpenFiles {
+    /// Answers a POLL for `events`. A file is always ready, but a ring asks before it writes on its program's own
+    /// thread, and nothing else shows that to a daemon which may not trace. Other polls always ask for errors too.
+    pub(crate) async fn poll(&self, handle: Handle, poller: Thread, events: u32) -> Result<u32> {
+        let may_trace_all =
+            capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_PTRACE));
+        if may_trace_all && poller.waiting_call().await.is_some() {
+            self.has_declined_polls.store(true, Ordering::Relaxed);
+            return Err(Errno(libc::ENOSYS));
+        }
+        if events == libc::EPOLLOUT as u32 {
+            self.get(handle)?.is_polled_by_ring.store(true, Ordering::Relaxed);
+        }
+        Ok((libc::EPOLLIN | libc::EPOLLRDNORM | libc::EPOLLOUT | libc::EPOLLWRNORM) as u32)
+    }
+
+    /// Whether a ring may be making a write with these `O_` flags without a worker. With `O_NONBLOCK` it does not poll.
+    pub(crate) fn may_write_inline(&self, file: &OpenFile, flags: i32) -> bool {
+        flags & libc::O_DIRECT != 0
+            && (flags & libc::O_NONBLOCK != 0
+                || file.is_polled_by_ring.load(Ordering::Relaxed)
+                || self.has_declined_polls.load(Ordering::Relaxed))
+    }
+}
+
 /// Whether `writer`, which is waiting for our reply, seems to change `file` without having a descriptor to close.
-pub(crate) async fn has_no_descriptor(looks: &Looks, file: &OpenFile, writer: Thread) -> bool {
+/// The change `may_be_inline` if a ring could be making it without a worker.
+pub(crate) async fn has_no_descriptor(
+    looks: &Looks,
+    file: &OpenFile,
+    writer: Thread,
+    may_be_inline: bool,
+) -> bool {
     let mut closing = *file.closing.lock();
     if closing == Closing::InDoubt {
         let ino = file.ino;
@@ -57,6 +92,7 @@ pub(crate) async fn has_no_descriptor(looks: &Looks, file: &OpenFile, writer: Th
                 Closing::Unexpected
             }
             Some(_) => Closing::Expected,
+            None if may_be_inline => Closing::Unexpected,
             None => Closing::untraced(writer),
         };
         *file.closing.lock() = closing;

@@ -54,7 +54,9 @@ impl Writes {
             || self.nodes.copy(ino, |copy| copy.may_have_ended_at(offset, file.opened_after));
         let sought = Sought { thread, ino, bytes, appends, may_continue: earlier.is_some() };
         let may_begin_several = earlier.is_none() && !piece.looks_last();
-        let is_unattended = !write.is_copied && has_no_descriptor(looks, file, thread).await;
+        let may_be_inline = self.files.may_write_inline(file, write.open_flags);
+        let is_unattended =
+            !write.is_copied && has_no_descriptor(looks, file, thread, may_be_inline).await;
         let searches_queues =
             needs_sync || is_unattended || piece.may_append && !appends || may_begin_several;
         piece.intent = match write.is_copied {
