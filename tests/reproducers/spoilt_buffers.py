@@ -16,7 +16,7 @@ void *fill(void *unused) { return (void *)(long)printf("%zd\n", write(file, buff
 int main(int count, char **words) {
     pthread_t thread;
     file = open(words[1], O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
-    buffer = memset(mmap(0, 2 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), FILLER, 2 * MIB);
+    buffer = memset(mmap(0, 2 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), FILLER, FILLED);
     setbuf(stdout, 0), pthread_create(&thread, 0, spoil, 0);
     pthread_create(&thread, 0, fill, 0), pthread_join(thread, 0), usleep(10000);
     return execl("/bin/true", "true", NULL);
@@ -24,9 +24,9 @@ int main(int count, char **words) {
 """
 
 
-def spoil_buffers(rig, filler):
+def spoil_buffers(rig, filler, filled=2 << 20):
     rig.start(latency="0")
-    a, program = rig.mount("a"), rig.compile(WRITER, f"-DFILLER={filler}")
+    a, program = rig.mount("a"), rig.compile(WRITER, f"-DFILLER={filler}", f"-DFILLED={filled}")
     for number in range(100):
         path = a / str(number)
         count = int(subprocess.run([program, path], check=True, stdout=subprocess.PIPE).stdout)

@@ -24,7 +24,7 @@ use rustix::thread::{CapabilitySets, capabilities};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
-pub use self::buffers::{Buffers, Mapping, Reading};
+pub use self::buffers::{Buffers, Mapping, Reading, Residence};
 pub use self::looks::Looks;
 pub use self::shares::Shares;
 pub use self::status::{Program, Status};

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tarn_format::Ino;
 use tarn_linux::missing_requests::RequestMark;
 use tarn_linux::request::WRITE_BYTES_MAX;
-use tarn_linux::threads::{Program, Status, SystemCall, Thread};
+use tarn_linux::threads::{Program, Residence, Status, SystemCall, Thread};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -52,6 +52,18 @@ pub(super) enum Outlook {
     Killed,
 }
 
+/// The bytes that come next in a call.
+pub(super) struct Next {
+    bytes: Vec<u8>,
+    residence: Residence,
+}
+
+impl Next {
+    fn may_be_on_zero_page(&self) -> bool {
+        self.residence != Residence::Private && self.bytes.iter().all(|byte| *byte == 0)
+    }
+}
+
 /// What has become of a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
@@ -90,7 +102,7 @@ impl Unfinished {
         self,
         oversight: &Arc<Oversight>,
         writer: Thread,
-    ) -> Option<Option<Vec<u8>>> {
+    ) -> Option<Option<Next>> {
         // The kernel gives up a whole page's worth if it copies them through its cache. A look that waits
         // for a page keeps the call even if we have given up on it by then.
         let (runtime, shared) = (tokio::runtime::Handle::current(), oversight.clone());
@@ -111,11 +123,11 @@ impl Unfinished {
         self,
         oversight: &Arc<Oversight>,
         writer: Thread,
-        next: &[u8],
+        next: &Next,
     ) -> Self {
         let outlook = match writer.is_being_killed() {
             true => Outlook::Killed,
-            false if next.iter().all(|byte| *byte == 0) => Outlook::Zeros,
+            false if next.may_be_on_zero_page() => Outlook::Zeros,
             false => Outlook::CouldGoOn(oversight.missing_requests.mark()),
         };
         Self { outlook, ..self }
@@ -127,14 +139,14 @@ impl Unfinished {
         debug_assert!(!self.source.has_twins, "only a call that is certain is fetched");
         let (tell, was_read) = oneshot::channel();
         let report = move |was_read| _ = tell.send(was_read);
-        if let Some(bytes) = self.read_next(oversight, writer, WRITE_BYTES_MAX, report).await {
-            return bytes;
+        if let Some(next) = self.read_next(oversight, writer, WRITE_BYTES_MAX, report).await {
+            return Some(next?.bytes);
         }
         tokio::select! {
             was_read = was_read => was_read.ok().filter(|it| *it)?,
             () = writer.killed() => return None,
         };
-        self.read_next(oversight, writer, WRITE_BYTES_MAX, drop).await?
+        Some(self.read_next(oversight, writer, WRITE_BYTES_MAX, drop).await??.bytes)
     }
 
     /// Tries to read up to `length` of the bytes that come next, and has `report` told whether it could.
@@ -145,7 +157,7 @@ impl Unfinished {
         writer: Thread,
         length: usize,
         report: impl FnOnce(bool) + Send + 'static,
-    ) -> Option<Option<Vec<u8>>> {
+    ) -> Option<Option<Next>> {
         let start = self.total - self.rest;
         let next = start..self.total.min(start + length as u64);
         let look = move || {
@@ -153,14 +165,15 @@ impl Unfinished {
                 report(false);
                 return Some(Break(None));
             };
+            let residence = writer.residence_of(&parts);
             let read = move |parts: &[Range<u64>]| {
                 let bytes = writer.read_memory(parts);
                 report(bytes.is_some());
-                bytes
+                bytes.map(|bytes| Next { bytes, residence })
             };
-            Some(match writer.has_in_memory(&parts) {
-                true => Break(read(&parts)),
-                false => Continue(move || Some(read(&parts))),
+            Some(match residence {
+                Residence::InMemory | Residence::Private => Break(read(&parts)),
+                Residence::Unknown => Continue(move || Some(read(&parts))),
             })
         };
         match oversight.looks.at(writer, look).await? {

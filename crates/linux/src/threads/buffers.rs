@@ -16,6 +16,32 @@ const LOOKS_MAX: usize = 2_000;
 
 /// The bit of an entry in `pagemap` that says that its page is in memory.
 const PAGE_IS_PRESENT: u64 = 1 << 63;
+/// The huge page of zeros has this bit too.
+const PAGE_IS_OF_FILE: u64 = 1 << 61;
+const PAGE_IS_EXCLUSIVE: u64 = 1 << 56;
+
+/// Where the pages of a buffer are.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Residence {
+    /// Reading them may wait for a file.
+    Unknown,
+    /// In memory, which may be shared.
+    InMemory,
+    /// In memory that is the program's alone, and so not the shared page of zeros.
+    Private,
+}
+
+impl Residence {
+    fn of(entry: u64) -> Self {
+        if entry & PAGE_IS_PRESENT == 0 {
+            Self::Unknown
+        } else if entry & (PAGE_IS_OF_FILE | PAGE_IS_EXCLUSIVE) == PAGE_IS_EXCLUSIVE {
+            Self::Private
+        } else {
+            Self::InMemory
+        }
+    }
+}
 
 /// How a call describes its buffers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -171,18 +197,22 @@ impl Thread {
         (wanted == 0).then_some(parts)
     }
 
-    /// Whether all of `parts` are seen to be in memory, so that reading them waits for no file.
-    pub fn has_in_memory(self, parts: &[Range<u64>]) -> bool {
-        let Some(Ok(table)) = self.path_of("pagemap").map(File::open) else { return false };
-        let size = rustix::param::page_size() as u64;
-        parts.iter().all(|part| {
+    /// What is seen to be true of every page in `parts`.
+    pub fn residence_of(self, parts: &[Range<u64>]) -> Residence {
+        let Some(Ok(table)) = self.path_of("pagemap").map(File::open) else {
+            return Residence::Unknown;
+        };
+        let (size, mut least) = (rustix::param::page_size() as u64, Residence::Private);
+        for part in parts {
             let pages = part.start / size..part.end.div_ceil(size);
             let mut entries = vec![0_u64; (pages.end - pages.start) as usize];
-            table
-                .read_exact_at(entries.as_mut_bytes(), pages.start * size_of::<u64>() as u64)
-                .is_ok()
-                && entries.iter().all(|entry| entry & PAGE_IS_PRESENT != 0)
-        })
+            let offset = pages.start * size_of::<u64>() as u64;
+            if table.read_exact_at(entries.as_mut_bytes(), offset).is_err() {
+                return Residence::Unknown;
+            }
+            least = entries.into_iter().map(Residence::of).fold(least, Ord::min);
+        }
+        least
     }
 
     /// The bytes in `parts`, if the program itself could read them all. A read of `mem` in `/proc` would
