@@ -17,7 +17,7 @@ and the store was lost with `EIO` (`outage-refuses-stores-beside-a-commit`). a8b
 | Check by the bytes' values | Not built. Every place that checks would have to read the file, and it is the merge again. |
 | **Stage only the stored bytes** | Chosen. Whole pages are safe only under the token, and that path existed already, for a file that cannot be read. |
 
-**What is left** is the rule for any lost token, with `EIO` from `msync` or `close`. The other mount's own stores replace whole pages, and so conflict with any store to the same page.
+**What is left** is the rule for any lost token, with `EIO` from `msync` or `close`. The other mount's own stores replace whole pages, and so conflict with any store to the same page (`outage-refuses-stores-beside-another-mounts-stores`).
 Beyond 16,384 separate stores to one file, this mount's do too.
 
 ## More than can be uploaded at once

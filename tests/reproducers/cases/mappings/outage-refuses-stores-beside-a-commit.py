@@ -1,30 +1,8 @@
-"""A store that is written back in an outage is saved, though another mount has since committed other bytes of its page.
-
-The pause keeps the daemon from getting the store while it still has its read lease.
-"""
-import mmap
+"""A store that is written back in an outage is saved, though another mount has since committed other bytes of its page."""
 import os
-import time
+
+from outage_stores import store_beside
 
 
 def run(rig):
-    rig.start(latency="5")
-    a, b = rig.mount("a"), rig.mount("b")
-    (a / "file").write_bytes(b"." * 8192)
-    pages = mmap.mmap(os.open(b / "file", os.O_RDWR), 0)
-    pages[0] = ord("x")
-    rig.pause("b")
-    with open(a / "file", "r+b") as other:
-        os.pwrite(other.fileno(), b"other", 100)
-    rig.control(down=True)
-    time.sleep(2)
-    rig.resume("b")
-    time.sleep(46)
-    rig.control(down=False)
-    try:
-        pages.flush()
-    except OSError as error:
-        rig.expect(False, f"msync failed after the outage: {error.strerror}")
-    found = (a / "file").read_bytes()
-    rig.expect(found.startswith(b"x"), "the store is lost")
-    assert b"other" in found, "the other mount's bytes are gone"
+    store_beside(rig, os.pwrite)
