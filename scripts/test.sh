@@ -20,6 +20,7 @@ wait "$release"
 
 step "Tests"
 isolate 45m cargo nextest run --locked --workspace
+cargo test --locked --workspace --doc --quiet
 
 step "Reproducers"
 # Many are races, and were tuned on a release build.
