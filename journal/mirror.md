@@ -14,6 +14,8 @@ and had added a note to `Node`, which reached 32 fields. That code read clocks a
 | **A record, and `async fn`s over a `Driver`** | Chosen. The compiler makes the state machines. Actions come out as values, and every wait and observation is the driver's. The crate has no runtime. |
 
 The driver is a type parameter, so a warm request boxes nothing more. It reads the clock and `/proc` only where it did.
+A warm `stat` at depth two took the daemon 17.6 to 24.1 µs of user time before, and 17.7 to 23.6 after, with means of 19.8 and 20.5. That is six runs each on a
+very busy machine, so a loss of a few percent is not ruled out.
 
 `Node` has ten fields. A later request, a new holder of a lock, a naming and a used handle became one `Receipt`, and the looks at a sleeping
 caller one method. A stamp ends in a `Receipt` too. The receipts for cached names keep their own table: they go by thread, and need a time.
@@ -41,7 +43,7 @@ All five were there before the split. None has been reproduced on a real mount. 
 | A mode changed and changed back while a refresh held the one in between. A later call saw no news, and relied on that refresh. | 15 | A refresh that has been contradicted reads again. |
 | A notification raised the size after a later truncation had been passed on. It was either slow, or sent for a size that had been overtaken. | 10, and 31 | Catching up outlasts it, and an overtaken size is read again. |
 | A short READ lowered the size after the file had grown back. | 1 | Read again. |
-| **Open:** the kernel evicts an inode and makes it again from an old LOOKUP's reply. A GETATTR overtakes the FORGET, and its own reply is discarded. | about 5 | None. |
+| **Open:** the kernel evicts an inode and makes it again from an old LOOKUP's reply. A GETATTR overtakes the FORGET, and its own reply is discarded. | 1 | None. |
 
 The last needs either a receipt for every LOOKUP, or the draining of the FORGETs before every GETATTR of a file that has ever changed. Both would slow warm requests.
 So the judge promises nothing to a call that begins while a FORGET is on its way, and an ignored test runs without that excuse.

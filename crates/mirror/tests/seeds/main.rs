@@ -87,7 +87,7 @@ fn nothing_stale_after_an_eviction() {
 }
 
 #[test]
-#[ignore = "an open bug, which about one seed in 10,000 shows: see docs/known-issues.md"]
+#[ignore = "an open bug, which about one seed in 50,000 shows: see docs/known-issues.md"]
 fn nothing_stale_for_a_call_that_overtakes_a_forget() {
     explore(&[Stat, Map, Map, EvictWithoutExcuse, CommitElsewhere, CommitElsewhere]);
 }
