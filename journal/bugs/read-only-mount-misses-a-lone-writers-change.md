@@ -14,6 +14,7 @@ the copies that the lanes lack. A call that needs one waits until the batch is s
 | --- | --- |
 | The writer waits for the store while such a reader is joined | One PUT for every change. A reader that arrives during the stall is still misled. |
 | The reader waits until the writer's lease has ended | All its reads stop for 30 s after every crash. |
+| Only a reader that is starting waits so | Not built. The case held with a sleep of 45 s before its reader, since a frozen writer lapses. By the rules a lone writer that is cut off does not, so the bug would stay. The wait also exceeds the manual's 10 s, and a mount's 25. |
 | The writer lapses if such a reader may have polled | Every pause of a lone mount could lapse it, to no reader's good. |
 | The reader shows its copies | It could not save what it had shown, so the writer's crash would undo changes on a mount that has met no fault. |
 

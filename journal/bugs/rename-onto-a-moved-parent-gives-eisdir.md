@@ -10,4 +10,4 @@ Both mounts must have been moving the directories: with either alone it held. No
 **Tried.** A rename's lookup gave `ESTALE` if its thread had last been shown another node of that directory, so that the call would start again. Within a second, a valid rename in the same case failed with `ESTALE`.
 A call has only one restart, and nothing in a lookup says which call or which try it belongs to. That is worse than the wrong one of two permitted errors, so it was dropped.
 
-**Test.** `rename-onto-a-moved-parent-gives-eisdir`, which is expected to fail.
+**Test.** `rename-onto-a-moved-parent-gives-eisdir`, which [now holds](../ends-of-moved-directories.md). Without tracing its race did not show the bug in three runs, so `untraced-rename-onto-a-moved-parent-gives-eisdir` leaves a node behind on purpose. That is expected to fail.
