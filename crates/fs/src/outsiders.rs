@@ -1,7 +1,8 @@
 //! What the programs that are in no run are told of those that are (journal/run-volume.md).
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use tarn_coordination::{Mark, Party};
 use tarn_format::{Ino, Key, Part};
@@ -9,14 +10,20 @@ use tarn_format::{Ino, Key, Part};
 use crate::context::Context;
 use crate::{Handle, Result};
 
+/// How long an outsider that has been let through a directory may take to reach the next name.
+const PASSAGE: Duration = Duration::from_secs(5);
+const PASSAGE_SLOTS: u64 = 509;
+
 /// Keeps the closes of runs from outsiders until they are durable.
 pub struct Outsiders {
     context: Arc<Context>,
+    /// Until which second an outsider may be in each directory. Those that share a slot count as one.
+    passages: Box<[AtomicU64]>,
 }
 
 impl Outsiders {
     pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self { context }
+        Self { context, passages: (0..PASSAGE_SLOTS).map(|_| AtomicU64::new(0)).collect() }
     }
 
     /// Waits until everything before `mark` is durable. It may be dropped.
@@ -58,9 +65,28 @@ impl Outsiders {
         self.context.open.is_any_directory_shared.load(Ordering::SeqCst)
     }
 
-    /// Whether an outsider would have to wait to look `name` up.
-    pub fn is_withheld(&self, directory: Ino, name: &[u8]) -> bool {
-        self.context.mount.learnt_from(&Key::new(directory, Part::Entry(name))).keys.is_some()
+    /// Notes that the running call is about to be let through `directory`.
+    pub fn note_passage(&self, directory: Ino) {
+        if matches!(Party::current(), Party::Outsider(_)) {
+            let end = self.context.host.now().0 + PASSAGE;
+            self.passage(directory).store(end.as_secs(), Ordering::SeqCst);
+        }
+    }
+
+    fn passage(&self, directory: Ino) -> &AtomicU64 {
+        &self.passages[(directory.0 % PASSAGE_SLOTS) as usize]
+    }
+
+    /// Whether the caller is a member, `name` is withheld, and an outsider may have just been let through to it.
+    pub fn may_meet_withheld(&self, directory: Ino, name: &[u8]) -> bool {
+        Party::current().is_member()
+            && self.context.host.now().0.as_secs() < self.passage(directory).load(Ordering::SeqCst)
+            && self
+                .context
+                .mount
+                .learnt_from(&Key::new(directory, Part::Entry(name)))
+                .keys
+                .is_some()
     }
 
     /// Has the running call answer for showing the bytes of `file` to an outsider.

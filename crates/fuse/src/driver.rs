@@ -188,6 +188,10 @@ impl Driver for Linux {
         Ok(self.filesystem.changes.glimpse(directory, name).await?.map(|entry| entry.ino))
     }
 
+    fn may_tell_outsider(&self, directory: Ino, name: &[u8]) -> bool {
+        self.filesystem.outsiders.may_meet_withheld(directory, name)
+    }
+
     fn tenure(&self) -> impl Future<Output = Result<Option<Tenure>>> + Send {
         self.filesystem.names.tenure()
     }
@@ -225,6 +229,10 @@ impl Observer for Proc {
 
     fn tick(&self) -> Duration {
         self.tick
+    }
+
+    fn can_see(&self, thread: Thread) -> bool {
+        thread.is_visible()
     }
 
     fn is_blocked(&self, thread: Thread) -> bool {

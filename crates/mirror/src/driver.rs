@@ -17,6 +17,8 @@ pub trait Observer: Send + Sync {
     fn last_tick(&self) -> Duration;
     /// The time between two ticks.
     fn tick(&self) -> Duration;
+    /// Whether the methods below can tell anything about `thread`.
+    fn can_see(&self, thread: Thread) -> bool;
     /// Whether `thread` is asleep in the kernel, lightly or deeply.
     fn is_blocked(&self, thread: Thread) -> bool;
     /// Whether `thread` has surely dealt with every reply that was sent before this look.
@@ -115,6 +117,10 @@ pub trait Driver: Send + Sync + 'static {
         directory: Ino,
         name: &[u8],
     ) -> impl Future<Output = Result<Option<Ino>>> + Send;
+    /// Whether a program in no run could learn of a run's work, if the kernel cached this name for the running call.
+    fn may_tell_outsider(&self, _directory: Ino, _name: &[u8]) -> bool {
+        false
+    }
     /// The present tenure, in which no other mount can change what this one has read.
     fn tenure(&self) -> impl Future<Output = Result<Option<Tenure>>> + Send;
     /// Whether other mounts are about to stop telling this one of their commits.
