@@ -40,6 +40,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Does racing pay on a store like the real ones?](real-stores.md) | A second copy does on S3, and none on S3 Express. |
 | [Can the log live in a quicker bucket?](fast-log.md) | Yes: the store routes by key, and an anchor shows if that bucket was emptied. |
 | [How does the daemon know which closes need not wait?](batches.md) | By a resource limit that children inherit, or by a mark on a directory's name. |
+| [How does the volume keep a run's closes from other programs?](run-volume.md) | A reply waits for the marks of the keys that it has read. |
 | [How does `tarn run` stand between a command and its caller?](run.md) | A front takes its signals and keys, and a keeper relays what it says. |
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
@@ -61,6 +62,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | The question | The answer |
 | --- | --- |
 | [What may the kernel cache?](kernel-caching.md) | Nothing that it could repeat unasked, in the end. |
+| [How are races with the kernel's caches tested?](mirror.md) | By seed, against a model of the kernel, which found five. |
+| [How is `fuse` divided, and who owns its state?](split-of-fuse.md) | Into four crates with no circles. A request borrows the state, unless it has to wait. |
 | [Where do the twins of a large mapping go?](twins-on-disk.md) | Whole into a local file, and no longer into hashes. |
 | [What becomes of a mapping's stores in an outage?](stores-in-an-outage.md) | They are staged without the rest of their pages, and wait on the local disk. |
 | [Who commits what no close will follow?](changes-that-no-close-follows.md) | The request that brings it, before it is answered. |

@@ -1,22 +1,29 @@
 //! What the programs that are in no run are told of those that are (journal/run-volume.md).
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use tarn_coordination::Mark;
+use tarn_coordination::{Mark, Party};
 use tarn_format::{Ino, Key, Part};
 
-use crate::Result;
 use crate::context::Context;
+use crate::{Handle, Result};
+
+/// How long an outsider that has been let through a directory may take to reach the next name.
+const PASSAGE: Duration = Duration::from_secs(5);
+const PASSAGE_SLOTS: u64 = 509;
 
 /// Keeps the closes of runs from outsiders until they are durable.
 pub struct Outsiders {
     context: Arc<Context>,
+    /// Until which second an outsider may be in each directory. Those that share a slot count as one.
+    passages: Box<[AtomicU64]>,
 }
 
 impl Outsiders {
     pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self { context }
+        Self { context, passages: (0..PASSAGE_SLOTS).map(|_| AtomicU64::new(0)).collect() }
     }
 
     /// Waits until everything before `mark` is durable. It may be dropped.
@@ -29,9 +36,23 @@ impl Outsiders {
         self.context.mount.deferred()
     }
 
+    /// For whom the kernel releases `handle`, or writes its pages back. It names nobody, so that is a
+    /// member only if no outsider has the file open, and the run has not failed.
+    pub fn party_behind(&self, handle: Handle) -> Party {
+        let Context { open, mount, .. } = &*self.context;
+        let Ok(ino) = open.handle(handle).map(|it| it.file.ino) else { return Party::Mount };
+        let spell = open.openers(|it| it.spell_of(handle).filter(|_| !it.has_outsider(ino)));
+        spell.filter(|spell| mount.spell() == Ok(*spell)).map_or(Party::Mount, Party::Member)
+    }
+
     /// Whether a handle that no member has opened is open on `ino`.
     pub fn have_open(&self, ino: Ino) -> bool {
         self.context.open.openers(|openers| openers.has_outsider(ino))
+    }
+
+    /// Up to `limit` of the inodes of which that is so.
+    pub fn open_inodes(&self, limit: usize) -> Vec<Ino> {
+        self.context.open.openers(|openers| openers.inodes_of_outsiders().take(limit).collect())
     }
 
     /// Whether an outsider and a member have the directory `ino` open.
@@ -44,9 +65,28 @@ impl Outsiders {
         self.context.open.is_any_directory_shared.load(Ordering::SeqCst)
     }
 
-    /// Whether an outsider would have to wait to look `name` up.
-    pub fn is_withheld(&self, directory: Ino, name: &[u8]) -> bool {
-        self.context.mount.learnt_from(&Key::new(directory, Part::Entry(name))).keys.is_some()
+    /// Notes that the running call is about to be let through `directory`.
+    pub fn note_passage(&self, directory: Ino) {
+        if matches!(Party::current(), Party::Outsider(_)) {
+            let end = self.context.host.now().0 + PASSAGE;
+            self.passage(directory).store(end.as_secs(), Ordering::SeqCst);
+        }
+    }
+
+    fn passage(&self, directory: Ino) -> &AtomicU64 {
+        &self.passages[(directory.0 % PASSAGE_SLOTS) as usize]
+    }
+
+    /// Whether the caller is a member, `name` is withheld, and an outsider may have just been let through to it.
+    pub fn may_meet_withheld(&self, directory: Ino, name: &[u8]) -> bool {
+        Party::current().is_member()
+            && self.context.host.now().0.as_secs() < self.passage(directory).load(Ordering::SeqCst)
+            && self
+                .context
+                .mount
+                .learnt_from(&Key::new(directory, Part::Entry(name)))
+                .keys
+                .is_some()
     }
 
     /// Has the running call answer for showing the bytes of `file` to an outsider.

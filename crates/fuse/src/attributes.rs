@@ -101,7 +101,10 @@ impl InodeAttributes {
         if stat.attributes.kind == Kind::Directory {
             self.namespace.confirm_parent(thread, node, &stat, prelude).await?;
         }
-        self.namespace.cached_names.confirm(thread, node).await?;
+        if self.filesystem.batches.has_run() && stat.attributes.kind == Kind::Directory {
+            self.filesystem.outsiders.note_passage(stat.ino);
+        }
+        self.cache.mirror.confirm_names(thread, node).await?;
         self.cache.mirror.finish_getattr(thread, node, &stat);
         Ok(stat)
     }
@@ -181,8 +184,13 @@ impl InodeAttributes {
         let is_chown = changes.uid.or(changes.gid).is_some();
         let unattended = match handle.filter(|_| is_truncation && !is_own) {
             Some(handle)
-                if has_no_descriptor(self.cache.looks(), &*self.files.get(handle)?, thread)
-                    .await =>
+                if has_no_descriptor(
+                    self.cache.looks(),
+                    &*self.files.get(handle)?,
+                    thread,
+                    false,
+                )
+                .await =>
             {
                 Some(handle)
             }

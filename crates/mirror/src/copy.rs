@@ -14,7 +14,7 @@ mod former;
 mod former_sizes;
 mod unconditional;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures_intrusive::sync::Mutex;
 use tarn_format::{Attributes, Time};
@@ -54,6 +54,8 @@ pub struct KernelCopy {
     least_size: u64,
     /// Where the WRITE that is being staged ends.
     writing_to: Option<u64>,
+    /// Shared by the notifications that are raising the size, with the largest size that any of them brings.
+    raising: (Weak<()>, u64),
     /// What a CREATE showed its caller, whose `open` has yet to ask again for the kernel's check of permissions.
     created: Option<Box<(Thread, Stat)>>,
     /// Held by the request that is bringing the copy up to date.
@@ -67,10 +69,22 @@ struct Facts {
     size: u64,
 }
 
+/// Where a reply stands among the others.
+#[derive(Default)]
+pub(crate) struct Told {
+    pub(crate) change: u64,
+    /// One that has overtaken it showed other attributes, which may be the newer ones.
+    pub(crate) is_contradicted: bool,
+    /// A notification that is under way may leave the kernel with a larger size.
+    pub(crate) is_overshot: bool,
+}
+
 /// When each of these last happened.
 #[derive(Default)]
 pub(crate) struct Marks {
     pub(crate) told: ReplyMark,
+    /// A reply differed from one that had overtaken it, so that the last to be told may not be the newest.
+    contradicted: ReplyMark,
     /// A WRITE was staged.
     written: ReplyMark,
     /// The kernel proved its size, by taking a reply or by a store to a page.
@@ -103,12 +117,21 @@ impl KernelCopy {
         attributes: &Attributes,
         mark: ReplyMark,
         now: ReplyMark,
-    ) -> u64 {
+    ) -> Told {
+        let (was_overtaken, changes) = (self.last.told > mark, self.changes);
         let mut attributes = attributes.clone();
         if self.last.written > mark && self.version_told == Some(attributes.version) {
             attributes.size = attributes.size.max(self.size_told());
         }
-        self.reply_since(mark, |copy| copy.tell(&attributes, now))
+        let change = self.reply_since(mark, |copy| copy.tell(&attributes, now));
+        if was_overtaken && change > changes {
+            self.last.contradicted = now;
+        }
+        Told {
+            change,
+            is_overshot: self.is_being_raised_beyond(attributes.size),
+            is_contradicted: self.last.contradicted > mark,
+        }
     }
 
     /// Like [`Self::tell`], for the unconditional reply about `node` that holds `unsent`.
@@ -278,6 +301,37 @@ impl KernelCopy {
                 copy.former_sizes.add(end, copy.changes);
             }
         });
+    }
+
+    /// Records that a notification is about to raise the size to `end`. Hold the result until it has.
+    pub(crate) fn begin_raising(&mut self, end: u64) -> Arc<()> {
+        let others = self.raising.0.upgrade();
+        let end = if others.is_some() { end.max(self.raising.1) } else { end };
+        let raising = others.unwrap_or_default();
+        self.raising = (Arc::downgrade(&raising), end);
+        raising
+    }
+
+    /// If a smaller size has been told meanwhile, the kernel may have taken that first.
+    pub(crate) fn end_raising(&mut self, end: u64) {
+        self.changes += u64::from(end > self.size_told());
+    }
+
+    pub(crate) fn is_being_raised(&self) -> bool {
+        self.raising.0.strong_count() > 0
+    }
+
+    pub(crate) fn is_being_raised_beyond(&self, size: u64) -> bool {
+        self.is_being_raised() && self.raising.1 > size
+    }
+
+    /// Whether a reply since `mark` may have shown a size that `is_sought`.
+    pub(crate) fn may_have_told_since(
+        &self,
+        mark: ReplyMark,
+        is_sought: impl Fn(u64) -> bool,
+    ) -> bool {
+        self.last.contradicted > mark || self.last.told > mark && is_sought(self.size_told())
     }
 
     pub(crate) fn size_told(&self) -> u64 {

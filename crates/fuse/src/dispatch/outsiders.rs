@@ -2,10 +2,11 @@
 //!
 //! **A reply waits for the marks of whatever it lets an outsider learn.** For an outsider's own call, those are the
 //! marks of the keys that it has read. But the kernel also tells outsiders of a member's calls by itself: through a watch, a
-//! mapping, a FIFO or a directory's lock. There the member is the one who waits.
+//! mapping, a FIFO, a directory's lock or `getcwd`. There the member is the one who waits.
 
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
+use tarn_format::Ino;
 use tarn_fs::{CallerId, Handle, Learnt, Mark, Outsiders, Party, Result};
 use tarn_linux::dentry::NodeId;
 use zerocopy::FromBytes;
@@ -15,14 +16,19 @@ use super::heading::Heading;
 use super::replies::Reply;
 use crate::caller::{Caller, Origin};
 
+/// If outsiders are in this many places, any move of a directory is taken to move one.
+const PLACES_MAX: usize = 256;
+
 impl Dispatcher {
     pub(super) fn party_of(&self, request: Heading, caller: Caller) -> Party {
+        let batches = &self.adapter.cache.filesystem.batches;
         match caller.origin {
-            _ if !request.is_part_of_call => Party::Mount,
+            _ if !request.is_part_of_call => (request.handle.filter(|_| batches.has_run()))
+                .map_or(Party::Mount, |handle| self.outsiders().party_behind(handle)),
             Origin::Own(_) | Origin::Replay => Party::Mount,
             Origin::Unseen => Party::Outsider(None),
             Origin::Program => {
-                let spell = self.adapter.cache.filesystem.batches.run_of(|| caller.batch_tag());
+                let spell = batches.run_of(|| caller.batch_tag());
                 let outsider = Party::Outsider(Some(CallerId(caller.thread.0)));
                 spell.map_or(outsider, Party::Member)
             }
@@ -37,8 +43,32 @@ impl Dispatcher {
             && self.adapter.cache.nodes.may_be_mapped(ino())
             && self.outsiders().have_open(ino());
         // A close waits afterwards, and so for itself too.
-        let is_overheard = request.closed.is_none() && self.is_overheard(request);
-        (changes_mapping || is_overheard).then(|| self.outsiders().last_close())?
+        let is_overheard = request.kind != Ok(FUSE_FLUSH) && self.is_overheard(request);
+        let is_told = changes_mapping || is_overheard || self.moves_outsider(request);
+        is_told.then(|| self.outsiders().last_close())?
+    }
+
+    /// Whether `request` may change the path that the kernel gives for an outsider's working directory or open file.
+    fn moves_outsider(&self, request: Heading) -> bool {
+        if !matches!(request.kind, Ok(FUSE_UNLINK | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2)) {
+            return false;
+        }
+        let nodes = &self.adapter.cache.nodes;
+        let moved = self.files_locked_by(Heading { second_node: None, ..request });
+        if request.directories == [None; 2] {
+            return moved.iter().any(|file| self.outsiders().have_open(nodes.ino(*file)));
+        }
+        let mut places = self.outsiders().open_inodes(PLACES_MAX);
+        places.extend(self.adapter.replay.eavesdroppers.working_directories(PLACES_MAX));
+        let is_moved = |ino: &Ino| {
+            let node = nodes.main_node(*ino).unwrap_or((*ino).into());
+            let is_below = |it| nodes.lineage(it).any(|above| moved.contains(&above));
+            match node == NodeId::ROOT || nodes.is_directory(node) {
+                true => is_below(node),
+                false => nodes.sole_directory_of(node).map_or(nodes.has(node), is_below),
+            }
+        };
+        places.len() >= PLACES_MAX || places.iter().any(is_moved)
     }
 
     /// Returns `outcome` once it may be sent, or else an error that tells nothing.
@@ -67,6 +97,7 @@ impl Dispatcher {
     async fn mark_after(&self, request: Heading, reply: Option<&Reply>) -> Option<Mark> {
         let is_member = match Party::current() {
             Party::Mount => return None,
+            _ if !request.is_part_of_call => return None,
             party => party.is_member(),
         };
         let (outsiders, thread) = (self.outsiders(), request.thread);
@@ -112,7 +143,8 @@ impl Dispatcher {
         }
         let writes = |handle| cache.files.get(handle).is_ok_and(|file| file.access.writes);
         let only_reads = match request.kind {
-            _ if request.is_change || request.closed.is_some_and(writes) => false,
+            _ if request.is_change => false,
+            Ok(FUSE_FLUSH) if request.handle.is_some_and(writes) => false,
             Ok(FUSE_OPEN | FUSE_READ | FUSE_FLUSH | FUSE_OPENDIR | FUSE_READDIR) => true,
             _ => return false,
         };

@@ -86,7 +86,7 @@ impl Exchange<'_> {
                 self.answer(Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
             }
             FUSE_STATFS => self.answer(Operation::Stat, async move {
-                adapter.namespace.cached_names.note_statfs(caller, node).await?;
+                adapter.namespace.note_statfs(caller, node).await?;
                 let filesystem = &adapter.cache.filesystem;
                 Ok((filesystem.totals(), filesystem.quotas.space().await?))
             }),
@@ -214,6 +214,11 @@ impl Exchange<'_> {
                 let work = adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE);
                 self.answer_for_open_file(Operation::Read, work.map_ok(|offset| Reply::of(&offset)))
             }
+            FUSE_POLL => {
+                let fuse_poll_in { fh, events, .. } = request.take()?;
+                let work = adapter.cache.files.poll(Handle(fh), thread, events);
+                self.answer(Operation::Stat, work.map_ok(|ready| Reply::of(&[ready, 0])))
+            }
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
@@ -270,7 +275,7 @@ impl Exchange<'_> {
             FUSE_GETXATTR => {
                 let (fuse_getxattr_in { size, .. }, name) = (request.take()?, request.take_name()?);
                 let work = async move {
-                    adapter.namespace.cached_names.note_xattr(caller, node, &name).await?;
+                    adapter.namespace.note_xattr(caller, node, &name).await?;
                     Reply::of_xattr(adapter.xattrs.get_xattr(node, name).await?, size)
                 };
                 self.answer(Operation::Xattr, work)

@@ -14,6 +14,7 @@ use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
 
 use super::{Mirror, first};
+use crate::copy::Told;
 use crate::driver::{Action, Driver, Refresh};
 use crate::file::Staleness;
 use crate::node::Node;
@@ -22,6 +23,8 @@ use crate::timing::{LOOK_INTERVAL, PASSING_PATIENCE};
 impl<D: Driver> Mirror<D> {
     /// Returns an inode's attributes. After this returns, the kernel uses no older attributes and
     /// shows no older page.
+    ///
+    /// Unless a request keeps the kernel from forgetting `node`, it must be pinned: a new record numbers its changes afresh.
     ///
     /// What is rare in it is boxed, or every request's future would be several times as large.
     pub async fn catch_up(&self, node: NodeId, caller: Option<Thread>) -> Result<Stat> {
@@ -40,14 +43,21 @@ impl<D: Driver> Mirror<D> {
         let is_lease_ending = driver.is_read_lease_ending();
         let stat = driver.stat(ino).await?;
         drop(holding);
-        let change = nodes.tell_since(node, &stat, mark);
+        let Told { mut change, is_overshot, .. } = nodes.tell_since(node, &stat, mark);
         self.drop_old_pages(&stat).await;
+        if is_overshot {
+            self.until(|| {
+                !nodes.copy(node, |copy| copy.is_being_raised_beyond(stat.attributes.size))
+            })
+            .await;
+            change = nodes.copy(node, |copy| copy.changes);
+        }
         if nodes.copy(node, |copy| !copy.has(change)) {
             let deadlock = || self.watch_for_deadlock(node, caller).map(Err);
             Box::pin(first(self.bring(node, change, caller), deadlock())).await?;
         }
         if let Some(sizes) = caller.and_then(|caller| self.untaken_growth(&stat, caller)) {
-            self.hasten_growth(&stat, mark, sizes).await;
+            Box::pin(self.hasten_growth(&stat, mark, sizes)).await;
         }
         self.settle_stamp_before(node, &stat, caller).await;
         // Now that the kernel has the size, it leaves alone the pages that it reads again.

@@ -91,8 +91,8 @@ fn check_calls(tell: &str, heard: &str) {
 }
 
 #[test]
-fn by_reading_the_file() {
-    check_calls("", "os.path.exists('work/saved') and open('work/saved').read()");
+fn by_the_file_itself() {
+    check_calls("", "os.path.exists('work/saved') and os.path.getsize('work/saved')");
 }
 
 #[test]
@@ -172,6 +172,19 @@ fn by_a_fifo() {
         listen: "os.read(fifo, 1)",
     }
     .check(HERE);
+}
+
+#[test]
+fn by_the_path_of_its_working_directory_or_open_file() {
+    let tell = "os.rename('signs', 'done')";
+    let (outsider_prepares, listen) =
+        ("os.chdir('signs/old')", "until(lambda: '/done' in os.getcwd())");
+    Channel { tell, outsider_prepares, listen, ..Channel::default() }.check(HERE);
+    let outsider_prepares = "link = f'/proc/self/fd/{file()}'";
+    let listen = "until(lambda: '/done' in os.readlink(link))";
+    for tell in [tell, "os.rename('signs/file', 'done')"] {
+        Channel { tell, outsider_prepares, listen, ..Channel::default() }.check(HERE);
+    }
 }
 
 fn check_watch(tell: &str, (path, mask): (&str, u32), outsiders: &[Outsider]) {
