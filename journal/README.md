@@ -43,6 +43,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How does the volume keep a run's closes from other programs?](run-volume.md) | A reply waits for the marks of the keys that it has read. |
 | [How does `tarn run` stand between a command and its caller?](run.md) | A front takes its signals and keys, and a keeper relays what it says. |
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
+| [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
 ## The wait for a cold read
