@@ -13,7 +13,7 @@
 #
 #     --hosts N          how many hosts share out the mounts (25)
 #     --round-trip MS    added between any two hosts, and half of it to the store (2; 0 for none)
-#     --cores N          confine each host to N cores, dealt out in turn (all)
+#     --cores N          confine each host to N cores, dealt out in turn, and the wires and store to any that are left (all)
 #     --cut all|peers    whether a cut takes the store away too (all)
 #     --stall pause|cut  in three resumes of four, stall one worker for 10 s in the middle of its work
 #     --store-flag FLAG  an argument for `tarn store`, such as --tail-rate=0.05; may be repeated
@@ -79,7 +79,7 @@ add_host() {
 	END
     ip netns exec "$host" sysctl --quiet net.ipv4.ip_forward=1 \
         net.ipv4.conf.{all,slow}.{accept_local=1,rp_filter=0}
-    on_host "$1" "$binaries/tarn-bench" delay slow "$delay_us" &
+    apart nsenter "--net=/run/netns/$host" "$binaries/tarn-bench" delay slow "$delay_us" &
 }
 
 # on_host INDEX COMMAND...
@@ -93,6 +93,14 @@ on_host() {
         confined=(taskset --cpu-list "$(IFS=, && echo "${own[*]}")")
     fi
     "${confined[@]}" nsenter "--net=/run/netns/host$index" "$@"
+}
+
+# apart COMMAND...: runs what is no host's work. A thread that a packet wakes is drawn to the sender's core if it
+# may run there, and then holds up the sender, as no real wire does (journal/second-copy.md).
+apart() {
+    local left=("${allowed_cores[@]:hosts * ${cores:-0}}")
+    ((${#left[@]})) || left=("${allowed_cores[@]}")
+    taskset --cpu-list "$(IFS=, && echo "${left[*]}")" "$@"
 }
 
 mapfile -t allowed_cores < <(
@@ -109,7 +117,7 @@ for ((index = 0; index < hosts; index++)); do add_host $index; done
 # Timers and the relay's own work add to the delay, which matters below a millisecond.
 [[ $1 != bulk ]] || ((hosts < 2)) || on_host 0 ping -q -c 500 -i 0.002 10.0.0.2 | tail -1
 
-"$binaries/tarn" store --dir "$TMPDIR/store" --listen $store:9000 "${store_flags[@]}" >/dev/null &
+apart "$binaries/tarn" store --dir "$TMPDIR/store" --listen $store:9000 "${store_flags[@]}" >/dev/null &
 until (: <>/dev/tcp/$store/9000) 2>/dev/null; do kill -0 $! && sleep 0.05; done
 
 # A cut drops packets in silence, both ways. It spares those by which the benchmark keeps its workers in step.
