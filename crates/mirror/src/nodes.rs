@@ -40,8 +40,7 @@ pub struct Nodes {
     paged: Mutex<BTreeSet<Ino>>,
     settings: Settings,
     pub(crate) order: Order,
-    /// Its clock, and its view of threads.
-    pub observer: Arc<dyn Observer>,
+    pub(crate) observer: Arc<dyn Observer>,
 }
 
 /// Which names of files are recorded. Those of directories always are.
@@ -136,7 +135,7 @@ impl Nodes {
     }
 
     /// Runs `action` on the record of the names that are cached in `directory`.
-    pub fn family<T: Default>(
+    pub(crate) fn family<T: Default>(
         &self,
         directory: NodeId,
         action: impl FnOnce(&mut Family) -> T,
@@ -150,7 +149,7 @@ impl Nodes {
 
     /// The tenure in which the cached names in `directory` were last confirmed, if they ever were.
     /// The outer `None` means that it has no cached names.
-    pub fn confirmation(&self, directory: NodeId) -> Option<Option<Tenure>> {
+    pub(crate) fn confirmation(&self, directory: NodeId) -> Option<Option<Tenure>> {
         self.nodes.get(&directory)?.family.as_ref().map(|family| family.confirmed)
     }
 
@@ -198,8 +197,7 @@ impl Nodes {
     fn name(&self, node: &mut Node, Stat { attributes, .. }: &Stat, mark: ReplyMark) -> bool {
         (node.lookups, node.kind) = (node.lookups + 1, Some(attributes.kind));
         node.place.position.replies = node.place.position.replies.wrapping_add(1);
-        let (is_overtaken, changes) = (node.copy.last.told > mark, node.copy.changes);
-        node.copy.tell_since(attributes, mark, self.order.next()) > changes && is_overtaken
+        node.copy.tell_since(attributes, mark, self.order.next()).is_contradicted
     }
 
     pub(crate) fn with_open<T: Default>(&self, ino: Ino, action: impl FnOnce(&mut Open) -> T) -> T {
