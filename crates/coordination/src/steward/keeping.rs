@@ -7,10 +7,11 @@ use tarn_format::{LooseBatch, WriterId};
 use tarn_host::machine_of;
 
 use super::Steward;
+use super::job::Event;
 use super::offers::Dependencies;
 use super::peer::{Demand, Peer, Standing};
 use crate::keeper::Keeper;
-use crate::message::{Keep, ToMount};
+use crate::message::{Keep, ToMount, ToSteward};
 use crate::timing;
 
 impl Steward {
@@ -116,5 +117,11 @@ impl Steward {
         if let Some(host) = self.peers.host.and_then(|host| self.peers.get_mut(host)) {
             host.send(message);
         }
+    }
+}
+
+impl Event {
+    pub(super) fn is_about_copies(&self) -> bool {
+        matches!(self, Self::Heard { message: Some(ToSteward::Keep(_) | ToSteward::Kept(_)), .. })
     }
 }

@@ -6,12 +6,16 @@ use tarn_format::{BatchId, DurableBatch, Member, WriterId};
 
 use crate::message::{Stored, Watermark};
 
+/// A decoded key costs several times its stored size.
+const METADATA_WEIGHT: usize = 8;
+
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
     /// How far each listed writer's batches are published, and its lane is known.
     watermarks: BTreeMap<WriterId, Watermark>,
     /// The batches that have been published, each after all that it depends on.
     tail: Vec<DurableBatch>,
+    tail_weight: usize,
 }
 
 /// A batch or a slot came before its predecessor, so something has been lost.
@@ -56,8 +60,14 @@ impl Ledger {
         &self.tail
     }
 
+    /// Roughly the bytes that the tail takes up, in lanes and in memory.
+    pub(super) fn tail_weight(&self) -> usize {
+        self.tail_weight
+    }
+
     pub(super) fn take_checkpointed(&mut self, count: usize) -> Vec<DurableBatch> {
         let uncheckpointed = self.tail.split_off(count);
+        self.tail_weight = uncheckpointed.iter().map(weight).sum();
         std::mem::replace(&mut self.tail, uncheckpointed)
     }
 
@@ -92,6 +102,7 @@ impl Ledger {
             } else if sequence > watermark.sequence {
                 tracing::trace!(writer = writer.0, sequence, "published a batch");
                 watermark.sequence = sequence;
+                self.tail_weight += weight(&durable);
                 self.tail.push(durable);
             } else {
                 tracing::trace!("ignoring a second copy of a batch");
@@ -105,4 +116,9 @@ impl Ledger {
             .get(&batch.writer)
             .is_none_or(|watermark| batch.sequence <= watermark.sequence)
     }
+}
+
+fn weight(durable: &DurableBatch) -> usize {
+    let chunk_bytes: usize = durable.batch.chunks.iter().map(|chunk| chunk.length as usize).sum();
+    chunk_bytes + durable.batch.metadata_size() * METADATA_WEIGHT
 }

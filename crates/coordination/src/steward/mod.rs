@@ -249,7 +249,15 @@ impl Steward {
         if self.now - self.wakes_at + timing::HICCUP / 2 > timing::PATIENCE {
             self.stalled_until = self.now;
         }
-        events.into_iter().try_for_each(|event| self.handle_event(event))?;
+        let mut are_all_copies = None;
+        for event in events {
+            *are_all_copies.get_or_insert(true) &= event.is_about_copies();
+            self.handle_event(event)?;
+        }
+        // One comes for every change on every mount, and none makes anything due.
+        if are_all_copies == Some(true) && self.now < self.wakes_at {
+            return Ok(());
+        }
         self.advance()?;
         self.appoint_deputy();
         self.peers.flush_deferred(self.now);

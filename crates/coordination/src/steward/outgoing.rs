@@ -29,9 +29,10 @@ impl Outgoing {
         self.sender.send_encoded(message);
     }
 
-    /// Sends a message that a call is waiting for, and that need not come after the deferred ones.
+    /// Sends a message that a call is waiting for, and that need not come after the deferred ones. The link's
+    /// task writes it, since the steward's is one for all mounts and has no time for system calls.
     pub(super) fn answer(&self, message: &ToMount) {
-        self.sender.send_now(message);
+        self.sender.send(message);
     }
 
     pub(super) fn downgrade(&self) -> WeakSender {

@@ -1,6 +1,6 @@
 //! When to checkpoint the lanes into the index.
 
-use tarn_format::{DurableBatch, Manifest};
+use tarn_format::Manifest;
 use tarn_host::Moment;
 
 use super::context::Context;
@@ -10,8 +10,6 @@ use crate::timing;
 /// These bound what a mount must read after a crash, and what every mount keeps in memory.
 const UNCHECKPOINTED_SLOTS_MAX: u64 = 160;
 const UNCHECKPOINTED_BYTES_MAX: usize = 16 << 20;
-/// A decoded key costs several times its stored size.
-const METADATA_WEIGHT: usize = 8;
 
 pub(super) struct Checkpointing {
     running: Option<Running>,
@@ -34,11 +32,6 @@ impl Checkpointing {
             return false;
         }
         let since = *self.uncheckpointed_since.get_or_insert(context.now);
-        let weight = |durable: &DurableBatch| {
-            let chunk_bytes: usize =
-                durable.batch.chunks.iter().map(|chunk| chunk.length as usize).sum();
-            chunk_bytes + durable.batch.metadata_size() * METADATA_WEIGHT
-        };
         context.now - since >= timing::CHECKPOINTING
             || context.peers.iter().any(|peer| {
                 peer.holds_nothing()
@@ -47,7 +40,7 @@ impl Checkpointing {
             })
             || context.uncheckpointed_slots() >= UNCHECKPOINTED_SLOTS_MAX
             || context.must_checkpoint_before_handover()
-            || context.ledger.tail().iter().map(weight).sum::<usize>() >= UNCHECKPOINTED_BYTES_MAX
+            || context.ledger.tail_weight() >= UNCHECKPOINTED_BYTES_MAX
     }
 
     /// Adds the ledger's tail to `manifest`, leaving alone the runs that a compaction has frozen.
