@@ -2,12 +2,17 @@
 //!
 //! Waiting a round trip at every change would make `tar` or `rm -rf` several times slower. A thread that pauses between
 //! its changes hardly notices it. So each thread has a leaky bucket, and waits unless that is full.
+//!
+//! A wait for the store empties it, so a thread that saves file after file waits for every name and lock. But `tar` then
+//! gives each new file its bytes, times, owner and mode, and those count as a burst if the thread has made no pause of its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tarn_format::{Ino, Part};
 use tarn_host::Moment;
 
+use crate::lease::{Lease, Mode};
 use crate::timing::BURST_GAP;
 
 /// So many changes in a row always wait. That covers the few steps in which programs replace a file or a link.
@@ -30,28 +35,103 @@ impl CallerId {
     }
 }
 
-/// When each thread's bucket will be empty.
+/// What a change is to.
+#[derive(Clone, Copy)]
+pub(super) enum Subject {
+    /// It makes this inode.
+    New(Ino),
+    /// Only this inode's bytes or attributes.
+    Contents(Ino),
+    Other,
+}
+
 #[derive(Default)]
-pub(super) struct Bursts(BTreeMap<CallerId, Moment>);
+pub(super) struct Bursts(BTreeMap<CallerId, Caller>);
+
+#[derive(Default)]
+struct Caller {
+    bucket: Bucket,
+    /// This one does not leak while the thread waits for the store.
+    bucket_between_closes: Bucket,
+    /// The inode that it has made since it last waited for the store.
+    made: Option<Ino>,
+}
+
+#[derive(Default)]
+struct Bucket {
+    empty_at: Moment,
+    excused_until: Moment,
+}
+
+impl Subject {
+    /// That of a change under `leases`, which may have `made` an inode.
+    pub(super) fn of(made: Option<Ino>, leases: &[Lease]) -> Self {
+        let written = leases.iter().filter(|lease| lease.mode == Mode::Exclusive);
+        let mut inodes = written.map(|lease| &lease.range.start).map(|key| match key.part() {
+            Some(Part::Entry(_) | Part::Locks) => None,
+            _ => Some(key.ino()),
+        });
+        match (made, inodes.next().flatten()) {
+            (Some(made), _) => Self::New(made),
+            (None, Some(ino)) if inodes.all(|other| other == Some(ino)) => Self::Contents(ino),
+            _ => Self::Other,
+        }
+    }
+}
 
 impl Bursts {
     /// Counts a change by the present caller, and returns whether it is one of a burst.
-    pub(super) fn count(&mut self, now: Moment) -> bool {
+    pub(super) fn count(&mut self, now: Moment, subject: Subject) -> bool {
         let Ok(caller) = CALLER.try_with(|caller| *caller) else { return false };
         if self.0.len() >= CALLERS_MAX {
-            self.0.retain(|_, empty_at| *empty_at > now);
+            self.0.retain(|_, caller| caller.bucket_between_closes.empty_at > now);
         }
-        let empty_at = self.0.entry(caller).or_default();
-        let (level, capacity) = (*empty_at - now, BURST_GAP * CHANGES_BEFORE_BURST);
-        *empty_at = now + (level + BURST_GAP).min(capacity);
-        level + BURST_GAP > capacity
+        let caller = self.0.entry(caller).or_default();
+        let (is_burst, is_series) =
+            (caller.bucket.fill(now), caller.bucket_between_closes.fill(now));
+        match subject {
+            Subject::Contents(ino) if caller.made == Some(ino) => return is_series,
+            Subject::New(ino) => caller.made = Some(ino),
+            _ => {}
+        }
+        is_burst
     }
 
-    /// The time for which the present caller has `waited` is no pause of its own.
-    pub(super) fn excuse(&mut self, waited: Duration) {
-        if let Some(empty_at) = CALLER.try_with(|it| *it).ok().and_then(|it| self.0.get_mut(&it)) {
-            *empty_at = *empty_at + waited;
+    /// The present caller's wait for its keeper is no pause of its own.
+    pub(super) fn excuse_keeper(&mut self, began: Moment, now: Moment) {
+        if let Some(caller) = self.present() {
+            caller.bucket.excuse(began, now);
+            caller.bucket_between_closes.excuse(began, now);
         }
+    }
+
+    /// Nor is its wait for the store, as far as the contents of its next new file go.
+    pub(super) fn excuse_store(&mut self, began: Moment, now: Moment) {
+        if let Some(caller) = self.present() {
+            caller.bucket_between_closes.excuse(began, now);
+            caller.made = None;
+        }
+    }
+
+    fn present(&mut self) -> Option<&mut Caller> {
+        self.0.get_mut(&CALLER.try_with(|caller| *caller).ok()?)
+    }
+}
+
+impl Bucket {
+    const CAPACITY: Duration = BURST_GAP.saturating_mul(CHANGES_BEFORE_BURST);
+
+    /// Adds a change, and returns whether that overflows.
+    fn fill(&mut self, now: Moment) -> bool {
+        let level = self.empty_at - now + BURST_GAP;
+        self.empty_at = now + level.min(Self::CAPACITY);
+        level > Self::CAPACITY
+    }
+
+    /// A call may have several waits at once, whose time counts once.
+    fn excuse(&mut self, began: Moment, now: Moment) {
+        let began = began.max(std::mem::replace(&mut self.excused_until, now));
+        self.empty_at = self.empty_at + (now - began);
     }
 }
 
@@ -64,12 +144,33 @@ mod tests {
         let mut bursts = Bursts::default();
         let mut count = |caller, micros| {
             let now = Moment(Duration::from_micros(micros));
-            CALLER.sync_scope(CallerId(caller), || bursts.count(now))
+            CALLER.sync_scope(CallerId(caller), || bursts.count(now, Subject::Other))
         };
         let series = [0, 100, 200, 300, 400, 500].map(|at| count(1, at));
         assert_eq!(series, [false, false, false, false, true, true]);
         assert!(!count(2, 600), "another thread's burst does not count");
         assert!(!count(1, 2600), "it has paused");
         assert!((0..100).all(|step| !count(3, step * 2000)));
+    }
+
+    #[test]
+    fn between_durable_closes_only_the_contents_of_a_new_file_are_in_a_burst() {
+        use Subject::{Contents, New, Other};
+        let (mut bursts, mut now) = (Bursts::default(), Moment::default());
+        let mut save = |pause_ms, changes: [Subject; 4]| {
+            now = now + Duration::from_millis(pause_ms);
+            CALLER.sync_scope(CallerId(1), || {
+                let (began, outcomes) = (now, changes.map(|it| bursts.count(now, it)));
+                now = now + Duration::from_millis(40);
+                // A close waits for its file and for its path.
+                (0..2).for_each(|_| bursts.excuse_store(began, now));
+                outcomes
+            })
+        };
+        let file = |ino| [New(Ino(ino)), Contents(Ino(ino)), Contents(Ino(ino)), Other];
+        assert_eq!(save(0, file(1)), [false; 4]);
+        assert_eq!(save(1, file(2)), [false, true, true, false]);
+        assert_eq!(save(0, [Contents(Ino(2)); 4]), [false; 4], "it has been saved before");
+        assert_eq!(save(10, file(3)), [false; 4], "it has paused");
     }
 }

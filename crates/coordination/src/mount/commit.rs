@@ -203,8 +203,9 @@ impl Mount {
         if let Some(outcome) = shared.with_state(&mut check) {
             return outcome;
         }
-        let _waiting = shared.waiting();
-        shared.wait(check).await?
+        let (_waiting, began) = (shared.waiting(), shared.setup.host.now());
+        let excuse = |state: &mut State| state.bursts.excuse_store(began, state.now);
+        shared.wait(|state| check(state).inspect(|_| excuse(state))).await?
     }
 }
 
@@ -322,22 +323,23 @@ impl Shared {
         while writer.outbox.closed().any(is_ours_to_store) {
             let opens_at = writer.lane.opens_at(
                 role,
-                writer.outbox.closed().filter(|pending| !pending.in_lane).count(),
+                writer.outbox.closed().filter(|it| !it.in_lane && it.ends_commit).count(),
                 self.setup.store.commit_tempo(),
             )?;
             if opens_at > now {
                 return Some(opens_at);
             }
-            let (mut batches, mut bytes) = (Vec::new(), 0);
+            let (mut batches, mut commits, mut bytes) = (Vec::new(), 0, 0);
             for pending in writer.outbox.closed_mut().filter(|pending| !pending.in_lane) {
                 bytes += pending.bytes;
                 if bytes > SEGMENT_BYTES_MAX && !batches.is_empty() {
                     break;
                 }
                 pending.in_lane = true;
+                commits += usize::from(pending.ends_commit);
                 batches.push(pending.loose.clone());
             }
-            self.append_segment(now, writer, batches, role);
+            self.append_segment(now, writer, batches, commits, role);
         }
         None
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tarn_format::BatchId;
 
+use super::bursts::Subject;
 use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
 use super::session::Copies;
@@ -40,10 +41,15 @@ impl State {
     }
 
     /// Closes `batch`, whose one change was made under `leases`, and sends its copy. Returns it if its call must wait.
-    pub(super) fn copy_change(&mut self, batch: BatchId, leases: Vec<Lease>) -> Option<Flight> {
+    pub(super) fn copy_change(
+        &mut self,
+        batch: BatchId,
+        subject: Subject,
+        leases: Vec<Lease>,
+    ) -> Option<Flight> {
         self.close_open_batch();
         let is_answered = self.session.as_ref()?.copies.lag(self.now) < BURST_LEAD;
-        if self.bursts.count(self.now) && is_answered && self.send_copies(Urge::Routine) {
+        if self.bursts.count(self.now, subject) && is_answered && self.send_copies(Urge::Routine) {
             return None;
         }
         let writer = self.writer.as_mut()?;

@@ -13,6 +13,8 @@ pub(super) struct InFlight {
     calls: BTreeMap<u64, Call>,
     /// Rises whenever one ends.
     pub(super) ended: u64,
+    /// Whether a transaction is waiting for the next to end.
+    pub(super) is_awaited: bool,
 }
 
 struct Call {

@@ -138,8 +138,10 @@ impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
             return Ok(None);
         }
         writer.outbox.promised = writer.outbox.promised.max(batch.sequence);
-        state.bursts.excuse(state.now - began);
-        self.shared.progress.notify_waiters();
+        if std::mem::take(&mut writer.in_flight.is_awaited) {
+            self.shared.progress.notify_waiters();
+        }
+        state.bursts.excuse_keeper(began, state.now);
         Ok(Some((self.finish)(value)))
     }
 }

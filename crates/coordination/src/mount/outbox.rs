@@ -68,6 +68,8 @@ pub(super) struct Pending {
     pub(super) since: Moment,
     /// Until when the batch waits for others to share its PUT.
     pub(super) due_at: Moment,
+    /// Whether the batch is the last of those that this writer gathered together, which make one *commit*.
+    pub(super) ends_commit: bool,
     /// Whether the batch is in a segment that this mount has sent.
     pub(super) in_lane: bool,
     /// Whether the batch has been offered to the steward.
@@ -168,7 +170,9 @@ impl Outbox {
             .iter_mut()
             .rev()
             .filter(|it| it.loose.batch.id.writer == self.open_id.writer);
-        for pending in own.take_while(|pending| pending.loose.batch.id.sequence >= first) {
+        let gathered = own.take_while(|pending| pending.loose.batch.id.sequence >= first);
+        for (later, pending) in gathered.enumerate() {
+            pending.ends_commit = later == 0;
             (pending.since, pending.due_at) = (now, pending.due_at.min(due_at));
         }
         Some(first)
@@ -195,6 +199,7 @@ impl Outbox {
             bytes,
             since: now,
             due_at: now,
+            ends_commit: false,
             in_lane: false,
             offered,
         });

@@ -28,6 +28,7 @@ pub(super) struct OwnLane {
 struct Flight {
     _put: Task,
     sent: Moment,
+    commits: usize,
     /// The segment's batches, once its PUT has landed.
     batches: Option<Vec<DurableBatch>>,
 }
@@ -43,9 +44,9 @@ impl OwnLane {
         (1..=self.in_flight.len() as u64).contains(&slot.saturating_sub(self.settled_slot))
     }
 
-    /// When a segment of so many `batches` may leave; `None` while the window is full.
-    pub(super) fn opens_at(&self, role: Role, batches: usize, tempo: u32) -> Option<Moment> {
-        let paced = self.pacing.next_at(role, self.is_sending(), batches, tempo);
+    /// When a segment of so many `commits` may leave; `None` while the window is full.
+    pub(super) fn opens_at(&self, role: Role, commits: usize, tempo: u32) -> Option<Moment> {
+        let paced = self.pacing.next_at(role, self.is_sending(), commits, tempo);
         let is_long = self.uncheckpointed.len() >= LONG_LANE_SLOTS * tempo as usize;
         let slowed = is_long.then(|| self.pacing.last_sent() + TRIP);
         self.has_room().then(|| paced.max(slowed.unwrap_or_default()))
@@ -72,8 +73,8 @@ impl OwnLane {
         self.settled_slot + self.in_flight.len() as u64 + 1
     }
 
-    pub(super) fn send(&mut self, now: Moment, put: Task) {
-        self.in_flight.push_back(Flight { _put: put, sent: now, batches: None });
+    pub(super) fn send(&mut self, now: Moment, commits: usize, put: Task) {
+        self.in_flight.push_back(Flight { _put: put, sent: now, commits, batches: None });
     }
 
     /// Notes that `slot` has landed, and returns the slots that are settled by that.
@@ -89,10 +90,11 @@ impl OwnLane {
         let landed = self.in_flight.iter().take_while(|flight| flight.batches.is_some());
         self.pacing.note_overtaken(now, landed.count().saturating_sub(1));
         let mut settled = Vec::new();
-        while let Some(batches) = self.in_flight.front_mut().and_then(|it| it.batches.take()) {
-            self.in_flight.pop_front();
+        while let Some(Flight { commits, batches: Some(batches), .. }) =
+            self.in_flight.pop_front_if(|it| it.batches.is_some())
+        {
             self.settled_slot += 1;
-            self.pacing.note_landed(now, batches.len());
+            self.pacing.note_landed(now, commits);
             settled.push(Stored { slot: self.settled_slot, batches });
         }
         self.uncheckpointed.extend(settled.iter().cloned());

@@ -52,7 +52,7 @@ pub(super) struct Pacing {
     streak: u32,
     /// How many of the latest segments of that streak found no other in flight.
     series: u32,
-    /// How many more batches are expected soon: as many as last landed together, less those that
+    /// How many more commits are expected soon: as many as last landed together, less those that
     /// have been sent since.
     expected: usize,
     /// A moving average of how long a segment takes to land.
@@ -67,7 +67,7 @@ impl Pacing {
         &self,
         role: Role,
         is_sending: bool,
-        batches: usize,
+        commits: usize,
         tempo: u32,
     ) -> Moment {
         let measured = self.latency.map_or(1.0, |latency| SHARED_PACE.div_duration_f32(latency));
@@ -76,7 +76,7 @@ impl Pacing {
             return self.last_sent + SHARED_PACE / tempo;
         }
         let paced = self.last_sent + if is_sending { PACE / tempo } else { Duration::ZERO };
-        if batches < self.expected {
+        if commits < self.expected {
             paced.max(self.last_landed + GATHERING / tempo)
         } else {
             paced
@@ -89,14 +89,14 @@ impl Pacing {
         now: Moment,
         role: Role,
         is_sending: bool,
-        batches: usize,
+        commits: usize,
     ) -> u32 {
         let is_back_to_back =
             now - self.last_landed < BACK_TO_BACK && now - self.last_awaited < DEMAND_MEMORY;
         self.streak = if is_back_to_back { self.streak.saturating_add(1) } else { 0 };
         self.series =
             if is_back_to_back && !is_sending { self.series.saturating_add(1) } else { 0 };
-        self.expected = self.expected.saturating_sub(batches);
+        self.expected = self.expected.saturating_sub(commits);
         self.last_sent = now;
         match role {
             Role::Private if self.series >= SERIES_MIN => SERIES_COPIES,
@@ -125,8 +125,8 @@ impl Pacing {
         }
     }
 
-    pub(super) fn note_landed(&mut self, now: Moment, batches: usize) {
-        (self.last_landed, self.expected) = (now, batches);
+    pub(super) fn note_landed(&mut self, now: Moment, commits: usize) {
+        (self.last_landed, self.expected) = (now, commits);
     }
 }
 

@@ -10,6 +10,7 @@ use tarn_index::{Index, Miss};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::bursts::Subject;
 use super::flights::Flight;
 use super::holdings::Tenure;
 use super::polling;
@@ -310,7 +311,9 @@ impl Shared {
         } else if effects.lacks_lease {
             Err(state.ask_for(effects.leases, pins))
         } else if effects.awaits_call {
-            Err(Lack::Call(writer.in_flight.ended))
+            let ended = writer.in_flight.ended;
+            state.writer.iter_mut().for_each(|writer| writer.in_flight.is_awaited = true);
+            Err(Lack::Call(ended))
         } else if effects.is_damaged {
             fail(Unavailable::Unreadable)
         } else {
@@ -362,6 +365,7 @@ impl Shared {
             session.holdings.tenure = Tenure::default();
         }
         let made = (0..effects.inodes_created).filter_map(|new| writer.fresh_ino(new));
+        let subject = Subject::of(made.clone().next(), &effects.leases);
         for ino in made {
             tracing::trace!(ino = ino.0, "making an inode");
             session.holdings.note_made(ino);
@@ -372,7 +376,7 @@ impl Shared {
         writer.changed_files.extend(effects.changed_file);
         writer.given_away.extend(effects.given_away);
         writer.outbox.append(state.now, record);
-        let flight = if is_lone { None } else { state.copy_change(batch, effects.leases) };
+        let flight = if is_lone { None } else { state.copy_change(batch, subject, effects.leases) };
         let outbox = &mut state.writer.as_mut()?.outbox;
         if flight.is_none() {
             outbox.promised = batch.sequence;

@@ -19,13 +19,14 @@ impl Shared {
         now: Moment,
         writer: &mut Writer,
         batches: Vec<LooseBatch>,
+        commits: usize,
         role: Role,
     ) {
         let lane = &mut writer.lane;
-        let copies = lane.pacing.send(now, role, lane.is_sending(), batches.len());
+        let copies = lane.pacing.send(now, role, lane.is_sending(), commits);
         let (slot, settled_slot) = (lane.next_slot(), lane.settled_slot());
         let put = self.clone().put_segment(writer.id, slot, settled_slot, batches, copies);
-        lane.send(now, Task::spawn(&self.setup.host, put));
+        lane.send(now, commits, Task::spawn(&self.setup.host, put));
     }
 
     async fn put_segment(
