@@ -64,7 +64,7 @@ That one rule needs no exception for a death: a certain death only has the write
 - Two faults within a second of a change, in its maker and its keeper, can lapse a mount that the redo often saved.
 - Whoever wants a vanished machine's lock waits for 30 s.
 
-**All three conditions on speed are missed:** those on the main job, on bulk work and on the busy workspace.
+**At a0ce6e50 all three conditions on speed were missed:** those on the main job, on bulk work and on the busy workspace. [Some of the cost has gone since](#where-the-cost-was).
 
 The builds took turns on an otherwise idle virtual machine of 32 cores, under Linux 6.18, and every answer was right. Each cell is the median and the range.
 The relay adds to the round trip that is asked for: at 0.3 ms, `ping` measured 0.5. a0ce6e50 has [the write token](write-token.md) and every other change since a8b8603e too, so the ratios are not the second copy's alone.
@@ -126,6 +126,55 @@ At four times its load, on 25 hosts at 0.3 ms that share the whole machine with 
 | Time that the hypervisor withheld, % | 21; 6; 6 | 10; 11; 7 |
 
 **It kept up in none of three runs, and a8b8603e in two.** That load is near a8b8603e's limit here too, so 25 machines would be a fairer test. It was not run, and the highest load at which the new build keeps up is not known.
+
+## Where the cost was
+
+These figures are from three mounts on loopback, on a machine with a load average of 70 to 600 that cannot count instructions. So trust the counts more than the times.
+a8b8603e was built with link-time optimisation, and the others without.
+
+**The roofline.** A change that waits costs one round trip. One in a burst costs one write to a socket, of which 12 µs are in `tcp_sendmsg` here. The whole copy takes its caller's thread 38 µs:
+28 for TLS and the socket, 5 to encode it, and 5 to close the batch. That is 14% of what a8b8603e's readers spend on a `tar x`, so bulk work cannot beat about 1.05, and should take about 1.15 where no other host's work shares its processor.
+
+| For each change of `tar x` in a batch (3,600 files, 7,950 changes) | a8b8603e | Before | After |
+| --- | ---: | ---: | ---: |
+| The maker's calls of `writev`, replies to the kernel included | 6.8 | 7.8 | 7.8 |
+| The maker's system calls | 42 | 47 | 51 |
+| The maker's context switches | 9.5 | 12.3 | 12.5 |
+| The keeper's system calls | 0.17 | 2.7 | 2.8 |
+| The keeper's context switches | 0.04 | 1.1 | 1.1 |
+| The keeper's processor, µs | 5 | 91 | 69 |
+
+The maker's totals vary by a tenth from run to run. We had guessed that it re-armed timers and woke threads for each change. In a burst it does neither.
+
+**`tar` waited four times for each file** outside a batch: in its create, in `futimens`, which commits the bytes, in `fchown` and in `fchmod`. Its close makes no change.
+
+| Change | What it gains |
+| --- | --- |
+| A wait for the store does not end a burst, for the bytes and attributes of the thread's next new file | Up to three of those four waits. For 100 files the keeper made 345 writes in place of 585, so 2.4 went, even on this machine. |
+| A lane's pacing counts commits | It waits up to 6 ms for as many to come back as last landed together, and had come to count transactions. So a close waited whenever it had fewer than the last. With a store of 30 ms, such an `fsync` took 39.9 to 40.2 ms, and now 34.2 to 37.5 (a8b8603e: 33.0 to 35.6; three medians each). |
+| The steward runs no checks for a copy, and keeps a running weight of its tail, which it had added up at every event | Together, 91 to 69 µs for each change of `tar`, and 57 to 38 for `rm`, in one run each. They were not measured apart. |
+| The link's task writes the steward's answers | It takes one system call for each waiting change out of the one task that serves all mounts. Not measured by itself. |
+| An answer, or the end of a call in flight, wakes the mount's waiters only if one could go on | Up to two polls of every waiting close for each change. Not measured by itself. |
+
+The first has a price. A cut from both peers and store that begins between a create's answer and that file's last change can lose a change that has returned. That is about a millisecond for each file, and the mount lapses only if another then looks at that file.
+
+**The benchmark's relay ran on the caller's processor.** A [follower](followers.md) is in the idle class, so the scheduler takes its processor for free, and puts there whatever it wakes. In a small program under Linux 6.18, on four idle emulated processors,
+the receiver of a packet woke on the sender's processor 917 times in 1,000 if the sender was in that class, and never otherwise. So the relays' work and the keeper's can run in series with the caller, as on no real network. The relays took 6.9 s of processor in each run of `bulk`,
+the store's traffic included, where the new build lost 14 to 20 s. How much of the loss they explain has not been timed. `--cores` now keeps them and the store off the hosts' cores:
+
+    scripts/bench-hosts.sh --hosts 3 --cores 8 --round-trip 0.3 bulk --runs 4 $both
+
+Mounts that really share a machine still pay for their keeper in this way.
+
+**The busy workspace's profile is flat.** At its usual load, side by side, each mount took 0.23 cores before these changes, and a8b8603e's 0.16. In turn, they took 0.13 each. All writes of copies and answers were 1.5% of the daemons' samples, and the steward's task 6%.
+Another 6% was new in blocking threads, nearly all of it the search of `/proc` for inotify descriptors, in which 25 mounts on one machine read each other's sockets. Four times the load could not be run on this machine.
+
+| Not built | Why |
+| --- | --- |
+| A wait for the store ends no burst at all | It would spare `tar` its last wait. But a loop of appends and syncs, or of lock files, would be one endless burst, on keys that others do use. A cut would then lapse a mount that today only waits. |
+| A close's PUT leaves beside its copy | For `tar` and `cp -r` the first change does as much. It would save other closes one round trip, but all the steps besides the unpack lost only 0.2 s. |
+| Corking the socket in a burst, or Nagle's rule, to wake the keeper less often | A killed process's socket is reset if it has unread bytes, and what it held back is dropped. A kill must lose nothing. |
+| The task that reads the socket answers | The steward may have sealed the maker with that message still in its queue, and would drop a copy that had been answered. |
 
 ## When a maker and its keeper stall together
 
