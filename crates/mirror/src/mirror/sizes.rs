@@ -22,7 +22,11 @@ impl<D: Driver> Mirror<D> {
         let mark = nodes.mark();
         let stat = driver.stat(ino).await?;
         let (size, version) = (stat.attributes.size, Some(stat.attributes.version));
-        let least_size = nodes.copy(ino, |copy| copy.least_size());
+        // The copy's record counts a WRITE from its start, but the kernel does so only once it has returned.
+        let least_size = nodes.with(ino, |Node { copy, open, .. }| {
+            let growth = open.as_ref().and_then(|open| open.growth.as_ref());
+            copy.least_size().min(growth.map_or(u64::MAX, |it| it.sizes.start))
+        });
         if least_size >= size || nodes.with_open(ino, |open| open.staleness.raised_to == version) {
             return Ok(());
         }
