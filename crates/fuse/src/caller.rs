@@ -65,24 +65,7 @@ impl Caller {
     ///
     /// The thread is waiting for our reply, so its id cannot have passed to another.
     pub(crate) fn batch_tag(self) -> Option<BatchTag> {
-        let thread = self.thread;
-        // To `prlimit`, 0 means the daemon itself.
-        if thread.is_unseen() {
-            return None;
-        }
-        let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
-        // SAFETY: it sets nothing, and writes to `limit` alone.
-        match unsafe {
-            libc::prlimit64(thread.0 as _, TAG_LIMIT as _, std::ptr::null(), &mut limit)
-        } {
-            0 => Some(BatchTag(limit.rlim_cur)),
-            // Asking about another user's process takes a capability, but anybody may read this file.
-            _ => {
-                let limits = thread.read("limits")?;
-                let soft = limits.split_once("Max file locks")?.1.split_whitespace().next()?;
-                Some(BatchTag(soft.parse().unwrap_or(libc::RLIM64_INFINITY)))
-            }
-        }
+        batch_tag_of(self.thread)
     }
 
     /// Whether `group` is its own, or is seen among its supplementary groups.
@@ -159,5 +142,24 @@ impl Caller {
             Some((first..first + count).contains(&id.into()))
         };
         self.thread.read(map).is_some_and(|map| map.lines().any(|line| covers(line) == Some(true)))
+    }
+}
+
+/// See [`Caller::batch_tag`].
+pub(crate) fn batch_tag_of(thread: Thread) -> Option<BatchTag> {
+    // To `prlimit`, 0 means the daemon itself.
+    if thread.is_unseen() {
+        return None;
+    }
+    let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: it sets nothing, and writes to `limit` alone.
+    match unsafe { libc::prlimit64(thread.0 as _, TAG_LIMIT as _, std::ptr::null(), &mut limit) } {
+        0 => Some(BatchTag(limit.rlim_cur)),
+        // Asking about another user's process takes a capability, but anybody may read this file.
+        _ => {
+            let limits = thread.read("limits")?;
+            let soft = limits.split_once("Max file locks")?.1.split_whitespace().next()?;
+            Some(BatchTag(soft.parse().unwrap_or(libc::RLIM64_INFINITY)))
+        }
     }
 }

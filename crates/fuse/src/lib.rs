@@ -57,5 +57,5 @@ pub use tarn_linux::sentinel::serve_if_sentinel;
 
 pub use bulk_stat::{Stamp, bulk_stat};
 pub use dispatch::Timings;
-pub use ioctls::{Batch, count_losses, set_rebuildable};
+pub use ioctls::{Batch, Run, count_losses, set_rebuildable};
 pub use mount::{Mount, Serving};

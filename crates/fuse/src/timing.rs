@@ -70,3 +70,8 @@ pub(crate) const CROWD_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.
 pub(crate) const WATCH_PATIENCE: Duration = Duration::from_secs(2);
+
+// Runs.
+
+/// How long a run rests before it tries again to commit what an outage has held up.
+pub(crate) const OUTAGE_REST: Duration = Duration::from_millis(200);

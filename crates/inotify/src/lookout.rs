@@ -10,13 +10,14 @@
 //! A user can make their own entries cost any amount to read. So each user's are searched apart
 //! (`search`), and a look does not wait for a search that is slow.
 
-mod search;
+pub(crate) mod search;
 mod sweeps;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::sharded::{Sharded, sharded};
@@ -25,7 +26,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
-use self::search::{Processes, Searching, Since, Toll, rest_after, timed};
+use self::search::{Processes, Searching, Since, Toll, device_field, rest_after, timed};
 use self::sweeps::Sweeps;
 
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
@@ -41,6 +42,8 @@ const THREADS_MAX: usize = 32;
 pub(crate) struct Callers {
     threads: Sharded<Thread, Option<Process>>,
     has_some: Notify,
+    /// The living processes that ever have, or that have been found with a watch.
+    acquaintances: Arc<Mutex<HashSet<Thread>>>,
 }
 
 /// The nodes that are watched, for each inode that has any.
@@ -89,15 +92,21 @@ pub(crate) struct Discovery {
 
 impl Callers {
     pub(crate) fn new() -> Self {
-        Self { threads: sharded(), has_some: Notify::new() }
+        Self { threads: sharded(), has_some: Notify::new(), acquaintances: Arc::default() }
     }
 
     /// The thread must still be waiting for its answer, since it may end as soon as it has that.
     pub(crate) fn note(&self, thread: Thread) {
         if !thread.is_unseen() && !self.threads.contains_key(&thread) {
-            self.threads.insert(thread, thread.process());
+            let process = thread.process();
+            self.acquaintances.lock().extend(process.map(|process| process.leader));
+            self.threads.insert(thread, process);
             self.has_some.notify_one();
         }
+    }
+
+    pub(super) fn acquaintances(&self) -> Vec<Thread> {
+        self.acquaintances.lock().iter().copied().collect()
     }
 }
 
@@ -129,9 +138,9 @@ impl Watches {
 impl Lookout {
     /// `device` is the mount's `major:minor`.
     pub(crate) fn new(callers: Arc<Callers>, device: &str) -> Self {
-        let numbers = device.split(':').filter_map(|number| number.parse::<u32>().ok());
-        let device = format!(" sdev:{:x} ", numbers.fold(0, |major, minor| major << 20 | minor));
-        let searching = Arc::new(Searching { device, threads: Semaphore::new(THREADS_MAX) });
+        let (device, watchers) = (device_field(device), callers.acquaintances.clone());
+        let searching =
+            Arc::new(Searching { device, watchers, threads: Semaphore::new(THREADS_MAX) });
         let (known, now) = (HashSet::from_iter(Thread::births()), Instant::now());
         let sweeps = Sweeps::new(now, known.len());
         let (users, watches, adrift) = Default::default();
@@ -246,6 +255,7 @@ impl Lookout {
         });
         // This comes second, so that a caller's heir is listed if the caller is found to have ended.
         let known = std::mem::take(&mut self.known);
+        let acquaintances = self.callers.acquaintances();
         let (newcomers, cost);
         ((self.known, newcomers), cost) = timed(move || {
             let present = HashSet::<_>::from_iter(Thread::births());
@@ -254,6 +264,10 @@ impl Lookout {
             (present, new)
         })
         .await;
+        let living = HashSet::<_>::from_iter(self.known.iter().map(|(leader, _)| *leader));
+        for ended in acquaintances.iter().filter(|process| !living.contains(process)) {
+            self.callers.acquaintances.lock().remove(ended);
+        }
         for (thread, Process { leader, user }) in callers {
             self.user(user).suspects.insert(thread, leader);
         }

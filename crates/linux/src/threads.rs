@@ -228,6 +228,11 @@ impl Thread {
         directories.map(PathBuf::from).chain(files)
     }
 
+    /// Whether we may look at its descriptors, which takes the same right as a look at its working directory.
+    pub fn shows_descriptors(self) -> bool {
+        self.path_of("cwd").is_some_and(|link| fs::read_link(link).is_ok())
+    }
+
     /// The process that it belongs to.
     pub fn process(self) -> Option<Process> {
         let status = self.read("status")?;

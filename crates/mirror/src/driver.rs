@@ -117,6 +117,10 @@ pub trait Driver: Send + Sync + 'static {
         directory: Ino,
         name: &[u8],
     ) -> impl Future<Output = Result<Option<Ino>>> + Send;
+    /// Whether a program in no run could learn of a run's work, if the kernel cached this name for the running call.
+    fn may_tell_outsider(&self, _directory: Ino, _name: &[u8]) -> bool {
+        false
+    }
     /// The present tenure, in which no other mount can change what this one has read.
     fn tenure(&self) -> impl Future<Output = Result<Option<Tenure>>> + Send;
     /// Whether other mounts are about to stop telling this one of their commits.

@@ -50,8 +50,11 @@ impl Mount {
     }
 
     /// Waits until every change that this mount has made is durable, other than to locks. Free if
-    /// they are. It waits for no other mount, so the caller may be keeping a file's writers out.
+    /// they are. It waits for no other mount, so the caller may be keeping a file's writers out. A member of a run does not wait.
     pub async fn store_changes(&self) -> Result<(), Unavailable> {
+        if self.check_lease().is_ok() && self.defer_if_member() {
+            return Ok(());
+        }
         self.pass(|state| {
             if !state.lost.is_empty() {
                 return Err(Unavailable::Lapsed);
@@ -203,8 +206,9 @@ impl Mount {
         if let Some(outcome) = shared.with_state(&mut check) {
             return outcome;
         }
-        let _waiting = shared.waiting();
-        shared.wait(check).await?
+        let (_waiting, began) = (shared.waiting(), shared.setup.host.now());
+        let excuse = |state: &mut State| state.bursts.excuse_store(began, state.now);
+        shared.wait(|state| check(state).inspect(|_| excuse(state))).await?
     }
 }
 
@@ -322,22 +326,23 @@ impl Shared {
         while writer.outbox.closed().any(is_ours_to_store) {
             let opens_at = writer.lane.opens_at(
                 role,
-                writer.outbox.closed().filter(|pending| !pending.in_lane).count(),
+                writer.outbox.closed().filter(|it| !it.in_lane && it.ends_commit).count(),
                 self.setup.store.commit_tempo(),
             )?;
             if opens_at > now {
                 return Some(opens_at);
             }
-            let (mut batches, mut bytes) = (Vec::new(), 0);
+            let (mut batches, mut commits, mut bytes) = (Vec::new(), 0, 0);
             for pending in writer.outbox.closed_mut().filter(|pending| !pending.in_lane) {
                 bytes += pending.bytes;
                 if bytes > SEGMENT_BYTES_MAX && !batches.is_empty() {
                     break;
                 }
                 pending.in_lane = true;
+                commits += usize::from(pending.ends_commit);
                 batches.push(pending.loose.clone());
             }
-            self.append_segment(now, writer, batches, role);
+            self.append_segment(now, writer, batches, commits, role);
         }
         None
     }
@@ -371,7 +376,10 @@ impl State {
         let Some(writer) = &mut self.writer else { return };
         let Some(batch) = writer.outbox.close(self.now, self.view.stamp + 1) else { return };
         self.view.note_applied(&batch);
-        Preview::all_in(&batch).into_iter().for_each(|preview| writer.previews.insert(preview));
+        // A preview brings no batch that its reader could wait for. A `stat` takes the leases that do.
+        if writer.outbox.pending_mark().is_none() {
+            Preview::all_in(&batch).into_iter().for_each(|it| writer.previews.insert(it));
+        }
     }
 
     /// Announces the gathered changes, and has them leave for the store at `due_at`.

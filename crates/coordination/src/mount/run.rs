@@ -10,6 +10,7 @@ use tarn_index::{Index, Miss};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::bursts::Subject;
 use super::flights::Flight;
 use super::holdings::Tenure;
 use super::polling;
@@ -276,7 +277,8 @@ impl Shared {
             _ => return Err(Lack::ReadLease),
         };
         let has_room = state.has_room() && !state.view.is_full();
-        let may_write = self.setup.may_store && state.lapse.is_none() && has_room;
+        let is_barred = state.lapse.is_some() || state.has_failed_caller();
+        let may_write = self.setup.may_store && !is_barred && has_room;
         let mut transaction = Transaction {
             view: &state.view,
             holdings,
@@ -297,7 +299,7 @@ impl Shared {
             Err(Lack::Blocks(Box::new((state.view.index.clone(), miss)), state.view.generation))
         } else if effects.writes && !self.setup.may_store {
             fail(Unavailable::Forbidden)
-        } else if effects.writes && state.lapse.is_some() {
+        } else if effects.writes && is_barred {
             fail(Unavailable::Lapsed)
         } else if effects.writes && !may_write {
             Err(if state.view.is_full() { Lack::Checkpoint } else { Lack::Room })
@@ -310,7 +312,9 @@ impl Shared {
         } else if effects.lacks_lease {
             Err(state.ask_for(effects.leases, pins))
         } else if effects.awaits_call {
-            Err(Lack::Call(writer.in_flight.ended))
+            let ended = writer.in_flight.ended;
+            state.writer.iter_mut().for_each(|writer| writer.in_flight.is_awaited = true);
+            Err(Lack::Call(ended))
         } else if effects.is_damaged {
             fail(Unavailable::Unreadable)
         } else {
@@ -362,6 +366,7 @@ impl Shared {
             session.holdings.tenure = Tenure::default();
         }
         let made = (0..effects.inodes_created).filter_map(|new| writer.fresh_ino(new));
+        let subject = Subject::of(made.clone().next(), &effects.leases);
         for ino in made {
             tracing::trace!(ino = ino.0, "making an inode");
             session.holdings.note_made(ino);
@@ -372,7 +377,7 @@ impl Shared {
         writer.changed_files.extend(effects.changed_file);
         writer.given_away.extend(effects.given_away);
         writer.outbox.append(state.now, record);
-        let flight = if is_lone { None } else { state.copy_change(batch, effects.leases) };
+        let flight = if is_lone { None } else { state.copy_change(batch, subject, effects.leases) };
         let outbox = &mut state.writer.as_mut()?.outbox;
         if flight.is_none() {
             outbox.promised = batch.sequence;

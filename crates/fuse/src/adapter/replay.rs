@@ -6,12 +6,13 @@ use std::task::Poll;
 
 use async_trait::async_trait;
 use tarn_format::Ino;
-use tarn_fs::Result;
+use tarn_fs::{Batches, Result};
 use tarn_inotify::{Hook, Replay, Shown};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 use tarn_mirror::timing::LOOK_INTERVAL;
 
+use crate::caller::batch_tag_of;
 use crate::driver::Mirror;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::{Entry, Namespace};
@@ -21,6 +22,7 @@ struct Lookups {
     mirror: Arc<Mirror>,
     namespace: Arc<Namespace>,
     files: Arc<OpenFiles>,
+    batches: Arc<Batches>,
 }
 
 pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
@@ -29,6 +31,7 @@ pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
         mirror: cache.mirror.clone(),
         namespace: namespace.clone(),
         files: files.clone(),
+        batches: filesystem.batches.clone(),
     });
     Replay::new(filesystem.clone(), nodes.clone(), notifier.clone(), own_calls.clone(), hook)
 }
@@ -61,6 +64,10 @@ impl Hook for Lookups {
 
     fn note_watched(&self, inodes: HashSet<Ino>) {
         self.namespace.note_watched(inodes);
+    }
+
+    fn is_in_run(&self, process: Thread) -> bool {
+        self.batches.run_of(|| batch_tag_of(process)).is_some()
     }
 
     async fn await_release(&self) {

@@ -26,6 +26,9 @@ pub struct Unlinking<'a> {
 impl Nodes {
     /// Notes that the kernel has moved a name of `ino` to `dentry`.
     pub fn note_moved(&self, ino: Ino, dentry: &Dentry) {
+        self.with(ino, |node| {
+            node.place.shown_in = node.place.shown_in.map(|sole| sole.map(|_| dentry.directory));
+        });
         if self.settings.needs_names {
             self.with(ino, |node| (!node.is_directory()).then(|| node.links.cache_as(dentry)));
         }
