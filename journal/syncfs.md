@@ -58,7 +58,11 @@ We have not built that into Tarn, so the bug is open by choice, and is not impos
 - **It rests on the order of steps inside the kernel.** Our first version held one READ, and failed silently, since Linux 7.3 passes over the pages twice.
 - **The SETATTR does not say who wants it.** The flusher's timer and dirty mappings would bring the same one, and each would commit every half-done rewrite. To tell them apart takes a search of every thread's call.
 - **Each use cleans the inode.** Another hidden inode must be dirty before the answer, and again whenever the kernel evicts one, and a `syncfs` in such a gap would still save nothing.
-- **`sync` has no such step**, so it would stay as it is.
+- **`sync` has no such step**, so it would stay as it is. A second, hidden `fuseblk` superblock should hear of `sync` without changing the mount table, but never of `syncfs`. We have not tried that.
+- **The kernel takes a dirty inode for its own bug.** `fuse_evict_inode` begins with `WARN_ON(inode->i_state & I_DIRTY_INODE)`, and an unmount evicts inodes before it syncs. So, by our reading, a plain `umount` would
+  log a warning, and halt a machine that has `panic_on_warn`. To hold the inode open would keep the mount busy.
+
+Nor is there a good way to refuse. A failed write-back of a hidden page would make `syncfs` return an error, by `s_wb_err`. But it would have to be set beforehand, so nearly every `sync -f` after a write would fail.
 
 The chief objection to `fuseblk` stands too: no option or init flag that we know of turns its wait for DESTROY off.
 

@@ -29,6 +29,18 @@ An AIO read from ext4, with an `mmap` before its end, was lost in 51 tries of 60
 
 The least look that a source's daemon could take is at its reader's call and one mapping. Each took 9 µs, where the whole `pread` took 29. It would be paid for every read, since the daemon cannot know what other mounts have mapped.
 
+**Could the target's daemon hold the drop?** Commit a78d0984 has a trial (`tests/reproducers/pinned_pages_trial.py`). It pauses that daemon over the second `mmap`, after splicing the page into a pipe. Three runs on Linux 7.3 agreed:
+
+| The pinned page is | The `mmap` waits for the daemon | The file gets the bytes | The pipe gets them |
+| --- | --- | --- | --- |
+| Dirty | yes | no | yes |
+| Already written back, as by the flusher | no | no | yes |
+
+- *Holding the write-back* has nothing to hold in the second row. In the first it would hang a program whose read ends only after its `mmap`, as the case's does. A read into pages that are already there sends no request, so its
+  thread is not known either.
+- *Keeping the page in a pipe* does get the bytes, so we were wrong that the daemon can never have them. But nothing tells it which pages are pinned, or when a read has ended. It would have to keep every page that it has ever
+  given to a writable mapping, beyond the kernel's reclaim, and compare them all at each `fsync`, `read` and fault. To keep only those that a thread faulted in during a `read` would pass this case, and still lose a buffer's second use. Not built.
+
 Reads from the same mount [are saved](read-into-mapping-lost.md).
 
 **Test.** `direct-read-into-mapping-lost`, which is expected to fail.

@@ -18,8 +18,23 @@ queues its next piece, which `request_wait_answer` removes, so its number never 
 
 **Cost.** 8 KB, one atomic operation for each request, one more look for each MiB, and about 40 ms in the close after such a kill.
 
-**What is left.** Before a page of zeros, a kill and a spoilt buffer still look alike (`spoilt-zeros-take-a-write-back`). Only one of that case and `write-ended-by-exec-is-torn` can hold, and
-deleting `Outlook::Zeros` swaps them. Real programs are killed while they write zeros, and we know of none that spoils a buffer in use.
+**Zeros.** That left every page of zeros under the old rule (`spoilt-zeros-take-a-write-back`), and we wrote that only one of that case and `write-ended-by-exec-is-torn` could hold. That was wrong.
+What a killed thread cannot pin is the kernel's shared page of zeros, and not a page that the program has filled with them.
+
+| Option | Outcome |
+| --- | --- |
+| Ask `pagemap` whether the page is the program's own | Chosen. Such a page is treated like any other. It is asked after our read, whose pin undoes the sharing of a `fork`. |
+| For the other pages, look for a sign that the call has returned | Chosen too. If no piece has come after 4 ms, and the thread has gone or its `syscw` has risen while its program lives, the call is kept. A second look after 20 ms confirms that. |
+| Give the program a page of its own, by a `process_vm_writev` that pins and copies nothing | Not built. It cannot reach read-only memory, and with huge pages could make a whole buffer resident. |
+| Hold the reply until it is certain | No use. The kernel pins the next piece only after the reply, and the kill or the `munmap` can always come in between. |
+
+Each has its own case: the program of `spoilt-zeros-take-a-write-back` ends too soon for the second, and the page of `outlived-short-write-is-taken-back` is beyond the first. Both failed before, and hold now.
+`killed-write-of-zeros-is-torn` checks that nothing was traded for that, with 120 kills in four kinds of memory. The cost is one more read of `pagemap` for a piece that is followed by zeros. Before an untouched page there
+is also a read of `io`, and a timer. We did not time those.
+
+**What is left.** If the spoilt page was untouched, and the program ends before the two looks, a kill and a spoilt buffer still look alike (`spoilt-untouched-page-takes-a-last-write-back`). A mapped file's page of zeros counts
+as untouched, since `pagemap` shows the huge page of zeros in the same way. Deleting `Outlook::Untouched` would swap that case for `write-ended-by-exec-is-torn`. Real programs are killed while they write zeros, and we know of none
+that spoils a buffer in use.
 
 A missing number names no caller. So the old mistake remains too if another caller on the mount is killed with a request still queued, between the spoilt call and its close.
 It also remains if the buffer took over 2 s to be paged in and was spoilt just then. We have seen neither.

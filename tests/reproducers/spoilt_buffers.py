@@ -16,18 +16,18 @@ void *fill(void *unused) { return (void *)(long)printf("%zd\n", write(file, buff
 int main(int count, char **words) {
     pthread_t thread;
     file = open(words[1], O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
-    buffer = memset(mmap(0, 2 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), FILLER, 2 * MIB);
+    buffer = memset(mmap(0, 2 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), FILLER, TOUCHED);
     setbuf(stdout, 0), pthread_create(&thread, 0, spoil, 0);
-    pthread_create(&thread, 0, fill, 0), pthread_join(thread, 0), usleep(10000);
+    pthread_create(&thread, 0, fill, 0), pthread_join(thread, 0), usleep(AFTERLIFE);
     return execl("/bin/true", "true", NULL);
 }
 """
 
 
-def spoil_buffers(rig, filler):
+def spoil_buffers(rig, filler, touched=2 << 20, afterlife_us=10_000, rounds=100):
     rig.start(latency="0")
-    a, program = rig.mount("a"), rig.compile(WRITER, f"-DFILLER={filler}")
-    for number in range(100):
+    a, program = rig.mount("a"), rig.compile(WRITER, f"-DFILLER={filler}", f"-DTOUCHED={touched}", f"-DAFTERLIFE={afterlife_us}")
+    for number in range(rounds):
         path = a / str(number)
         count = int(subprocess.run([program, path], check=True, stdout=subprocess.PIPE).stdout)
         size = path.stat().st_size

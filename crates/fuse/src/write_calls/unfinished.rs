@@ -8,6 +8,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::sync::Arc;
 
+use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_linux::missing_requests::RequestMark;
 use tarn_linux::request::WRITE_BYTES_MAX;
@@ -17,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::intent::Source;
 use super::oversight::{LateLook, Oversight};
-use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL};
+use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL, SECOND_LOOK_DELAY};
 
 const LOOKS_MAX: usize = 500;
 /// How many looks a missing request is given to turn up, since another thread may be reading it.
@@ -47,7 +48,10 @@ pub(super) enum Outlook {
     /// Its next bytes were at a good address.
     CouldGoOn(RequestMark),
     /// The same, but they may be on the shared page of zeros, which a killed thread cannot pin.
-    Zeros,
+    Untouched {
+        /// How many calls its thread had finished.
+        calls_before: Option<u64>,
+    },
     /// Its thread had been killed, and so could never learn a count.
     Killed,
 }
@@ -84,13 +88,13 @@ impl Unfinished {
         oversight.filesystem.writes.release_savepoint(self.ino);
     }
 
-    /// The bytes that come next, if a look can be made in time. If they cannot be read, the call is kept.
-    /// `writer` must be waiting for our reply.
+    /// Whether the bytes that come next may be untouched, if a look can be made in time. If they cannot be
+    /// read, the call is kept. `writer` must be waiting for our reply.
     pub(super) async fn peek(
         self,
         oversight: &Arc<Oversight>,
         writer: Thread,
-    ) -> Option<Option<Vec<u8>>> {
+    ) -> Option<Option<bool>> {
         // The kernel gives up a whole page's worth if it copies them through its cache. A look that waits
         // for a page keeps the call even if we have given up on it by then.
         let (runtime, shared) = (tokio::runtime::Handle::current(), oversight.clone());
@@ -99,26 +103,55 @@ impl Unfinished {
             let _entered = runtime.enter();
             if was_read { _ = tell.send(()) } else { self.keep(&shared) }
         };
-        let next = self.read_next(oversight, writer, rustix::param::page_size(), report).await;
+        // The read comes first, since it gives the program its own copy of a page that a `fork` has shared.
+        let read = |writer: Thread, parts: &[Range<u64>]| {
+            let are_zeros = writer.read_memory(parts)?.iter().all(|byte| *byte == 0);
+            Some(are_zeros && writer.may_be_untouched(parts))
+        };
+        let next = self.read_next(oversight, writer, page_size(), read, report).await;
         if next.is_none() {
             oversight.late_looks.lock().insert(self.ino, LateLook { rest: self.rest, is_good });
         }
         next
     }
 
-    /// The call as it stands once its `next` bytes have been read. `writer` must be waiting for our reply.
+    /// The call as it stands after [`Self::peek`]. `writer` must be waiting for our reply.
     pub(super) fn before_reply_to(
         self,
         oversight: &Arc<Oversight>,
         writer: Thread,
-        next: &[u8],
+        may_be_untouched: bool,
     ) -> Self {
-        let outlook = match writer.is_being_killed() {
-            true => Outlook::Killed,
-            false if next.iter().all(|byte| *byte == 0) => Outlook::Zeros,
+        let outlook = match may_be_untouched {
+            true => Outlook::Untouched { calls_before: writer.finished_writes() },
             false => Outlook::CouldGoOn(oversight.missing_requests.mark()),
         };
-        Self { outlook, ..self }
+        Self { outlook: if writer.is_being_killed() { Outlook::Killed } else { outlook }, ..self }
+    }
+
+    /// Its number among its thread's calls, if a kill would now leave no trace in the kernel's requests.
+    pub(super) fn number_if_traceless(self) -> Option<u64> {
+        let Outlook::Untouched { calls_before } = self.outlook else { return None };
+        calls_before
+    }
+
+    /// Whether the call is seen to be over, and its program still to live. No kill has ended it then.
+    pub(super) async fn is_outlived(self, oversight: &Arc<Oversight>, writer: Thread) -> bool {
+        let look = move || {
+            let calls_before = self.number_if_traceless()?;
+            let is_over = writer.finished_writes() > Some(calls_before) || writer.is_gone();
+            let lives = || match self.fate_of(writer) {
+                Fate::Gone => self.fate_of(self.leader) == Fate::Alive,
+                fate => fate == Fate::Alive,
+            };
+            (is_over && lives()).then_some(())
+        };
+        if oversight.looks.for_user(self.user, look).await.is_none() {
+            return false;
+        }
+        // One look can straddle an `exec`, or fall between the taking of a signal and the flag that shows it.
+        sleep(SECOND_LOOK_DELAY).await;
+        oversight.looks.for_user(self.user, look).await.is_some()
     }
 
     /// The bytes of the next piece. `writer` must be waiting for our reply. Like the kernel, this waits for
@@ -127,25 +160,28 @@ impl Unfinished {
         debug_assert!(!self.source.has_twins, "only a call that is certain is fetched");
         let (tell, was_read) = oneshot::channel();
         let report = move |was_read| _ = tell.send(was_read);
-        if let Some(bytes) = self.read_next(oversight, writer, WRITE_BYTES_MAX, report).await {
+        let read = Thread::read_memory;
+        if let Some(bytes) = self.read_next(oversight, writer, WRITE_BYTES_MAX, read, report).await
+        {
             return bytes;
         }
         tokio::select! {
             was_read = was_read => was_read.ok().filter(|it| *it)?,
             () = writer.killed() => return None,
         };
-        self.read_next(oversight, writer, WRITE_BYTES_MAX, drop).await?
+        self.read_next(oversight, writer, WRITE_BYTES_MAX, read, drop).await?
     }
 
-    /// Tries to read up to `length` of the bytes that come next, and has `report` told whether it could.
+    /// Tries to `read` up to `length` of the bytes that come next, and has `report` told whether it could.
     /// Gives `None` if no outcome is known in time.
-    async fn read_next(
+    async fn read_next<T: Send + 'static>(
         self,
         oversight: &Arc<Oversight>,
         writer: Thread,
         length: usize,
+        read: fn(Thread, &[Range<u64>]) -> Option<T>,
         report: impl FnOnce(bool) + Send + 'static,
-    ) -> Option<Option<Vec<u8>>> {
+    ) -> Option<Option<T>> {
         let start = self.total - self.rest;
         let next = start..self.total.min(start + length as u64);
         let look = move || {
@@ -154,9 +190,9 @@ impl Unfinished {
                 return Some(Break(None));
             };
             let read = move |parts: &[Range<u64>]| {
-                let bytes = writer.read_memory(parts);
-                report(bytes.is_some());
-                bytes
+                let found = read(writer, parts);
+                report(found.is_some());
+                found
             };
             Some(match writer.has_in_memory(&parts) {
                 true => Break(read(&parts)),
@@ -164,7 +200,7 @@ impl Unfinished {
             })
         };
         match oversight.looks.at(writer, look).await? {
-            Break(bytes) => Some(bytes),
+            Break(found) => Some(found),
             Continue(look) => oversight.looks.paging_in(writer, look).await,
         }
     }

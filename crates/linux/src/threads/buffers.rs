@@ -16,6 +16,10 @@ const LOOKS_MAX: usize = 2_000;
 
 /// The bit of an entry in `pagemap` that says that its page is in memory.
 const PAGE_IS_PRESENT: u64 = 1 << 63;
+/// It is not anonymous memory. The huge page of zeros has this bit too.
+const PAGE_IS_OF_FILE: u64 = 1 << 61;
+/// It is mapped in only one place.
+const PAGE_IS_EXCLUSIVE: u64 = 1 << 56;
 
 /// How a call describes its buffers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -173,6 +177,20 @@ impl Thread {
 
     /// Whether all of `parts` are seen to be in memory, so that reading them waits for no file.
     pub fn has_in_memory(self, parts: &[Range<u64>]) -> bool {
+        self.are_all_pages(parts, |entry| entry & PAGE_IS_PRESENT != 0)
+    }
+
+    /// Whether any of `parts` may be on the kernel's one page of zeros, which stands in for memory that
+    /// has been read and never written.
+    pub fn may_be_untouched(self, parts: &[Range<u64>]) -> bool {
+        !self.are_all_pages(parts, |entry| {
+            entry & PAGE_IS_PRESENT == 0
+                || entry & (PAGE_IS_EXCLUSIVE | PAGE_IS_OF_FILE) == PAGE_IS_EXCLUSIVE
+        })
+    }
+
+    /// Whether every entry that `pagemap` has for `parts` is seen to pass `test`.
+    fn are_all_pages(self, parts: &[Range<u64>], test: fn(u64) -> bool) -> bool {
         let Some(Ok(table)) = self.path_of("pagemap").map(File::open) else { return false };
         let size = rustix::param::page_size() as u64;
         parts.iter().all(|part| {
@@ -181,7 +199,7 @@ impl Thread {
             table
                 .read_exact_at(entries.as_mut_bytes(), pages.start * size_of::<u64>() as u64)
                 .is_ok()
-                && entries.iter().all(|entry| entry & PAGE_IS_PRESENT != 0)
+                && entries.into_iter().all(test)
         })
     }
 
