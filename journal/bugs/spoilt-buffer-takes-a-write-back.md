@@ -4,7 +4,7 @@
 
 **Cause.** Once the thread had gone, a good buffer counted as proof of a kill.
 
-**Fix.** Unless its next bytes are zeros, such a call is now taken back only on a sign of the kill itself. Either `SIGKILL` was pending as its last piece was answered, or the kernel has since withdrawn a request. A killed thread still
+**Fix.** Unless its next bytes may be on the shared page of zeros, such a call is now taken back only on a sign of the kill itself. Either `SIGKILL` was pending as its last piece was answered, or the kernel has since withdrawn a request. A killed thread still
 queues its next piece, which `request_wait_answer` removes, so its number never arrives (`fuse/src/missing_requests.rs`). A bad address queues nothing. The case held in 10 runs of 10.
 
 | Option | Outcome |
@@ -14,7 +14,7 @@ queues its next piece, which `request_wait_answer` removes, so its number never 
 | Look again a millisecond later | Not built. It only shortens the race. |
 | Missing numbers alone | `write-ended-by-exec-is-torn` tore 4 calls of 4. We had expected our look to make the next page quick to pin. The zero page is not, and the slow way gives up at a kill. |
 | Both signs | Of 200 kills at different moments, none tore a write of touched memory, and 27 tore one of untouched memory. Before, neither was torn. `write-ended-by-exec-is-torn` failed in 32 runs of 240. |
-| Both signs, and the old rule if the next page is all zeros | Chosen. It tears no call that used to be taken back whole, in our runs. |
+| Both signs, and the old rule if the next page is all zeros | Chosen at first. It tears no call that used to be taken back whole, in our runs. |
 
 **Cost.** 8 KB, one atomic operation for each request, one more look for each MiB, and about 40 ms in the close after such a kill.
 
@@ -23,7 +23,7 @@ What a killed thread cannot pin is the kernel's shared page of zeros, and not a 
 
 | Option | Outcome |
 | --- | --- |
-| Ask `pagemap` whether the page is the program's own | Chosen. Such a page is treated like any other. It is asked after our read, whose pin undoes the sharing of a `fork`. |
+| Ask `pagemap` whether the page is the program's own | Chosen. Such a page is treated like any other, and of 200 kills none tore a write of such zeros. It is asked after our read, whose pin undoes the sharing of a `fork`. |
 | For the other pages, look for a sign that the call has returned | Chosen too. If no piece has come after 4 ms, and the thread has gone or its `syscw` has risen while its program lives, the call is kept. A second look after 20 ms confirms that. |
 | Give the program a page of its own, by a `process_vm_writev` that pins and copies nothing | Not built. It cannot reach read-only memory, and with huge pages could make a whole buffer resident. |
 | Hold the reply until it is certain | No use. The kernel pins the next piece only after the reply, and the kill or the `munmap` can always come in between. |
@@ -32,7 +32,7 @@ Each has its own case: the program of `spoilt-zeros-take-a-write-back` ends too 
 `killed-write-of-zeros-is-torn` checks that nothing was traded for that, with 120 kills in four kinds of memory. The cost is one more read of `pagemap` for a piece that is followed by zeros. Before an untouched page there
 is also a read of `io`, and a timer. We did not time those.
 
-**What is left.** If the spoilt page was untouched, and the program ends before the two looks, a kill and a spoilt buffer still look alike (`spoilt-untouched-page-takes-a-last-write-back`). A mapped file's page of zeros counts
+**What is left.** If the spoilt page was untouched, and the program ends before the two looks, a kill and a spoilt buffer still look alike (`spoilt-untouched-memory-takes-a-write-back`). A mapped file's page of zeros counts
 as untouched, since `pagemap` shows the huge page of zeros in the same way. Deleting `Outlook::Untouched` would swap that case for `write-ended-by-exec-is-torn`. Real programs are killed while they write zeros, and we know of none
 that spoils a buffer in use.
 

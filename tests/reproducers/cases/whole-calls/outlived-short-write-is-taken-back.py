@@ -3,4 +3,4 @@ from spoilt_buffers import spoil_buffers
 
 
 def run(rig):
-    spoil_buffers(rig, filler=ord("n"), touched=1 << 20, afterlife_us=1_000_000, rounds=40)
+    spoil_buffers(rig, filler=ord("n"), filled=1 << 20, afterlife_us=1_000_000, rounds=40)

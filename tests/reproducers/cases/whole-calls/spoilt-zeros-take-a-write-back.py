@@ -1,4 +1,4 @@
-"""A `write` that returned a short count is kept, though the page that another thread spoilt had been filled with zeros, and its thread and its program then end."""
+"""A `write` that returned a short count is kept, though another thread spoilt a page of its buffer that had been filled with zeros, and its thread and its program then end."""
 from spoilt_buffers import spoil_buffers
 
 
