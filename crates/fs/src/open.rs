@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, InUse, Life, Stake};
+use tarn_coordination::{Generation, InUse, Life, Party, Stake};
 use tarn_format::{Attributes, Ino, Kind, Time};
 
 use crate::account::Account;
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
+use crate::openers::Openers;
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::{Errno, Handle, Result, Stat};
@@ -86,6 +87,8 @@ pub(crate) struct Slot {
 pub(crate) struct OpenFiles {
     tables: Mutex<Tables>,
     pub(crate) losses: Losses,
+    /// Whether a member of a run and an outsider have the same directory open. It spares every request the lock.
+    pub(crate) is_any_directory_shared: AtomicBool,
 }
 
 #[derive(Default)]
@@ -93,6 +96,7 @@ struct Tables {
     handles: BTreeMap<Handle, Arc<OpenHandle>>,
     /// With the handles on each.
     files: BTreeMap<Ino, (Arc<OpenFile>, BTreeSet<Handle>)>,
+    openers: Openers,
     handles_issued: u64,
     /// Each [`Slot`] has a reference.
     slots: Arc<()>,
@@ -279,6 +283,8 @@ impl OpenFiles {
             _in_use: in_use,
             _slot: slot,
         };
+        tables.openers.add(handle, (ino, open.is_directory), Party::current());
+        self.note_sharing(&tables.openers);
         tables.handles.insert(handle, Arc::new(open));
         Ok(handle)
     }
@@ -286,12 +292,26 @@ impl OpenFiles {
     pub(crate) fn remove(&self, handle: Handle) {
         let mut tables = self.tables.lock();
         let Some(open) = tables.handles.remove(&handle) else { return };
+        tables.openers.remove(handle, (open.file.ino, open.is_directory));
+        self.note_sharing(&tables.openers);
         open.file.rewriter.lock().take_if(|rewriter| *rewriter == handle);
         let (_, handles) = tables.files.get_mut(&open.file.ino).expect("a handle's file is open");
         handles.remove(&handle);
         if handles.is_empty() {
             tables.files.remove(&open.file.ino);
         }
+    }
+
+    pub(crate) fn openers<T>(&self, action: impl FnOnce(&mut Openers) -> T) -> T {
+        let openers = &mut self.tables.lock().openers;
+        let outcome = action(openers);
+        self.note_sharing(openers);
+        outcome
+    }
+
+    fn note_sharing(&self, openers: &Openers) {
+        self.is_any_directory_shared
+            .store(!openers.shared_directories.is_empty(), Ordering::SeqCst);
     }
 
     /// The handles on `ino`.

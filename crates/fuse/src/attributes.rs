@@ -101,6 +101,9 @@ impl InodeAttributes {
         if stat.attributes.kind == Kind::Directory {
             self.namespace.confirm_parent(thread, node, &stat, prelude).await?;
         }
+        if self.filesystem.batches.has_run() && stat.attributes.kind == Kind::Directory {
+            self.filesystem.outsiders.note_passage(stat.ino);
+        }
         self.cache.mirror.confirm_names(thread, node).await?;
         self.cache.mirror.finish_getattr(thread, node, &stat);
         Ok(stat)

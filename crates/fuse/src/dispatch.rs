@@ -1,9 +1,11 @@
 //! Gives each request its [`Caller`] and its deadline, and runs its work on the thread that read it, or else as a task.
 
 mod arguments;
+mod fifos;
 mod heading;
 mod lost_locks;
 mod meter;
+mod outsiders;
 mod queues;
 mod rejoined;
 mod replayed;
@@ -17,6 +19,7 @@ use std::sync::{Arc, Once, Weak};
 use std::task::{Context, Poll, Waker};
 
 use fuse_abi::linux::fuse_opcode;
+use futures::future::OptionFuture;
 use futures::{FutureExt, TryFutureExt};
 use tarn_fs::{Call, CallerId, Errno, Result, Timing};
 use tarn_linux::channel::{Answer, Channel};
@@ -27,6 +30,7 @@ use tarn_linux::request::Request;
 use tarn_linux::scope::{Scope, scope};
 use tarn_linux::sharded::{Sharded, sharded};
 
+use self::fifos::Fifos;
 use self::heading::Heading;
 use self::lost_locks::LostLocks;
 pub use self::meter::Timings;
@@ -45,6 +49,7 @@ pub(crate) struct Dispatcher {
     explanation: Once,
     pub(crate) channel: Channel<Reply>,
     queues: Queues,
+    fifos: Fifos,
     /// The changes that are under way, by the ids of their requests. None may outlast both a lost lock and a rejoin.
     calls: Sharded<u64, Call>,
 }
@@ -67,10 +72,19 @@ fn answer_to(id: u64, outcome: Result<Reply>) -> Answer<Reply> {
 
 impl Dispatcher {
     pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File) -> io::Result<Self> {
-        let (meter, queues) = Default::default();
+        let (meter, queues, fifos) = Default::default();
         let (channel, lost_locks, explanation) =
             (Channel::new(device)?, LostLocks::new(mount), Once::new());
-        Ok(Self { adapter, meter, lost_locks, explanation, channel, queues, calls: sharded() })
+        Ok(Self {
+            adapter,
+            meter,
+            lost_locks,
+            explanation,
+            channel,
+            queues,
+            fifos,
+            calls: sharded(),
+        })
     }
 
     /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
@@ -158,7 +172,7 @@ struct Exchange<'a> {
 impl<'a> Exchange<'a> {
     /// Runs `work` on this thread for as long as it need not wait, which is usually to its end. Handing
     /// it to another thread would triple the cost of a cache hit.
-    fn answer<T: Into<Reply>>(
+    fn answer<T: Into<Reply> + 'a>(
         &self,
         operation: Operation,
         work: impl Future<Output = Result<T>> + Send + 'a,
@@ -171,21 +185,29 @@ impl<'a> Exchange<'a> {
         // A write-back that fails loses its stores, so it is not hurried.
         let began =
             heading.is_part_of_call.then(|| dispatcher.queues.start_of(heading, arrival, nodes));
-        let work = CallerId(heading.thread.0).run(work);
+        let party = dispatcher.party_of(heading, self.caller);
+        let work = work.map_ok(T::into).then(move |outcome| dispatcher.hold(heading, outcome));
+        let work = CallerId(heading.thread.0).run(party.run(work));
         let mut work = Box::pin(match began {
             Some(began) => began.run(work).left_future(),
             None => work.right_future(),
         });
         let waiters = dispatcher.queues.waiters_ahead_of(heading);
+        let mark = party.is_member().then(|| dispatcher.mark_before(heading)).flatten();
         if waiters.is_empty()
+            && mark.is_none()
             && let Poll::Ready(outcome) =
                 work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
         {
-            return outcome.map(|value| Some(value.into()));
+            return outcome.map(Some);
         }
         self.scope.spawn(async move {
             give_way_to(waiters).await;
-            let outcome = work.await.map(T::into);
+            let wait = mark.map(|mark| party.run(dispatcher.outsiders().await_mark(mark)));
+            let outcome = match began.unwrap_or(arrival).run(OptionFuture::from(wait)).await {
+                Some(Err(errno)) => Err(errno),
+                _ => work.await,
+            };
             drop(stopwatch);
             // SQLite's reads time out with ENOLCK.
             let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));
@@ -206,7 +228,7 @@ impl<'a> Exchange<'a> {
 
     /// Like [`Self::answer`], for work on the bytes of an open file. If that has been reclaimed, which takes a
     /// mount that was out of reach, its bytes are lost. ESTALE would say that its name is worth another try.
-    fn answer_for_open_file<T: Into<Reply>>(
+    fn answer_for_open_file<T: Into<Reply> + 'a>(
         &self,
         operation: Operation,
         work: impl Future<Output = Result<T>> + Send + 'a,
@@ -215,10 +237,25 @@ impl<'a> Exchange<'a> {
         self.answer(operation, work.map_err(lost))
     }
 
+    /// Answers a request that may wait for ever, and so has no deadline and is not timed.
+    fn answer_whenever(
+        &self,
+        wait: impl Future<Output = Result<Reply>> + Send + 'a,
+    ) -> Result<Option<Reply>> {
+        let mut wait = Box::pin(wait);
+        if let Some(outcome) = wait.as_mut().now_or_never() {
+            return outcome.map(Some);
+        }
+        let (dispatcher, id) = (self.scope.get(), self.heading.id);
+        self.scope.spawn(async move { dispatcher.answer_late(id, wait.await) });
+        Ok(None)
+    }
+
     /// Nobody waits for a release, so its reply does not wait for the work.
     fn acknowledge(&self, release: impl Future<Output = ()> + Send + 'a) -> Result<Option<Reply>> {
         let dispatcher = self.scope.get();
         let stopwatch = dispatcher.meter.start(Operation::Release);
+        let release = dispatcher.party_of(self.heading, self.caller).run(release);
         let mut release =
             Box::pin(dispatcher.adapter.cache.filesystem.begin_waiting().run(release));
         if release.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {

@@ -12,7 +12,7 @@ use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result};
 use tarn_linux::threads::Thread;
 use tokio::time::Instant;
 
-use self::waits::LockWaits;
+pub(crate) use self::waits::LockWaits;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::lock_owners::{EVERYTHING, LockOwners, Owner, name_of, stretch_of};
 use crate::open_files::{OpenFile, OpenFiles, Whose};

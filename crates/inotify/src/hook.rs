@@ -34,6 +34,9 @@ pub trait Hook: Send + Sync {
     /// Learns which inodes are watched, whenever that changes.
     fn note_watched(&self, inodes: HashSet<Ino>);
 
+    /// Whether `process` is a member of a run on this mount.
+    fn is_in_run(&self, process: Thread) -> bool;
+
     /// Waits until a file has been released since this last returned.
     async fn await_release(&self);
 }

@@ -9,12 +9,14 @@
 //! to it, and is called back only through the [`Hook`].
 
 mod calls;
+mod eavesdroppers;
 mod follow;
 mod hook;
 mod lookout;
 mod recent;
 mod replay;
 
+pub use eavesdroppers::Eavesdroppers;
 pub use follow::follow_changes;
 pub use hook::{Hook, Shown};
 pub use replay::{Phantom, Replay};

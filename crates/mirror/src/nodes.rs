@@ -88,6 +88,9 @@ impl Nodes {
         if stat.attributes.kind == Kind::File && (self.settings.keeps_name)(&dentry.name) {
             node.place.dentry = Some(Box::new(dentry.clone()));
         }
+        let is_sole = stat.attributes.links <= 1
+            || node.place.shown_in.is_none_or(|known| known == Some(dentry.directory));
+        node.place.shown_in = Some(is_sole.then_some(dentry.directory));
         node.place.last_name = self.settings.keeps_last_names.then(|| Box::new(dentry.clone()));
         (stat.ino.into(), self.name(&mut node, stat, mark))
     }
@@ -170,6 +173,14 @@ impl Nodes {
         })?;
         let above = self.dentries_of(name.directory);
         Some([vec![name], above].concat())
+    }
+
+    /// The directory whose watches hear of the calls on a node, unless that is unknown or there may be several.
+    pub fn sole_directory_of(&self, id: NodeId) -> Option<NodeId> {
+        self.with(id, |node| match node.is_directory() {
+            true => node.place.dentry.as_ref().map(|dentry| dentry.directory),
+            false => node.place.shown_in.flatten(),
+        })
     }
 
     /// Whether the kernel holds a node.

@@ -18,6 +18,7 @@ use super::meter::Operation;
 use super::replies::{Page, Reply};
 use crate::caller::{Caller, Origin};
 use crate::files::{Read, Write};
+use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN};
 use crate::locks::Locking;
 
 impl Exchange<'_> {
@@ -50,13 +51,13 @@ impl Exchange<'_> {
                 })
             }
             FUSE_FORGET => {
-                adapter.namespace.forget(node, request.take::<fuse_forget_in>()?.nlookup);
+                self.scope.get().forget(node, request.take::<fuse_forget_in>()?.nlookup);
                 Ok(None)
             }
             FUSE_BATCH_FORGET => {
                 for _ in 0..request.take::<fuse_batch_forget_in>()?.count {
                     let fuse_forget_one { nodeid, nlookup } = request.take()?;
-                    adapter.namespace.forget(NodeId(nodeid), nlookup);
+                    self.scope.get().forget(NodeId(nodeid), nlookup);
                 }
                 Ok(None)
             }
@@ -253,6 +254,13 @@ impl Exchange<'_> {
             }
             FUSE_IOCTL => {
                 let fuse_ioctl_in { fh, cmd, in_size, .. } = request.take()?;
+                if matches!(cmd, BARRIER | AWAIT_FAILURE) {
+                    let wait = adapter.ioctls.wait(request.id(), Handle(fh), cmd);
+                    return self.answer_whenever(wait.map_ok(Reply::of_ioctl));
+                }
+                if cmd == BEGIN_RUN && !adapter.cache.filesystem.batches.has_run() {
+                    self.scope.get().fifos.forget_members();
+                }
                 let argument = Bytes::copy_from_slice(request.take_bytes(in_size)?);
                 let work = adapter.ioctls.ioctl(caller, (node, Handle(fh)), cmd, argument);
                 self.answer(Operation::Stat, work.map_ok(Reply::of_ioctl))
@@ -310,7 +318,9 @@ impl Exchange<'_> {
                 self.answer(Operation::Lock, work)
             }
             FUSE_INTERRUPT => {
-                adapter.locks.interrupt(request.take::<fuse_interrupt_in>()?.unique);
+                let fuse_interrupt_in { unique } = request.take()?;
+                adapter.locks.interrupt(unique);
+                adapter.ioctls.waits.interrupt(unique);
                 Ok(None)
             }
 

@@ -5,6 +5,7 @@ use std::io::BufRead;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tarn_format::Ino;
 use tarn_host::blocking;
@@ -42,6 +43,8 @@ pub(super) struct Toll {
 pub(super) struct Searching {
     /// How a line of `fdinfo` names this mount.
     pub(super) device: String,
+    /// Where each process that has a watch is noted.
+    pub(super) watchers: Arc<Mutex<HashSet<Thread>>>,
     pub(super) threads: Semaphore,
 }
 
@@ -176,12 +179,12 @@ impl Processes {
     }
 }
 
-pub(super) fn rest_after(cost: Duration) -> Duration {
+pub(crate) fn rest_after(cost: Duration) -> Duration {
     (cost * REST_FACTOR).min(REST_MAX)
 }
 
 /// Runs `work` where it may block, and also returns the processor time that it took.
-pub(super) async fn timed<T: Send + 'static>(
+pub(crate) async fn timed<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (T, Duration) {
     let timed = move || {
@@ -197,24 +200,43 @@ async fn read(
     process: Thread,
     may_be_recipient: bool,
 ) -> (Reading, Duration) {
-    let (_permit, device) = (searching.threads.acquire().await, searching.device.clone());
+    let (_permit, searching) = (searching.threads.acquire().await, searching.clone());
     timed(move || {
         // This comes first, so that a descriptor which is received meanwhile is seen in one place or the other.
         let is_recipient = may_be_recipient && process.is_being_sent_descriptors();
-        let lines = process.inotify_tables().flat_map(|table| table.lines().map_while(Result::ok));
-        let found = lines.filter(|line| line.contains(&device)).filter_map(|line| parse(&line));
-        Reading { found: found.collect(), is_recipient }
+        let found = Found::from_iter(watches_of(process, &searching.device).map(|(it, _)| it));
+        if !found.is_empty() {
+            searching.watchers.lock().insert(process);
+        }
+        Reading { found, is_recipient }
     })
     .await
 }
 
+/// How a line of `fdinfo` names the mount whose device is `major:minor`.
+pub(crate) fn device_field(device: &str) -> String {
+    let numbers = device.split(':').filter_map(|number| number.parse::<u32>().ok());
+    format!(" sdev:{:x} ", numbers.fold(0, |major, minor| major << 20 | minor))
+}
+
+/// The watches that `process` has on the mount with this [`device_field`], each with its mask. It may block.
+pub(crate) fn watches_of(
+    process: Thread,
+    device: &str,
+) -> impl Iterator<Item = ((Ino, NodeId), u32)> {
+    let lines = process.inotify_tables().flat_map(|table| table.lines().map_while(Result::ok));
+    lines.filter(move |line| line.contains(device)).filter_map(|line| parse(&line))
+}
+
 /// A line gives the inode's number, and a file handle that begins with the halves of its node id.
-fn parse(line: &str) -> Option<(Ino, NodeId)> {
+fn parse(line: &str) -> Option<((Ino, NodeId), u32)> {
     let field = |name| line.split(' ').find_map(|field| field.strip_prefix(name));
     let ino = Ino(u64::from_str_radix(field("ino:")?, 16).ok()?);
     let half = |at: usize| {
         let bytes = u32::from_str_radix(field("f_handle:")?.get(at..at + 8)?, 16).ok()?;
         Some(u64::from(u32::from_ne_bytes(bytes.to_be_bytes())))
     };
-    Some((ino, half(0).zip(half(8)).map_or(ino.into(), |(high, low)| NodeId(high << 32 | low))))
+    let node = half(0).zip(half(8)).map_or(ino.into(), |(high, low)| NodeId(high << 32 | low));
+    let mask = field("mask:").and_then(|mask| u32::from_str_radix(mask, 16).ok());
+    Some(((ino, node), mask.unwrap_or(u32::MAX)))
 }
