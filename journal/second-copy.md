@@ -156,6 +156,8 @@ The maker's totals vary by a tenth from run to run. We had guessed that it re-ar
 | The link's task writes the steward's answers | It takes one system call for each waiting change out of the one task that serves all mounts. Not measured by itself. |
 | An answer, or the end of a call in flight, wakes the mount's waiters only if one could go on | Up to two polls of every waiting close for each change. Not measured by itself. |
 
+With all five, two pairs of the main job on five hosts at 0.3 ms, at a load average of 170, took 29.6 and 33.6 s against a8b8603e's 30.4 and 29.3, and the unpack 17.9 and 19.2 against 17.3 and 18.0. That is too noisy to judge the limit.
+
 The first has a price. A cut from both peers and store that begins between a create's answer and that file's last change can lose a change that has returned. That is about a millisecond for each file, and the mount lapses only if another then looks at that file.
 
 **The benchmark's relay ran on the caller's processor.** A [follower](followers.md) is in the idle class, so the scheduler takes its processor for free, and puts there whatever it wakes. In a small program under Linux 6.18, on four idle emulated processors,
