@@ -188,6 +188,10 @@ impl Driver for Linux {
         Ok(self.filesystem.changes.glimpse(directory, name).await?.map(|entry| entry.ino))
     }
 
+    fn may_tell_outsider(&self, directory: Ino, name: &[u8]) -> bool {
+        self.filesystem.outsiders.may_meet_withheld(directory, name)
+    }
+
     fn tenure(&self) -> impl Future<Output = Result<Option<Tenure>>> + Send {
         self.filesystem.names.tenure()
     }

@@ -18,6 +18,7 @@ use tarn_mirror::Nodes;
 pub use self::scene::Phantom;
 pub(crate) use self::scene::Role;
 use self::scene::Scene;
+use crate::eavesdroppers::Eavesdroppers;
 use crate::hook::Hook;
 use crate::lookout::Callers;
 
@@ -30,6 +31,8 @@ pub struct Replay {
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) hook: Box<dyn Hook>,
+    /// What the programs that are in no run may be watching.
+    pub eavesdroppers: Eavesdroppers,
     pub(crate) callers: Arc<Callers>,
     /// The id of the replaying thread, or 0 while there is none.
     pub(crate) thread: AtomicU32,
@@ -56,12 +59,24 @@ impl Replay {
             notifier,
             own_calls,
             hook,
+            eavesdroppers: Eavesdroppers::default(),
             callers,
             thread,
             scene,
             phantoms_made,
             writing,
         }
+    }
+
+    /// Keeps [`Self::eavesdroppers`] up to date. The future never ends.
+    pub async fn survey_outsiders(self: Arc<Self>) {
+        let this = self.clone();
+        let outsiders = move || {
+            let mut processes = this.callers.acquaintances();
+            processes.retain(|process| !this.hook.is_in_run(*process));
+            this.filesystem.batches.has_run().then_some(processes)
+        };
+        self.eavesdroppers.keep_surveying(&self.own_calls.mount.device, Arc::new(outsiders)).await;
     }
 
     /// Whether `thread` is the replaying thread.

@@ -24,7 +24,7 @@ use rustix::thread::{CapabilitySets, capabilities};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
-pub use self::buffers::{Buffers, Mapping, Reading, Residence};
+pub use self::buffers::{Buffers, Mapping, Reading};
 pub use self::looks::Looks;
 pub use self::shares::Shares;
 pub use self::status::{Program, Status};
@@ -226,6 +226,11 @@ impl Thread {
         let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
         let files = entries.into_iter().flatten().flatten().map(|entry| entry.path());
         directories.map(PathBuf::from).chain(files)
+    }
+
+    /// Whether we may look at its descriptors, which takes the same right as a look at its working directory.
+    pub fn shows_descriptors(self) -> bool {
+        self.path_of("cwd").is_some_and(|link| fs::read_link(link).is_ok())
     }
 
     /// The process that it belongs to.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tarn_format::Ino;
-use tarn_fs::{BatchTag, Errno, Filesystem, Handle, Result};
+use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Result};
+use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::mount_table::MountEntry;
 use tarn_mirror::Nodes;
@@ -12,8 +13,12 @@ use tokio::time::sleep;
 
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
-use crate::ioctls::{BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
+use crate::ioctls::{
+    BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, SETTLE_RUN,
+    UNMARK_REBUILDABLE,
+};
 use crate::kernel_cache::KernelCache;
+use crate::locks::LockWaits;
 use crate::open_files::OpenFiles;
 use crate::timing::LOOK_INTERVAL;
 use crate::write_calls::Proof;
@@ -24,15 +29,19 @@ pub(crate) struct Ioctls {
     mount: MountEntry,
     nodes: Arc<Nodes>,
     files: Arc<OpenFiles>,
+    replay: Arc<Replay>,
+    pub(crate) waits: LockWaits,
 }
 
 impl Ioctls {
-    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+    pub(super) fn new(cache: &Arc<KernelCache>, replay: &Arc<Replay>) -> Self {
         Self {
             filesystem: cache.filesystem.clone(),
             mount: cache.own_calls.mount.clone(),
             nodes: cache.nodes.clone(),
             files: cache.files.clone(),
+            replay: replay.clone(),
+            waits: LockWaits::default(),
         }
     }
 
@@ -45,14 +54,27 @@ impl Ioctls {
         argument: Bytes,
     ) -> Result<Bytes> {
         match number {
-            // If we cannot see the caller's limits, we could recognise none of the batch's members,
-            // and the batch would only mislead its user.
-            BEGIN_BATCH if caller.batch_tag().is_none() => return Err(Errno(libc::ESRCH)),
-            BEGIN_BATCH => {
-                let BatchTag(tag) = self.filesystem.batches.begin(handle)?;
+            BEGIN_BATCH | BEGIN_RUN => {
+                // If we cannot see the caller's limits, we could recognise none of the batch's members,
+                // and the batch would only mislead its user.
+                let outer = caller.batch_tag().ok_or(Errno(libc::ESRCH))?;
+                let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
+                let BatchTag(tag) = self.filesystem.batches.begin(handle, kind, outer)?;
+                if kind == BatchKind::Run {
+                    self.replay.eavesdroppers.note_run().await;
+                }
                 return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
             }
-            END_BATCH => self.end_batch(handle).await?,
+            END_BATCH => {
+                self.commit_leftovers(handle).await?;
+                self.filesystem.batches.confirm(handle).await?;
+            }
+            SETTLE_RUN => match self.commit_leftovers(handle).await {
+                Err(Errno(libc::EIO)) if self.filesystem.is_in_outage() => {
+                    return Err(Errno(libc::EAGAIN));
+                }
+                committed => committed.and(self.filesystem.batches.require_no_loss(handle))?,
+            },
             COUNT_LOSSES => {
                 let count = self.filesystem.batches.count_losses();
                 return Ok(Bytes::copy_from_slice(&count.to_ne_bytes()));
@@ -78,7 +100,19 @@ impl Ioctls {
         Ok(Bytes::new())
     }
 
-    async fn end_batch(&self, directory: Handle) -> Result<()> {
+    /// Answers the request `id`, which is a BARRIER or an AWAIT_FAILURE. Only a signal to its caller cuts that short.
+    pub(crate) async fn wait(&self, id: u64, run: Handle, number: u32) -> Result<Bytes> {
+        let wait = async {
+            match number {
+                BARRIER => self.filesystem.batches.barrier(run).await,
+                _ => self.filesystem.batches.await_failure(run).await,
+            }
+        };
+        self.waits.interruptibly(id, wait).await.map(|()| Bytes::new())
+    }
+
+    /// Commits what the members of the batch on `directory` have left in the handles that they have closed.
+    async fn commit_leftovers(&self, directory: Handle) -> Result<()> {
         for handle in self.filesystem.batches.end(directory)? {
             while self.filesystem.commits.has_staged(handle) {
                 // The kernel releases a file in the background, so that may be under way just now.
@@ -94,7 +128,7 @@ impl Ioctls {
                 }
             }
         }
-        self.filesystem.batches.confirm(directory).await
+        Ok(())
     }
 
     async fn set_rebuildable(

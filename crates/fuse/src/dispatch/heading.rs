@@ -6,7 +6,7 @@ use fuse_abi::linux::{
     FUSE_READ_LOCKOWNER, fuse_copy_file_range_in, fuse_getxattr_in, fuse_opcode, fuse_read_in,
 };
 use rustix::io::Result;
-use tarn_fs::CAPABILITIES;
+use tarn_fs::{CAPABILITIES, Handle};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::request::Request;
 use tarn_linux::threads::Thread;
@@ -27,7 +27,10 @@ pub(super) struct Heading {
     pub(super) directories: [Option<NodeId>; 2],
     /// The target, if it is a COPY_FILE_RANGE, whose `node` is the source.
     pub(super) copied_to: Option<NodeId>,
+    /// The handle, if it is a WRITE, a FLUSH or a RELEASE.
+    pub(super) handle: Option<Handle>,
     pub(super) is_part_of_call: bool,
+    pub(super) is_change: bool,
     /// It reads into the kernel's pages, and not into its caller's buffer.
     pub(super) fills_pages: bool,
     /// It asks for a file's capabilities, as the kernel does before it changes the file.
@@ -65,7 +68,11 @@ impl Heading {
             second_node,
             directories: [None; 2],
             copied_to,
+            handle: [fuse_opcode::FUSE_WRITE, fuse_opcode::FUSE_FLUSH, fuse_opcode::FUSE_RELEASE]
+                .into_iter()
+                .find_map(|kind| request.peek(kind).map(Handle)),
             is_part_of_call,
+            is_change: request.is_change(),
             fills_pages,
             seeks_capabilities,
             looked_up,

@@ -14,6 +14,9 @@
 //! (`expiry.rs`).
 //!
 //! overlayfs uses a layer's names without passing the gate, so none is cached in a layer.
+//!
+//! The gate also holds an outsider for the names that a run has made. One that has passed it already may yet meet a
+//! new name, so while outsiders use a directory, no name that is withheld is cached there.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -57,6 +60,7 @@ impl<D: Driver> Mirror<D> {
         }
         let is_admitted = !self.barred.lock().contains(dentry)
             && self.nodes.is_at(node, dentry)
+&& !self.driver.may_tell_outsider(self.nodes.ino(dentry.directory), &dentry.name)
             // Caching is not worth a wait. One that an outage ended would give the call a second deadline.
             && self.is_true(&name).now_or_never() == Some(Ok(true));
         if !is_admitted {
@@ -139,7 +143,10 @@ impl<D: Driver> Mirror<D> {
             let Some(moved) = destination.map(|to| Arc::new(name.moved_to(to))) else { continue };
             self.nodes.family(moved.dentry.directory, |family| family.add(moved.clone()));
             let is_true = async {
-                if self.is_true(&moved).await != Ok(true) {
+                let Dentry { directory, name } = &moved.dentry;
+                if self.driver.may_tell_outsider(self.nodes.ino(*directory), name)
+                    || self.is_true(&moved).await != Ok(true)
+                {
                     pending().await
                 }
             };

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
 
-use super::{Action, Event, Fault, Inspection, Notice, OperationId, Outcome, Subject, now};
+use super::{
+    Action, Event, Fault, Hearing, Inspection, Notice, OperationId, Outcome, Subject, now,
+};
 
 /// Writes each event with one unbuffered call, so that SIGKILL loses none, and threads and
 /// processes can share a file.
@@ -54,9 +56,14 @@ impl Recorder {
         self.write(&Event::Notice(notice));
     }
 
+    pub(crate) fn hearing(&self, hearing: Hearing) {
+        self.write(&Event::Hearing(hearing));
+    }
+
     fn write(&self, event: &Event) {
-        let mut line = serde_json::to_vec(event).expect("events are plain data");
-        line.push(b'\n');
+        // The newline comes first, since another process may have been killed in the middle of its line.
+        let mut line = vec![b'\n'];
+        serde_json::to_writer(&mut line, event).expect("events are plain data");
         (&self.file).write_all(&line).expect("a history with gaps cannot be judged");
     }
 }
