@@ -64,7 +64,7 @@ for name in "ctypes", "hashlib", "os", "resource", "signal", "struct", "subproce
 for line in sys.stdin:
     *statements, last = line.split("; ")
     try:
-        exec("\n".join(statements))
+        exec("\n".join(statements))  # noqa: S102 - running what the test sends is its whole job.
         print(eval(last), flush=True)
     except OSError as error:
         print(errno.errorcode[error.errno], flush=True)
