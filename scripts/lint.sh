@@ -18,6 +18,6 @@ written_in() {
 cargo fmt --all --check
 written_in sh bash | xargs shellcheck --external-sources
 written_in py python3 | xargs ruff check --quiet --no-cache
-written_in py python3 | sed '/^tests\//d' | xargs --no-run-if-empty mypy --strict --cache-dir target/mypy
+written_in py python3 | sed -E '/(^|\/)tests\//d' | xargs --no-run-if-empty mypy --strict --cache-dir target/mypy
 cargo clippy --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS="-D warnings" cargo doc --locked --workspace --no-deps --document-private-items
