@@ -38,6 +38,16 @@ Only the first and the last were built. The rest were rejected by reasoning.
 `seccompiler` was not used, since the socket filters need the same few helpers anyway. The netlink messages are few and fixed,
 and are written by hand. Packets are parsed and built by `etherparse`.
 
+## Unix sockets with a path
+
+An independent test found two leaks, and two refusals that users would meet.
+
+- **`listen` told outsiders that a server was ready.** A path can have no twin, so here the call itself waits, and in an outage
+  so does a server that only members use. Closing is still seen at once. To hold it the keeper would have to keep the socket
+  open, and then nothing would tell it of the member's close.
+- **A datagram could bring in an outsider's pipe.** The keeper now clears `SO_PASSRIGHTS` at `bind`. A socket filter sees neither
+  descriptors nor the sender. Stopping every `recvmsg` would slow UDP and netlink too, and expose them to `EINTR`.
+
 ## Figures
 
 Three alternating runs against the host's loopback, with a barrier that returns at once, and one with a barrier of 30 ms.

@@ -23,7 +23,7 @@ use super::inbound::Inbound;
 use super::outbound::Outbound;
 use super::sides::Sides;
 use super::sockets::{canonical, loopback_like};
-use super::unix::UnixSockets;
+use super::unix::{UnixSockets, refuse_descriptors};
 use call::{Address, Answer, Call, Calls};
 pub(super) use entrance::Entrance;
 
@@ -43,6 +43,8 @@ enum Work {
     Accept,
     Reach(Vec<PathBuf>),
     Signal,
+    /// Outsiders can see the call's effect.
+    Pass,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,22 +81,30 @@ impl Supervisor {
             }
             libc::SYS_bind => match call.address(second, third)? {
                 Some(Address::Internet(address)) => self.bind(call, address),
-                _ => Ok(None),
+                Some(Address::Path(_)) => refuse_descriptors(&call.socket()?).map(|()| None),
+                None => Ok(None),
             },
             libc::SYS_listen => {
                 let socket = call.socket()?;
+                if self.is_open_to_outsiders(&socket)? && !socket.is_listener()? {
+                    return Ok(Some(Work::Pass));
+                }
                 Ok((self.kind(&socket)? == Kind::Tcp).then_some(Work::Listen(socket)))
             }
             libc::SYS_accept | libc::SYS_accept4 => {
                 let socket = call.socket()?;
-                let has_path = socket.domain()? == Domain::UNIX
-                    && socket.local_addr()?.as_pathname().is_some();
-                let screened =
-                    has_path && socket.is_listener()? && !self.sides.namespace.is_hosts(&socket)?;
+                let screened = self.is_open_to_outsiders(&socket)? && socket.is_listener()?;
                 Ok(screened.then_some(Work::Accept))
             }
             _ => Ok((!signals::is_for_own_process(call)).then_some(Work::Signal)),
         }
+    }
+
+    /// No namespace confines a Unix socket that has a path.
+    fn is_open_to_outsiders(&self, socket: &Socket) -> io::Result<bool> {
+        Ok(socket.domain()? == Domain::UNIX
+            && socket.local_addr()?.as_pathname().is_some()
+            && !self.sides.namespace.is_hosts(socket)?)
     }
 
     fn reach(&self, call: &Call, addresses: Vec<Address>) -> io::Result<Option<Work>> {
@@ -165,7 +175,7 @@ impl Supervisor {
             Work::Listen(socket) => self.inbound.listen(&socket).await.map(|()| Answer::Done),
             Work::Accept => accept::accept(&call, &self.unix).await,
             Work::Signal if signals::stays_inside(&call) => Ok(Answer::GoAhead),
-            Work::Signal => self.sides.pass().await.map(|()| Answer::GoAhead),
+            Work::Signal | Work::Pass => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Reach(paths) => {
                 // A path may lead through a filesystem that is slow to answer.
                 tokio::task::spawn_blocking(move || {

@@ -15,7 +15,10 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::namespace::cookie;
 use super::sides::Sides;
-use super::sockets::User;
+use super::sockets::{User, set_option};
+
+/// Since Linux 6.16.
+const SO_PASSRIGHTS: i32 = 83;
 
 /// The C library tries these by itself, and does without them.
 const PROBED: [&str; 7] = [
@@ -128,4 +131,13 @@ fn ensure_bound(file: &OwnedFd) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Err(error),
         _ => Ok(()),
     }
+}
+
+/// Readies a socket for being bound to a path. Outsiders' datagrams will come straight to it, and what a
+/// member wrote to a descriptor in one would not be held. It fails if the kernel cannot keep those out.
+pub(super) fn refuse_descriptors(socket: &Socket) -> io::Result<()> {
+    if socket.domain()? == Domain::UNIX && socket.r#type()? == Type::DGRAM {
+        set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0).map_err(|_| Errno::ACCESS)?;
+    }
+    Ok(())
 }

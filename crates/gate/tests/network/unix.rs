@@ -36,8 +36,9 @@ fn sockets_outside_are_refused_unless_exempt() {
 fn members_connect_to_each_other_directly() {
     let host = Host::new();
     let (mut server, mut client) = (host.actors().0, host.actors().0);
+    server.run("l = listening('socket')");
     host.hold();
-    server.run("l = listening('socket'); u = bound('datagrams', UDP)");
+    server.run("u = bound('datagrams', UDP); l.listen(); listening('\\0abstract')");
     server.begin("c, peer = l.accept(); peer, c.get_inheritable(), len(socket.recv_fds(c, 1, 1)[1]), u.recv(1)");
     client.run("c = bound('client'); c.connect(os.path.abspath('socket')); socket.send_fds(c, [b'a'], [2])");
     client.run("new('', UDP).sendto(b'b', 'datagrams')");
@@ -87,4 +88,29 @@ fn a_server_in_a_namespace_of_its_own_is_held_too() {
     outsider.run("c = connected('socket')");
     host.assert_held(&mut member, "l.accept()[0].send(b'hello')", &mut outsider, "c");
     assert_eq!(outsider.ask("read_all(c)"), "b'hello'");
+}
+
+#[test]
+fn listening_on_a_path_is_held() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    host.hold();
+    member.run("l = bound('socket')");
+    member.begin("l.listen()");
+    host.await_waiter();
+    assert_eq!(outsider.ask("connected('socket')"), "ECONNREFUSED");
+    host.release();
+    assert_eq!(member.answer(), "None");
+    outsider.run("connected('socket')");
+}
+
+#[test]
+fn a_datagram_brings_no_descriptor_in() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    member.run("u = bound('datagrams', UDP)");
+    outsider.run("c = connected('datagrams', UDP)");
+    assert_eq!(outsider.ask("socket.send_fds(c, [b'a'], [2])"), "EPERM");
+    outsider.run("c.send(b'b')");
+    assert_eq!(member.ask("socket.recv_fds(u, 1, 1)[:2]"), "(b'b', [])");
 }

@@ -9,5 +9,5 @@ def run(rig):
     rig.mount("a")
     expect_held(rig, "a pipe that came in a datagram", must_arrive=False,
                 inside=f"{SOCKET}; mailbox.bind('socket')",
-                outside=f"{SOCKET}; mailbox.connect('socket'); reader, writer = os.pipe(); socket.send_fds(mailbox, [b'x'], [writer])",
+                outside=f"{SOCKET}; mailbox.connect('socket'); reader, writer = os.pipe(); succeeds(socket.send_fds, mailbox, [b'x'], [writer])",
                 tell="os.write(socket.recv_fds(mailbox, 1, 1)[1][0], b'x')", learn="os.read(reader, 1)")
