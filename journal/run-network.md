@@ -47,6 +47,12 @@ An independent test found two leaks, and two refusals that users would meet.
   open, and then nothing would tell it of the member's close.
 - **A datagram could bring in an outsider's pipe.** The keeper now clears `SO_PASSRIGHTS` at `bind`. A socket filter sees neither
   descriptors nor the sender. Stopping every `recvmsg` would slow UDP and netlink too, and expose them to `EINTR`.
+- **One terminal's run was refused another's server.** Letting it connect directly is safe only between runs of one mount, and without
+  root a keeper cannot look into another's namespace to learn whose a socket is. So every stream to the outside is relayed. The keeper
+  passes the gate, dials, and connects the member's own socket to a stand-in. It dials on a thread that has taken the member's root,
+  user, groups and capabilities, or a root keeper would open sockets that a private directory guards. The server sees the keeper's pid,
+  and a security module's rules for the member alone do not apply.
+- **A sandbox was refused its own socket**, since sock_diag lists one namespace. The keeper now also asks in that of the caller's socket.
 
 ## Figures
 

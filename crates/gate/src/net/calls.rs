@@ -6,7 +6,9 @@
 mod accept;
 mod call;
 mod entrance;
+mod guise;
 mod policy;
+mod reach;
 mod signals;
 
 use std::io;
@@ -179,9 +181,10 @@ impl Supervisor {
             Work::Reach(paths) => {
                 // A path may lead through a filesystem that is slow to answer.
                 tokio::task::spawn_blocking(move || {
-                    let permitted =
-                        paths.iter().try_for_each(|path| self.unix.permit(&call.find(path)?, path));
-                    call.answer(permitted.map(|()| Answer::GoAhead));
+                    match reach::first_outside(&call, &self.unix, paths) {
+                        Ok(Some(path)) => drop(tokio::spawn(reach::hold(self, call, path))),
+                        judged => call.answer(judged.map(|_| Answer::GoAhead)),
+                    }
                 });
                 return;
             }

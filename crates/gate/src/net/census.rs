@@ -36,6 +36,17 @@ impl Census {
         tried.map(|_| census).map_err(|error| io::Error::other(lacking(error)))
     }
 
+    /// That of the namespace which a member's socket is in.
+    pub(super) fn beside(namespace: &Namespace, member: &Socket) -> io::Result<Census> {
+        let socket = namespace.socket_beside(
+            member,
+            libc::AF_NETLINK.into(),
+            Type::RAW,
+            libc::NETLINK_SOCK_DIAG,
+        )?;
+        Ok(Census(Mutex::new(socket)))
+    }
+
     /// The state of the socket that would get a TCP segment.
     pub(super) fn tcp_receiver(&self, flow: Flow) -> io::Result<Option<u8>> {
         self.look_up(libc::IPPROTO_TCP, flow.reversed())

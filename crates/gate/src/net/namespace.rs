@@ -4,15 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::sync::mpsc;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use socket2::{Domain, Socket, Type};
 
 use super::netlink::{attribute, request};
-use super::sockets::{family, local_address, octets};
+use super::sockets::{family, local_address, octets, on_a_spare_thread};
 
 /// The loopback device's index, in every namespace.
 pub(super) const LOOPBACK: u32 = 1;
@@ -96,6 +97,28 @@ impl Namespace {
     /// A new non-blocking socket inside.
     pub(super) fn socket(&self, domain: Domain, kind: Type, protocol: i32) -> io::Result<Socket> {
         self.resident.socket(domain, kind, protocol)
+    }
+
+    /// A new non-blocking socket in the same namespace as a member's, which may be in a sandbox.
+    pub(super) fn socket_beside(
+        &self,
+        member: &Socket,
+        domain: Domain,
+        kind: Type,
+        protocol: i32,
+    ) -> io::Result<Socket> {
+        if self.contains(member)? {
+            return self.socket(domain, kind, protocol);
+        }
+        // SAFETY: the request has no argument.
+        let opened =
+            nix::Error::result(unsafe { libc::ioctl(member.as_raw_fd(), libc::SIOCGSKNS as _) })?;
+        // SAFETY: the kernel has just opened it.
+        let namespace = unsafe { OwnedFd::from_raw_fd(opened) };
+        on_a_spare_thread(|| {
+            move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
+            Socket::new(domain, kind.nonblocking(), Some(protocol.into()))
+        })
     }
 
     pub(super) fn contains(&self, socket: &Socket) -> io::Result<bool> {
@@ -215,7 +238,7 @@ fn host_addresses() -> io::Result<Vec<IpAddr>> {
 /// Identifies the namespace that a socket is in.
 pub(super) fn cookie(socket: &Socket) -> io::Result<u64> {
     let (mut cookie, mut length) = (0u64, 8);
-    let (socket, value) = (std::os::fd::AsRawFd::as_raw_fd(socket), (&raw mut cookie).cast());
+    let (socket, value) = (socket.as_raw_fd(), (&raw mut cookie).cast());
     // SAFETY: the kernel writes the eight bytes of `cookie`.
     let got = unsafe {
         libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_NETNS_COOKIE, value, &mut length)

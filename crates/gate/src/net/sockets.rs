@@ -32,6 +32,16 @@ impl User {
     }
 }
 
+/// For work that changes its thread for good.
+pub(super) fn on_a_spare_thread<T: Send>(
+    work: impl FnOnce() -> io::Result<T> + Send,
+) -> io::Result<T> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, work)?;
+        thread.join().map_err(|_| Errno::IO)?
+    })
+}
+
 /// The two ends of a connection or a datagram, in one family.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Flow {

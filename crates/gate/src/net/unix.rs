@@ -13,6 +13,7 @@ use rustix::fs::{AtFlags, StatxFlags, fstat, stat, statx};
 use rustix::io::Errno;
 use socket2::{Domain, SockAddr, Socket, Type};
 
+use super::census::Census;
 use super::namespace::cookie;
 use super::sides::Sides;
 use super::sockets::{User, set_option};
@@ -20,7 +21,7 @@ use super::sockets::{User, set_option};
 /// Since Linux 6.16.
 const SO_PASSRIGHTS: i32 = 83;
 
-/// The C library tries these by itself, and does without them.
+/// The C library tries these by itself, and does without them. Holding them would stall it in an outage.
 const PROBED: [&str; 7] = [
     "/dev/log",
     "/run/nscd",
@@ -55,30 +56,51 @@ impl UnixSockets {
         }
     }
 
-    /// Fails unless a member may reach the socket at `file`, which it calls `path`.
-    pub(super) fn permit(&self, file: &OwnedFd, path: &Path) -> io::Result<()> {
+    /// Whether a member's socket may reach the one at `file` unheld.
+    pub(super) fn is_direct(&self, member: &Socket, file: &OwnedFd) -> io::Result<bool> {
         let wanted = fstat(file)?;
         // Looked up each time, since an agent that restarts makes a new file.
         let mut exempt = self.exempt.iter().filter_map(|path| stat(path).ok());
         if exempt.any(|exempt| (exempt.st_dev, exempt.st_ino) == (wanted.st_dev, wanted.st_ino)) {
-            return Ok(());
+            return Ok(true);
         }
         // Twice, since a member may bind it between the two questions.
         for _ in 0..2 {
-            if self.is_inside(file)? {
-                return Ok(());
+            if self.is_inside(member, file)? {
+                return Ok(true);
             }
             ensure_bound(file)?;
         }
-        if !PROBED.iter().any(|probed| path.starts_with(probed))
-            && self.refused.lock().insert(path.into())
-        {
-            (self.on_refusal)(path);
-        }
-        Err(Errno::ACCESS.into())
+        Ok(false)
     }
 
-    fn is_inside(&self, file: &OwnedFd) -> io::Result<bool> {
+    /// The error for a socket outside that cannot be held.
+    pub(super) fn refuse(&self, path: &Path) -> io::Error {
+        if !is_probed(path) && self.refused.lock().insert(path.into()) {
+            (self.on_refusal)(path);
+        }
+        Errno::ACCESS.into()
+    }
+
+    /// Connects a member's socket to a relay to `outside`, with that server's user and group.
+    pub(super) fn join(&self, member: &Socket, outside: Socket) -> io::Result<()> {
+        let stand_in = self.sides.namespace.socket_beside(member, Domain::UNIX, Type::STREAM, 0)?;
+        // The kernel picks an abstract name.
+        stand_in.bind(&SockAddr::unix("")?)?;
+        peer_of(&outside)?.make(|| stand_in.listen(i32::MAX))?;
+        member.connect(&stand_in.local_addr()?)?;
+        loop {
+            let (inside, _) = stand_in.accept()?;
+            // Any member can connect to an abstract name.
+            if getsockopt(&inside, PeerCredentials)?.pid() as u32 == std::process::id() {
+                self.sides.join(inside, outside);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Whether `file` is bound in the run's namespace, or in that of the member's sandbox.
+    fn is_inside(&self, member: &Socket, file: &OwnedFd) -> io::Result<bool> {
         let file = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::INO | StatxFlags::MNT_ID)?;
         let is_its_filesystem = |(major, minor)| {
             // On btrfs and overlayfs, `stat` gives another number than the filesystem's own.
@@ -89,8 +111,16 @@ impl UnixSockets {
                 || std::fs::read("/proc/self/mountinfo")
                     .is_ok_and(|mounts| String::from_utf8_lossy(&mounts).lines().any(is_its_mount))
         };
-        let mut bound = self.sides.census.unix_files()?.into_iter();
-        Ok(bound.any(|(device, inode)| inode == file.stx_ino as u32 && is_its_filesystem(device)))
+        let is_in =
+            |census: &Census| {
+                let mut bound = census.unix_files()?.into_iter();
+                io::Result::Ok(bound.any(|(device, inode)| {
+                    inode == file.stx_ino as u32 && is_its_filesystem(device)
+                }))
+            };
+        let Sides { namespace, census, .. } = &*self.sides;
+        let is_sandboxed = !namespace.contains(member)? && !namespace.is_hosts(member)?;
+        Ok(is_in(census)? || (is_sandboxed && is_in(&Census::beside(namespace, member)?)?))
     }
 
     /// Takes the next connection from a member's listener, without waiting for one.
@@ -115,12 +145,20 @@ impl UnixSockets {
         } else if accepted.r#type()? != Type::STREAM {
             return Err(Errno::PROTOTYPE.into());
         }
-        let peer = getsockopt(&accepted, PeerCredentials)?;
-        let peer = User { uid: peer.uid(), gid: peer.gid() };
+        let peer = peer_of(&accepted)?;
         let (members, keepers) = peer.make(|| Socket::pair(Domain::UNIX, Type::STREAM, None))?;
         self.sides.join(keepers, accepted);
         Ok(members)
     }
+}
+
+pub(super) fn is_probed(path: &Path) -> bool {
+    PROBED.iter().any(|probed| path.starts_with(probed))
+}
+
+fn peer_of(socket: &Socket) -> io::Result<User> {
+    let peer = getsockopt(socket, PeerCredentials)?;
+    Ok(User { uid: peer.uid(), gid: peer.gid() })
 }
 
 /// Gives `ECONNREFUSED` for a file that a dead server has left, which is how its successor knows to replace it.

@@ -8,7 +8,7 @@ import socket
 import sys
 import threading
 
-TCP, UDP = socket.SOCK_STREAM, socket.SOCK_DGRAM
+TCP, UDP, PACKETS = socket.SOCK_STREAM, socket.SOCK_DGRAM, socket.SOCK_SEQPACKET
 
 
 def new(address, kind=TCP):
@@ -25,8 +25,8 @@ def bound(address, kind=TCP):
     return made
 
 
-def listening(address):
-    made = bound(address)
+def listening(address, kind=TCP):
+    made = bound(address, kind)
     made.listen(4096)
     return made
 

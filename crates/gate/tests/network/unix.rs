@@ -3,24 +3,24 @@ use std::path::Path;
 use crate::host::{Host, eventually};
 
 #[test]
-fn sockets_outside_are_refused_unless_exempt() {
+fn sockets_outside_that_cannot_be_held_are_refused_unless_exempt() {
     let host = Host::new();
     let (mut member, mut outsider) = host.actors();
     outsider
-        .run("l = listening('stream'); u = bound('datagrams', UDP); a = listening('\\0abstract')");
-    outsider.run("e = listening('exempt'); os.symlink(os.path.abspath('stream'), 'link'); listening('dead').close()");
+        .run("l = listening('packets', PACKETS); u = bound('datagrams', UDP); a = listening('\\0abstract')");
+    outsider.run("e = listening('exempt'); os.symlink(os.path.abspath('packets'), 'link'); listening('dead').close()");
     for refused in [
-        "connected('stream')",
-        "connected('link')",
+        "connected('packets', PACKETS)",
+        "connected('link', PACKETS)",
         "new('', UDP).sendto(b'a', 'datagrams')",
         "new('', UDP).sendmsg([b'a'], [], 0, 'datagrams')",
     ] {
         assert_eq!(member.ask(refused), "EACCES");
     }
-    assert_eq!(*host.refusals.lock(), ["stream", "link", "datagrams"].map(Path::new));
-    assert_eq!(member.ask("connected(os.path.abspath('link'))"), "EACCES");
+    assert_eq!(*host.refusals.lock(), ["packets", "link", "datagrams"].map(Path::new));
+    assert_eq!(member.ask("connected(os.path.abspath('link'), PACKETS)"), "EACCES");
     assert_eq!(
-        member.ask("connected('/proc/self/fd/%d/stream' % os.open('.', os.O_PATH))"),
+        member.ask("connected('/proc/self/fd/%d/packets' % os.open('.', os.O_PATH), PACKETS)"),
         "EACCES"
     );
     assert_eq!(member.ask("connected('\\0abstract')"), "ECONNREFUSED");
@@ -113,4 +113,70 @@ fn a_datagram_brings_no_descriptor_in() {
     assert_eq!(outsider.ask("socket.send_fds(c, [b'a'], [2])"), "EPERM");
     outsider.run("c.send(b'b')");
     assert_eq!(member.ask("socket.recv_fds(u, 1, 1)[:2]"), "(b'b', [])");
+}
+
+#[test]
+fn a_stream_to_the_outside_is_held_and_carries_no_descriptor() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    let peer = "struct.unpack('3i', c.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[1:]";
+    outsider.run(
+        "os.umask(0); os.chmod('.', 0o777); os.setgid(7); os.setuid(8); l = listening('socket')",
+    );
+    member.run("os.setgid(56); os.setuid(1234)");
+    host.hold();
+    member.begin(&format!("c = connected('socket'); {peer}"));
+    host.await_waiter();
+    assert_eq!(outsider.ask("silent(l)"), "True");
+    host.release();
+    assert_eq!(member.answer(), "(8, 7)");
+    assert_eq!(outsider.ask(&format!("c, _ = l.accept(); {peer}")), "(1234, 56)");
+    assert_eq!(member.ask("c.connect('socket')"), "EISCONN");
+    outsider.run("socket.send_fds(c, [b'a'], [2])");
+    assert_eq!(member.ask("socket.recv_fds(c, 1, 1)[:2]"), "(b'a', [])");
+    host.assert_held(&mut member, "socket.send_fds(c, [b'b'], [2])", &mut outsider, "c");
+    assert_eq!(outsider.ask("socket.recv_fds(c, 1, 1)[:2]"), "(b'b', [])");
+    host.assert_held(&mut member, "c.close()", &mut outsider, "c");
+    assert_eq!(outsider.ask("read_all(c)"), "b''");
+}
+
+#[test]
+fn a_member_reaches_only_the_sockets_that_it_could_by_itself() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    outsider.run("os.umask(0); os.chmod('.', 0o755); os.mkdir('private', 0o700); os.mkdir('jail')");
+    outsider.run("ls = [listening(name) for name in ('private/socket', 'roots', 'open')]; g = listening('groups')");
+    outsider.run("os.chmod('roots', 0o660); os.chmod('groups', 0o660); os.chown('groups', 0, 99)");
+    outsider.run("os.symlink(os.path.abspath('open'), 'jail/link')");
+    member.run("os.setgroups([99]); os.setgid(56); os.setuid(1234); connected('groups')");
+    assert_eq!(member.ask("connected('private/socket')"), "EACCES");
+    assert_eq!(member.ask("connected('roots')"), "EACCES");
+    let mut jailed = host.actors().0;
+    assert_eq!(jailed.ask("os.chdir('jail'); os.chroot('.'); connected('link')"), "EACCES");
+    assert_eq!(outsider.ask("silent(*ls), silent(g)"), "(True, False)");
+}
+
+#[test]
+fn a_full_queue_outside_makes_only_a_blocking_connect_wait() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    outsider.run("l = bound('socket'); l.listen(0); c = connected('socket')");
+    assert_eq!(member.ask("c = new(''); c.setblocking(False); c.connect('socket')"), "EAGAIN");
+    member.begin("connected('socket').send(b'a')");
+    assert_eq!(outsider.ask("silent(); l.accept(); read_all(l.accept()[0])"), "b'a'");
+    assert_eq!(member.answer(), "1");
+}
+
+#[test]
+fn a_sandbox_connects_to_its_own_socket_directly_and_is_held_outside() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    outsider.run("l = listening('outside')");
+    member.run(&format!("assert ctypes.CDLL(None).unshare({}) == 0", libc::CLONE_NEWNET));
+    member.run("l = listening('own'); o = connected('outside')");
+    outsider.run("c, _ = l.accept()");
+    let talk = "c = connected('own'); socket.send_fds(c, [b'a'], [2]); \
+        assert socket.recv_fds(l.accept()[0], 1, 1)[1]; o.send(b'b')";
+    host.assert_held(&mut member, talk, &mut outsider, "c");
+    assert_eq!(outsider.ask("c.recv(1)"), "b'b'");
 }

@@ -1,20 +1,15 @@
 //! `accept` on a member's Unix socket. Outsiders can connect to its path, so the keeper makes the call, and screens what comes.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustix::event::epoll;
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::call::{Answer, Call, field};
+use super::call::{Answer, Call, SIGNAL_POLL};
 use crate::net::unix::UnixSockets;
-
-/// The kernel does not tell the keeper when a signal comes for a caller, so it looks this often.
-const SIGNAL_POLL: Duration = Duration::from_millis(50);
-/// The kernel turns this into `EINTR`, or makes the call again, as the signal's handler wishes.
-const ERESTARTSYS: i32 = 512;
 
 pub(super) async fn accept(call: &Call, unix: &UnixSockets) -> io::Result<Answer> {
     let [_, address_at, length_at, flags, ..] = call.arguments();
@@ -45,11 +40,8 @@ pub(super) async fn accept(call: &Call, unix: &UnixSockets) -> io::Result<Answer
         epoll::add(&watch, listener, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
         // SAFETY: an `OwnedFd` owns its descriptor.
         let watch = unsafe { AsyncFd::register_with_interest(watch, Interest::READABLE) }?;
-        // A signal moves the caller from an interruptible sleep to one that only death can end.
-        if tokio::time::timeout(SIGNAL_POLL, watch.readable()).await.is_err()
-            && field(call.thread(), "status", "State") == Some('D')
-        {
-            return Err(io::Error::from_raw_os_error(ERESTARTSYS));
+        if tokio::time::timeout(SIGNAL_POLL, watch.readable()).await.is_err() {
+            call.yield_to_signal()?;
         }
     }
 }

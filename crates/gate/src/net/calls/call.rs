@@ -9,6 +9,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -19,6 +20,10 @@ use rustix::thread::{CapabilitySet, capabilities};
 use socket2::Socket;
 
 const SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP: u64 = 1;
+/// The kernel does not tell the keeper when a signal comes for a caller, so it looks this often.
+pub(super) const SIGNAL_POLL: Duration = Duration::from_millis(50);
+/// The kernel turns this into `EINTR`, or makes the call again, as the signal's handler wishes.
+const ERESTARTSYS: i32 = 512;
 
 /// The calls that one filter reports.
 pub(super) struct Calls(Arc<OwnedFd>);
@@ -87,6 +92,7 @@ pub(super) enum Answer {
     Descriptor(Socket, i32),
 }
 
+#[derive(Clone)]
 pub(super) struct Call {
     listener: Arc<OwnedFd>,
     notice: libc::seccomp_notif,
@@ -137,7 +143,7 @@ impl Call {
     }
 
     /// Fails if the caller has been killed, after which its id may be another's.
-    fn ensure_waiting(&self) -> io::Result<()> {
+    pub(super) fn ensure_waiting(&self) -> io::Result<()> {
         // SAFETY: the request reads a `u64`.
         let valid = unsafe {
             libc::ioctl(
@@ -147,6 +153,14 @@ impl Call {
             )
         };
         Ok(nix::Error::result(valid).map(drop)?)
+    }
+
+    /// Fails if a signal has come, which moves the caller from an interruptible sleep to one that only death can end.
+    pub(super) fn yield_to_signal(&self) -> io::Result<()> {
+        match field(self.thread(), "status", "State") {
+            Some('D') => Err(io::Error::from_raw_os_error(ERESTARTSYS)),
+            _ => Ok(()),
+        }
     }
 
     /// A copy of the descriptor that is the first argument.
@@ -258,13 +272,16 @@ impl Call {
     }
 
     pub(super) fn may_bind_low_ports(&self) -> io::Result<bool> {
-        let capable = capabilities(Pid::from_raw(self.thread()))?
-            .effective
-            .contains(CapabilitySet::NET_BIND_SERVICE);
-        // Anybody has every capability in a user namespace of their own.
-        Ok(capable
-            && fs::read_link(format!("/proc/{}/ns/user", self.thread()))?
-                == fs::read_link("/proc/self/ns/user")?)
+        Ok(self.capabilities()?.contains(CapabilitySet::NET_BIND_SERVICE))
+    }
+
+    /// Those that count where the keeper is. Anybody has them all in a user namespace of their own.
+    pub(super) fn capabilities(&self) -> io::Result<CapabilitySet> {
+        let effective = capabilities(Pid::from_raw(self.thread()))?.effective;
+        let count = effective.is_empty()
+            || fs::read_link(format!("/proc/{}/ns/user", self.thread()))?
+                == fs::read_link("/proc/self/ns/user")?;
+        Ok(if count { effective } else { CapabilitySet::empty() })
     }
 }
 
