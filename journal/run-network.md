@@ -30,6 +30,8 @@ Only the first and the last were built. The rest were rejected by reasoning.
 - **An open port is news.** So the twin outside is bound at once, for `EADDRINUSE`, but listens only on passing the gate.
   Making `listen` itself wait would have held test servers in an outage. Instead the gate runs the action before it releases
   any later output, so "listening" is never printed too early.
+- **Programs look for an address that is not on `lo`**, as `hostname -I` and dev servers do. So the host's are also on one end of a veth pair,
+  both of whose ends are inside. The kernel that this was built on has no dummy device.
 - **Closes are not hooked.** sock_diag announces destroyed sockets, and `bind` and `connect` look for a stale twin first.
 - **Outsiders can connect to a member's Unix socket**, so the keeper makes each `accept` on one. The accepted socket is in the
   connector's namespace, which tells members from outsiders. A call that the keeper has taken cannot be interrupted, but a

@@ -7,6 +7,7 @@
 mod calls;
 mod census;
 mod datagrams;
+mod device;
 mod filter;
 mod inbound;
 mod namespace;

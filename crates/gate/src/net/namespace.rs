@@ -1,4 +1,4 @@
-//! The network namespace. It has only a loopback device, which bears the host's addresses, and to which all others are routed.
+//! The network namespace. Its loopback device bears the host's addresses, and all others are routed there too.
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
@@ -7,11 +7,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::sync::mpsc;
 
+use nix::net::if_::InterfaceFlags;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use socket2::{Domain, Socket, Type};
 
+use super::device;
 use super::netlink::{attribute, request};
 use super::sockets::{family, local_address, octets, on_a_spare_thread};
 
@@ -68,14 +70,21 @@ impl Namespace {
         let resident = Resident::new()?;
         let netlink = resident.socket(libc::AF_NETLINK.into(), Type::RAW, libc::NETLINK_ROUTE)?;
         let mut routing = Routing { netlink, own: BTreeSet::new(), sources: HashMap::new() };
-        routing.raise_loopback()?;
+        device::raise(&routing.netlink, LOOPBACK)?;
         routing.capture(Ipv4Addr::UNSPECIFIED.into(), libc::IPPROTO_ICMP)?;
         let addresses = host_addresses()?;
-        let has_ipv6 = addresses.iter().any(IpAddr::is_ipv6);
+        let has_ipv6 = addresses.iter().any(|(address, _)| address.is_ipv6());
         if has_ipv6 {
             routing.capture(Ipv6Addr::UNSPECIFIED.into(), libc::IPPROTO_ICMPV6)?;
         }
-        addresses.into_iter().try_for_each(|address| routing.adopt(address))?;
+        addresses.iter().try_for_each(|(address, _)| routing.adopt(*address))?;
+        let outward = addresses.iter().filter(|(_, flags)| {
+            flags.contains(InterfaceFlags::IFF_UP) && !flags.contains(InterfaceFlags::IFF_LOOPBACK)
+        });
+        let outward: Vec<_> = outward.map(|(address, _)| *address).collect();
+        if !outward.is_empty() {
+            device::show(&routing.netlink, &outward, has_ipv6)?;
+        }
         let first_open_port =
             fs::read_to_string(FIRST_OPEN_PORT)?.trim().parse().map_err(io::Error::other)?;
         let hosts_cookie = cookie(&Socket::new(Domain::UNIX, Type::DGRAM, None)?)?;
@@ -172,11 +181,6 @@ struct Routing {
 }
 
 impl Routing {
-    fn raise_loopback(&self) -> io::Result<()> {
-        let link = [0, LOOPBACK, libc::IFF_UP as u32, libc::IFF_UP as u32].map(u32::to_ne_bytes);
-        request(&self.netlink, libc::RTM_SETLINK, 0, &[link.as_flattened()]).map(drop)
-    }
-
     /// Makes a whole family local. It forbids ICMP, or the kernel would answer pings for the whole world,
     /// and say that no port is open for the datagrams that the keeper carries.
     fn capture(&self, any: IpAddr, icmp: i32) -> io::Result<()> {
@@ -209,28 +213,21 @@ impl Routing {
 
     fn adopt(&mut self, address: IpAddr) -> io::Result<()> {
         if !address.is_loopback() && !self.own.contains(&address) {
-            let bytes = octets(address);
-            let header = [family(address), 8 * bytes.len() as u8, libc::IFA_F_NODAD as u8, 0];
-            let local = attribute(libc::IFA_LOCAL, &bytes);
-            request(
-                &self.netlink,
-                libc::RTM_NEWADDR,
-                CREATE,
-                &[&header, &LOOPBACK.to_ne_bytes(), &local],
-            )?;
+            device::add_address(&self.netlink, LOOPBACK, address)?;
             self.own.insert(address);
         }
         Ok(())
     }
 }
 
-/// Link-local IPv6 addresses are left out, since they mean nothing without their devices.
-fn host_addresses() -> io::Result<Vec<IpAddr>> {
+/// Each comes with its device's flags. Link-local IPv6 addresses are left out, since they mean nothing without their devices.
+fn host_addresses() -> io::Result<Vec<(IpAddr, InterfaceFlags)>> {
     let addresses = nix::ifaddrs::getifaddrs()?.filter_map(|interface| {
         let address = interface.address?;
         let v6 =
             address.as_sockaddr_in6().map(|v6| v6.ip()).filter(|v6| !v6.is_unicast_link_local());
-        v6.map(IpAddr::V6).or(address.as_sockaddr_in().map(|v4| v4.ip().into()))
+        let ip = v6.map(IpAddr::V6).or(address.as_sockaddr_in().map(|v4| v4.ip().into()))?;
+        Some((ip, interface.flags))
     });
     Ok(addresses.collect())
 }

@@ -22,9 +22,11 @@ pub(crate) const ADDRESSES: [&str; 6] =
     ["127.0.0.1", "::1", "192.0.2.1", "2001:db8::1", "198.51.100.7", "2001:db8:1::7"];
 
 const LAYOUT: &str = "ip link set lo up
-    ip address add 192.0.2.1/32 dev lo
+    ip link add wire up type veth peer name far
+    ip link set far up
+    ip address add 192.0.2.1/32 dev wire
     ip address add 192.0.2.2/32 dev lo
-    ip address add 2001:db8::1/128 dev lo nodad
+    ip address add 2001:db8::1/128 dev wire nodad
     ip route add local 198.51.100.0/24 dev lo src 192.0.2.1
     ip route add local 203.0.113.0/24 dev lo src 192.0.2.2
     ip route add local 2001:db8:1::/64 dev lo";

@@ -111,3 +111,10 @@ fn bad_arguments_give_the_errors_that_they_do_outside() {
         }
     }
 }
+
+#[test]
+fn the_hosts_addresses_are_on_a_running_device() {
+    let host = Host::new();
+    assert_eq!(output(host.inside("hostname").arg("-I")).trim(), "192.0.2.1 2001:db8::1");
+    assert!(output(host.inside("ip").args(["link", "show", "eth0"])).contains("state UP"));
+}
