@@ -104,13 +104,13 @@ fn a_socket_serves_as_both_streams_and_the_caller_can_go_on_using_it() {
 }
 
 #[test]
-fn a_unix_socket_outside_is_refused_by_name_unless_it_is_passed() {
+fn a_datagram_socket_outside_is_refused_by_name_unless_it_is_passed() {
     let rig = &Rig::new();
-    let _agent = std::os::unix::net::UnixListener::bind(rig.local("agent")).unwrap();
+    let _agent = std::os::unix::net::UnixDatagram::bind(rig.local("agent")).unwrap();
     let said = rig.run(
         &rig.testbed.mount(),
         r#"
-        dial="import socket; print(socket.socket(socket.AF_UNIX).connect_ex('$local/agent'))"
+        dial="import socket; print(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).connect_ex('$local/agent'))"
         tarn run . -- python3 -c "$dial" 2>$local/errors; sed "s|$local/||" $local/errors
         tarn run . --pass-socket $local/agent -- python3 -c "$dial""#,
     );
