@@ -42,11 +42,10 @@ enum Work {
     BindTcp(Socket, SocketAddr),
     BindUdp(Socket, SocketAddr),
     Listen(Socket),
+    ListenAtPath,
     Accept,
     Reach(Vec<PathBuf>),
     Signal,
-    /// Outsiders can see the call's effect.
-    Pass,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -89,7 +88,7 @@ impl Supervisor {
             libc::SYS_listen => {
                 let socket = call.socket()?;
                 if self.is_open_to_outsiders(&socket)? && !socket.is_listener()? {
-                    return Ok(Some(Work::Pass));
+                    return Ok(Some(Work::ListenAtPath));
                 }
                 Ok((self.kind(&socket)? == Kind::Tcp).then_some(Work::Listen(socket)))
             }
@@ -175,9 +174,11 @@ impl Supervisor {
                 self.datagrams.bind(&socket, address).await.map(|()| Answer::Done)
             }
             Work::Listen(socket) => self.inbound.listen(&socket).await.map(|()| Answer::Done),
+            // An outsider's `connect` succeeds from then on, and that is how it waits for a server to be ready.
+            Work::ListenAtPath => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Accept => accept::accept(&call, &self.unix).await,
             Work::Signal if signals::stays_inside(&call) => Ok(Answer::GoAhead),
-            Work::Signal | Work::Pass => self.sides.pass().await.map(|()| Answer::GoAhead),
+            Work::Signal => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Reach(paths) => {
                 // A path may lead through a filesystem that is slow to answer.
                 tokio::task::spawn_blocking(move || {

@@ -22,7 +22,7 @@ struct Run<'a> {
 }
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
-    for hearing in &case.history.hearings {
+    for hearing in case.history.hearings.values() {
         let id = hearing.errand.run;
         let calls = (1..).map_while(|number| case.by_id.get(&OperationId(id.0 + number)).copied());
         let closes = calls.take_while(|close| close.succeeded()).collect();
@@ -157,10 +157,10 @@ impl Run<'_> {
     }
 
     fn accuse(&self, charge: &str) -> String {
-        let Hearing { errand, heard, status, complaints, .. } = self.hearing;
+        let Hearing { errand, heard, status, remarks, .. } = self.hearing;
         let numbers: Vec<_> = heard.iter().map(|(_, number)| number).collect();
         format!(
-            "{charge}\n{}\n{errand}: status {status:?}, heard {numbers:?} {complaints:?}",
+            "{charge}\n{}\n{errand}: status {status:?}, heard {numbers:?} {remarks:?}",
             self.command
         )
     }
