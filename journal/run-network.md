@@ -29,7 +29,9 @@ Only the first and the last were built. The rest were rejected by reasoning.
   nothing conflicts. A routing rule forbids the kernel's own "port unreachable".
 - **An open port is news.** So the twin outside is bound at once, for `EADDRINUSE`, but listens only on passing the gate.
   Making `listen` itself wait would have held test servers in an outage. Instead the gate runs the action before it releases
-  any later output, so "listening" is never printed too early. A Unix socket has no twin, so there `listen` itself does wait.
+  any later output, so "listening" is never printed too early.
+- **Programs look for an address that is not on `lo`**, as `hostname -I` and dev servers do. So the host's are also on one end of a veth pair,
+  both of whose ends are inside. The kernel that this was built on has no dummy device.
 - **Closes are not hooked.** sock_diag announces destroyed sockets, and `bind` and `connect` look for a stale twin first.
 - **Outsiders can connect to a member's Unix socket**, so the keeper makes each `accept` on one. The accepted socket is in the
   connector's namespace, which tells members from outsiders. A call that the keeper has taken cannot be interrupted, but a
@@ -37,6 +39,22 @@ Only the first and the last were built. The rest were rejected by reasoning.
 
 `seccompiler` was not used, since the socket filters need the same few helpers anyway. The netlink messages are few and fixed,
 and are written by hand. Packets are parsed and built by `etherparse`.
+
+## Unix sockets with a path
+
+An independent test found two leaks, and two refusals that users would meet.
+
+- **`listen` told outsiders that a server was ready.** A path can have no twin, so here the call itself waits, and in an outage
+  so does a server that only members use. Closing is still seen at once. To hold it the keeper would have to keep the socket
+  open, and then nothing would tell it of the member's close.
+- **A datagram could bring in an outsider's pipe.** The keeper now clears `SO_PASSRIGHTS` at `bind`. A socket filter sees neither
+  descriptors nor the sender. Stopping every `recvmsg` would slow UDP and netlink too, and expose them to `EINTR`.
+- **One terminal's run was refused another's server.** Letting it connect directly is safe only between runs of one mount, and without
+  root a keeper cannot look into another's namespace to learn whose a socket is. So every stream to the outside is relayed. The keeper
+  passes the gate, dials, and connects the member's own socket to a stand-in. It dials on a thread that has taken the member's root,
+  user, groups and capabilities, or a root keeper would open sockets that a private directory guards. The server sees the keeper's pid,
+  and a security module's rules for the member alone do not apply.
+- **A sandbox was refused its own socket**, since sock_diag lists one namespace. The keeper now also asks in that of the caller's socket.
 
 ## Figures
 

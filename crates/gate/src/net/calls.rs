@@ -6,7 +6,9 @@
 mod accept;
 mod call;
 mod entrance;
+mod guise;
 mod policy;
+mod reach;
 mod signals;
 
 use std::io;
@@ -23,7 +25,7 @@ use super::inbound::Inbound;
 use super::outbound::Outbound;
 use super::sides::Sides;
 use super::sockets::{canonical, loopback_like};
-use super::unix::UnixSockets;
+use super::unix::{UnixSockets, refuse_descriptors};
 use call::{Address, Answer, Call, Calls};
 pub(super) use entrance::Entrance;
 
@@ -80,26 +82,30 @@ impl Supervisor {
             }
             libc::SYS_bind => match call.address(second, third)? {
                 Some(Address::Internet(address)) => self.bind(call, address),
-                _ => Ok(None),
+                Some(Address::Path(_)) => refuse_descriptors(&call.socket()?).map(|()| None),
+                None => Ok(None),
             },
             libc::SYS_listen => {
                 let socket = call.socket()?;
-                Ok(match self.kind(&socket)? {
-                    Kind::Tcp => Some(Work::Listen(socket)),
-                    Kind::Unix => socket.local_addr()?.as_pathname().map(|_| Work::ListenAtPath),
-                    Kind::Udp | Kind::Other => None,
-                })
+                if self.is_open_to_outsiders(&socket)? && !socket.is_listener()? {
+                    return Ok(Some(Work::ListenAtPath));
+                }
+                Ok((self.kind(&socket)? == Kind::Tcp).then_some(Work::Listen(socket)))
             }
             libc::SYS_accept | libc::SYS_accept4 => {
                 let socket = call.socket()?;
-                let has_path = socket.domain()? == Domain::UNIX
-                    && socket.local_addr()?.as_pathname().is_some();
-                let screened =
-                    has_path && socket.is_listener()? && !self.sides.namespace.is_hosts(&socket)?;
+                let screened = self.is_open_to_outsiders(&socket)? && socket.is_listener()?;
                 Ok(screened.then_some(Work::Accept))
             }
             _ => Ok((!signals::is_for_own_process(call)).then_some(Work::Signal)),
         }
+    }
+
+    /// No namespace confines a Unix socket that has a path.
+    fn is_open_to_outsiders(&self, socket: &Socket) -> io::Result<bool> {
+        Ok(socket.domain()? == Domain::UNIX
+            && socket.local_addr()?.as_pathname().is_some()
+            && !self.sides.namespace.is_hosts(socket)?)
     }
 
     fn reach(&self, call: &Call, addresses: Vec<Address>) -> io::Result<Option<Work>> {
@@ -176,9 +182,10 @@ impl Supervisor {
             Work::Reach(paths) => {
                 // A path may lead through a filesystem that is slow to answer.
                 tokio::task::spawn_blocking(move || {
-                    let permitted =
-                        paths.iter().try_for_each(|path| self.unix.permit(&call.find(path)?, path));
-                    call.answer(permitted.map(|()| Answer::GoAhead));
+                    match reach::first_outside(&call, &self.unix, paths) {
+                        Ok(Some(path)) => drop(tokio::spawn(reach::hold(self, call, path))),
+                        judged => call.answer(judged.map(|_| Answer::GoAhead)),
+                    }
                 });
                 return;
             }
