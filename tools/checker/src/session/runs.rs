@@ -26,7 +26,7 @@ use crate::process::{self, wait_until};
 pub(crate) use self::sockets::RESOLVER;
 
 /// How long the observer waits for what is on its way, and for a killed program to go.
-const STRAGGLING: Duration = Duration::from_secs(10);
+const STRAGGLING: Duration = Duration::from_secs(5);
 
 pub(super) struct Observer {
     pub errand: Errand,
@@ -110,7 +110,7 @@ impl Observer {
                 input.write_all(b"\n").ok();
                 // The program stays until its last sign has been seen, since its lock would go with it.
                 wait(PATIENCE, &|| ear.has_heard_word(FINISHED));
-                wait(STRAGGLING, &|| ear.has_heard(self.errand.files));
+                wait(STRAGGLING * 2, &|| ear.has_heard(self.errand.files));
             }
         }
         drop(input);
