@@ -511,3 +511,27 @@ We compared every reproducer's code with that of 58f9eee7, and read the changes 
 | The mirror's judge lets a walk find the old name of a rename that has not returned | **Right**, since the calls overlap. |
 | It lets a size lie between two that are both fresh | **Looser than a disk**, since the file never had that size. It must be exact once only one is fresh. |
 | It excuses a call that overtakes a FORGET | **An open bug**, which an ignored test shows. It is not in `expected-failures.txt`. |
+
+## The split of `fuse`, the model, and `tarn run`
+
+We compared the body of every Rust test with that of 58f9eee7, by name, and read each change to a test or a judge from 70b48efc to e9f19cff. No rule was taken out to see a test fail.
+
+| Change | Verdict |
+| --- | --- |
+| Twelve unit tests that moved in the split, and one of bursts | **As strict.** Only their setting up and the names of their calls changed. |
+| The model salvages a carried batch, where it lapsed its carrier | **As strict as the new rule.** No promise, bound or milestone changed. One scenario is new, and each of the two new rules must have a counterexample. |
+| Five of the checker's sabotages, and one of the simulator's | **The same bugs, on moved lines.** Every patch applies at e9f19cff, but we ran none. Nothing in CI notices when one stops applying, as two had. |
+| Seven cases, with `whole_writes.rs`, no longer reach the pages by clearing `O_DIRECT` | **As strict.** Six have the code of 58f9eee7 again, and `killed-write-takes-only-itself` keeps both paths. |
+| `untraced-switched-append-shows-the-wrong-record` is gone | **Right, and no fix.** A fix was undone, so its twin fails for every caller, and is listed again. |
+| `untraced-direct-close-loses-an-unbuffered-write`, and a run's tests of a death and of a pipeline's newline | **Stricter.** |
+| `spoilt_buffers.py`, `outage_stores.py`, fixtures with a batch, and the checker's series and recorder | **As strict.** |
+| `spoilt-zeros-take-a-write-back` and `outage-refuses-stores-beside-a-commit` hold | **Each bug was narrowed, not ended**, and has a listed twin. |
+| In `outsiders.rs` and `rarer-ways-out-of-a-run`, a member now appends or closes where it only wrote. This had not been declared. | **The tests were wrong.** A write that is never committed never reaches another mount. We ran the old calls: nothing leaks on either mount, and both arrive on the member's own. |
+| `run/descriptors.rs` uses a pipe and a FIFO for two files, and a limit on size for `/dev/full` | **As strict as the new rule**, which refuses an extra writable file. That refusal is asserted. |
+| Two tests of refused Unix sockets no longer use streams, and a first `listen` comes before the hold | **As strict as the new rule.** New tests require that each of those is held. |
+| `descriptor-in-a-datagram-is-not-held` lets the sender be refused | **As strict.** It always allowed a refusal, and a test of the gate pins this one. |
+| The checker's observer listens until a run's program has finished | **The test was wrong:** it hung up on runs that were still telling. |
+| The same change gave a killed program 10 s to go, and a last message 10 s to arrive, for 5. This had not been declared. | **Looser, and not needed. Restored.** |
+| A run's length is no longer counted among the checker's waits | **As strict.** Those figures are only reported. A run that hangs is still a violation. |
+| Promises 54, 141, 142 and 147 gained exceptions | **Looser promises.** They name open bugs and documented limits. |
+| `mypy` skips a crate's tests | **Right.** It was never meant for tests. |
