@@ -124,5 +124,6 @@ Before any code, we read [what other systems did](prior-art.md).
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
 - [The verdicts](verdicts.md) on the cases that no daemon can mend.
 - [A second look](changed-tests.md) at every test that was changed after it failed.
+- [The outside suites](outside-suites.md) after the split of `fuse` and `tarn run`, and reproducers on Linux 6.18.
 - [The renaming](renaming.md) of private words to the field's terms, with a table that translates the older entries.
 - [Splitting the large types](structure.md), and four crates that were not adopted.
