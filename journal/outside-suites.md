@@ -23,5 +23,5 @@ One guest died of an `int3` in its kernel's network code, which we take for the 
 
 - `slow-looks-keep-a-mapping-readable` waited over 10 s for pages, which then came with the right bytes. It holds natively, where it delays each read of the head by 1 s. With 1.2 s, pages are often seconds late on 7.3 too,
   and the mount reads the head about ten times a second. So on a busy machine the waits begin before the documented 1.4 s.
-- `stale-pages-after-a-slow-look` ran out of time. It waits for a page under the same delay, with no limit. Meanwhile the guest reported notifying threads that had been blocked for 120 s, which we did not trace.
-- `unmapping-amid-a-write-tears-it` ran out of time, and `two-runs-see-each-other-at-once` missed its 5 s. Slowness would explain both, but we did not prove it.
+- `stale-pages-after-a-slow-look` ran out of time. It waits for a page under the same delay, with no limit. Run alone, it never reached its rewrite, and the notifying threads were waiting for the lock of a page.
+- `unmapping-amid-a-write-tears-it` ran out of time, and `two-runs-see-each-other-at-once` missed its 5 s. Run alone, the first got `EIO` from the side mount that it pauses, as it would after a pause of over 30 s. Slowness would explain both, but we did not prove it.
