@@ -553,3 +553,61 @@ Two faults together now cost more than they did. Pausing the steward and one oth
 - **`keepers`** adds bursts, `tarn rejoin` with a log that stays open, and a reader that its daemon cannot see.
 
 The self-test has six more doctors. On its history of seed 169381, at 3cca1c10, one was missed, since its loss was now filed under 129 alone, and two found no place. With those mended, all 75 are caught.
+
+## Runs after the split, the tagged encoding and `tarn run`
+
+Release builds without link-time optimisation, each run once with nothing allowed, at a load average of 80 to 650. The check itself never lagged.
+**No confirmed data was lost. One wrong answer was new, and is fixed.** fc05cef7 has `tarn run` but not the mirror's last changes, and 36e7aaa5 the reverse. The later commits have both.
+
+| Commit | Profile | Seed | Operations | Broken at the root |
+| --- | --- | --- | ---: | --- |
+| fc05cef7 | `mixed` | 217532 | 359,845 | 54: five waits; 67: one unlock |
+| | `overlaps` | 663662 | 206,627 | 67 and 68: one `fsync` each |
+| | `flags` | 321084 | 249,509 | 54: one wait |
+| | `fast-log` | 168015 | 225,048 | none |
+| | `keepers` | 959231 | 386,493 | none |
+| | `wires` | 832799 | 144,713 | **43: 17 calls of `sendfile`** |
+| | `rough` | 506659 | 248,788 | 65: one `open` |
+| 36e7aaa5 | `short` | 424019 | 151,783 | 54 |
+| | `last-calls` | 510194 | 191,549 | none |
+| | `aimed` | 186579 | 135,333 | none |
+| | `lapses` | 492750 | 69,848 | none |
+| | `races` | 796631 | 68,219 | none |
+| 94b642f1 | `wires` | 223498 | 148,456 | none |
+| | `rough` | 222299 | 250,435 | none |
+| | `fast-log` | 166060 | 221,992 | 67: two unlocks |
+| e9f19cff | `short` | 696313 | 160,534 | none |
+| | `keepers` | 805278 | 381,165 | none |
+| | `overlaps` | 194203 | 212,564 | 31: six reads; 67: two closes |
+
+- **43** is [`waiting-write-hides-new-size`](bugs/waiting-write-hides-new-size.md), which 58f9eee7 has too. 94b642f1 has the fix.
+- **54** is `lock-outlives-daemons-killed-together`, which is open. Each wait followed a kill of every mount, and took up to 46 s, since each new steward counts afresh. 58f9eee7 fails the case, and a run of two such kills (seed 989888).
+  A fix would have each newcomer report the dead of its own machine, as only the one that takes over does now.
+- **67.** The unlocks are in the known issues. The other three calls succeeded after 41.5 to 41.6 s, as an outage of 40 s ended.
+- **31** is `unannounced-late-commit-is-overtaken`: the `munmap` came 80 ms into a cut. All six reads came before that mount had resumed, and every later copy has the stores.
+- **68** is a write without a token, as below. The steward was killed in an outage of 8 s.
+- **65.** An `open` through a moving directory's `..` took 4.2 s, of which 2.3 s came before the steward was paused. That first part was not traced.
+
+### The scenarios outside the short set
+
+`full-load` was not run.
+
+| Commit | Passed, with its seed | Failed |
+| --- | --- | --- |
+| fc05cef7 | `async-close` 784653, `crashes` 180173, `forks` 197885, `linkers` 366012, `long-cuts` 748238, `long-outage` 835135, `long-pauses` 672070, `quotas` 701837, `read-only` 671995, `read-only-keys` 271924, `rejoins` 283883 | |
+| 36e7aaa5 | `batch-blackouts` 264613, `brief-cuts` 924341, `crowds` 313614, `fast-log-lapses` 167722, `lapses` 505037, `long-handovers` 796267, `long-stalls` 763230, `lost-batches` 370397, `lost-logs` 586068, `moved-names` 433240, `races` 767637, `slow-logs` 399425, `untraced` 398146, `untraced-logs` 236604, `watched` 738939, `watched-crowds` 928647 | `powerless` 580022 |
+| 94b642f1 | `interruptions` 730042, `run-lapses` 338676, `run-stalls` 786371, `store-cuts` 937011 | `partial-cuts` 144616, `run-kills` 136832, `slow-store` 767137, `throttled` 484680 |
+| b927807c | `majorities` 235381, `one-way-cuts` 429170 | `fast-log-changes` 598489 |
+
+But for `run-kills`, each failure is an error on a mount that no fault had touched (64). No judge was changed.
+
+- **`slow-store` fails by design.** The steward is killed while the store takes seconds, so that its successor needs over 6.4 s. Mounts then write without a token, and of two that overlap, one gets `EIO`.
+  The seed fails so at e9f19cff too. 58f9eee7 passed with it, and failed so with 767138.
+- **`partial-cuts`, `throttled` and `fast-log-changes` were starved.** Four scenarios shared one of the scheduler's groups, and the first two made a quarter of their usual changes. Late heartbeats had a steward stand aside every ten seconds or so.
+  A mount that had been steward was then suspended for joining late, lost its tokens, and failed its contended writes. In a group of its own, `throttled` passes with the same seed and build, and at 58f9eee7, and `partial-cuts` passes at b927807c. `fast-log-changes` was not repeated.
+  On two busy cores, `partial-cuts` passes with seed 144617, and stewards stood aside six times at b927807c, but twice at 58f9eee7. A successor is now excused for less long.
+- **`powerless`.** One `sendfile` gave `EINTR` after 0.5 s, as its file shrank. The semantics allow that, and the checker does not. A loop of 30,000 such calls showed it on neither this build nor 58f9eee7.
+- **`run-kills`** was the observer's mistake, which dd3f969d mends: it let a long run end before it had seen the last lock. The seed passes at b927807c.
+
+Two of the runs of 58f9eee7 for comparison failed in other ways. `powerless` (580022) showed an empty file amid rewrites, as `rewrite-that-is-slow-to-begin-is-cut-short` did.
+`partial-cuts` (144616) showed a write without the truncation that followed it. Probably another thread's close had ended an `fcntl` lock, which still commits its process's other files (53). The checker does not allow for that.
