@@ -44,6 +44,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How does `tarn run` stand between a command and its caller?](run.md) | A front takes its signals and keys, and a keeper relays what it says. |
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
+| [How quick is a run?](run-speed.md) | A round that takes 25 s by default takes 5.7 s, where the aim was 4. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
 ## The wait for a cold read

@@ -178,6 +178,35 @@ Another 6% was new in blocking threads, nearly all of it the search of `/proc` f
 | Corking the socket in a burst, or Nagle's rule, to wake the keeper less often | A killed process's socket is reset if it has unread bytes, and what it held back is dropped. A kill must lose nothing. |
 | The task that reads the socket answers | The steward may have sealed the maker with that message still in its queue, and would drop a copy that had been answered. |
 
+### On an idle machine
+
+**At 903141ea all three conditions are still missed.** It took turns with a8b8603e on 32 cores (AMD EPYC) under Linux 6.18.44, by [the earlier commands](#what-it-costs), with new seeds. The hypervisor withheld under 1%, and every answer was right.
+The main job and the bulk work ran in groups of eight cores, side by side, and the busy workspace had all 32. `ping` measured 0.48 ms. The ratios include every other change since a8b8603e.
+
+| Seconds: median (range) | Runs | a8b8603e | 903141ea | Ratio | Limit |
+| --- | --- | --- | --- | --- | --- |
+| The main job on five hosts | 6 | 25.2 (24.8 to 25.3) | 26.5 (26.0 to 26.7) | **1.05** | 1.03 |
+| On five mounts of one host | 3 | 24.3 (23.8 to 25.1) | 25.3 (24.6 to 26.0) | 1.04 | |
+| In a batch on the steward's mount: `git clone` | 4 | 6.6 (6.3 to 6.9) | 10.5 (10.0 to 11.1) | **1.6** | 1.3 |
+| `tar x` | 4 | 5.6 (5.3 to 6.5) | 11.1 (10.5 to 11.4) | 2.0 | |
+| `npm ci` | 4 | 14.6 (13.9 to 15.5) | 17.5 (16.2 to 17.9) | 1.2 | 1.3 |
+| `rm -rf` | 4 | 6.5 (6.3 to 6.6) | 12.0 (11.6 to 12.4) | **1.8** | 1.3 |
+| On another mount: `git clone` | 4 | 6.7 (6.5 to 6.7) | 11.2 (10.2 to 11.3) | **1.7** | 1.3 |
+| `tar x` | 4 | 5.8 (5.4 to 5.9) | 11.2 (10.6 to 11.6) | 1.9 | |
+| `npm ci` | 4 | 15.5 (15.3 to 15.5) | 18.0 (17.6 to 19.3) | 1.2 | 1.3 |
+| `rm -rf` | 4 | 6.6 (6.4 to 6.7) | 12.2 (11.8 to 12.5) | **1.9** | 1.3 |
+
+The main job's ratio was 1.07, and its unpack now loses 1.0 s in place of 1.7. Bulk work shows no clear gain. A try with the relays on other cores (`--cores 4`) met our time limit before it reported, so their share is still unknown.
+
+| The busy workspace at four times its load: every run | a8b8603e | 903141ea |
+| --- | --- | --- |
+| Every operation: median, ms | 4.3; 4.9; 5.8 | 1,768; 2,488; 2,430 |
+| p99, ms | 209; 236; 274 | 5,784; 7,116; 6,400 |
+| Those due in the last tenth: median, ms | 4.8; 5.1; 6.5 | 3,045; 3,779; 3,485 |
+| The processors were busy, % | 68; 66; 67 | 67; 62; 63 |
+
+**It kept up in none of three runs, and a8b8603e in all.** A third of the machine was idle, which suggests that the limit is in one task, such as the steward's. That was not profiled.
+
 ## When a maker and its keeper stall together
 
 At first a mount lapsed as soon as the maker of a batch that it carried was suspended without it. So a freeze of all mounts for 20 s lapsed 2 of 12 in one run of the checker,
