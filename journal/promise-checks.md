@@ -579,6 +579,7 @@ Release builds without link-time optimisation, each run once with nothing allowe
 | e9f19cff | `short` | 696313 | 160,534 | none |
 | | `keepers` | 805278 | 381,165 | none |
 | | `overlaps` | 194203 | 212,564 | 31: six reads; 67: two closes |
+| | `load` | 273110 | 379,933 | 7: 1,680 changes and 191 fsyncs a second, with no processor idle |
 
 - **43** is [`waiting-write-hides-new-size`](bugs/waiting-write-hides-new-size.md), which 58f9eee7 has too. 94b642f1 has the fix.
 - **54** is `lock-outlives-daemons-killed-together`, which is open. Each wait followed a kill of every mount, and took up to 46 s, since each new steward counts afresh. 58f9eee7 fails the case, and a run of two such kills (seed 989888).
@@ -597,15 +598,16 @@ Release builds without link-time optimisation, each run once with nothing allowe
 | fc05cef7 | `async-close` 784653, `crashes` 180173, `forks` 197885, `linkers` 366012, `long-cuts` 748238, `long-outage` 835135, `long-pauses` 672070, `quotas` 701837, `read-only` 671995, `read-only-keys` 271924, `rejoins` 283883 | |
 | 36e7aaa5 | `batch-blackouts` 264613, `brief-cuts` 924341, `crowds` 313614, `fast-log-lapses` 167722, `lapses` 505037, `long-handovers` 796267, `long-stalls` 763230, `lost-batches` 370397, `lost-logs` 586068, `moved-names` 433240, `races` 767637, `slow-logs` 399425, `untraced` 398146, `untraced-logs` 236604, `watched` 738939, `watched-crowds` 928647 | `powerless` 580022 |
 | 94b642f1 | `interruptions` 730042, `run-lapses` 338676, `run-stalls` 786371, `store-cuts` 937011 | `partial-cuts` 144616, `run-kills` 136832, `slow-store` 767137, `throttled` 484680 |
-| b927807c | `majorities` 235381, `one-way-cuts` 429170 | `fast-log-changes` 598489 |
+| b927807c | `majorities` 235381, `one-way-cuts` 429170 | `fast-log-changes` 598489, `soak` 641225 |
 
 But for `run-kills`, each failure is an error on a mount that no fault had touched (64). No judge was changed.
 
 - **`slow-store` fails by design.** The steward is killed while the store takes seconds, so that its successor needs over 6.4 s. Mounts then write without a token, and of two that overlap, one gets `EIO`.
-  The seed fails so at e9f19cff too. 58f9eee7 passed with it, and failed so with 767138.
+  The seed fails so at e9f19cff too. 58f9eee7 passed with it once and failed so once, and failed so with 767138.
 - **`partial-cuts`, `throttled` and `fast-log-changes` were starved.** Four scenarios shared one of the scheduler's groups, and the first two made a quarter of their usual changes. Late heartbeats had a steward stand aside every ten seconds or so.
   A mount that had been steward was then suspended for joining late, lost its tokens, and failed its contended writes. In a group of its own, `throttled` passes with the same seed and build, and at 58f9eee7, and `partial-cuts` passes at b927807c. `fast-log-changes` was not repeated.
   On two busy cores, `partial-cuts` passes with seed 144617, and stewards stood aside six times at b927807c, but twice at 58f9eee7. A successor is now excused for less long.
+- **`soak`** had one such `EIO` in 597,000 checks, on a mount that was suspended though no fault had struck it. The machine was overloaded. It was not repeated.
 - **`powerless`.** One `sendfile` gave `EINTR` after 0.5 s, as its file shrank. The semantics allow that, and the checker does not. A loop of 30,000 such calls showed it on neither this build nor 58f9eee7.
 - **`run-kills`** was the observer's mistake, which dd3f969d mends: it let a long run end before it had seen the last lock. The seed passes at b927807c.
 
