@@ -580,6 +580,7 @@ Release builds without link-time optimisation, each run once with nothing allowe
 | | `keepers` | 805278 | 381,165 | none |
 | | `overlaps` | 194203 | 212,564 | 31: six reads; 67: two closes |
 | | `load` | 273110 | 379,933 | 7: 1,680 changes and 191 fsyncs a second, with no processor idle |
+| | `mixed` | 784267 | 354,186 | 54: two waits |
 
 - **43** is [`waiting-write-hides-new-size`](bugs/waiting-write-hides-new-size.md), which 58f9eee7 has too. 94b642f1 has the fix.
 - **54** is `lock-outlives-daemons-killed-together`, which is open. Each wait followed a kill of every mount, and took up to 46 s, since each new steward counts afresh. 58f9eee7 fails the case, and a run of two such kills (seed 989888).
