@@ -14,11 +14,26 @@ and the store was lost with `EIO` (`outage-refuses-stores-beside-a-commit`). a8b
 | --- | --- |
 | Wait for the token | Not built. Every `munmap` would wait out the outage. |
 | Leave such stores unchecked, as if their pages were still dirty | Not built. They could replace bytes that another mount had synced after `munmap` had returned. |
-| Check by the bytes' values | Not built. Every place that checks would have to read the file, and it is the merge again. |
+| Check by the bytes' values | Not built at first. We thought that every place that checks would have to read the file, which was wrong (see below). |
 | **Stage only the stored bytes** | Chosen. Whole pages are safe only under the token, and that path existed already, for a file that cannot be read. |
 
-**What is left** is the rule for any lost token, with `EIO` from `msync` or `close`. The other mount's own stores replace whole pages, and so conflict with any store to the same page (`outage-refuses-stores-beside-another-mounts-stores`).
-Beyond 16,384 separate stores to one file, this mount's do too.
+## Beside another mount's stores
+
+**The problem.** The other mount has the token, and so commits its stores as whole pages. The check goes by where bytes are kept, so to it the whole page had changed (`outage-refuses-stores-beside-another-mounts-stores`).
+
+| Option | Outcome |
+| --- | --- |
+| Every mount stages only the stored bytes | Not built. A mapped file would end in millions of fragments, and any bound on those brings the loss back. |
+| Record which bytes of a page were stored | Not built. It is a bitmap in the format for every page, paid for with no fault. |
+| **Compare values, once the check has failed** | Chosen. Seven places check, but only three refuse, and those can wait for a read. |
+
+Each separate store keeps a hash of what its twin held there. Before a refusal, the mount takes the token and reads those stretches. Where the values are the same, it moves the baseline to their new chunks, and the
+same check runs again. Nothing is merged, and `write` calls are still judged by place alone. The cost with no conflict is one copy of each twin that is written back, and 40 bytes for each separate store. We did not time it.
+
+If the other mount has *written* a byte's old value over it, the store now wins where it used to fail. That is what happens with no fault to a page that is still dirty.
+
+`outage-stores-conflict-only-by-value` has 2,622 stores from each mount in each of five files, and in one of those a byte that both change. That one still gives `EIO`, by the rule for any lost token. So do stores that this mount
+has staged as whole pages: those from before it lost the token, and those beyond 16,384 to one file.
 
 ## More than can be uploaded at once
 

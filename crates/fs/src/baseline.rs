@@ -4,6 +4,8 @@
 //! commit. They *fit* if it has neither truncated the file nor touched what they replace, and are otherwise refused.
 //! A staged truncation fits no later commit. Appends alone need no baseline, since they go to the end.
 
+mod overstored;
+
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 
@@ -11,6 +13,8 @@ use rangemap::RangeSet;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino};
 
+use self::overstored::Overstored;
+pub(crate) use self::overstored::Stretch;
 use crate::Result;
 use crate::errno::require;
 use crate::extents::{self, Located};
@@ -30,6 +34,7 @@ pub(crate) struct Baseline {
     /// What they replace.
     ranges: RangeSet<u64>,
     beneath: Beneath,
+    overstored: Overstored,
 }
 
 /// A summary of the committed extents in some ranges.
@@ -43,8 +48,8 @@ pub(crate) struct Beneath {
 
 impl Baseline {
     pub(crate) fn at(version: u64) -> Self {
-        let (misfit, is_strict, is_wholesale, ranges, beneath) = Default::default();
-        Self { version, misfit, is_strict, is_wholesale, ranges, beneath }
+        let (misfit, is_strict, is_wholesale, ranges, beneath, overstored) = Default::default();
+        Self { version, misfit, is_strict, is_wholesale, ranges, beneath, overstored }
     }
 
     /// That of the changes to `ranges`, once the others have been committed as `version`, with `pieces` beneath these.
@@ -97,6 +102,38 @@ impl Baseline {
         }
         self.beneath.fragments += more.fragments;
         self.beneath.digest = self.beneath.digest.wrapping_add(more.digest);
+    }
+
+    /// The parts of `range` that the changes do not replace yet.
+    pub(crate) fn gaps(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        self.ranges.gaps(range).collect()
+    }
+
+    /// Notes that stores to `range` replace the `old` bytes, unless they only replace other changes. Call it before [`Self::extend`].
+    pub(crate) fn note_stores(&mut self, range: Range<u64>, beneath: Beneath, old: &[u8]) {
+        if !self.ranges.overlaps(&range) {
+            self.overstored.insert(range, beneath.digest, old);
+        }
+    }
+
+    /// Notes that a call replaces `range`. That must not overtake another mount's later call, whatever the values.
+    pub(crate) fn note_call(&mut self, range: &Range<u64>) {
+        self.overstored.remove(range);
+    }
+
+    /// The stretches that may move, as long as they keep their values.
+    pub(crate) fn overstored(&self) -> Vec<Stretch> {
+        if self.is_strict { Vec::new() } else { self.overstored.stretches() }
+    }
+
+    /// Notes that the bytes of the stretch at `range` are now among `extents`.
+    pub(crate) fn follow(&mut self, range: &Range<u64>, extents: &[Located]) {
+        let extents = &extents[extents.partition_point(|it| it.range().end <= range.start)..];
+        let new = digest(&extents[..extents.partition_point(|it| it.start < range.end)], range);
+        if let Some(old) = self.overstored.replace_digest(range.start, new) {
+            self.beneath.digest = self.beneath.digest.wrapping_sub(old).wrapping_add(new);
+            self.misfit = None;
+        }
     }
 
     /// Whether the changes can be laid over `committed` and destroy nothing that came after them.

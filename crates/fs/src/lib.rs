@@ -132,7 +132,8 @@ impl Filesystem {
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let held = Arc::new(locks::Held::default());
         let reads = Arc::new(Reads::new(context.clone(), held.clone()));
-        let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
+        let commits =
+            Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone(), reads.clone()));
         let locks = Arc::new(FileLocks::new(context.clone(), commits.clone(), held));
         let writes = Arc::new(Writes::new(
             context.clone(),

@@ -4,6 +4,7 @@
 //! held, which is safe because chunks never change. A read that meets more than a page of fragments
 //! takes a transaction for each page, and begins again from a [`Layout`] if a commit falls between two.
 
+mod committed;
 mod holes;
 mod layout;
 

@@ -52,6 +52,15 @@ pub(crate) struct Twins {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Cohort(u32);
 
+/// What a search for stores has learnt of their pages.
+#[derive(Default)]
+pub(crate) struct Found {
+    /// What they held before the stores, if each has a twin.
+    pub(crate) old: Option<Vec<u8>>,
+    /// Some page's twin cannot be read, so that its stores are all left out.
+    pub(crate) has_lost_any: bool,
+}
+
 struct Twin {
     kept: Kept,
     /// From here on the page may have lain beyond the kernel's size when it was read. The kernel
@@ -138,26 +147,25 @@ impl Twins {
     /// Decides, for each of the `bytes` that the kernel writes back from `start`, whether it
     /// `is_stored`. The verdicts on a page that has no twin stay as they are, and those that are false
     /// mark what this mount is changing.
-    ///
-    /// Returns false if some page's twin cannot be read, so that its stores are all left out.
     #[must_use]
-    pub(crate) fn find_stores(&self, start: u64, bytes: &[u8], is_stored: &mut [bool]) -> bool {
-        let mut has_all = true;
+    pub(crate) fn find_stores(&self, start: u64, bytes: &[u8], is_stored: &mut [bool]) -> Found {
+        let (mut before, mut has_lost_any) = (Vec::with_capacity(bytes.len()), false);
         for ((start, page), is_stored) in pages(start, bytes).zip(is_stored.chunks_mut(page_size()))
         {
             let Some(twin) = self.twins.get(&start) else { continue };
             let Some(old) = twin.kept.bytes() else {
                 is_stored.fill(false);
-                has_all = false;
+                has_lost_any = true;
                 continue;
             };
-            let old = &*old;
+            let from = before.len();
+            before.extend_from_slice(&old);
+            before.resize(from + page.len(), 0);
             for (at, (byte, is_stored)) in page.iter().zip(is_stored).enumerate() {
-                *is_stored = *byte != old.get(at).copied().unwrap_or(0)
-                    && (*byte != 0 || at < twin.beyond_size);
+                *is_stored = *byte != before[from + at] && (*byte != 0 || at < twin.beyond_size);
             }
         }
-        has_all
+        Found { old: (before.len() == bytes.len()).then_some(before), has_lost_any }
     }
 }
 
@@ -213,7 +221,7 @@ mod tests {
 
     fn stores(twins: &Twins, page: &[u8]) -> Vec<usize> {
         let mut is_stored = vec![true; page.len()];
-        assert!(twins.find_stores(0, page, &mut is_stored));
+        assert!(!twins.find_stores(0, page, &mut is_stored).has_lost_any);
         (0..page.len()).filter(|at| is_stored[*at]).collect()
     }
 
@@ -236,7 +244,7 @@ mod tests {
         let slot = Scratch::new(forgetful).put(&bytes[..size]).unwrap();
         twins.twins.get_mut(&0).unwrap().kept = Kept::InScratch(slot);
         (bytes[0], bytes[size]) = (b'm', b'm');
-        assert!(!twins.find_stores(0, &bytes, &mut is_stored));
+        assert!(twins.find_stores(0, &bytes, &mut is_stored).has_lost_any);
         assert!((0..2 * size).filter(|at| is_stored[*at]).eq([size]));
     }
 

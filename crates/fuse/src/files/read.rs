@@ -280,7 +280,7 @@ impl Reads {
             let Some((handle, file)) = self.files.mappable_for_writing(ino) else { return Ok(()) };
             let stage = async {
                 file.write_calls.if_idle(writes.commit_if_crowded(handle)).await?;
-                let stage = writes.write_back(handle, offset, bytes, &is_stored);
+                let stage = writes.write_back(handle, offset, bytes, &is_stored, None);
                 file.bypass.begin(place.clone(), stage).await
             };
             match stage.await {

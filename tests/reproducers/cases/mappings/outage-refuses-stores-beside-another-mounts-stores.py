@@ -1,7 +1,4 @@
-"""A store that is written back in an outage is lost, with `EIO` from `msync`, if another mount has since stored to other bytes of its page.
-
-Cause: the other mount's stores are committed as whole pages, and so conflict (journal/stores-in-an-outage.md).
-"""
+"""A store that is written back in an outage is saved, though another mount has since stored to other bytes of its page, and so committed all of it."""
 import mmap
 
 from outage_stores import store_beside

@@ -11,6 +11,7 @@ use tarn_fs::{Began, Errno, Handle, Result};
 
 use super::Writes;
 use crate::open_files::OpenFile;
+use crate::twins::Found;
 
 impl Writes {
     pub(super) async fn write_back(
@@ -70,15 +71,16 @@ impl Writes {
             pages.truncate(size.saturating_sub(offset).min(pages.len() as u64) as usize);
             is_stored.truncate(pages.len());
         }
-        let has_all =
-            self.files.twins(ino, |twins| twins.find_stores(offset, &pages, &mut is_stored));
+        let found = self.files.twins(ino, |it| it.find_stores(offset, &pages, &mut is_stored));
+        let Found { old, has_lost_any } = found.unwrap_or_default();
         for run in runs(&is_stored) {
             let (start, pages) = (offset + run.start as u64, &pages[run.clone()]);
-            writes.write_back(handle, start, pages, &is_stored[run]).await?;
+            let old = old.as_ref().map(|old| &old[run.clone()]);
+            writes.write_back(handle, start, pages, &is_stored[run], old).await?;
             self.files.twins(ino, |twins| twins.note_written_back(start, pages));
         }
         drop(turn);
-        Ok(has_all != Some(false))
+        Ok(!has_lost_any)
     }
 }
 
