@@ -6,6 +6,7 @@ mod rings;
 mod shares;
 mod status;
 mod system_calls;
+mod tripwire;
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -29,6 +30,7 @@ pub use self::looks::Looks;
 pub use self::shares::Shares;
 pub use self::status::{Program, Status};
 pub use self::system_calls::SystemCall;
+pub use self::tripwire::Tripwire;
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);

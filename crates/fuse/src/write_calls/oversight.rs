@@ -14,6 +14,7 @@ use tarn_mirror::Nodes;
 use tokio::sync::oneshot;
 
 use super::returns::Events;
+use super::tripwires::Tripwires;
 
 /// The means to see how far a call has come, and to take one back.
 pub(crate) struct Oversight {
@@ -24,6 +25,7 @@ pub(crate) struct Oversight {
     pub(crate) looks: Looks,
     pub(crate) missing_requests: MissingRequests,
     pub(super) events: Arc<Events>,
+    pub(super) tripwires: Tripwires,
     /// For each file's call, the look at its next bytes, if its last piece was answered without that.
     pub(super) late_looks: Mutex<BTreeMap<Ino, LateLook>>,
 }
@@ -41,7 +43,17 @@ impl Oversight {
         notifier: Arc<Notifier>,
         own_calls: Arc<OwnCalls>,
     ) -> Self {
-        let (looks, missing_requests, events, late_looks) = Default::default();
-        Self { filesystem, nodes, notifier, own_calls, looks, missing_requests, events, late_looks }
+        let (looks, missing_requests, events, tripwires, late_looks) = Default::default();
+        Self {
+            filesystem,
+            nodes,
+            notifier,
+            own_calls,
+            looks,
+            missing_requests,
+            events,
+            tripwires,
+            late_looks,
+        }
     }
 }

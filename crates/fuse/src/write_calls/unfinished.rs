@@ -12,13 +12,13 @@ use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_linux::missing_requests::RequestMark;
 use tarn_linux::request::WRITE_BYTES_MAX;
-use tarn_linux::threads::{Program, Status, SystemCall, Thread};
+use tarn_linux::threads::{Program, Status, SystemCall, Thread, Tripwire};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::intent::Source;
 use super::oversight::{LateLook, Oversight};
-use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL, SECOND_LOOK_DELAY};
+use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL};
 
 const LOOKS_MAX: usize = 500;
 /// How many looks a missing request is given to turn up, since another thread may be reading it.
@@ -47,11 +47,6 @@ pub(super) enum Outlook {
     Unknown,
     /// Its next bytes were at a good address.
     CouldGoOn(RequestMark),
-    /// The same, but they may be on the shared page of zeros, which a killed thread cannot pin.
-    Untouched {
-        /// How many calls its thread had finished.
-        calls_before: Option<u64>,
-    },
     /// Its thread had been killed, and so could never learn a count.
     Killed,
 }
@@ -73,7 +68,8 @@ impl Unfinished {
     pub(super) async fn end(self, oversight: &Arc<Oversight>, writer: Thread, is_broken_off: bool) {
         let late_look =
             oversight.late_looks.lock().remove(&self.ino).filter(|it| it.rest == self.rest);
-        if !self.was_killed(oversight, writer, is_broken_off, late_look).await {
+        let tripwire = oversight.tripwires.take(self.ino, writer);
+        if !self.was_killed(oversight, writer, is_broken_off, late_look, tripwire).await {
             return self.keep(oversight);
         }
         oversight.filesystem.writes.roll_back(self.ino).await;
@@ -85,6 +81,7 @@ impl Unfinished {
     /// Keeps what the call has written.
     pub(super) fn keep(self, oversight: &Arc<Oversight>) {
         oversight.late_looks.lock().remove(&self.ino);
+        oversight.tripwires.remove(self.ino);
         oversight.filesystem.writes.release_savepoint(self.ino);
     }
 
@@ -116,42 +113,17 @@ impl Unfinished {
     }
 
     /// The call as it stands after [`Self::peek`]. `writer` must be waiting for our reply.
-    pub(super) fn before_reply_to(
+    pub(super) async fn before_reply_to(
         self,
         oversight: &Arc<Oversight>,
         writer: Thread,
         may_be_untouched: bool,
     ) -> Self {
-        let outlook = match may_be_untouched {
-            true => Outlook::Untouched { calls_before: writer.finished_writes() },
-            false => Outlook::CouldGoOn(oversight.missing_requests.mark()),
-        };
-        Self { outlook: if writer.is_being_killed() { Outlook::Killed } else { outlook }, ..self }
-    }
-
-    /// Its number among its thread's calls, if a kill would now leave no trace in the kernel's requests.
-    pub(super) fn number_if_traceless(self) -> Option<u64> {
-        let Outlook::Untouched { calls_before } = self.outlook else { return None };
-        calls_before
-    }
-
-    /// Whether the call is seen to be over, and its program still to live. No kill has ended it then.
-    pub(super) async fn is_outlived(self, oversight: &Arc<Oversight>, writer: Thread) -> bool {
-        let look = move || {
-            let calls_before = self.number_if_traceless()?;
-            let is_over = writer.finished_writes() > Some(calls_before) || writer.is_gone();
-            let lives = || match self.fate_of(writer) {
-                Fate::Gone => self.fate_of(self.leader) == Fate::Alive,
-                fate => fate == Fate::Alive,
-            };
-            (is_over && lives()).then_some(())
-        };
-        if oversight.looks.for_user(self.user, look).await.is_none() {
-            return false;
+        if may_be_untouched {
+            oversight.tripwires.lay(&oversight.looks, self.ino, writer).await;
         }
-        // One look can straddle an `exec`, or fall between the taking of a signal and the flag that shows it.
-        sleep(SECOND_LOOK_DELAY).await;
-        oversight.looks.for_user(self.user, look).await.is_some()
+        let outlook = Outlook::CouldGoOn(oversight.missing_requests.mark());
+        Self { outlook: if writer.is_being_killed() { Outlook::Killed } else { outlook }, ..self }
     }
 
     /// The bytes of the next piece. `writer` must be waiting for our reply. Like the kernel, this waits for
@@ -211,6 +183,7 @@ impl Unfinished {
         writer: Thread,
         is_broken_off: bool,
         late_look: Option<LateLook>,
+        tripwire: Option<Tripwire>,
     ) -> bool {
         let look = move || match self.fate_of(writer) {
             Fate::Killed => Some(was_killed_in(writer, self.source.call)),
@@ -226,6 +199,9 @@ impl Unfinished {
         {
             return is_killed;
         }
+        if let Some(mut tripwire) = tripwire {
+            return tripwire.is_intact();
+        }
         // The thread can no longer tell. But no thread is killed without the rest of its program.
         // A look blocks if the process is in `exec`.
         (!matches!(self.outlook, Outlook::Unknown) || late_look.is_some())
@@ -240,7 +216,7 @@ impl Unfinished {
     }
 
     /// A killed thread still queues its next piece if it can pin it, and the kernel then withdraws that.
-    /// One whose buffer has gone bad since our look queues nothing, and returns a short count.
+    /// One whose buffer has gone bad since our look queues nothing, and returns a short count. So in doubt a call is kept.
     async fn requests_allow_a_kill(self, oversight: &Arc<Oversight>) -> bool {
         let Outlook::CouldGoOn(mark) = self.outlook else { return true };
         for _ in 0..ARRIVAL_LOOKS {

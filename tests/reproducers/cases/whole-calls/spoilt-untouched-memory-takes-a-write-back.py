@@ -1,7 +1,4 @@
-"""A `write` that returned a short count is taken back, if another thread spoilt a page of its buffer that had never been stored to, and its thread and its program then end.
-
-Cause: nothing tells that from the killed calls of `write-ended-by-exec-is-torn` (journal/bugs/spoilt-buffer-takes-a-write-back.md).
-"""
+"""A `write` that returned a short count is kept, though another thread spoilt a page of its buffer that had never been stored to, and its thread and its program then end."""
 from spoilt_buffers import spoil_buffers
 
 
