@@ -25,4 +25,18 @@ It also showed that two mounts' direct, synchronous appends beside a busy `sendf
 | Fail the WRITE, which makes the kernel distrust its pages | The same race remains, and every such append would fail. |
 | Take the write token exclusively | The other mount's record is in place before the daemon hears of this one. |
 
-**Test.** `switched-append-shows-the-wrong-record` is expected to fail. `queued-synchronous-write-is-short` guards what the trial broke.
+**Fix.** The wrong page cannot be prevented, but it does no harm while it lies beyond the kernel's size, and the daemon decides when that rises. So there are two rules (`mirror/paged_writers.rs`):
+
+- While such a handle is open, the size rises only under the file's lock. A LOOKUP or refresh that would raise it is voided, and a SETATTR of our own brings it instead. A request that has the lock already, such as
+  an FSYNC or a seek to the end, says so, and is not made to wait for itself.
+- An append's pages are dropped before it is staged. The last one may be locked by that very request, so the drop does not wait for it.
+
+Our first try took a piece that ends on a page's boundary to have no locked page, and hung. The first piece of an unaligned record has one. `switched-appends-on-two-mounts` found that.
+
+**Cost.** An append that ends in a locked page waits about a millisecond for the drop to be seen held up. Beside any such handle, another mount's growth of the file costs a SETATTR, and waits for a `write` that is under way, for
+up to 0.3 s unless the handle has appended. We did not time those. A daemon that may not trace its callers cannot tell that an `fsetxattr` or `futimens` has the lock, so one that races with that growth can fail with `ESTALE`.
+
+**What is left**, by reasoning. After a stall, or 0.3 s without the lock, a notification raises the size, lest `sendfile` cut another mount's closed bytes off. That is barred only once an append has been seen, since nothing shows
+the switch before. So the first append can still meet it. So can any append meet the reply to a CREATE that finds the file, which cannot be voided.
+
+**Test.** `switched-append-shows-the-wrong-record` and `switched-appends-on-two-mounts`. Both failed before. `queued-synchronous-write-is-short` guards what the trial broke.

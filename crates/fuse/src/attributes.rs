@@ -3,6 +3,7 @@
 mod truncation;
 mod xattrs;
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use tarn_format::Kind;
@@ -70,7 +71,8 @@ impl InodeAttributes {
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
         // If this handle makes no such reads it is `lseek`, which holds the file's lock.
         let access = handle.and_then(|handle| self.files.get(handle).ok()).map(|file| file.access);
-        if access.is_some_and(|access| access.is_direct || !access.reads) {
+        let seeks = access.is_some_and(|access| access.is_direct || !access.reads);
+        if seeks {
             self.nodes.accept(node, Receipt::Lock(node));
         }
         if access.is_some_and(Access::executes) {
@@ -85,7 +87,14 @@ impl InodeAttributes {
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.catch_up_with_names(thread, node).await?;
         }
-        let stat = self.cache.mirror.catch_up(node, Some(thread)).await;
+        let (mirror, ino) = (&self.cache.mirror, self.nodes.ino(node));
+        let has_lock = mirror.has_paged_writer(ino)
+            && (seeks
+                || Box::pin(thread.waiting_call()).await.is_some_and(|it| it.checks_under_lock()));
+        let stat = match has_lock {
+            true => Box::pin(mirror.under_lock(ino, mirror.catch_up(node, Some(thread)))).await,
+            false => mirror.catch_up(node, Some(thread)).await,
+        };
         self.replay.note_caller(thread);
         if let (Err(_), Some(created)) = (&stat, created) {
             // A failure would leave an empty file. A file's maker needs no permission, so the kernel can discard this.
@@ -123,6 +132,18 @@ impl InodeAttributes {
     }
 
     pub(crate) async fn set_attributes(
+        &self,
+        check: &Check<'_>,
+        node: NodeId,
+        handle: Option<Handle>,
+        changes: AttributeChanges,
+        drops_privileges: bool,
+    ) -> Result<Unconditional<Stat>> {
+        let set = pin!(self.set(check, node, handle, changes, drops_privileges));
+        self.cache.mirror.under_lock(self.nodes.ino(node), set).await
+    }
+
+    async fn set(
         &self,
         check: &Check<'_>,
         node: NodeId,

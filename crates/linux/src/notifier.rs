@@ -95,13 +95,28 @@ impl Notifier {
     /// takes the size, locks a page, and gives up. A request may have that page, so this does not wait for it.
     pub async fn raise_size(self: &Arc<Self>, node: NodeId, sizes: Range<u64>) {
         let length = (sizes.end - sizes.start).min(STORE_BYTES_MAX);
+        let words = [node.0, sizes.end - length].map(u64::to_ne_bytes);
+        let body = [&words.concat()[..], &(length as u32).to_ne_bytes(), &[0; 4]].concat();
+        let head = message_with(STORE, &body, length as u32);
+        self.send_until_held_up(Errand::Raising, head, length as usize).await;
+    }
+
+    /// Like [`Self::drop_pages_at_once`], but returns as soon as it meets a page that is locked.
+    pub async fn drop_pages_unless_locked(self: &Arc<Self>, node: NodeId, bytes: Range<u64>) {
+        self.send_until_held_up(Errand::Notification, message_to_drop(node, bytes), 0).await;
+    }
+
+    /// Sends `head`, followed by that many `unreadable` bytes. Returns once the kernel has dealt with it, or waits for a lock.
+    async fn send_until_held_up(
+        self: &Arc<Self>,
+        errand: Errand,
+        head: Vec<u8>,
+        unreadable: usize,
+    ) {
         let (this, (begin, begun)) = (self.clone(), oneshot::channel());
-        let sent = self.errands.start(Errand::Raising, move |copies| {
+        let sent = self.errands.start(errand, move |copies| {
             drop(copies);
-            let words = [node.0, sizes.end - length].map(u64::to_ne_bytes);
-            let body = [&words.concat()[..], &(length as u32).to_ne_bytes(), &[0; 4]].concat();
-            let head = message_with(STORE, &body, length as u32);
-            let parts = [(head.as_ptr(), head.len()), (ptr::null(), length as usize)];
+            let parts = [(head.as_ptr(), head.len()), (ptr::null(), unreadable)];
             let parts = parts.map(|(start, iov_len)| libc::iovec { iov_base: start as _, iov_len });
             let _ = begin.send(OwnThread::current());
             // SAFETY: the kernel only reads, and checks the addresses.

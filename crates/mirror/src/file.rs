@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tarn_format::Attributes;
 use tarn_fs::Handle;
@@ -38,12 +39,18 @@ pub(crate) struct Open {
     /// The pages that READs hold while they wait for the kernel to take a smaller size. Each then reads again.
     pub(crate) awaiting_size: Vec<Range<u64>>,
     pub(crate) growth: Option<Growth>,
+    /// How many of the handles write through the kernel's pages.
+    pub(crate) paged_writers: usize,
+    /// Shared by the requests that keep those from the file's lock.
+    pub(crate) lock_held: Option<Arc<()>>,
 }
 
 /// How a file has been written since it was last not open.
 #[derive(Default)]
 pub(crate) struct Writes {
     pub(crate) has_appends: bool,
+    /// Some went through the kernel's pages.
+    pub(crate) has_paged_appends: bool,
     pub(crate) has_stores: bool,
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
     pub(crate) has_unseen_writer: bool,
@@ -89,6 +96,11 @@ impl Access {
         self.reads && !self.is_direct
     }
 
+    /// Whether the handle writes through the kernel's pages.
+    pub fn writes_pages(self) -> bool {
+        self.writes && !self.is_direct
+    }
+
     /// Whether the handle could be mapped for writing.
     pub fn can_store(self) -> bool {
         self.reads && self.writes
@@ -105,6 +117,10 @@ impl Pages {
 impl Open {
     pub(crate) fn has(&self, is_wanted: impl Fn(Access) -> bool) -> bool {
         self.handles.iter().copied().any(is_wanted)
+    }
+
+    pub(crate) fn has_paged_writer(&self) -> bool {
+        self.paged_writers > 0
     }
 
     pub(crate) fn reads(&self) -> bool {

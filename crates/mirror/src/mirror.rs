@@ -5,6 +5,7 @@ mod commits;
 mod deadlocks;
 mod names;
 mod outlasting;
+mod paged_writers;
 mod pages;
 mod references;
 mod replies;

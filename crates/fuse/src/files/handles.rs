@@ -282,6 +282,9 @@ impl Handles {
             self.cache.sentinel.follow_read_lease(|| self.filesystem.read_lease_left());
         }
         self.cache.mirror.drop_old_pages(&stat).await;
+        if access.writes_pages() {
+            self.cache.mirror.stop_rising(ino).await;
+        }
         // The files that were open when the read lease ended have lost their pages already.
         if open.can_call_read() && self.filesystem.is_between_read_leases() {
             self.cache.revoke([ino]);

@@ -7,11 +7,13 @@ mod write_back;
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustix::param::page_size;
 use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
 use tarn_fs::{Began, Errno, Filesystem, Handle, Position, Result, Timing};
@@ -132,6 +134,10 @@ impl Writes {
         let (end, appends) = (piece.bytes().end, matches!(position, Position::End));
         data.truncate((end - offset) as usize);
         let length = data.len() as u32;
+        if appends && !file.access.is_direct {
+            self.nodes.note_paged_append(ino);
+            Box::pin(self.drop_appended_pages(file, offset..end)).await;
+        }
         let make_room = self.filesystem.writes.commit_if_crowded(handle);
         let turn = file.write_calls.admit(piece, make_room).await?;
         if let Some(call_length) = call_length {
@@ -158,6 +164,10 @@ impl Writes {
                 }
                 (change, _) => change?,
             };
+            if appends && self.nodes.may_be_mapped(ino) {
+                // The page with the old end may have been read again. A READ that has it now waits for this call to end.
+                Box::pin(self.notifier.drop_pages_unless_locked(ino.into(), offset..end)).await;
+            }
             let drop_pages = self.drop_pages_before(file, change);
             match file.access.is_direct || !self.nodes.may_be_mapped(ino) {
                 true => tokio::select! {
@@ -193,6 +203,10 @@ impl Writes {
 
     pub(crate) async fn sync(&self, handle: Handle, thread: Thread) -> Result<()> {
         let file = self.files.get(handle)?;
+        self.cache.mirror.under_lock(file.ino, pin!(self.sync_file((handle, &file), thread))).await
+    }
+
+    async fn sync_file(&self, (handle, file): (Handle, &OpenFile), thread: Thread) -> Result<()> {
         file.bypass.outlast_changes().await;
         drop(file.write_calls.while_locked().await);
         self.nodes.copy(file.ino, |copy| {
@@ -255,6 +269,28 @@ impl Writes {
             Box::pin(self.sync(handle, caller.thread)).await?;
         }
         grown
+    }
+
+    /// Drops the pages to which the kernel has copied an append, before its size covers them. It has put the record
+    /// at `bytes`, where another mount's may belong.
+    async fn drop_appended_pages(&self, file: &OpenFile, bytes: Range<u64>) {
+        let (node, page) = (file.ino.into(), page_size() as u64);
+        let last = (bytes.end.next_multiple_of(page) - page).max(bytes.start);
+        let last = if bytes.end - last == page { bytes.end } else { last };
+        let drop_pages = async {
+            if bytes.start < last {
+                self.notifier.drop_pages_at_once(node, bytes.start..last).await;
+            }
+            // This request has its last page locked if the kernel knows only part of it, and then nobody can use that page.
+            if last < bytes.end {
+                self.notifier.drop_pages_unless_locked(node, last..bytes.end).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = drop_pages => {}
+            never = self.hurry_readers(file, bytes.clone()) => match never {},
+        }
     }
 
     /// Drops the pages that may have been read before `change` was staged, which ends that change.

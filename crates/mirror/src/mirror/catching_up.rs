@@ -8,7 +8,7 @@
 use std::pin::pin;
 
 use futures::FutureExt;
-use futures::future::OptionFuture;
+use futures::future::{FusedFuture, OptionFuture};
 use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
@@ -103,7 +103,14 @@ impl<D: Driver> Mirror<D> {
                     nodes.copy(node, |copy| copy.refreshed(latest, nodes.order.next()))
                 }
                 // While the file is being written, the kernel discards everything but an unconditional reply.
-                Refresh::Discarded => _ = self.within(LOOK_INTERVAL, &mut imposing).await,
+                Refresh::Discarded => {
+                    // Beside a paged writer, nothing else can bring a larger size.
+                    if imposing.is_terminated() && self.has_paged_writer(nodes.ino(node)) {
+                        driver.after(LOOK_INTERVAL).await;
+                        imposing.set(self.impose(node, caller).fuse());
+                    }
+                    self.within(LOOK_INTERVAL, &mut imposing).await;
+                }
                 Refresh::Moved => {}
                 Refresh::Unreachable => {
                     let Stat { ino, .. } = driver.stat(nodes.ino(node)).await?;

@@ -26,6 +26,7 @@ impl<D: Driver> Mirror<D> {
             self.driver.void_replies(node);
         }
         self.keep_size_for_setattr(stat.ino, stat.attributes.size);
+        self.keep_size_for_appends(stat.ino, stat.attributes.size);
         self.keep_stamp(thread, node, stat);
         match self.nodes.overtaking(thread, stat) {
             // No `stat` shows this count.
@@ -54,6 +55,7 @@ impl<D: Driver> Mirror<D> {
         };
         self.drop_outgrown_pages(&stat).await;
         self.keep_size_for_setattr(stat.ino, stat.attributes.size);
+        self.keep_size_for_appends(stat.ino, stat.attributes.size);
         self.keep_stamp(thread, node, &stat);
         stat.attributes.links +=
             u32::from(self.nodes.overtaking(thread, &stat) == Some(Overtaking::AddLink));

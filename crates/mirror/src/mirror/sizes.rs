@@ -38,6 +38,7 @@ impl<D: Driver> Mirror<D> {
             join_all(parts.map(|part| driver.carry_out(Action::DropPagesAtOnce(ino.into(), part))));
         // Whoever holds one of those may be waiting for the caller's.
         if self.within(RAISING_PATIENCE, drops).await.is_some() {
+            self.exclude_appends(ino, size).await;
             self.look_for_receipts(ino.into());
             if let Some(_raising) = self.try_raising(&stat, mark, least_size..size).await {
                 nodes.with_open(ino, |it| it.staleness.raised_to = it.staleness.since.and(version));
@@ -106,8 +107,11 @@ impl<D: Driver> Mirror<D> {
     ) -> Option<Arc<()>> {
         let Stat { ino, mut attributes } = stat.clone();
         let raising = loop {
-            let raising = self.nodes.with(ino, |Node { copy, open, .. }| {
+            let raising = self.nodes.with(ino, |node| {
+                let is_barred = node.bars_raising_to(sizes.end);
+                let Node { copy, open, .. } = node;
                 if open.is_none()
+                    || is_barred
                     || copy.last.imposed > mark
                     || copy.unconditional.may_set_below(attributes.size)
                 {

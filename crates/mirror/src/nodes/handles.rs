@@ -15,6 +15,7 @@ impl Nodes {
         let (since, has_had_pages) = self.with(ino, |node| {
             let open = node.open.get_or_insert_with(first);
             open.handles.push(access);
+            open.paged_writers += usize::from(access.writes_pages());
             (open.since, node.pages.has_had_any)
         });
         if has_had_pages {
@@ -27,8 +28,9 @@ impl Nodes {
     /// done, so the kernel may have forgotten the node and opened it afresh by now.
     pub fn release(&self, ino: Ino, access: Access, since: ReplyMark) {
         self.with(ino, |node| {
-            let handles = &mut node.open.as_mut().filter(|open| open.since == since)?.handles;
-            handles.swap_remove(handles.iter().position(|handle| *handle == access)?);
+            let open = node.open.as_mut().filter(|open| open.since == since)?;
+            open.handles.swap_remove(open.handles.iter().position(|handle| *handle == access)?);
+            open.paged_writers -= usize::from(access.writes_pages());
             node.open.take_if(|open| open.handles.is_empty())
         });
     }
@@ -86,6 +88,11 @@ impl Nodes {
     /// Whether that has happened since the file was last not open.
     pub fn has_been_stored_to(&self, ino: Ino) -> bool {
         self.with_open(ino, |open| open.writes.has_stores)
+    }
+
+    /// Notes that an append has come through the kernel's pages.
+    pub fn note_paged_append(&self, ino: Ino) {
+        self.with_open(ino, |open| open.writes.has_paged_appends = true);
     }
 
     /// Notes an append, which the kernel counts from the end that it knows.

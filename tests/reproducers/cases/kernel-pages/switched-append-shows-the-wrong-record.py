@@ -1,8 +1,7 @@
-"""A descriptor is opened with `O_WRONLY` and `O_SYNC`, and then switched to `O_APPEND`. While it races another mount's appends, `sendfile` on its own mount can
-show zeros, or its record where the other mount's is.
+"""A descriptor is opened with `O_WRONLY` and `O_SYNC`, and then switched to `O_APPEND`. While it races another mount's appends, `sendfile` on its own mount
+shows only what the file has.
 
-Cause: such a descriptor writes through the kernel's pages, which get the record where the kernel believes the file to end, before the daemon is asked.
-Fix: see journal/bugs/switched-append-shows-the-wrong-record.md.
+Such a descriptor writes through the kernel's pages, which get the record where the kernel believes the file to end, before the daemon is asked.
 """
 import fcntl
 import os

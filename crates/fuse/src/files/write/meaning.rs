@@ -126,8 +126,9 @@ impl Writes {
     /// Gives the kernel the file's size while `writer` has the file's lock. Returns whether that is beyond
     /// `offset`, where no later append can then begin.
     async fn show_size_beyond(&self, writer: Thread, ino: Ino, offset: u64) -> bool {
-        let refresh =
-            timeout(REFRESH_PATIENCE, self.cache.mirror.catch_up(ino.into(), Some(writer)));
+        let mirror = &self.cache.mirror;
+        let refresh = timeout(REFRESH_PATIENCE, mirror.catch_up(ino.into(), Some(writer)));
+        let refresh = mirror.under_lock(ino, refresh);
         let is_beyond = matches!(refresh.await, Ok(Ok(stat)) if stat.attributes.size > offset);
         if is_beyond {
             self.nodes.copy(ino, |copy| copy.note_writers_excluded());
