@@ -71,7 +71,7 @@ impl Parent {
     }
 
     pub(crate) fn report_failure(&mut self, failure: &Failure) {
-        self.report(&failure.to_string());
+        self.report(&failure.relay());
     }
 
     fn report(&mut self, report: &str) {

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::{fmt, io};
 
+use tarn_api::{Error, Kind};
 use tarn_format::{HeadError, Stage, StandIn};
 use tarn_fs::MountError;
 use tarn_s3::ConfigError;
@@ -19,47 +20,60 @@ const REPLACE_LOG: &str =
 const CHECK_ANCESTOR: &str = "A fork finds its ancestors by the URLs that they had when it was made, and its keys must \
      be able to read their objects. To move a fork, use `tarn export` and `tarn create --from`.";
 
-/// Shown as an `Error:` line and any number of `Hint:` lines.
+/// An [`Error`] that the errors of the other crates can be turned into.
 #[derive(Debug)]
-pub(crate) struct Failure {
-    message: String,
-    hints: Vec<String>,
-}
+pub(crate) struct Failure(pub(crate) Error);
 
 impl Failure {
     pub(crate) fn new(message: impl fmt::Display) -> Self {
-        Self { message: message.to_string(), hints: Vec::new() }
+        Self::of(Kind::Other, message)
+    }
+
+    /// A failure with an exit status of its own.
+    pub(crate) fn of(kind: Kind, message: impl fmt::Display) -> Self {
+        Self(Error::new(kind, message))
     }
 
     pub(crate) fn at(path: &Path, error: io::Error) -> Self {
         Self::from(error).during(path.display())
     }
 
-    /// A failure that another process has already put into words.
-    pub(crate) fn relayed(shown: &str) -> Self {
-        Self::new(shown.strip_prefix("Error: ").unwrap_or(shown))
+    /// The form in which another process is told of it.
+    pub(crate) fn relay(&self) -> String {
+        serde_json::json!(self.0).to_string()
+    }
+
+    /// A failure that another process has [relayed](Self::relay), or has already put into words.
+    pub(crate) fn relayed(told: &str) -> Self {
+        let words = |_| Self::new(told.strip_prefix("Error: ").unwrap_or(told));
+        serde_json::from_str(told).map_or_else(words, Self)
     }
 
     pub(crate) fn during(self, context: impl fmt::Display) -> Self {
-        Self { message: format!("{context}: {}", self.message), ..self }
+        Self(Error { message: format!("{context}: {}", self.0.message), ..self.0 })
     }
 
     pub(crate) fn hint(mut self, hint: impl Into<String>) -> Self {
-        self.hints.push(hint.into());
+        self.0.hints.push(hint.into());
         self
     }
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Error: {}", self.message)?;
-        self.hints.iter().try_for_each(|hint| write!(formatter, "\nHint: {hint}"))
+        self.0.fmt(formatter)
     }
 }
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
-        Self::new(error.to_string().split(" (os error").next().unwrap_or_default())
+        // A local file that is missing, or is in the way, must not pass for an answer about the volume.
+        let kind = match error.kind() {
+            io::ErrorKind::PermissionDenied => Kind::Refused,
+            io::ErrorKind::ResourceBusy | io::ErrorKind::AddrInUse => Kind::Busy,
+            _ => Kind::Other,
+        };
+        Self::of(kind, error.to_string().split(" (os error").next().unwrap_or_default())
     }
 }
 
@@ -71,7 +85,12 @@ impl From<ConfigError> for Failure {
 
 impl From<StoreError> for Failure {
     fn from(error: StoreError) -> Self {
-        Self::new(&error).hint(match error {
+        let kind = match error {
+            StoreError::Refused(_) => Kind::Refused,
+            StoreError::Unavailable(_) | StoreError::Log { .. } => Kind::Unreachable,
+            StoreError::LogLost(_) | StoreError::NotFound(_) => Kind::Other,
+        };
+        Self::of(kind, &error).hint(match error {
             StoreError::Refused(_) => CHECK_KEYS,
             StoreError::Unavailable(_) => CHECK_ENDPOINT,
             StoreError::Log { .. } => CHECK_LOG,
@@ -83,7 +102,12 @@ impl From<StoreError> for Failure {
 
 impl From<HeadError> for Failure {
     fn from(error: HeadError) -> Self {
-        Self::new(&error).hint(match error {
+        let kind = match error {
+            HeadError::StandIn(_) | HeadError::Forking | HeadError::Retired => Kind::Absent,
+            _ if error.needs_another_build() => Kind::Refused,
+            _ => Kind::Other,
+        };
+        Self::of(kind, &error).hint(match error {
             HeadError::NewerFormat(_) | HeadError::UnspokenLevel(_) | HeadError::BeyondLevel(_) => "Upgrade Tarn on this machine.",
             HeadError::StandIn(StandIn { stage: Stage::Destroyed, .. }) => CHECK_URL,
             HeadError::StandIn(_) => "Wait for that to finish, or run it again if it failed.",
@@ -101,7 +125,15 @@ impl From<HeadError> for Failure {
 
 impl From<MountError> for Failure {
     fn from(error: MountError) -> Self {
-        Self::new(&error).hint(match error {
+        use MountError::*;
+        let kind = match error {
+            NoVolume => Kind::Absent,
+            StoreRefused(_) | HeadUnwritable(_) => Kind::Refused,
+            OtherProtocol(_) | MembersBehind(_) | Full => Kind::Busy,
+            StoreUnreachable(_) | StewardUnreachable(_) => Kind::Unreachable,
+            _ => Kind::Other,
+        };
+        Self::of(kind, &error).hint(match error {
             MountError::Head(error) => return error.into(),
             MountError::Log(error) => return error.into(),
             MountError::Ancestor(_) => CHECK_ANCESTOR,
@@ -124,9 +156,20 @@ impl From<MountError> for Failure {
 
 impl From<VolumeError> for Failure {
     fn from(error: VolumeError) -> Self {
-        Self::new(&error).hint(match error {
+        use VolumeError::*;
+        let kind = match error {
+            Missing | NoSnapshot(_) => Kind::Absent,
+            Exists | Taken(_) | Remains(_) | NameInUse(_) | NotEmpty(_) => Kind::Exists,
+            OverQuota { .. } | Unpinned(_) | Uncheckpointed => Kind::Refused,
+            Mounted(_) | HasSnapshots(_) | Busy | Overtaken | Destroyed | SourceChanged(_) => {
+                Kind::Busy
+            }
+            _ => Kind::Other,
+        };
+        Self::of(kind, &error).hint(match error {
             VolumeError::Store(error) => return error.into(),
             VolumeError::Head(error) => return error.into(),
+            VolumeError::Taken(error) => return Self(Error { kind, ..Self::from(error).0 }),
             VolumeError::Local(path, error) => return Self::at(&path, error),
             VolumeError::Missing => "Check the URL.",
             VolumeError::Exists => "Mount it, or choose another name.",

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::io::Errno;
+use tarn_api::Kind;
 use tarn_fuse::{MountEntry, MountLock, Unmount};
 
 use crate::control::Daemon;
@@ -27,8 +28,11 @@ pub(crate) fn prepare(directory: &Path) -> Result<(PathBuf, MountLock), Failure>
     let lock = lock(&resolved)?;
     while let Some(entry) = MountEntry::at(&resolved)? {
         if !is_dead(&entry) {
-            return Err(Failure::new(format!("{} is mounted there already", entry.source))
-                .hint(format!("Run `tarn umount {}` first.", directory.display())));
+            return Err(Failure::of(
+                Kind::Exists,
+                format!("{} is mounted there already", entry.source),
+            )
+            .hint(format!("Run `tarn umount {}` first.", directory.display())));
         }
         entry.unmount(Unmount::Abort).map_err(|error| Failure::at(directory, error))?;
     }
@@ -55,7 +59,7 @@ fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
     let resolved = tarn_fuse::resolve(directory).map_err(|error| Failure::at(directory, error))?;
     let found = resolved.ancestors().take(levels).find_map(|it| MountEntry::at(it).transpose());
     found.transpose()?.ok_or_else(|| {
-        Failure::new(format!("no volume is mounted at {}", directory.display()))
+        Failure::of(Kind::Absent, format!("no volume is mounted at {}", directory.display()))
             .hint("`findmnt -t fuse.tarn` lists the mounts.")
     })
 }
@@ -73,7 +77,7 @@ pub(crate) fn open_directory(path: &Path) -> Result<File, Failure> {
 }
 
 pub(crate) fn not_in_a_mount(path: &Path) -> Failure {
-    Failure::new(format!("{} is not inside a mounted volume", path.display()))
+    Failure::of(Kind::Absent, format!("{} is not inside a mounted volume", path.display()))
         .hint("`findmnt -t fuse.tarn` lists the mounts.")
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use tarn_api::Kind;
 use tarn_fs::{Filesystem, PathChange, PathEvent, Vitals, VolumeStatus};
 use tarn_fuse::Timings;
 use tarn_store::Store;
@@ -120,8 +121,10 @@ impl Observer {
             Question::Status => {
                 let status: Result<VolumeStatus, String> =
                     match timeout(STORE_DEADLINE, self.filesystem.status()).await {
-                        Ok(status) => status.map_err(|it| Failure::from(it).to_string()),
-                        Err(_) => Err(Failure::new("the store does not answer").to_string()),
+                        Ok(status) => status.map_err(|it| Failure::from(it).relay()),
+                        Err(_) => {
+                            Err(Failure::of(Kind::Unreachable, "the store does not answer").relay())
+                        }
                     };
                 send(&mut client, [status]).await
             }

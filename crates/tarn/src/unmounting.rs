@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use tarn_api::Kind;
 use tarn_fuse::{MountEntry, MountLock, Place, Unmount};
 
 use crate::failure::Failure;
@@ -43,7 +44,7 @@ pub(crate) fn unmount_when_idle(
             outcome => return outcome.map_err(|error| Failure::at(&entry.directory, error)),
         }
     }
-    Err(Failure::new(format!("{} is in use", entry.directory.display()))
+    Err(Failure::of(Kind::Busy, format!("{} is in use", entry.directory.display()))
         .hint("Stop the programs that use it (`fuser -m` lists them), or send its daemon SIGTERM."))
 }
 
@@ -68,9 +69,10 @@ pub(crate) fn vacate(
         }
         thread::sleep(BUSY_RETRY_INTERVAL);
     }
-    Err(Failure::new(format!(
-        "{unmounted} has gone from here, but is in use through another mount"
-    ))
+    Err(Failure::of(
+        Kind::Busy,
+        format!("{unmounted} has gone from here, but is in use through another mount"),
+    )
     .hint("The daemon serves on until that has gone too, or until it gets SIGTERM."))
 }
 
@@ -84,7 +86,7 @@ fn follow_unmount(place: &Place, unmounted: &str) -> Result<(), Failure> {
     let vacated = if own == unmounted && MountEntry::at(&entry.directory)?.as_ref() == Some(entry) {
         unmount_when_idle(entry, held, |_| false)
     } else {
-        Err(Failure::new(format!("the volume is still mounted at {own}")))
+        Err(Failure::of(Kind::Busy, format!("the volume is still mounted at {own}")))
     };
     vacated.map_err(|failure| {
         failure

@@ -14,24 +14,34 @@ use tarn_store::{Backend, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
 
 use crate::failure::Failure;
-use crate::ports::bind_when_free;
+use crate::ports::Ports;
 
 const MEMORY_CACHE_BYTES: u64 = 96 << 20;
 
 /// How the volume's other mounts reach this one.
 #[derive(clap::Args)]
 pub(crate) struct NetworkArgs {
-    /// Listen for other mounts here [default: a free port on every interface]
+    /// Listen for other mounts at this IP:PORT, or at a free one of IP:FIRST-LAST [default: a free port on every interface]
     #[arg(long, value_name = "ADDR")]
-    listen: Option<SocketAddr>,
+    pub(crate) listen: Option<Ports>,
     /// Tell them to connect to this HOST or HOST:PORT [default: the address that faces the store]
     #[arg(long, value_name = "ADDR", value_parser = parse_advertised)]
-    advertise: Option<String>,
+    pub(crate) advertise: Option<String>,
 }
 
 impl NetworkArgs {
     pub(crate) fn at(address: SocketAddr) -> Self {
-        Self { listen: Some(address), advertise: None }
+        Self { listen: Some(address.into()), advertise: None }
+    }
+
+    /// Fails if the other mounts could be sent to another port than the one that is taken.
+    pub(crate) fn check(&self) -> Result<(), Failure> {
+        let port = self.advertise.as_ref().and_then(|it| it.parse::<Authority>().ok()?.port_u16());
+        if self.listen.is_some_and(Ports::is_range) && port.is_some_and(|port| port != 0) {
+            return Err(Failure::new("--advertise names one port, and --listen a range")
+                .hint("Give --advertise the host alone."));
+        }
+        Ok(())
     }
 }
 
@@ -141,13 +151,20 @@ impl Volume {
 
     pub(crate) async fn setup(
         self,
-        NetworkArgs { listen, advertise }: &NetworkArgs,
+        network: &NetworkArgs,
         disk_cache: Option<(PathBuf, u64)>,
     ) -> Result<Setup, Failure> {
-        let bind =
-            || TlsNetwork::bind(self.url.clone(), *listen, advertise.clone(), &self.endpoint);
-        let network = bind_when_free(bind).await.map_err(|error| {
-            Failure::new(format!("there is no port for other mounts to connect to: {error}"))
+        network.check()?;
+        let bind = |listen| {
+            TlsNetwork::bind(self.url.clone(), listen, network.advertise.clone(), &self.endpoint)
+        };
+        let bound = match network.listen {
+            Some(ports) => ports.take(|address| bind(Some(address))).await,
+            None => bind(None).await,
+        };
+        let network = bound.map_err(|error| {
+            Failure::from(error)
+                .during("there is no port for other mounts to connect to")
                 .hint("--listen needs an address of this machine, and a port that is free or 0.")
         })?;
         let cache = CacheConfig { memory_bytes: MEMORY_CACHE_BYTES, disk: disk_cache };

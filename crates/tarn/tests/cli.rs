@@ -14,6 +14,13 @@ use tarn_testbed::{Signal, Testbed, VOLUME, succeed, wait_until};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
+const OTHER: i32 = 1;
+const ABSENT: i32 = 3;
+const EXISTS: i32 = 4;
+const REFUSED: i32 = 5;
+const BUSY: i32 = 6;
+const UNREACHABLE: i32 = 7;
+
 fn mount_command(testbed: &Testbed, url: &str, directory: impl AsRef<Path>) -> Command {
     fs::create_dir_all(testbed.scratch().join("tree")).unwrap();
     let mut command = testbed.tarn();
@@ -21,19 +28,19 @@ fn mount_command(testbed: &Testbed, url: &str, directory: impl AsRef<Path>) -> C
     command
 }
 
-/// Runs a command that must fail, and returns what it said.
-fn complaint(testbed: &Testbed, command: &mut Command) -> String {
+/// Runs a command that must fail with `status`, and returns what it said.
+fn complaint(testbed: &Testbed, status: i32, command: &mut Command) -> String {
     let output = command.output().unwrap();
-    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(output.status.code(), Some(status));
     let tree = testbed.scratch().join("tree");
     assert!(!fs::read_to_string("/proc/mounts").unwrap().contains(tree.to_str().unwrap()));
     String::from_utf8(output.stderr).unwrap().replace(testbed.endpoint(), "ENDPOINT")
 }
 
 /// The same, and the store must be as it was.
-fn refusal(testbed: &Testbed, command: &mut Command) -> String {
+fn refusal(testbed: &Testbed, status: i32, command: &mut Command) -> String {
     let before = files_under(&testbed.scratch().join("store"));
-    let said = complaint(testbed, command);
+    let said = complaint(testbed, status, command);
     assert!(before == files_under(&testbed.scratch().join("store")), "the store has changed");
     said
 }
@@ -48,7 +55,7 @@ fn files_under(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 #[test]
 fn a_missing_volume() {
     let testbed = Testbed::with_volume(TARN);
-    assert_snapshot!(refusal(&testbed, &mut mount_command(&testbed, "s3://bucket/other", "tree")), @"
+    assert_snapshot!(refusal(&testbed, ABSENT, &mut mount_command(&testbed, "s3://bucket/other", "tree")), @"
     Error: cannot mount s3://bucket/other: there is no volume there
     Hint: Check the URL, or make a volume there with `tarn create`.
     ");
@@ -57,7 +64,7 @@ fn a_missing_volume() {
 #[test]
 fn a_volume_that_exists() {
     let testbed = Testbed::with_volume(TARN);
-    assert_snapshot!(refusal(&testbed, testbed.tarn().args(["create", VOLUME])), @"
+    assert_snapshot!(refusal(&testbed, EXISTS, testbed.tarn().args(["create", VOLUME])), @"
     Error: cannot create s3://bucket/volume: the volume exists already
     Hint: Mount it, or choose another name.
     ");
@@ -66,13 +73,13 @@ fn a_volume_that_exists() {
 #[test]
 fn a_missing_source() {
     let testbed = Testbed::new(TARN, &[]);
-    assert_snapshot!(refusal(&testbed, testbed.tarn().args(["create", VOLUME, "--from", "nowhere"])), @"Error: cannot create s3://bucket/volume: nowhere: No such file or directory");
+    assert_snapshot!(refusal(&testbed, OTHER, testbed.tarn().args(["create", VOLUME, "--from", "nowhere"])), @"Error: cannot create s3://bucket/volume: nowhere: No such file or directory");
 }
 
 #[test]
 fn a_store_that_ignores_conditions() {
     let testbed = Testbed::new(TARN, &["--ignore-conditions"]);
-    assert_snapshot!(refusal(&testbed, testbed.tarn().args(["create", VOLUME])), @"
+    assert_snapshot!(refusal(&testbed, OTHER, testbed.tarn().args(["create", VOLUME])), @"
     Error: cannot create s3://bucket/volume: the store accepted two conflicting writes with If-None-Match
     Hint: Tarn needs atomic If-None-Match and If-Match. Check that the endpoint supports both.
     ");
@@ -82,7 +89,7 @@ fn a_store_that_ignores_conditions() {
 fn wrong_keys() {
     let testbed = Testbed::with_volume(TARN);
     let mut mount = mount_command(&testbed, VOLUME, "tree");
-    assert_snapshot!(refusal(&testbed, mount.env("AWS_SECRET_ACCESS_KEY", "wrong")), @"
+    assert_snapshot!(refusal(&testbed, REFUSED, mount.env("AWS_SECRET_ACCESS_KEY", "wrong")), @"
     Error: cannot mount s3://bucket/volume: the store refused: the secret key is wrong (403 SignatureDoesNotMatch: Forbidden)
     Hint: Check the bucket's name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
     ");
@@ -92,7 +99,7 @@ fn wrong_keys() {
 fn an_unreachable_store() {
     let testbed = Testbed::with_volume(TARN);
     let mut mount = mount_command(&testbed, VOLUME, "tree");
-    assert_snapshot!(refusal(&testbed, mount.env("AWS_ENDPOINT_URL", "http://127.0.0.1:1")), @"
+    assert_snapshot!(refusal(&testbed, UNREACHABLE, mount.env("AWS_ENDPOINT_URL", "http://127.0.0.1:1")), @"
     Error: cannot mount s3://bucket/volume: the store is not answering: Connection refused (os error 111)
     Hint: Check AWS_ENDPOINT_URL, and that this machine can reach it.
     ");
@@ -106,8 +113,9 @@ fn an_unreachable_steward() {
     let address = void.local_addr().unwrap().to_string();
     let steward = testbed.mount_with(|command| command.args(["--advertise", &address]));
     let said = std::thread::scope(|scope| {
-        let newcomer =
-            scope.spawn(|| complaint(&testbed, &mut mount_command(&testbed, VOLUME, "tree")));
+        let newcomer = scope.spawn(|| {
+            complaint(&testbed, UNREACHABLE, &mut mount_command(&testbed, VOLUME, "tree"))
+        });
         while !newcomer.is_finished() {
             fs::write(steward.join("sign of life"), "").unwrap();
         }
@@ -133,7 +141,7 @@ async fn a_newer_format() {
     let position = newer.windows(4).position(|bytes| bytes == version).unwrap();
     newer[position] = 99;
     store.put(Head::KEY, newer.into(), Condition::Unchanged(head.version)).await.unwrap();
-    assert_snapshot!(refusal(&testbed, &mut mount_command(&testbed, VOLUME, "tree")), @"
+    assert_snapshot!(refusal(&testbed, REFUSED, &mut mount_command(&testbed, VOLUME, "tree")), @"
     Error: cannot mount s3://bucket/volume: it has format 99, and this build knows formats up to 9
     Hint: Upgrade Tarn on this machine.
     ");
@@ -143,15 +151,15 @@ async fn a_newer_format() {
 fn bad_mount_points() {
     let testbed = Testbed::with_volume(TARN);
     fs::write(testbed.scratch().join("file"), "").unwrap();
-    assert_snapshot!(refusal(&testbed, &mut mount_command(&testbed, VOLUME, "nowhere")), @"
+    assert_snapshot!(refusal(&testbed, OTHER, &mut mount_command(&testbed, VOLUME, "nowhere")), @"
     Error: cannot mount s3://bucket/volume: nowhere: No such file or directory
     Hint: The mount point must be an existing directory.
     ");
-    assert_snapshot!(refusal(&testbed, &mut mount_command(&testbed, VOLUME, "file")), @"
+    assert_snapshot!(refusal(&testbed, OTHER, &mut mount_command(&testbed, VOLUME, "file")), @"
     Error: cannot mount s3://bucket/volume: file: Not a directory
     Hint: The mount point must be an existing directory.
     ");
-    assert_snapshot!(refusal(&testbed, testbed.tarn().args(["umount", "tree"])), @"
+    assert_snapshot!(refusal(&testbed, ABSENT, testbed.tarn().args(["umount", "tree"])), @"
     Error: cannot unmount: no volume is mounted at tree
     Hint: `findmnt -t fuse.tarn` lists the mounts.
     ");
@@ -161,15 +169,15 @@ fn bad_mount_points() {
 fn a_mount_point_in_use() {
     let testbed = Testbed::with_volume(TARN);
     let mount = testbed.mount();
-    let said = |command: &mut Command| {
-        complaint(&testbed, command).replace(mount.path().to_str().unwrap(), "DIR")
+    let said = |status, command: &mut Command| {
+        complaint(&testbed, status, command).replace(mount.path().to_str().unwrap(), "DIR")
     };
-    assert_snapshot!(said(&mut mount_command(&testbed, VOLUME, mount.path())), @"
+    assert_snapshot!(said(EXISTS, &mut mount_command(&testbed, VOLUME, mount.path())), @"
     Error: cannot mount s3://bucket/volume: s3://bucket/volume is mounted there already
     Hint: Run `tarn umount DIR` first.
     ");
     let _open = File::create(mount.join("file")).unwrap();
-    assert_snapshot!(said(testbed.tarn().arg("umount").arg(mount.path())), @"
+    assert_snapshot!(said(BUSY, testbed.tarn().arg("umount").arg(mount.path())), @"
     Error: cannot unmount: DIR is in use
     Hint: Stop the programs that use it (`fuser -m` lists them), or send its daemon SIGTERM.
     ");
@@ -232,7 +240,7 @@ fn a_daemon_keeps_none_of_its_files_in_its_own_mount() {
     let mut homely = mount_command(&testbed, VOLUME, "tree");
     homely.env_remove("AWS_ACCESS_KEY_ID").env("HOME", testbed.scratch().join("tree"));
     for mut command in [linked, homely] {
-        let said = refusal(&testbed, &mut command);
+        let said = refusal(&testbed, OTHER, &mut command);
         assert!(said.contains("would be inside the mount"), "{said}");
     }
 }

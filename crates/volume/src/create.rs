@@ -95,10 +95,12 @@ pub(crate) async fn check_vacant(store: &Store) -> Result<(Option<Object>, Write
         let Some(stored) = read_head(store).await? else { return Ok((None, WriterId(1))) };
         match Head::decode(&stored.bytes) {
             Err(error @ HeadError::StandIn(StandIn { stage, next_writer })) => match stage {
-                Stage::Destroying => Err(error.into()),
+                Stage::Destroying => Err(VolumeError::Taken(error)),
                 Stage::Creating | Stage::Destroyed => Ok((Some(stored), next_writer)),
             },
-            Err(error @ (HeadError::Forking | HeadError::Retired)) => Err(error.into()),
+            Err(error @ (HeadError::Forking | HeadError::Retired)) => {
+                Err(VolumeError::Taken(error))
+            }
             _ => Err(VolumeError::Exists),
         }
     };

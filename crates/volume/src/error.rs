@@ -65,6 +65,9 @@ pub enum VolumeError {
     /// There is a volume there.
     #[error("the volume exists already")]
     Exists,
+    /// There is none, but its name is not free either.
+    #[error(transparent)]
+    Taken(HeadError),
     /// What a `create` had stored may have been deleted.
     #[error("`tarn destroy` was run on it meanwhile")]
     Destroyed,

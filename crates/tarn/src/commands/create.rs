@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanCount};
 use rustix::process::{getegid, geteuid};
+use serde_json::json;
 use tarn_format::Quota;
 use tarn_s3::VolumeUrl;
 use tarn_volume::{Owner, Settings};
 
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::volume::Volume;
 use crate::{progress, runtime};
 
@@ -42,6 +44,8 @@ pub(crate) struct Args {
     /// The most files, directories and other inodes that it may have
     #[arg(long, value_name = "COUNT")]
     quota_inodes: Option<u64>,
+    #[command(flatten)]
+    format: Format,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
@@ -49,7 +53,9 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         .map_err(|failure| failure.during(format!("cannot create {}", args.url)))
 }
 
-async fn create(Args { url, from, log, quota, quota_inodes }: &Args) -> Result<(), Failure> {
+async fn create(
+    Args { url, from, log, quota, quota_inodes, format }: &Args,
+) -> Result<(), Failure> {
     let Volume { host, store, .. } = Volume::at(url)?;
     let owner = Owner { uid: geteuid().as_raw(), gid: getegid().as_raw() };
     let (bar, show) = progress::bar();
@@ -58,10 +64,10 @@ async fn create(Args { url, from, log, quota, quota_inodes }: &Args) -> Result<(
     let settings = Settings { log_url: log.as_deref(), quota: quota.has_limit().then_some(quota) };
     let created = tarn_volume::create(host, store, from.as_deref(), owner, settings, &show).await;
     bar.finish_and_clear();
-    let inodes = HumanCount(created?.manifest.totals.inodes);
-    match from {
-        Some(_) => eprintln!("Created {url}: {inodes} inodes, {}.", HumanBytes(bar.position())),
-        None => eprintln!("Created {url}."),
-    }
-    Ok(())
+    let (inodes, bytes) = (created?.manifest.totals.inodes, bar.position());
+    let text = match from {
+        Some(_) => format!("Created {url}: {} inodes, {}.", HumanCount(inodes), HumanBytes(bytes)),
+        None => format!("Created {url}."),
+    };
+    format.confirm(json!({ "url": url.to_string(), "inodes": inodes, "bytes": bytes }), [text])
 }

@@ -3,10 +3,12 @@
 use std::io::{self, IsTerminal};
 
 use indicatif::{HumanBytes, HumanCount};
+use serde_json::json;
 use tarn_s3::VolumeUrl;
 use tarn_volume::Destroyed;
 
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::runtime;
 use crate::volume::Volume;
 
@@ -21,12 +23,14 @@ pub(crate) struct Args {
     /// Do not ask first
     #[arg(long)]
     yes: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
-pub(crate) fn run(Args { url, yes }: Args) -> Result<(), Failure> {
+pub(crate) fn run(Args { url, yes, format }: Args) -> Result<(), Failure> {
     let confirmed = if yes { Ok(()) } else { confirm(&url) };
     confirmed
-        .and_then(|()| runtime::on_few_cores(destroy(&url)))
+        .and_then(|()| runtime::on_few_cores(destroy(&url, format)))
         .map_err(|failure| failure.during(format!("cannot destroy {url}")))
 }
 
@@ -45,15 +49,25 @@ fn confirm(url: &VolumeUrl) -> Result<(), Failure> {
     }
 }
 
-async fn destroy(url: &VolumeUrl) -> Result<(), Failure> {
+async fn destroy(url: &VolumeUrl, format: Format) -> Result<(), Failure> {
     let Destroyed { objects, bytes, dependants, has_left_pin, .. } =
         tarn_volume::destroy(Volume::at(url)?.store).await?;
-    eprintln!("Destroyed {url}: {} objects, {}.", HumanCount(objects), HumanBytes(bytes));
+    let mut text =
+        vec![format!("Destroyed {url}: {} objects, {}.", HumanCount(objects), HumanBytes(bytes))];
     if dependants > 0 {
-        eprintln!("What its forks need stays until they have gone. It has {dependants}.");
+        text.push(format!("What its forks need stays until they have gone. It has {dependants}."));
     }
     if has_left_pin {
-        eprintln!("These keys may not change its parent. `tarn gc` there frees what it used.");
+        text.push(
+            "These keys may not change its parent. `tarn gc` there frees what it used.".into(),
+        );
     }
-    Ok(())
+    let json = json!({
+        "url": url.to_string(),
+        "objects": objects,
+        "bytes": bytes,
+        "dependants": dependants,
+        "has_left_pin": has_left_pin,
+    });
+    format.confirm(json, text)
 }

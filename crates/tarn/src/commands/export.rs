@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 
 use indicatif::{HumanBytes, HumanCount};
+use serde_json::json;
 use tarn_s3::VolumeUrl;
 use tarn_volume::Exported;
 
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::volume::Volume;
-use crate::{output, progress, runtime};
+use crate::{progress, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -19,6 +21,8 @@ pub(crate) struct Args {
     url: VolumeUrl,
     /// Where to put its files: an empty directory, or a new one
     dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
@@ -29,24 +33,35 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         .map_err(|failure| failure.during(format!("cannot export {}", args.url)))
 }
 
-async fn export(Args { url, dir }: &Args) -> Result<(), Failure> {
+async fn export(Args { url, dir, format }: &Args) -> Result<(), Failure> {
     let Volume { host, store, .. } = Volume::or_snapshot_at(url).await?;
     let (bar, show) = progress::bar();
     let exported = tarn_volume::export(host, store, dir, &show).await;
     bar.finish_and_clear();
     let Exported { progress, mut problems, lost, refused, unfinished } = exported?;
+    problems.dedup();
+    let describe = |path: &PathBuf, why| json!({ "path": path.to_string_lossy(), "reason": why });
+    let with_reason = |(path, error): &(PathBuf, _)| describe(path, format!("{error}"));
+    let damaged = lost.iter().map(|path| describe(path, "it is damaged".to_owned()));
+    let json = json!({
+        "url": url.to_string(),
+        "inodes": progress.inodes,
+        "bytes": progress.bytes_done,
+        "problems": Vec::from_iter(problems.iter().map(ToString::to_string)),
+        "left_out": Vec::from_iter(damaged.chain(refused.iter().map(with_reason))),
+        "lacking_attributes": Vec::from_iter(unfinished.iter().map(with_reason)),
+    });
     if problems.is_empty() && refused.is_empty() && unfinished.is_empty() {
         let (inodes, bytes) = (HumanCount(progress.inodes), HumanBytes(progress.bytes_done));
-        eprintln!("Exported {url}: {inodes} inodes, {bytes}.");
-        return Ok(());
+        return format.confirm(json, [format!("Exported {url}: {inodes} inodes, {bytes}.")]);
     }
-    problems.dedup();
-    output::print(problems.iter().map(|problem| format!("Problem: {problem}")))?;
-    output::print(lost.iter().map(|path| format!("Left out: {}", path.display())))?;
+    let mut text: Vec<_> = problems.iter().map(|problem| format!("Problem: {problem}")).collect();
+    text.extend(lost.iter().map(|path| format!("Left out: {}", path.display())));
     for (heading, paths) in [("Left out", refused), ("Lacks some attributes", unfinished)] {
         let line = |(path, error): (PathBuf, _)| format!("{heading}: {}: {error}", path.display());
-        output::print(paths.into_iter().map(line))?;
+        text.extend(paths.into_iter().map(line));
     }
+    format.report(json, text)?;
     Err(match problems.is_empty() {
         true => Failure::new(format!("{} could not take all of it", dir.display())).hint(
             "The rest is there. Export again to a filesystem with more room or higher limits.",

@@ -1,10 +1,12 @@
 //! `tarn fork`
 
+use serde_json::json;
 use tarn_s3::VolumeUrl;
 use tarn_store::StoreError;
 use tarn_volume::VolumeError;
 
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::runtime;
 use crate::volume::Volume;
 
@@ -26,6 +28,8 @@ pub(crate) struct Args {
     /// Give it a fast log, as `tarn create` does; its parent's is not inherited
     #[arg(long, value_name = "URL")]
     log: Option<VolumeUrl>,
+    #[command(flatten)]
+    format: Format,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
@@ -33,7 +37,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         .map_err(|failure| failure.during(format!("cannot fork {} to {}", args.url, args.new_url)))
 }
 
-async fn fork(Args { url, new_url, log }: &Args) -> Result<(), Failure> {
+async fn fork(Args { url, new_url, log, format }: &Args) -> Result<(), Failure> {
     let (parent, inherited) = Volume::with_later_encryption(url).await?;
     let target = Volume::at(new_url)?.store;
     let encryption = target.chosen_encryption().or(inherited.clone());
@@ -48,6 +52,6 @@ async fn fork(Args { url, new_url, log }: &Args) -> Result<(), Failure> {
         )),
         outcome => outcome.map_err(Failure::from),
     }?;
-    eprintln!("Forked {url} to {new_url}.");
-    Ok(())
+    let json = json!({ "url": new_url.to_string(), "parent": url.to_string() });
+    format.confirm(json, [format!("Forked {url} to {new_url}.")])
 }

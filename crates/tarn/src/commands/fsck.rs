@@ -1,11 +1,13 @@
 //! `tarn fsck`
 
 use indicatif::{HumanBytes, HumanCount};
+use serde_json::json;
 use tarn_format::Usage;
 use tarn_s3::VolumeUrl;
 use tarn_volume::{Depth, Report};
 
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::volume::Volume;
 use crate::{output, runtime};
 
@@ -23,25 +25,54 @@ pub(crate) struct Args {
     /// Also read every file's bytes and check their checksums
     #[arg(long)]
     data: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
     let report = runtime::on_few_cores(check(&args))
         .map_err(|failure| failure.during(format!("cannot check {}", args.url)))?;
-    show(&report)?;
+    match args.format.json {
+        true => output::print([to_json(&args.url, &report).to_string()])?,
+        false => show(&args.url, &report)?,
+    }
     if !report.problems.is_empty() {
         return Err(Failure::new(format!("{} is damaged", args.url))
             .hint("`tarn export` rescues the files that can still be read."));
     }
-    output::print([format!("{} is sound.", args.url)])
+    Ok(())
 }
 
-async fn check(Args { url, data }: &Args) -> Result<Report, Failure> {
+fn to_json(url: &VolumeUrl, report: &Report) -> serde_json::Value {
+    let leaks =
+        report.leaks.iter().map(|(id, size)| json!({ "object": id.to_string(), "bytes": size }));
+    json!({
+        "url": url.to_string(),
+        "sound": report.problems.is_empty(),
+        "problems": Vec::from_iter(report.problems.iter().map(ToString::to_string)),
+        "leaks": Vec::from_iter(leaks),
+        "log_trouble": report.log_trouble,
+        "lost_hint": report.lost_hint.map(|hint| hint.to_string()),
+        "miscount": { "bytes": report.miscount.bytes, "inodes": report.miscount.inodes },
+        "parent": report.parent,
+        "files": report.files,
+        "directories": report.directories,
+        "orphans": report.orphans,
+        "objects": report.objects,
+        "file_bytes": report.file_bytes,
+        "live_bytes": report.live_bytes,
+        "stored_bytes": report.stored_bytes,
+        "pinned_bytes": report.pinned_bytes,
+        "uncheckpointed_batches": report.uncheckpointed_batches,
+    })
+}
+
+async fn check(Args { url, data, .. }: &Args) -> Result<Report, Failure> {
     let Volume { host, store, .. } = Volume::or_snapshot_at(url).await?;
     Ok(tarn_volume::fsck(host, store, if *data { Depth::Data } else { Depth::Metadata }).await?)
 }
 
-fn show(report: &Report) -> Result<(), Failure> {
+fn show(url: &VolumeUrl, report: &Report) -> Result<(), Failure> {
     output::print(report.leaks.iter().map(|(object, size)| {
         format!("Leaked: {object} ({}), which the next compaction deletes", HumanBytes(*size))
     }))?;
@@ -76,5 +107,6 @@ fn show(report: &Report) -> Result<(), Failure> {
         format!(
             "Store: {objects} objects ({stored}), {live} live, {uncheckpointed} batches not yet checkpointed"
         ),
-    ])
+    ])?;
+    output::print(report.problems.is_empty().then(|| format!("{url} is sound.")))
 }

@@ -1,10 +1,12 @@
 //! `tarn gc`
 
 use indicatif::HumanBytes;
+use serde_json::json;
 use tarn_fs::{Filesystem, Options};
 use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::runtime;
 use crate::volume::{NetworkArgs, Volume};
 
@@ -17,6 +19,8 @@ pub(crate) struct Args {
     url: VolumeUrl,
     #[command(flatten)]
     network: NetworkArgs,
+    #[command(flatten)]
+    format: Format,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
@@ -25,7 +29,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 /// Joins the volume as one more mount, so it is safe beside any others.
-async fn collect(Args { url, network }: &Args) -> Result<(), Failure> {
+async fn collect(Args { url, network, format }: &Args) -> Result<(), Failure> {
     let setup = Volume::at(url)?.setup(network, None).await?;
     tarn_volume::release_stale_pins(&setup.store).await?;
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
@@ -36,6 +40,10 @@ async fn collect(Args { url, network }: &Args) -> Result<(), Failure> {
             .hint("Nothing that is needed was deleted. RUST_LOG=info shows what went wrong.")
     })?;
     let [live, stored] = [totals.live_bytes, totals.stored_bytes].map(HumanBytes);
-    eprintln!("Cleaned up {url}: {live} in use, {stored} in packs.");
-    Ok(())
+    let json = json!({
+        "url": url.to_string(),
+        "live_bytes": totals.live_bytes,
+        "packed_bytes": totals.stored_bytes,
+    });
+    format.confirm(json, [format!("Cleaned up {url}: {live} in use, {stored} in packs.")])
 }

@@ -13,6 +13,7 @@ use rustix::fs::{Mode, fchmod};
 use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
 use sd_notify::NotifyState;
+use serde_json::json;
 use tarn_format::{Head, Level};
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Mount, MountOptions};
@@ -27,6 +28,7 @@ use crate::daemon::{self, Parent};
 use crate::failure::Failure;
 use crate::mount_point::{self, outside};
 use crate::observer::Observer;
+use crate::output::Format;
 use crate::pid_file::PidFile;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{idle, metrics, runtime};
@@ -58,7 +60,7 @@ pub(crate) struct Args {
     // It is off so that `tarn mount` returns once the mount is usable. Turn it on under systemd or
     // in a container. No journal entry covers it.
     /// Serve from this process, and log to standard error
-    #[arg(long)]
+    #[arg(long, conflicts_with = "json")]
     foreground: bool,
     // Gains a mount that needs only keys that may read; no gain in speed was measured. It is off
     // because most mounts write, and because with such keys a mount takes no locks, and while it is
@@ -108,6 +110,8 @@ pub(crate) struct Args {
     /// This process is the daemon that `tarn mount` started
     #[arg(long = daemon::FLAG, hide = true)]
     is_daemon: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
@@ -118,7 +122,9 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         );
     }
     if !args.foreground && !args.is_daemon {
-        return daemon::start(args.log_file.as_deref());
+        daemon::start(args.log_file.as_deref())?;
+        let json = json!({ "url": args.url.to_string(), "directory": args.dir.to_string_lossy() });
+        return args.format.confirm(json, []);
     }
     // A cache or a log that meets a limit on file sizes then fails to grow, and no more.
     // SAFETY: ignoring a signal runs no code.

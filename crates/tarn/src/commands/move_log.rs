@@ -1,9 +1,11 @@
 //! `tarn move-log`
 
+use serde_json::json;
 use tarn_s3::VolumeUrl;
 use tarn_volume::{Moved, Uncheckpointed};
 
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::runtime;
 use crate::volume::Volume;
 
@@ -30,6 +32,8 @@ pub(crate) struct Args {
     /// The old log is lost: give up the last seconds of work before its mounts died
     #[arg(long)]
     accept_loss: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
@@ -37,19 +41,27 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         .map_err(|failure| failure.during(format!("cannot move the log of {}", args.url)))
 }
 
-async fn move_log(Args { url, to, accept_loss, .. }: &Args) -> Result<(), Failure> {
+async fn move_log(Args { url, to, accept_loss, format, .. }: &Args) -> Result<(), Failure> {
     let Volume { host, store, .. } = Volume::at(url)?;
     let to = to.as_ref().map(VolumeUrl::to_string);
     let uncheckpointed =
         if *accept_loss { Uncheckpointed::Abandon } else { Uncheckpointed::Refuse };
     let Moved { old_log, abandoned_lanes } =
         tarn_volume::move_log(host, store, to.as_deref(), uncheckpointed).await?;
-    eprintln!("{url} now keeps its log in {}.", to.as_deref().unwrap_or("its own bucket"));
+    let old_log = old_log.map(|old| old.directory(&url.to_string()));
+    let place = to.as_deref().unwrap_or("its own bucket");
+    let mut text = vec![format!("{url} now keeps its log in {place}.")];
     if abandoned_lanes > 0 {
-        eprintln!("It is back at its last checkpoint. What its mounts saved after that is lost.");
+        text.push(
+            "It is back at its last checkpoint. What its mounts saved after that is lost.".into(),
+        );
     }
-    if let Some(old) = old_log {
-        eprintln!("Nothing needs {}/ any more.", old.directory(&url.to_string()));
-    }
-    Ok(())
+    text.extend(old_log.iter().map(|old| format!("Nothing needs {old}/ any more.")));
+    let json = json!({
+        "url": url.to_string(),
+        "fast_log": to,
+        "old_log": old_log,
+        "abandoned_lanes": abandoned_lanes,
+    });
+    format.confirm(json, text)
 }

@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanCount};
+use serde_json::json;
+use tarn_api::Kind;
 use tarn_format::{Level, Quota};
 use tarn_fs::{Errno, Filesystem, Options, Setup, Space, Timing};
 use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
+use crate::output::Format;
+use crate::runtime;
 use crate::volume::{NetworkArgs, Volume};
-use crate::{output, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -33,6 +36,8 @@ pub(crate) struct Args {
     inodes: Option<Limit<u64>>,
     #[command(flatten)]
     network: NetworkArgs,
+    #[command(flatten)]
+    format: Format,
 }
 
 #[derive(Clone, Copy)]
@@ -49,17 +54,27 @@ impl<T: FromStr> FromStr for Limit<T> {
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
     let space = runtime::on_few_cores(visit(&args))
         .map_err(|failure| failure.during(format!("cannot reach the quota of {}", args.url)))?;
+    let json = json!({
+        "url": args.url.to_string(),
+        "bytes": space.as_ref().map(|it| it.bytes),
+        "bytes_limit": space.as_ref().and_then(|it| it.quota.bytes),
+        "inodes": space.as_ref().map(|it| it.inodes),
+        "inodes_limit": space.as_ref().and_then(|it| it.quota.inodes),
+    });
     let Some(Space { quota, bytes, inodes }) = space else {
-        return output::print([format!("{} has no quota.", args.url)]);
+        return args.format.report(json, [format!("{} has no quota.", args.url)]);
     };
     let of =
         |limit: Option<String>| limit.map_or(", with no limit".into(), |it| format!(" of {it}"));
     let bytes_max = of(quota.bytes.map(|limit| HumanBytes(limit).to_string()));
     let inodes_max = of(quota.inodes.map(|limit| HumanCount(limit).to_string()));
-    output::print([
-        format!("Bytes    {}{bytes_max}", HumanBytes(bytes)),
-        format!("Inodes   {}{inodes_max}", HumanCount(inodes)),
-    ])
+    args.format.report(
+        json,
+        [
+            format!("Bytes    {}{bytes_max}", HumanBytes(bytes)),
+            format!("Inodes   {}{inodes_max}", HumanCount(inodes)),
+        ],
+    )
 }
 
 /// Joins the volume as one more mount, so it is safe beside any others.
@@ -117,6 +132,6 @@ async fn count(filesystem: &Filesystem) -> Result<(), Failure> {
 }
 
 fn unfinished(_: Errno) -> Failure {
-    Failure::new("the store or the other mounts did not answer")
+    Failure::of(Kind::Unreachable, "the store or the other mounts did not answer")
         .hint("It is safe to try again. RUST_LOG=info shows what went wrong.")
 }

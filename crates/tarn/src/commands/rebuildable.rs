@@ -4,6 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{self, Path, PathBuf};
 
+use tarn_api::Kind;
 use tarn_fuse::set_rebuildable;
 
 use crate::failure::Failure;
@@ -51,8 +52,10 @@ fn set(given: &Path, is_rebuildable: bool) -> Result<(), Failure> {
     outcome.and_then(|()| parent.sync_all()).map_err(|error| match error.raw_os_error() {
         Some(libc::ENOTTY) => not_in_a_mount(given)
             .hint("A mount's root cannot be marked. For that, mount with --async-close."),
-        Some(libc::ENODATA) => Failure::new(format!("{} has no mark", given.display()))
-            .hint("`tarn status DIR` lists the marks."),
+        Some(libc::ENODATA) => {
+            Failure::of(Kind::Absent, format!("{} has no mark", given.display()))
+                .hint("`tarn status DIR` lists the marks.")
+        }
         Some(libc::EPERM) => at(error).hint("Only the directory's owner, or root, may do that."),
         Some(libc::ENOSPC) => Failure::new("the volume has as many marks as it may")
             .hint("Remove some, or mark a directory that holds several."),

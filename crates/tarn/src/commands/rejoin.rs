@@ -2,10 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
+use serde_json::json;
+use tarn_api::Kind;
+
 use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::mount_point;
 use crate::observer::Question;
+use crate::output::Format;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -18,19 +22,25 @@ Examples:
 pub(crate) struct Args {
     /// Where the volume is mounted
     dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
 }
 
-pub(crate) fn run(Args { dir }: Args) -> Result<(), Failure> {
+pub(crate) fn run(Args { dir, format }: Args) -> Result<(), Failure> {
     let had_lapsed = rejoin(&dir)
         .map_err(|failure| failure.during(format!("cannot rejoin {}", dir.display())))?;
-    println!("{} {}.", dir.display(), if had_lapsed { "writes again" } else { "has not lapsed" });
-    Ok(())
+    let text = format!(
+        "{} {}.",
+        dir.display(),
+        if had_lapsed { "writes again" } else { "has not lapsed" }
+    );
+    format.report(json!({ "directory": dir.to_string_lossy(), "had_lapsed": had_lapsed }), [text])
 }
 
 fn rejoin(dir: &Path) -> Result<bool, Failure> {
     let daemon = Daemon::connect(&mount_point::find(dir)?)?;
     daemon.ask::<Option<bool>>(Question::Rejoin)?.ok_or_else(|| {
-        Failure::new("the mount has not reached its volume in time")
+        Failure::of(Kind::Unreachable, "the mount has not reached its volume in time")
             .hint("`tarn status DIR` shows whether it has rejoined since. If not, try again.")
     })
 }

@@ -1,8 +1,10 @@
 //! `tarn rekey`
 
+use serde_json::json;
 use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::runtime;
 use crate::volume::Volume;
 
@@ -17,21 +19,23 @@ Examples:
 pub(crate) struct Args {
     /// The volume, as s3://BUCKET/VOLUME
     url: VolumeUrl,
+    #[command(flatten)]
+    format: Format,
 }
 
-pub(crate) fn run(Args { url }: Args) -> Result<(), Failure> {
-    runtime::on_few_cores(rekey(&url))
+pub(crate) fn run(Args { url, format }: Args) -> Result<(), Failure> {
+    runtime::on_few_cores(rekey(&url, format))
         .map_err(|failure| failure.during(format!("cannot change the encryption of {url}")))
 }
 
-async fn rekey(url: &VolumeUrl) -> Result<(), Failure> {
+async fn rekey(url: &VolumeUrl, format: Format) -> Result<(), Failure> {
     let store = Volume::at(url)?.store;
     let encryption = store.chosen_encryption();
     let cipher = encryption.objects.clone().ok_or_else(|| {
         Failure::new("no encryption has been chosen")
             .hint("Set AWS_SSE_KMS_KEY_ID or AWS_SERVER_SIDE_ENCRYPTION.")
     })?;
+    let json = json!({ "url": url.to_string(), "encryption": encryption });
     tarn_volume::rekey(store, encryption).await?;
-    eprintln!("{url} now writes its objects under {cipher}.");
-    Ok(())
+    format.confirm(json, [format!("{url} now writes its objects under {cipher}.")])
 }

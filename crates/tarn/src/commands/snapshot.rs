@@ -1,12 +1,14 @@
 //! `tarn snapshot`
 
 use indicatif::HumanDuration;
+use serde_json::json;
 use tarn_s3::VolumeUrl;
 use tarn_volume::{Destroyed, ListedSnapshot, SnapshotName, SnapshotState};
 
 use crate::failure::Failure;
+use crate::output::{Format, time_ago};
+use crate::runtime;
 use crate::volume::Volume;
-use crate::{output, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -28,47 +30,70 @@ pub(crate) struct Args {
     /// Delete the snapshot; its forks and its mounts live on
     #[arg(long)]
     delete: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
-pub(crate) fn run(Args { url, name, delete: deletes, .. }: Args) -> Result<(), Failure> {
+pub(crate) fn run(Args { url, name, delete: deletes, format, .. }: Args) -> Result<(), Failure> {
     let (action, outcome) = match &name {
-        None => ("list the snapshots", runtime::on_few_cores(list(&url))),
-        Some(name) if deletes => ("delete a snapshot", runtime::on_few_cores(delete(&url, name))),
-        Some(name) => ("take a snapshot", runtime::on_few_cores(take(&url, name))),
+        None => ("list the snapshots", runtime::on_few_cores(list(&url, format))),
+        Some(name) if deletes => {
+            ("delete a snapshot", runtime::on_few_cores(delete(&url, name, format)))
+        }
+        Some(name) => ("take a snapshot", runtime::on_few_cores(take(&url, name, format))),
     };
     outcome.map_err(|failure| failure.during(format!("cannot {action} of {url}")))
 }
 
-async fn take(url: &VolumeUrl, name: &SnapshotName) -> Result<(), Failure> {
+async fn take(url: &VolumeUrl, name: &SnapshotName, format: Format) -> Result<(), Failure> {
     let volume = Volume::at(url)?;
     let network = volume.dialler().await;
     tarn_volume::take_snapshot(volume.store, name, network.as_deref()).await?;
-    eprintln!("Took {url}@{name}.");
-    Ok(())
+    let json = json!({ "url": format!("{url}@{name}"), "name": name.to_string() });
+    format.confirm(json, [format!("Took {url}@{name}.")])
 }
 
-async fn delete(url: &VolumeUrl, name: &SnapshotName) -> Result<(), Failure> {
+async fn delete(url: &VolumeUrl, name: &SnapshotName, format: Format) -> Result<(), Failure> {
     let Destroyed { dependants: forks, has_left_snapshot, .. } =
         tarn_volume::delete_snapshot(Volume::at(url)?.store, name).await?;
-    if has_left_snapshot {
-        eprintln!(
+    let json = json!({
+        "url": format!("{url}@{name}"),
+        "dependants": forks,
+        "has_left_snapshot": has_left_snapshot,
+    });
+    let mut text = vec![match has_left_snapshot {
+        true => format!(
             "Freed the damaged name {name}. Its snapshot stays, as one of the volumes under {url}/snapshot/."
-        );
-        return Ok(());
-    }
-    eprintln!("Deleted {url}@{name}.");
+        ),
+        false => format!("Deleted {url}@{name}."),
+    }];
     if forks > 0 {
-        eprintln!("What its forks and mounts need stays until they have gone. It has {forks}.");
+        text.push(format!(
+            "What its forks and mounts need stays until they have gone. It has {forks}."
+        ));
     }
-    Ok(())
+    format.confirm(json, text)
 }
 
-async fn list(url: &VolumeUrl) -> Result<(), Failure> {
-    let line = |ListedSnapshot { name, age, state }| match age {
-        _ if state == SnapshotState::Damaged => format!("{name}\tdamaged"),
-        _ if state == SnapshotState::Unfinished => format!("{name}\tunfinished"),
-        Some(age) => format!("{name}\t{} ago", HumanDuration(age)),
-        None => name.to_string(),
-    };
-    output::print(tarn_volume::list_snapshots(&Volume::at(url)?.store).await?.into_iter().map(line))
+async fn list(url: &VolumeUrl, format: Format) -> Result<(), Failure> {
+    let snapshots = tarn_volume::list_snapshots(&Volume::at(url)?.store).await?;
+    snapshots.into_iter().try_for_each(|ListedSnapshot { name, age, state }| {
+        let (state, age) = match state {
+            SnapshotState::Complete => ("complete", age),
+            SnapshotState::Unfinished => ("unfinished", None),
+            SnapshotState::Damaged => ("damaged", None),
+        };
+        let text = match (state, age) {
+            (_, Some(age)) => format!("{name}\t{} ago", HumanDuration(age)),
+            ("complete", None) => name.to_string(),
+            _ => format!("{name}\t{state}"),
+        };
+        let json = json!({
+            "url": format!("{url}@{name}"),
+            "name": name.to_string(),
+            "state": state,
+            "taken_at": age.and_then(time_ago),
+        });
+        format.report(json, [text])
+    })
 }

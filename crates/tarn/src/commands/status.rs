@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
+use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
@@ -90,6 +91,12 @@ impl Status {
     fn json(&self) -> String {
         let Self { url, volume, sizes, this_mount, rebuildable, inert_marks } = self;
         let counted = sizes.as_ref().ok();
+        let time = |seconds_ago: Option<u64>| output::time_ago(Duration::from_secs(seconds_ago?));
+        let suspended = volume.suspended.iter().map(|suspension| {
+            let mut json = json!(suspension);
+            json["suspended_at"] = time(suspension.seconds_ago).into();
+            json
+        });
         let status = json!({
             "url": url,
             "fast_log": volume.fast_log,
@@ -99,8 +106,9 @@ impl Status {
             "steward_answered": volume.steward_answered,
             "steward_speaks_only": volume.steward_speaks_only,
             "head_age_seconds": volume.head_age_seconds,
+            "head_written_at": time(volume.head_age_seconds),
             "mounts": volume.mounts,
-            "suspended": volume.suspended,
+            "suspended": Vec::from_iter(suspended),
             "at_last_compaction": counted.map(|it| json!({ "inodes": it.inodes, "live_bytes": it.live_bytes })),
             "at_last_checkpoint": counted,
             "not_counted_because": sizes.as_ref().err(),

@@ -5,9 +5,10 @@ use std::io::{self, IsTerminal, Write};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use indicatif::{FormattedDuration, HumanBytes};
+use serde_json::json;
 use tarn_fs::Vitals;
 use tarn_fuse::Timings;
 
@@ -16,6 +17,7 @@ use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::mount_point;
 use crate::observer::{Question, Sample};
+use crate::output::{Format, time};
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 
@@ -36,13 +38,15 @@ pub(crate) struct Args {
     /// Stop after this many screens
     #[arg(long, value_name = "N")]
     count: Option<u64>,
+    #[command(flatten)]
+    format: Format,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
     show(&args).map_err(|failure| failure.during(format!("cannot show {}", args.dir.display())))
 }
 
-fn show(Args { dir, interval, count }: &Args) -> Result<(), Failure> {
+fn show(Args { dir, interval, count, format }: &Args) -> Result<(), Failure> {
     let entry = mount_point::find_around(dir)?;
     let sample = || Daemon::connect(&entry)?.ask::<Sample>(Question::Sample);
     let clear = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
@@ -53,10 +57,14 @@ fn show(Args { dir, interval, count }: &Args) -> Result<(), Failure> {
         if after.uptime < before.uptime {
             return Err(Failure::new("the mount has ended"));
         }
-        let mut screen = format!("{clear}{} on {}", entry.source, entry.directory.display());
-        Interval { before: &before, after: &after }
-            .draw(&mut screen)
-            .expect("a string takes any text");
+        let interval = Interval { before: &before, after: &after };
+        let mut screen = String::new();
+        let drawn = match format.json {
+            true => writeln!(screen, "{}", interval.to_json(&entry.source)),
+            false => write!(screen, "{clear}{} on {}", entry.source, entry.directory.display())
+                .and_then(|()| interval.draw(&mut screen)),
+        };
+        drawn.expect("a string takes any text");
         if io::stdout().write_all(screen.as_bytes()).is_err() {
             break;
         }
@@ -71,6 +79,46 @@ struct Interval<'a> {
 }
 
 impl Interval<'_> {
+    /// The operations are those of the interval. The mount's counters run from its start.
+    fn to_json(&self, url: &str) -> serde_json::Value {
+        let operations = self.operations().map(|(recent, total)| {
+            let count = recent.count();
+            let seconds = |percent| {
+                percentile(&recent, percent).filter(|_| count > 0).map(|it| it.as_secs_f64())
+            };
+            json!({
+                "operation": recent.operation,
+                "count": count,
+                "mean_seconds": (count > 0).then(|| recent.total.as_secs_f64() / count as f64),
+                "p50_seconds": seconds(50),
+                "p99_seconds": seconds(99),
+                "waiting": recent.waiting,
+                "total": total,
+            })
+        });
+        json!({
+            "url": url,
+            "time": time(SystemTime::now()),
+            "seconds": self.seconds(),
+            "uptime_seconds": self.after.uptime.as_secs_f64(),
+            "operations": Vec::from_iter(operations),
+            "this_mount": self.after.vitals,
+        })
+    }
+
+    /// Each operation that has ever been asked for: its timings in the interval, and its count in all.
+    fn operations(&self) -> impl Iterator<Item = (Timings, u64)> {
+        let pairs = self.before.timings.iter().zip(&self.after.timings);
+        pairs.filter(|(_, after)| after.count() + after.waiting > 0).map(|(before, after)| {
+            let recent = Timings {
+                total: after.total - before.total,
+                buckets: std::array::from_fn(|at| after.buckets[at] - before.buckets[at]),
+                ..after.clone()
+            };
+            (recent, after.count())
+        })
+    }
+
     fn draw(&self, screen: &mut String) -> fmt::Result {
         let vitals = &self.after.vitals;
         writeln!(screen, ", up {}", FormattedDuration(self.after.uptime))?;
@@ -110,22 +158,16 @@ impl Interval<'_> {
 
     fn draw_operations(&self, screen: &mut String) -> fmt::Result {
         writeln!(screen, "operation     per s      mean       p50       p99   waiting      total")?;
-        for (before, after) in self.before.timings.iter().zip(&self.after.timings) {
-            let (Timings { operation, waiting, .. }, total) = (after, after.count());
-            if total + waiting == 0 {
-                continue;
-            }
-            let recent = Timings {
-                total: after.total - before.total,
-                buckets: std::array::from_fn(|at| after.buckets[at] - before.buckets[at]),
-                ..after.clone()
-            };
+        for (recent, total) in self.operations() {
+            let Timings { operation, waiting, .. } = &recent;
             let rate = recent.count() as f64 / self.seconds();
             let [mean, p50, p99] = match recent.count() {
                 0 => ["-"; 3].map(String::from),
                 count => {
                     let mean = brief(recent.total.div_f64(count as f64));
-                    [mean, percentile(&recent, 50), percentile(&recent, 99)]
+                    let shown =
+                        |percent| percentile(&recent, percent).map_or("> 30s".into(), brief);
+                    [mean, shown(50), shown(99)]
                 }
             };
             writeln!(
@@ -141,13 +183,13 @@ impl Interval<'_> {
     }
 }
 
-fn percentile(timings: &Timings, percent: u64) -> String {
+fn percentile(timings: &Timings, percent: u64) -> Option<Duration> {
     let (rank, mut seen) = ((timings.count() * percent).div_ceil(100), 0);
     let bucket = timings.buckets.iter().position(|count| {
         seen += count;
         seen >= rank
     });
-    bucket.and_then(Timings::limit).map_or("> 30s".into(), brief)
+    bucket.and_then(Timings::limit)
 }
 
 fn brief(duration: Duration) -> String {

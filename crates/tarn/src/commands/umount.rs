@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
+use serde_json::json;
 use tarn_fuse::Unmount;
 
 use crate::control::Daemon;
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::{mount_point, unmounting};
 
 #[derive(clap::Args)]
@@ -15,16 +17,16 @@ Examples:
 pub(crate) struct Args {
     /// Where the volume is mounted
     dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
 }
 
-pub(crate) fn run(Args { dir }: Args) -> Result<(), Failure> {
-    match detach(&dir).map_err(|failure| failure.during("cannot unmount"))? {
-        Some(daemon) => daemon.wait_for_exit(),
-        None => {
-            eprintln!("The daemon had died. Removed what it left at {}.", dir.display());
-            Ok(())
-        }
-    }
+pub(crate) fn run(Args { dir, format }: Args) -> Result<(), Failure> {
+    let daemon = detach(&dir).map_err(|failure| failure.during("cannot unmount"))?;
+    let had_died = daemon.map(Daemon::wait_for_exit).transpose()?.is_none();
+    let text = had_died
+        .then(|| format!("The daemon had died. Removed what it left at {}.", dir.display()));
+    format.confirm(json!({ "directory": dir.to_string_lossy(), "daemon_had_died": had_died }), text)
 }
 
 fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {

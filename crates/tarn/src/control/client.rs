@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Pid;
 use serde::de::DeserializeOwned;
+use tarn_api::Kind;
 use tarn_fuse::MountEntry;
 
 use super::{AWAIT_EXIT, SAVED, VACATE, socket_folder};
@@ -33,8 +34,10 @@ impl Daemon {
     pub(crate) fn connect(mount: &MountEntry) -> Result<Self, Failure> {
         let path = socket_folder(mount.owner).join(&mount.device);
         let stream = UnixStream::connect(&path).map_err(|error| match error.kind() {
-            io::ErrorKind::ConnectionRefused => Failure::new("the mount's daemon has died")
-                .hint("Mount again, or clear the mount away with `tarn umount`."),
+            io::ErrorKind::ConnectionRefused => {
+                Failure::of(Kind::Unreachable, "the mount's daemon has died")
+                    .hint("Mount again, or clear the mount away with `tarn umount`.")
+            }
             _ => Failure::at(&path, error)
                 .during("the mount's daemon cannot be reached")
                 .hint("Run this as the user who mounted the volume, in the same container."),
@@ -58,7 +61,7 @@ impl Daemon {
     pub(crate) fn ask<T: DeserializeOwned>(self, question: Question) -> Result<T, Failure> {
         self.stream.set_read_timeout(Some(ANSWER_PATIENCE))?;
         self.follow(question)?.next().ok_or_else(|| {
-            Failure::new("the mount's daemon does not answer")
+            Failure::of(Kind::Unreachable, "the mount's daemon does not answer")
                 .hint("It may be paused, still starting, or another version of Tarn.")
         })
     }

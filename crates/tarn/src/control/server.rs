@@ -110,7 +110,7 @@ async fn answer(
             Some(thread) => thread.run(vacate).await,
             None => vacate(),
         };
-        return to_client.write_all(refusal.err()?.to_string().as_bytes()).await.ok();
+        return to_client.write_all(refusal.err()?.relay().as_bytes()).await.ok();
     }
     let question = serde_json::from_str(&request).ok()?;
     let observer = wait_for(&mut news, |news| news.observer.clone()).await?;

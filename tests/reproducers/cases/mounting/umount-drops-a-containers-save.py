@@ -31,7 +31,7 @@ def run(rig):
     for use in "a file that is being saved", "a working directory":
         assert user.stdout.readline(), "the program has failed"
         done = rig.umount("a")
-        if not rig.expect(done.returncode == 1 and "is in use" in done.stderr and a.is_mount(), f"{use} did not keep the mount: {done}"):
+        if not rig.expect(done.returncode == 6 and "is in use" in done.stderr and a.is_mount(), f"{use} did not keep the mount: {done}"):
             return
         user.stdin.write(b"\n")
     assert user.stdout.readline(), "the program has failed"

@@ -1,0 +1,5 @@
+//! What a program needs to drive Tarn.
+
+mod error;
+
+pub use error::{Error, Kind};
