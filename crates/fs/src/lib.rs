@@ -24,6 +24,7 @@ mod extents;
 mod handle;
 mod handles;
 mod handover;
+mod held_locks;
 mod inode;
 mod limits;
 mod locks;
@@ -130,7 +131,7 @@ impl Filesystem {
         let context = Arc::new(Context { host, options, mount, open, references });
         let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
-        let held = Arc::new(locks::Held::default());
+        let held = Arc::new(held_locks::Held::default());
         let reads = Arc::new(Reads::new(context.clone(), held.clone()));
         let commits =
             Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone(), reads.clone()));

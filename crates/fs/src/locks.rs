@@ -10,12 +10,11 @@
 
 mod table;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
-use tarn_coordination::{Began, FinishReleases, Life, Stake, Transaction};
+use tarn_coordination::{Began, FinishReleases, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
@@ -26,6 +25,7 @@ use crate::Result;
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
+use crate::held_locks::{Held, Holding};
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: Duration = Duration::from_secs(1);
@@ -43,41 +43,11 @@ struct Manners {
     queues: bool,
 }
 
-/// What one owner holds on one file.
-struct Holding {
-    life: Life,
-    exclusive: Vec<FileLock>,
-    _stake: Stake,
-}
-
 /// `flock` and `fcntl` locks.
 pub struct FileLocks {
     context: Arc<Context>,
     commits: Arc<Commits>,
     held: Arc<Held>,
-}
-
-/// The files on which each of this mount's owners holds some lock.
-#[derive(Default)]
-pub(crate) struct Held(Mutex<BTreeMap<(Ino, u64), Holding>>);
-
-impl Held {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<(Ino, u64), Holding>> {
-        self.0.lock()
-    }
-
-    fn note(&self, key: (Ino, u64), holding: Option<Holding>) {
-        match holding {
-            Some(holding) => self.lock().insert(key, holding),
-            None => self.lock().remove(&key),
-        };
-    }
-
-    pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {
-        let held = self.lock();
-        held.range((ino, 0)..=(ino, u64::MAX))
-            .any(|(_, holding)| transaction.has_lapsed_since(holding.life))
-    }
 }
 
 impl FileLocks {
