@@ -289,9 +289,9 @@ on offer when its writer is sealed is [carried](carrying-batches.md) like any ot
 ## Fresh seeds at cd3d71c8
 
 We ran 34,000 plain seeds from 870100000, as many with `--fast-log` from 870200000, and as many with `--contested` from 870300000: 210 million calls in all.
-Two of the last failed, both by the progress judge, which found that a mount no fault was aimed at had been sealed. Each resumed, with no error or loss. Neither is fixed.
+Two of the last failed, both by the progress judge, which found that a mount no fault was aimed at had been sealed. Each resumed, with no error or loss.
 
 | Seed | What its log shows |
 | --- | --- |
-| 870307894 | One of three mounts is cut off for 4.5 s, and suspended. Before the cut ends it takes the head, and seals the healthy steward for not joining, which resumes 1 s later. We have not traced why it could take over. |
-| 870317392 | The steward is isolated twice within 1.6 s, amid a flood. 0.1 s after it is back it suspends a member for its silence, which resumes 11 ms later. |
+| 870307894 | One of three mounts is cut off for 4.5 s, and suspended. Before the cut ends it takes the head, and seals the healthy steward for not joining, which resumes 1 s later. The head had stood for 1.1 s, on a store that fails one write in fifty. A mount that has seen the steward renew twice without reaching it now lets the others go first. |
+| 870317392 | The steward is isolated twice within 1.6 s, amid a flood. 0.1 s after it is back it suspends a member for its silence, which resumes 11 ms later. Neither roll call had been out for the 0.5 s that restarts every grace. The time for which one is out now counts against nobody. |

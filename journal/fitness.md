@@ -24,6 +24,9 @@ A *mishap* is a heartbeat that comes 150 ms later than the last one did, one tha
 - two mishaps did not overlap, since one blip or one reset strikes every link at the same time;
 - its own mount's link has had none, and the process has not overslept, since either shows a busy machine.
 
+A mount that is short of processor time also sends late, and on overloaded machines stewards stood aside every ten seconds once successors were judged sooner. So a mount whose timer has gone off
+50 ms late says so in its heartbeats for 3 s. That clears its link's mishaps, and if it is the steward's own mount, no link is judged.
+
 It also stops renewing the head, because word of a handover may never get through.
 
 Round trips, timed by the mounts, would be simpler, but they include the wait for a busy mount's lock, so a heavy load would look like loss. The kernel's count of retransmissions would be exact,

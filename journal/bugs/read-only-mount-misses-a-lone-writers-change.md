@@ -14,11 +14,20 @@ the copies that the lanes lack. A call that needs one waits until the batch is s
 | --- | --- |
 | The writer waits for the store while such a reader is joined | One PUT for every change. A reader that arrives during the stall is still misled. |
 | The reader waits until the writer's lease has ended | All its reads stop for 30 s after every crash. |
-| Only a reader that is starting waits so | Not built. The case held with a sleep of 45 s before its reader, since a frozen writer lapses. By the rules a lone writer that is cut off does not, so the bug would stay. The wait also exceeds the manual's 10 s, and a mount's 25. |
 | The writer lapses if such a reader may have polled | Every pause of a lone mount could lapse it, to no reader's good. |
 | The reader shows its copies | It could not save what it had shown, so the writer's crash would undo changes on a mount that has met no fault. |
 
-**What is left.** A reader that was sent no copy cannot tell: one that is started during the stall (`late-read-only-mount-misses-an-unsynced-change`), or one beside several writers that all stall together.
-It finds the same objects as after a crash, and must be able to read a crashed volume. Only a PUT before every change returns would prevent that.
+**A reader that was sent no copy** was started during the stall, or had several writers beside it. It finds the same objects as after a crash, and we first took that to mean that it cannot tell. But the network can
+(`mount/silent_writers.rs`, `late-read-only-mount-misses-an-unsynced-change`). Before it polls, it asks each listed writer:
+
+| The writer | The reader |
+| --- | --- |
+| Says that it has something to store, or has a read lease | Waits, with no limit but each call's. |
+| Says that it has not, is known to be dead, or has a closed port | Goes on. |
+| Has an open port, and is silent | Waits for 31 s. A process that is stopped for so long lapses. |
+| Cannot be reached | Waits until the head has stood for 31 s, which after an old crash is no wait. |
+
+**What is left** is a writer that is cut off from the store and from the reader, for longer than that or by a firewall that rejects (`read-only-mount-outwaits-a-cut-off-writer`). To the reader that is a crash in every
+respect, and to the writer an outage. So one of three things would have to go: reading crashed volumes with read-only keys, outlasting outages, or returning a lone writer's change before its PUT.
 
 Found by a review of the second copy.

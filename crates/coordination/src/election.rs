@@ -197,8 +197,8 @@ pub(crate) enum Action {
     Suspend(WriterId),
     Expire(WriterId),
     /// For a read-only mount: answer from the store alone, for as long as this head stands. Only looks from that
-    /// moment on give the kernel's pages a term.
-    BeginPolling(Box<Head>, Moment),
+    /// moment on give the kernel's pages a term. The head has stood for so long.
+    BeginPolling(Box<Head>, Moment, Duration),
     Fail(MountError),
 }
 
@@ -378,7 +378,8 @@ impl Election {
         let is_reluctant = now < self.reluctant_until
             || self.silent_links >= 2
             || facts.is_log_swamped
-            || facts.is_stuck;
+            || facts.is_stuck
+            || watch.is_cut_off(facts);
         let reluctance = if is_reluctant { READ_LEASE } else { Duration::ZERO };
         // The steward's swaps may be as slow as this mount's reads.
         let slowness = if self.read_took < SLOW_REQUEST { Duration::ZERO } else { self.read_took };
@@ -392,11 +393,16 @@ impl Election {
         match (grounds, steward) {
             _ if !self.may_store && is_unattended => {
                 (self.link, self.next_read_at) = (None, now);
-                let wait = DESERTION.saturating_sub(watch.stood(now));
+                let stood = watch.stood(now);
+                let wait = DESERTION.saturating_sub(stood);
                 let is_silent =
                     current.head.steward.is_some() && !watch.steward_gives_no_read_lease(facts);
                 let pages_from = if is_silent { now + wait } else { now };
-                self.actions.push_back(Action::BeginPolling(Box::new(current.head), pages_from));
+                self.actions.push_back(Action::BeginPolling(
+                    Box::new(current.head),
+                    pages_from,
+                    stood,
+                ));
             }
             (Some(succession), _) if self.may_store && !facts.is_cut_off_from_log => {
                 self.claim(facts, Box::new(current), watch.first_seen(), succession)
@@ -569,5 +575,6 @@ pub(crate) fn enrol(
         checkpointed_sequence: 0,
         end: None,
         levels: Levels::SPOKEN,
+        is_read_only: false,
     })
 }

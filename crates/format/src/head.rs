@@ -100,6 +100,9 @@ pub struct Member {
     /// What its build speaks.
     #[serde(skip)]
     #[n(6)] pub levels: Levels,
+    /// Whether its keys may not write, so that it never has a change to store.
+    #[serde(skip)]
+    #[n(7)] pub is_read_only: bool,
 }
 
 /// What a steward tells its successor about the suspended writers.

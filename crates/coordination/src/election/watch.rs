@@ -191,6 +191,15 @@ impl Watch {
             && waited > FIRST_CONTACT
     }
 
+    /// Whether the steward has worked on while this mount could not reach it. One late swap is then no reason to
+    /// take over, and suspend the rest.
+    pub(super) fn is_cut_off(&self, facts: &Facts) -> bool {
+        facts.identity.is_some()
+            && facts.answered_at < self.steward_seen_at
+            && self.steward_is_alive()
+            && self.connected_at.is_none()
+    }
+
     /// For how long the head has stood, at least.
     pub(super) fn stood(&self, now: Moment) -> Duration {
         self.sighting.as_ref().map_or(Duration::ZERO, |it| (now - it.first_seen).max(it.age(now)))

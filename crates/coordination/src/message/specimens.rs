@@ -14,8 +14,13 @@ const BATCH: BatchId = BatchId { writer: WRITER, sequence: 281 };
 const SEGMENT: ObjectId = ObjectId::Segment { writer: WRITER, slot: 300 };
 const INO: Ino = Ino(9);
 const WATERMARK: Watermark = Watermark { writer: WRITER, sequence: 280, slot: 290 };
-const HEARTBEAT: Heartbeat =
-    Heartbeat { sent: Duration::new(7, 8), in_use: true, hears_steward: false, grants_settled: 5 };
+const HEARTBEAT: Heartbeat = Heartbeat {
+    sent: Duration::new(7, 8),
+    in_use: true,
+    hears_steward: false,
+    grants_settled: 5,
+    is_starved: true,
+};
 
 pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };
 
@@ -91,6 +96,7 @@ pub(super) fn greetings() -> Vec<Greeting> {
         Greeting::Died(WRITER),
         Greeting::Status,
         Greeting::Checkpoint(vec![SEGMENT]),
+        Greeting::Unstored(WRITER),
     ]
 }
 
@@ -124,6 +130,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::ReleasesFinished { asker: WRITER, question: 5 },
         ToSteward::Held(vec![(INO, 4096)]),
         ToSteward::RaiseLevel(Level(2)),
+        ToSteward::Missing(WRITER),
     ]
 }
 

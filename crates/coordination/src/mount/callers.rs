@@ -32,6 +32,9 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
                     });
                     sender.send(&true);
                 }
+                Greeting::Unstored(writer) => {
+                    sender.send(&shared.with_state(|state| state.may_have_unstored(writer)))
+                }
                 Greeting::Status => shared.tell_steward(steward::Event::Status(sender)),
                 Greeting::Checkpoint(segments) => {
                     shared.tell_steward(steward::Event::Checkpoint(segments, sender))

@@ -179,6 +179,7 @@ impl Shared {
         self.reader.set_epoch(welcome.epoch);
         self.handle_roster(state, welcome.roster);
         state.dead.iter().for_each(|writer| state.send(&ToSteward::Died(*writer)));
+        state.missing.iter().for_each(|writer| state.send(&ToSteward::Missing(*writer)));
         state.start_copying();
         state.first_new_writer = None;
         if let Some(hint) = welcome.manifest.trusted_hint().filter(|_| state.is_mounting()) {

@@ -18,7 +18,7 @@ use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
 use super::state::State;
 use super::ticker;
-use super::{callers, conversion, supervisor};
+use super::{callers, conversion, supervisor, will};
 use crate::message::ToSteward;
 use crate::timing::{
     CLOSE_DEADLINE, LEASE, LEAVE_DEADLINE, MOUNT_DEADLINE, OPERATION_DEADLINE, READ_LEASE, TURN,
@@ -46,7 +46,8 @@ impl Mount {
             setup.cache.clone(),
         );
         let (signals, inbox) = mpsc::unbounded_channel();
-        let state = State::new(reader.clone(), head, host.now());
+        let mut state = State::new(reader.clone(), head, host.now());
+        state.missing = will::missing_here(&*setup.network, head);
         let shared = Arc::new(Shared {
             liveness: state.liveness.clone(),
             state: RwLock::new(state),
@@ -242,8 +243,14 @@ async fn give_up_mounting(shared: &Shared) -> MountError {
     let setup = &shared.setup;
     sleep(MOUNT_DEADLINE).await;
     // A steward that has no seat waits out the leases of those who have. The next would begin again.
-    if shared.with_state(|state| state.took_office_unseated) {
+    // A mount that polls may be waiting one out too.
+    if shared.with_state(|state| state.took_office_unseated || state.polling.is_some()) {
         sleep(LEASE).await;
+    }
+    if shared.with_state(|state| state.polling.is_some()) {
+        return MountError::Stuck(
+            "a writer has changes that it cannot store, or its lane cannot be read".into(),
+        );
     }
     let setbacks = setup.store.setbacks();
     if setbacks > 0 {

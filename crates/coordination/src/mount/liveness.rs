@@ -36,6 +36,7 @@ pub(super) struct Liveness {
     regained_at: Moment,
     /// When this process last woke from a pause, during which the steward may have been paused too.
     woke_at: Moment,
+    starved_until: Moment,
 }
 
 struct Contact {
@@ -88,6 +89,7 @@ impl Liveness {
             gave_up_at: None,
             regained_at: Moment::default(),
             woke_at: Moment::default(),
+            starved_until: Moment::default(),
         }
     }
 
@@ -122,6 +124,11 @@ impl Liveness {
     /// Whether a wait has lately run out, and nothing says that its cause has passed.
     pub(super) fn is_outage_proven(&self, now: Moment) -> bool {
         self.gave_up_at.is_some_and(|at| at > self.regained_at && now - at <= OPERATION_DEADLINE)
+    }
+
+    /// A timer has gone off late.
+    pub(super) fn note_starvation(&mut self, now: Moment) {
+        self.starved_until = now + LINGER;
     }
 
     pub(super) fn begin_leaving(&mut self) {
@@ -203,6 +210,7 @@ impl Liveness {
             in_use: self.is_in_use(now),
             hears_steward: self.contact.as_ref().is_none_or(|contact| contact.hears_steward(now)),
             grants_settled: self.contact.as_ref().map_or(0, |contact| contact.grants_settled),
+            is_starved: now < self.starved_until,
         }
     }
 
@@ -231,7 +239,9 @@ impl Liveness {
         let (next, interval) = (self.heartbeat(now), self.interval(now));
         let Contact { heartbeat: last, heard_at, unanswered_since, .. } = *self.contact.as_ref()?;
         // A steward that nobody hears must learn of that before it renews the head again.
-        let has_news = last.in_use != next.in_use || (last.hears_steward && !next.hears_steward);
+        let has_news = last.in_use != next.in_use
+            || (last.hears_steward && !next.hears_steward)
+            || (next.is_starved && !last.is_starved);
         // A mount that is waiting for something finds out at once whether its steward is there.
         let is_uneasy =
             self.operations_waiting > 0 && now - heard_at >= MOMENT && unanswered_since.is_none();

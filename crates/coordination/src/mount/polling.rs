@@ -7,13 +7,14 @@
 //! soon as a look finds a different head.
 //!
 //! A stalled writer may have returned changes that are not durable. If this mount has copies of them, their keys
-//! cannot be read until they are stored, or their writer is known to be dead.
+//! cannot be read until they are stored, or their writer is known to be dead. If it has none, it first asks (`silent_writers.rs`).
 //!
 //! The kernel serves its pages without asking. So a look gives them the term of a read lease, which
 //! whoever resumes the volume waits out (`steward/unknown_readers.rs`). A prompt successor does not, so a silent
 //! steward's head gives no term until it has stood for long.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
@@ -25,6 +26,7 @@ use tokio::time::{sleep, timeout};
 use super::holdings::Holdings;
 use super::listeners::Tap;
 use super::shared::Shared;
+use super::silent_writers;
 use super::state::{Look, Polling, State};
 use super::writer::Writer;
 use crate::election::Event;
@@ -70,7 +72,13 @@ pub(super) fn answer_call(shared: &Shared) -> bool {
 }
 
 /// Answers from the store alone, for as long as `head` stands.
-pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head, pages_from: Moment) {
+pub(super) fn begin(
+    shared: &Arc<Shared>,
+    state: &mut State,
+    head: &Head,
+    pages_from: Moment,
+    stood: Duration,
+) {
     match head.steward {
         None => tracing::info!("the volume is paused, so every operation will read its head"),
         Some(_) => tracing::warn!(
@@ -80,7 +88,7 @@ pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head, pages_
     shared.disconnect(state);
     shared.handle_roster(state, Roster::default());
     let looking = join(
-        keep_polling(shared.clone(), head.clone(), state.link_number, pages_from),
+        keep_polling(shared.clone(), head.clone(), state.link_number, pages_from, stood),
         bridge_terms(shared.clone(), head.clone(), pages_from),
     );
     state.polling = Some(Polling {
@@ -94,8 +102,20 @@ pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head, pages_
     });
 }
 
-async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64, pages_from: Moment) {
+async fn keep_polling(
+    shared: Arc<Shared>,
+    head: Head,
+    link_number: u64,
+    pages_from: Moment,
+    stood: Duration,
+) {
     let (mut tails, mut shown, mut complaint) = (Tails::of(&head), None, String::new());
+    tokio::select! {
+        biased;
+        () = silent_writers::outlast(&shared, &head, stood) => {}
+        // The first look then ends the polling.
+        () = await_replacement(&shared, &head, EXCHANGE) => {}
+    }
     loop {
         let look = next_wanted_look(&shared).await;
         let began = shared.setup.host.now();
@@ -207,19 +227,10 @@ async fn next_wanted_look(shared: &Shared) -> Look {
 /// deleted.
 async fn take_look(shared: &Shared, head: &Head, tails: &mut Tails) -> Result<bool, String> {
     // Reading goes on for as long as the lanes grow, which they do once a steward is back at work.
-    let is_replaced = async {
-        loop {
-            sleep(2 * RESPITE).await;
-            let read = head::read(&shared.setup, Precedence::First, COMPLAINT).await;
-            if read.is_ok_and(|(later, _)| later.head != *head) {
-                break;
-            }
-        }
-    };
     tokio::select! {
         biased;
         read = tails.catch_up(&shared.setup.store) => read.map_err(|error| error.to_string())?,
-        () = is_replaced => return Ok(false),
+        () = await_replacement(shared, head, 2 * RESPITE) => return Ok(false),
     }
     for (object, body) in std::mem::take(&mut tails.segments) {
         shared.reader.remember(object, body);
@@ -229,6 +240,16 @@ async fn take_look(shared: &Shared, head: &Head, tails: &mut Tails) -> Result<bo
     match tails.flaws().next() {
         Some(flaw) if later.head == *head => Err(flaw.to_string()),
         _ => Ok(later.head == *head),
+    }
+}
+
+async fn await_replacement(shared: &Shared, head: &Head, interval: Duration) {
+    loop {
+        sleep(interval).await;
+        let read = head::read(&shared.setup, Precedence::First, COMPLAINT).await;
+        if read.is_ok_and(|(later, _)| later.head != *head) {
+            break;
+        }
     }
 }
 

@@ -65,6 +65,8 @@ pub(super) struct State {
     pub(super) bursts: Bursts,
     /// The writers that will never be back, for as long as a steward may still list them.
     pub(super) dead: BTreeSet<WriterId>,
+    /// The same for those that were missing from this machine when this mount started.
+    pub(super) missing: BTreeSet<WriterId>,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
 
@@ -144,6 +146,7 @@ impl State {
             kept: Kept::default(),
             bursts: Bursts::default(),
             dead: BTreeSet::new(),
+            missing: BTreeSet::new(),
             shares_lane: false,
             changed_at: None,
             lapse: None,

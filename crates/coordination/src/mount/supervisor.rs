@@ -157,9 +157,9 @@ impl Supervisor {
             }
             Action::Suspend(writer) => shared.with_state(|state| shared.suspend(state, writer)),
             Action::Expire(writer) => shared.with_state(|state| shared.expire(state, writer)),
-            Action::BeginPolling(head, pages_from) => {
+            Action::BeginPolling(head, pages_from, stood) => {
                 self.link = None;
-                shared.with_state(|state| polling::begin(&shared, state, &head, pages_from));
+                shared.with_state(|state| polling::begin(&shared, state, &head, pages_from, stood));
             }
             // The error fails a mount that is still starting. A running mount can only log it and
             // keep trying.

@@ -3,9 +3,11 @@
 //! Silence, or a closed port, may be a stall or a firewall, so a suspended mount keeps its locks for its write lease. But a
 //! process that outlives the daemon can say that it is dead, once the kernel has dropped its pages. The *will* is all that this takes.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use minicbor::{Decode, Encode};
-use tarn_format::{WriterId, tagged};
+use tarn_format::{Head, Member, WriterId, tagged};
 use tarn_host::{Channel, Network, Secret};
 use tokio::time::timeout;
 
@@ -53,6 +55,13 @@ pub async fn execute_will(network: &dyn Network, will: &[u8]) {
         receiver.next::<bool>().await
     };
     let _ = timeout(FIRST_CONTACT, join_all(others.into_iter().map(tell))).await;
+}
+
+/// The members that advertised this machine, and whose processes have ended. If all died at once, no will reached anybody.
+pub(super) fn missing_here(network: &dyn Network, head: &Head) -> BTreeSet<WriterId> {
+    let is_missing =
+        |it: &&Member| it.address == network.address() || network.has_died(&it.address);
+    head.members.iter().filter(is_missing).map(|member| member.writer).collect()
 }
 
 #[cfg(test)]

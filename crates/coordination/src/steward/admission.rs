@@ -131,6 +131,7 @@ impl Steward {
         if std::mem::replace(&mut peer.record.levels, join.levels) != join.levels {
             self.renewal.record_in_time();
         }
+        peer.record.is_read_only = !join.may_store;
         let seat = peer.record.seat;
         // The declared leases can be believed: this writer has been listed without a break, so no
         // steward has given its keys to another.

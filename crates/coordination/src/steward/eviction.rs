@@ -130,6 +130,15 @@ impl Steward {
         }
     }
 
+    /// Another machine may advertise the same host. So this is believed only of a writer that has also closed its port, and
+    /// left the volume to a newcomer.
+    pub(super) fn handle_missing(&mut self, writer: WriterId) {
+        if let Some(peer) = self.peers.get_mut(writer).filter(|peer| peer.last_join == 0) {
+            peer.is_dead |=
+                self.succession.is_by_a_newcomer() && (peer.is_gone || peer.is_said_gone);
+        }
+    }
+
     pub(super) fn seal(&mut self, writer: WriterId, reason: &str) {
         tracing::info!(%writer, "suspending a mount: {reason}");
         self.evictions.note(self.now, &self.peers[writer].record, reason);

@@ -52,6 +52,8 @@ struct LinkRecord {
     mishaps: VecDeque<Range<Moment>>,
     /// When it was first asked for a heartbeat that has yet to come.
     sounded_at: Option<Moment>,
+    /// As in its last [`Heartbeat`].
+    is_starved: bool,
 }
 
 /// Telling a slow route to the store from a slow store, by having other mounts try theirs.
@@ -85,15 +87,18 @@ impl Fitness {
     pub(super) fn note_heartbeat(&mut self, now: Moment, peer: &Peer, heartbeat: Heartbeat) {
         let (writer, sent) = (peer.record.writer, Moment(heartbeat.sent));
         let link = self.links.entry(writer).or_default();
-        link.sounded_at = None;
+        (link.sounded_at, link.is_starved) = (None, heartbeat.is_starved);
         let (was_sent, arrived) = *link.prompt.get_or_insert((sent, now));
         let due = (arrived + (sent - was_sent)).min(now);
         let is_late = now - due >= LATENESS.max(drift_over(sent - was_sent));
         if !is_late {
             link.prompt = Some((sent, now));
         }
-        // The first shows a loss on the way there, and the second one on the way here.
-        if !heartbeat.hears_steward {
+        if heartbeat.is_starved {
+            // It could not know that when it wrote the heartbeat that came late.
+            link.mishaps.clear();
+        } else if !heartbeat.hears_steward {
+            // This shows a loss on the way there, and lateness one on the way here.
             self.note_mishap(writer, Moment(due.0.saturating_sub(HICCUP))..now);
         } else if is_late {
             self.note_mishap(writer, due..now);
@@ -206,7 +211,8 @@ impl Fitness {
         let bad = others.iter().filter(|it| is_troubled(it.record.writer) || is_quiet(it)).count();
         // One troubled link may be bad at either end, and a quiet one may lead to a mount that has died. The link to
         // the steward's own mount crosses no network, so if that is late, the machine is merely busy.
-        troubled >= 2 && 2 * bad > others.len() && !peers.host.is_some_and(is_troubled)
+        let is_busy = |host| is_troubled(host) || link(host).is_some_and(|it| it.is_starved);
+        troubled >= 2 && 2 * bad > others.len() && !peers.host.is_some_and(is_busy)
     }
 }
 

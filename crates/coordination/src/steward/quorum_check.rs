@@ -93,6 +93,10 @@ impl QuorumCheck {
                 // When a partition heals, some mounts are heard before the rest, so the rest get
                 // their full grace from now.
                 renewal.restart_graces(now);
+            } else if (timing::LATENESS..abstention).contains(&waited) {
+                // Brief cuts of the steward must not add up to another mount's grace.
+                let demands = peers.iter_mut().flat_map(|peer| peer.demands.values_mut());
+                demands.for_each(|since| *since = now.min(*since + waited));
             }
         } else if waited > abstention + timing::RENEWAL && situation.holds_others_up {
             // A steward whose own mount is stuck cannot simply carry on. It asks again, since a

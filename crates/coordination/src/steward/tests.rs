@@ -84,7 +84,13 @@ impl Rig {
     }
 
     fn heartbeat(&self) -> Heartbeat {
-        Heartbeat { sent: self.now.0, in_use: true, hears_steward: true, grants_settled: 0 }
+        Heartbeat {
+            sent: self.now.0,
+            in_use: true,
+            hears_steward: true,
+            grants_settled: 0,
+            is_starved: false,
+        }
     }
 
     fn join(&mut self, writer: WriterId) {
@@ -281,6 +287,21 @@ fn nobody_is_sealed_for_the_time_that_the_store_was_down() {
         assert_eq!(rig.sealed_at.len(), 0);
         rig.run(HICCUP);
         assert!(rig.sealed_at.keys().eq([&LATE]));
+    }
+}
+
+#[test]
+fn a_brief_cut_of_the_steward_does_not_count_towards_another_mounts_grace() {
+    for trips in 0..16 {
+        let mut rig = Rig::with_silent_holder();
+        rig.run(trips * TRIP);
+        rig.ask_for_everything(PROMPT);
+        let asked_at = rig.now;
+        rig.silent.extend([PREDECESSOR, PROMPT]);
+        rig.run(2 * HICCUP - TRIP);
+        rig.silent = vec![LATE];
+        rig.run(2 * GRACE);
+        assert!(rig.sealed_at[&LATE] - asked_at > GRACE + 3 * TRIP, "after {trips} trips");
     }
 }
 

@@ -26,6 +26,7 @@ pub(crate) fn head() -> Head {
         checkpointed_sequence: 280,
         end,
         levels: Levels { lowest: Level(1), highest: Level(2) },
+        is_read_only: false,
     };
     let run = Run {
         contents: Place { object: run, offset: 5000, length: 60 },

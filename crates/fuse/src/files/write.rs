@@ -281,7 +281,7 @@ impl Writes {
         let now = self.filesystem.begin_waiting().moment();
         let age = Began::current().map_or(Duration::ZERO, |began| now - began.moment());
         // Steps are counted and not time, so that a pause of the daemon is not taken for an outage.
-        let mut waited = age.min(tarn_fs::Writes::PATIENCE);
+        let mut waited = age.min(tarn_fs::Writes::TOKEN_PATIENCE);
         loop {
             sleep(SILENCE_STEP).await;
             waited = if self.cache.is_silent() { waited + SILENCE_STEP } else { Duration::ZERO };

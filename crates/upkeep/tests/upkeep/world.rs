@@ -49,6 +49,7 @@ impl World {
             checkpointed_slot: 0,
             checkpointed_sequence: 0,
             end: None,
+            is_read_only: false,
         });
         let upkeep = Upkeep::new(host.clone(), store.clone(), reader(&host, &store), head.epoch);
         let (files, uncheckpointed, counter, frozen_runs) = Default::default();

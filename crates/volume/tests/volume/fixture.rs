@@ -105,6 +105,7 @@ impl Fixture {
                 checkpointed_slot: 0,
                 checkpointed_sequence: 0,
                 end: None,
+                is_read_only: false,
             });
         });
         writer

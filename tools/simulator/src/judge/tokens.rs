@@ -29,7 +29,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         let (ino, only_appends) = match &returned.call {
             // A mount that has been out of touch for so long stages without the token, but may not commit without it.
             Call::Stage(ino, _)
-                if *at - returned.began.1 >= Writes::PATIENCE
+                if *at - returned.began.1 >= Writes::TOKEN_PATIENCE
                     || blind.contains(&(*ino, *process)) =>
             {
                 holders.remove(&(*ino, *process));

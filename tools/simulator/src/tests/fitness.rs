@@ -156,3 +156,44 @@ fn a_steward_hands_over_if_it_alone_finds_the_fast_log_slow() {
     // In the other runs its requests take so long that it counts as cut off from the log.
     assert!(verdicts > 0);
 }
+
+#[test]
+fn a_steward_stays_while_the_other_mounts_are_starved() {
+    for seed in 0..SEEDS {
+        let victims = [2, 3, 4, 5];
+        let fault = async |world: &World| {
+            let starve = async |victim| {
+                let cut = Cut { process: victim, kind: CutKind::Mute };
+                let process = &world.node(victim).unwrap().process;
+                for _ in 0..20 {
+                    // The thread that writes to its sockets is the first to lose its processor.
+                    world.switch.cut(cut);
+                    sleep(world.dice.millis(50, 100)).await;
+                    process.pause();
+                    sleep(world.dice.millis(200, 300)).await;
+                    process.resume();
+                    world.switch.mend(cut);
+                    sleep(world.dice.millis(300, 500)).await;
+                }
+            };
+            join_all(victims.map(starve)).await;
+        };
+        assert_eq!(work_through(&Plan::calm(), seed, &victims, fault).0.mentions(TERM), 1);
+    }
+}
+
+#[test]
+fn a_mount_that_is_cut_off_does_not_take_over_for_one_late_swap() {
+    for seed in 0..SEEDS {
+        let fault = async |world: &World| {
+            let cut = Cut { process: 2, kind: CutKind::Both };
+            world.switch.cut(cut);
+            sleep(Duration::from_secs(4)).await;
+            world.outage((Some(STEWARD), Outage::Headless), Duration::from_millis(1200)).await;
+            sleep(Duration::from_secs(3)).await;
+            world.switch.mend(cut);
+        };
+        let (outcome, _) = work_through(&Plan::calm(), seed, &[STEWARD, 2], fault);
+        assert_eq!(outcome.lines_of(2, TERM), 0, "seed {seed}");
+    }
+}

@@ -140,3 +140,28 @@ fn a_read_only_mount_stops_reading_the_lanes_once_the_steward_is_back() {
         assert_sound(&outcome);
     }
 }
+
+/// It has no copy, since it came too late or there was another writer to keep one.
+#[test]
+fn a_read_only_mount_waits_for_stalled_writers_that_have_sent_it_no_copy() {
+    let faults = [Fault::Pause, Fault::Isolate, Fault::StoreCut(Outage::Silent)];
+    for (fault, is_late) in faults.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let writers = super::mounts(world, if is_late { 1 } else { 2 }).await;
+            let ino = make_file(&writers[0], "file").await;
+            let nodes = world.living();
+            let node = world.add_node(Role::ReadOnlyMount, None);
+            let early = if is_late { None } else { world.mount(&node).await };
+            writers[0].call(Call::SetMode(ino, 1)).await.unwrap();
+            let look = async {
+                let reader = if is_late { world.mount(&node).await } else { early };
+                let stat = reader.unwrap().unwrap().call(Call::Stat(ino)).await;
+                assert!(matches!(stat, Ok(Answer::Stat { mode: 1, .. })), "{fault:?}: {stat:?}");
+            };
+            let stalls = nodes.iter().map(|it| world.inflict(it, fault, Duration::from_secs(25)));
+            join(join_all(stalls), look).await;
+            sleep(Duration::from_secs(3)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
