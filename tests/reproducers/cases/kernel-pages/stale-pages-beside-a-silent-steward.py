@@ -5,6 +5,7 @@ def run(rig):
     rig.start(latency="5")
     (file := rig.mount("steward") / "file").write_bytes(b"old")
     rig.pause("steward")
+    rig.refuse("reader")
     look = rig.mapper(rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"}) / "file")
     assert look() == b"old"
     rig.cut("reader")

@@ -20,6 +20,7 @@ def run(rig):
     while links() <= earlier:
         time.sleep(0.005)
     rig.pause("writer")  # Or it would take over.
+    rig.refuse("reader")
     look = rig.mapper(rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"}) / "file")
     assert look() == b"old"
     rig.cut("reader")

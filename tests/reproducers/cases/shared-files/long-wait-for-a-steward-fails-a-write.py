@@ -1,5 +1,6 @@
 """Two mounts that write the same bytes both succeed, though the steward has died in an outage and is not replaced for 12 s."""
 import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +11,7 @@ def run(rig):
     (steward / "file").write_text("old")
     files = [os.open(mount / "file", os.O_WRONLY) for mount in writers]
     rig.control(down=True)
-    rig.kill("steward")
+    os.kill(rig.pids["steward"], signal.SIGKILL)  # To start a program would close its copies of those files.
 
     def write(file, text):
         try:

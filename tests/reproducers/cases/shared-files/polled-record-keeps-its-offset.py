@@ -32,8 +32,10 @@ def poll(rig, scene, kills_steward=False, comes_late=False, stays=False):
     rig.pause(a.name), rig.pause(b.name)
     if kills_steward:
         rig.kill(f"{scene}-steward")
+    rig.refuse(f"{scene}-c")
     c = c or mount_poller()
     shown = [(c / "log").read_bytes()]
+    rig.heal(c.name)
     if not stays:
         rig.kill(c.name)
     rig.resume(a.name), rig.resume(b.name)
