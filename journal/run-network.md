@@ -45,8 +45,11 @@ and are written by hand. Packets are parsed and built by `etherparse`.
 An independent test found two leaks, and two refusals that users would meet.
 
 - **`listen` told outsiders that a server was ready.** A path can have no twin, so here the call itself waits, and in an outage
-  so does a server that only members use. Closing is still seen at once. To hold it the keeper would have to keep the socket
-  open, and then nothing would tell it of the member's close.
+  so does a server that only members use.
+- **Closing told them that it had finished.** The keeper now keeps a copy of the socket, and drops it after the gate. Nothing reports a close
+  that is not the last, so every 50 ms it reads the link in `/proc` where it last saw the socket, and searches all members only if that has changed.
+  A search that misses can only let a later close through unheld. Stopping every `close` would slow every build. Swapping the member's
+  socket for a stand-in would need no timer, but the keeper would then call `listen`, and clients would take its pid for the server's.
 - **A datagram could bring in an outsider's pipe.** The keeper now clears `SO_PASSRIGHTS` at `bind`. A socket filter sees neither
   descriptors nor the sender. Stopping every `recvmsg` would slow UDP and netlink too, and expose them to `EINTR`.
 - **One terminal's run was refused another's server.** Letting it connect directly is safe only between runs of one mount, and without

@@ -48,25 +48,39 @@ pub(crate) fn children() -> Vec<Pid> {
     children.into_iter().flatten().map(|child| child.pid).collect()
 }
 
+/// Every descendant.
+pub(crate) fn all() -> Vec<Pid> {
+    descendants(&[]).into_iter().map(|member| member.pid).collect()
+}
+
 /// Kills every descendant, but for the children `spared` and theirs.
 pub(crate) fn kill_all(spared: &[Pid]) {
     let (mut killed, since) = (HashSet::new(), Instant::now());
     loop {
-        let (mut families, mut parents, mut is_done) = (families(), vec![getpid()], true);
-        while let Some(parent) = parents.pop() {
-            let children = families.remove(&parent).into_iter().flatten();
-            for Process { pid, is_dead } in children.filter(|child| !spared.contains(&child.pid)) {
-                _ = kill(pid, Signal::SIGKILL);
-                // One that was only now killed may have forked since the list was read.
-                is_done &= !killed.insert(pid) && (is_dead || since.elapsed() > PATIENCE);
-                parents.push(pid);
-            }
+        let mut is_done = true;
+        for Process { pid, is_dead } in descendants(spared) {
+            _ = kill(pid, Signal::SIGKILL);
+            // One that was only now killed may have forked since the list was read.
+            is_done &= !killed.insert(pid) && (is_dead || since.elapsed() > PATIENCE);
         }
         if is_done {
             return;
         }
         thread::sleep(Duration::from_millis(1));
     }
+}
+
+/// Parents come before their children.
+fn descendants(spared: &[Pid]) -> Vec<Process> {
+    let (mut families, mut parents, mut found) = (families(), vec![getpid()], Vec::new());
+    while let Some(parent) = parents.pop() {
+        let children = families.remove(&parent).into_iter().flatten();
+        for child in children.filter(|child| !spared.contains(&child.pid)) {
+            parents.push(child.pid);
+            found.push(child);
+        }
+    }
+    found
 }
 
 struct Process {

@@ -10,6 +10,7 @@ mod datagrams;
 mod device;
 mod filter;
 mod inbound;
+mod kept;
 mod namespace;
 mod netlink;
 mod outbound;
@@ -31,6 +32,7 @@ use calls::{Entrance, Supervisor};
 use census::Closings;
 use datagrams::Datagrams;
 use inbound::Inbound;
+use kept::KeptSockets;
 use outbound::Outbound;
 use packets::Packet;
 use sides::Sides;
@@ -73,8 +75,10 @@ impl Network {
             outbound,
             datagrams: Datagrams::new(sides.clone()),
             unix: UnixSockets::new(sides.clone(), options.exempt_sockets, options.on_refusal),
+            kept: Arc::new(KeptSockets::new(sides.clone())),
             sides,
         });
+        tokio::spawn(supervisor.kept.clone().watch());
         tokio::spawn(prune(supervisor.clone(), Closings::new(&supervisor.sides.namespace)?));
         tokio::spawn(carry_packets(supervisor.clone()));
         Ok(Network { entrance: Arc::new(Entrance::new(supervisor.clone())?), supervisor })
@@ -89,12 +93,13 @@ impl Network {
 
     /// Waits until all that members have sent has left, and frees their ports. Call it once the last has ended.
     pub async fn drain(&self) {
-        let Supervisor { sides, inbound, datagrams, .. } = &*self.supervisor;
+        let Supervisor { sides, inbound, datagrams, kept, .. } = &*self.supervisor;
         while sides.packets.take(|packet| carry(&self.supervisor, packet)).is_ok() {}
         _ = tokio::join!(
             sides.pass(),
             inbound.prune(None),
             datagrams.prune(None),
+            kept.prune(None),
             sides.finish_relays()
         );
     }

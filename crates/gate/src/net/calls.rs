@@ -22,6 +22,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 use super::datagrams::Datagrams;
 use super::inbound::Inbound;
+use super::kept::KeptSockets;
 use super::outbound::Outbound;
 use super::sides::Sides;
 use super::sockets::{canonical, loopback_like};
@@ -35,6 +36,7 @@ pub(super) struct Supervisor {
     pub(super) inbound: Inbound,
     pub(super) datagrams: Datagrams,
     pub(super) unix: UnixSockets,
+    pub(super) kept: Arc<KeptSockets>,
 }
 
 /// What is left to do for a call, and may take long.
@@ -82,12 +84,13 @@ impl Supervisor {
             }
             libc::SYS_bind => match call.address(second, third)? {
                 Some(Address::Internet(address)) => self.bind(call, address),
-                Some(Address::Path(_)) => refuse_descriptors(&call.socket()?).map(|()| None),
+                Some(Address::Path(_)) => self.bind_to_path(call).map(|()| None),
                 None => Ok(None),
             },
             libc::SYS_listen => {
                 let socket = call.socket()?;
                 if self.is_open_to_outsiders(&socket)? && !socket.is_listener()? {
+                    self.kept.keep(socket, call.descriptor_link())?;
                     return Ok(Some(Work::ListenAtPath));
                 }
                 Ok((self.kind(&socket)? == Kind::Tcp).then_some(Work::Listen(socket)))
@@ -150,6 +153,16 @@ impl Supervisor {
         Ok(Some(work))
     }
 
+    /// Outsiders can reach a datagram socket as soon as it has a path, and any other once it listens.
+    fn bind_to_path(&self, call: &Call) -> io::Result<()> {
+        let socket = call.socket()?;
+        if socket.domain()? == Domain::UNIX && socket.r#type()? == Type::DGRAM {
+            refuse_descriptors(&socket)?;
+            self.kept.keep(socket, call.descriptor_link())?;
+        }
+        Ok(())
+    }
+
     fn kind(&self, socket: &Socket) -> io::Result<Kind> {
         Ok(match socket.domain()? {
             Domain::UNIX => Kind::Unix,
@@ -179,16 +192,7 @@ impl Supervisor {
             Work::Accept => accept::accept(&call, &self.unix).await,
             Work::Signal if signals::stays_inside(&call) => Ok(Answer::GoAhead),
             Work::Signal => self.sides.pass().await.map(|()| Answer::GoAhead),
-            Work::Reach(paths) => {
-                // A path may lead through a filesystem that is slow to answer.
-                tokio::task::spawn_blocking(move || {
-                    match reach::first_outside(&call, &self.unix, paths) {
-                        Ok(Some(path)) => drop(tokio::spawn(reach::hold(self, call, path))),
-                        judged => call.answer(judged.map(|_| Answer::GoAhead)),
-                    }
-                });
-                return;
-            }
+            Work::Reach(paths) => reach::reach(&self, &call, paths).await,
         };
         call.answer(outcome);
     }

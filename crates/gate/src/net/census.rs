@@ -1,4 +1,4 @@
-//! Which sockets exist inside, by sock_diag(7). The keeper holds none of the members' sockets, or they could not close them.
+//! Which sockets exist inside, by sock_diag(7). The keeper holds none of the members' TCP or UDP sockets, or they could not close them.
 
 use std::collections::HashSet;
 use std::io::{self, Read};
@@ -23,6 +23,15 @@ pub(super) const LISTENING: u8 = 10;
 
 fn open(namespace: &Namespace) -> io::Result<Socket> {
     namespace.socket(libc::AF_NETLINK.into(), Type::RAW, libc::NETLINK_SOCK_DIAG)
+}
+
+/// A file that a Unix socket is bound to.
+pub(super) struct BoundFile {
+    pub(super) device: (u32, u32),
+    /// The low half of the file's number.
+    pub(super) inode: u32,
+    /// The inode of the socket itself.
+    pub(super) socket: u64,
 }
 
 pub(super) struct Census(Mutex<Socket>);
@@ -65,16 +74,16 @@ impl Census {
         Ok(self.list(libc::IPPROTO_UDP, u32::MAX)?.iter().map(SocketAddr::port).collect())
     }
 
-    /// The files that Unix sockets are bound to: each one's filesystem, and the low half of its inode number.
-    pub(super) fn unix_files(&self) -> io::Result<Vec<((u32, u32), u32)>> {
+    pub(super) fn unix_files(&self) -> io::Result<Vec<BoundFile>> {
         let query = [u32::MAX, 0, UDIAG_SHOW_VFS, 0, 0].map(u32::to_ne_bytes);
         let sockets =
             self.ask(libc::NLM_F_DUMP, &[&[libc::AF_UNIX as u8, 0, 0, 0], query.as_flattened()])?;
-        let files =
-            sockets.iter().filter_map(|socket| find_attribute(&socket[16..], UNIX_DIAG_VFS));
-        Ok(files
-            .map(|file| ((word(file, 4) >> 20, word(file, 4) & 0xf_ffff), word(file, 0)))
-            .collect())
+        let files = sockets.iter().filter_map(|socket| {
+            let file = find_attribute(&socket[16..], UNIX_DIAG_VFS)?;
+            let device = (word(file, 4) >> 20, word(file, 4) & 0xf_ffff);
+            Some(BoundFile { device, inode: word(file, 0), socket: word(socket, 4).into() })
+        });
+        Ok(files.collect())
     }
 
     fn look_up(&self, protocol: i32, Flow { from, to }: Flow) -> io::Result<Option<u8>> {

@@ -32,6 +32,13 @@ const PROBED: [&str; 7] = [
     "/var/run/nscd",
 ];
 
+/// Where the socket at a path is.
+pub(super) enum Place {
+    Exempt,
+    Inside { socket: u64 },
+    Outside,
+}
+
 pub(super) struct UnixSockets {
     sides: Arc<Sides>,
     exempt: Vec<PathBuf>,
@@ -56,22 +63,21 @@ impl UnixSockets {
         }
     }
 
-    /// Whether a member's socket may reach the one at `file` unheld.
-    pub(super) fn is_direct(&self, member: &Socket, file: &OwnedFd) -> io::Result<bool> {
+    pub(super) fn locate(&self, member: &Socket, file: &OwnedFd) -> io::Result<Place> {
         let wanted = fstat(file)?;
         // Looked up each time, since an agent that restarts makes a new file.
         let mut exempt = self.exempt.iter().filter_map(|path| stat(path).ok());
         if exempt.any(|exempt| (exempt.st_dev, exempt.st_ino) == (wanted.st_dev, wanted.st_ino)) {
-            return Ok(true);
+            return Ok(Place::Exempt);
         }
         // Twice, since a member may bind it between the two questions.
         for _ in 0..2 {
-            if self.is_inside(member, file)? {
-                return Ok(true);
+            if let Some(socket) = self.bound_inside(member, file)? {
+                return Ok(Place::Inside { socket });
             }
             ensure_bound(file)?;
         }
-        Ok(false)
+        Ok(Place::Outside)
     }
 
     /// The error for a socket outside that cannot be held.
@@ -99,8 +105,8 @@ impl UnixSockets {
         }
     }
 
-    /// Whether `file` is bound in the run's namespace, or in that of the member's sandbox.
-    fn is_inside(&self, member: &Socket, file: &OwnedFd) -> io::Result<bool> {
+    /// The socket that is bound to `file` in the run's namespace, or in that of the member's sandbox.
+    fn bound_inside(&self, member: &Socket, file: &OwnedFd) -> io::Result<Option<u64>> {
         let file = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::INO | StatxFlags::MNT_ID)?;
         let is_its_filesystem = |(major, minor)| {
             // On btrfs and overlayfs, `stat` gives another number than the filesystem's own.
@@ -111,16 +117,18 @@ impl UnixSockets {
                 || std::fs::read("/proc/self/mountinfo")
                     .is_ok_and(|mounts| String::from_utf8_lossy(&mounts).lines().any(is_its_mount))
         };
-        let is_in =
-            |census: &Census| {
-                let mut bound = census.unix_files()?.into_iter();
-                io::Result::Ok(bound.any(|(device, inode)| {
-                    inode == file.stx_ino as u32 && is_its_filesystem(device)
-                }))
-            };
+        let search = |census: &Census| {
+            let mut bound = census.unix_files()?.into_iter();
+            let found =
+                bound.find(|it| it.inode == file.stx_ino as u32 && is_its_filesystem(it.device));
+            io::Result::Ok(found.map(|it| it.socket))
+        };
         let Sides { namespace, census, .. } = &*self.sides;
         let is_sandboxed = !namespace.contains(member)? && !namespace.is_hosts(member)?;
-        Ok(is_in(census)? || (is_sandboxed && is_in(&Census::beside(namespace, member)?)?))
+        match search(census)? {
+            None if is_sandboxed => search(&Census::beside(namespace, member)?),
+            found => Ok(found),
+        }
     }
 
     /// Takes the next connection from a member's listener, without waiting for one.
@@ -171,11 +179,8 @@ fn ensure_bound(file: &OwnedFd) -> io::Result<()> {
     }
 }
 
-/// Readies a socket for being bound to a path. Outsiders' datagrams will come straight to it, and what a
+/// Readies a datagram socket for being bound to a path. Outsiders' datagrams will come straight to it, and what a
 /// member wrote to a descriptor in one would not be held. It fails if the kernel cannot keep those out.
 pub(super) fn refuse_descriptors(socket: &Socket) -> io::Result<()> {
-    if socket.domain()? == Domain::UNIX && socket.r#type()? == Type::DGRAM {
-        set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0).map_err(|_| Errno::ACCESS)?;
-    }
-    Ok(())
+    Ok(set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0).map_err(|_| Errno::ACCESS)?)
 }

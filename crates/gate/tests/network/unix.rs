@@ -105,6 +105,35 @@ fn listening_on_a_path_is_held() {
 }
 
 #[test]
+fn closing_a_socket_with_a_path_is_held() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    for (open, kind) in [("listening", "TCP"), ("listening", "PACKETS"), ("bound", "UDP")] {
+        let dial = format!("connected('{kind}', {kind}).close()");
+        // The socket leaves its first descriptor, as a daemon's does, and dialling has the keeper notice.
+        member.run(&format!("l = {open}('{kind}', {kind}).dup(); {dial}"));
+        host.hold();
+        member.run("l.close()");
+        outsider.run(&dial);
+        host.await_waiter();
+        outsider.run(&dial);
+        host.release();
+        eventually(|| outsider.ask(&dial) == "ECONNREFUSED");
+    }
+}
+
+#[test]
+fn a_member_never_reaches_a_socket_that_has_been_closed() {
+    let host = Host::new();
+    let (mut member, _) = host.actors();
+    assert_eq!(member.ask("listening('l').close(); connected('l')"), "ECONNREFUSED");
+    assert_eq!(
+        member.ask("bound('u', UDP).close(); new('', UDP).sendto(b'a', 'u')"),
+        "ECONNREFUSED"
+    );
+}
+
+#[test]
 fn a_datagram_brings_no_descriptor_in() {
     let host = Host::new();
     let (mut member, mut outsider) = host.actors();

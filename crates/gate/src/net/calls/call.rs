@@ -180,6 +180,11 @@ impl Call {
         Ok(pidfd_getfd(caller, number, PidfdGetfdFlags::empty())?)
     }
 
+    /// Where /proc shows the descriptor that is the first argument.
+    pub(super) fn descriptor_link(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", self.thread(), self.arguments()[0] as u32).into()
+    }
+
     pub(super) fn socket(&self) -> io::Result<Socket> {
         self.descriptor().map(Socket::from)
     }

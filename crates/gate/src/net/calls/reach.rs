@@ -9,27 +9,25 @@ use socket2::Type;
 
 use super::call::{Answer, Call, SIGNAL_POLL};
 use super::{Supervisor, guise};
-use crate::net::unix::{UnixSockets, is_probed};
+use crate::net::unix::{Place, is_probed};
 
-/// The first path that the caller may not reach directly.
-pub(super) fn first_outside(
+pub(super) async fn reach(
+    supervisor: &Arc<Supervisor>,
     call: &Call,
-    unix: &UnixSockets,
     paths: Vec<PathBuf>,
-) -> io::Result<Option<PathBuf>> {
-    let member = call.socket()?;
+) -> io::Result<Answer> {
     for path in paths {
-        if !unix.is_direct(&member, &call.find(&path)?)? {
-            return Ok(Some(path));
+        let (shared, caller, to) = (supervisor.clone(), call.clone(), path.clone());
+        let locate = move || shared.unix.locate(&caller.socket()?, &caller.find(&to)?);
+        // A path may lead through a filesystem that is slow to answer.
+        match tokio::task::spawn_blocking(locate).await?? {
+            Place::Exempt => {}
+            // A socket that members have closed must not seem open to them.
+            Place::Inside { socket } => supervisor.kept.prune(Some(socket)).await?,
+            Place::Outside => return connect(supervisor, call, &path).await.map(|()| Answer::Done),
         }
     }
-    Ok(None)
-}
-
-/// Answers a call that names a socket outside.
-pub(super) async fn hold(supervisor: Arc<Supervisor>, call: Call, path: PathBuf) {
-    let connected = connect(&supervisor, &call, &path).await;
-    call.answer(connected.map(|()| Answer::Done));
+    Ok(Answer::GoAhead)
 }
 
 async fn connect(supervisor: &Supervisor, call: &Call, path: &Path) -> io::Result<()> {
