@@ -25,7 +25,7 @@ Only the first and the last were built. The rest were rejected by reasoning.
   the SYN again with a mark, or a reset, or an ICMP error.
 - **Ports.** A stand-in for another machine's port 443 conflicts with a member on `0.0.0.0:443`. `TCP_REPAIR` lets it bind
   anyway, and it steps aside while a member binds or listens.
-- **UDP has no socket of the keeper's inside.** A packet socket sees each datagram, and a raw one forges the answer, so
+- **UDP has no socket of the keeper's inside.** A raw socket sees each datagram, and another forges the answer, so
   nothing conflicts. A routing rule forbids the kernel's own "port unreachable".
 - **An open port is news.** So the twin outside is bound at once, for `EADDRINUSE`, but listens only on passing the gate.
   Making `listen` itself wait would have held test servers in an outage. Instead the gate runs the action before it releases
@@ -81,9 +81,9 @@ A new connection passes the gate twice, to dial and to send, and each time may f
 
 ## Wrong guesses
 
-- **That segmentation could just be turned off.** One `send` with `UDP_SEGMENT` reaches the packet socket as one packet. Setting
-  `gso_max_segs` to 1 mended that, but TCP within the run fell from 2.2-2.9 GB/s to 1.6-2.4. The tap now reads the
-  segment size from a `virtio_net_hdr`.
+- **That segmentation could just be turned off.** One `send` with `UDP_SEGMENT` reaches the keeper as one packet. Setting
+  `gso_max_segs` to 1 mended that, but TCP within the run fell from 2.2-2.9 GB/s to 1.6-2.4. Only the loopback
+  device's `tx-udp-segmentation` is now turned off.
 - **That our own tests were enough.** CPython's tests of sockets, asyncio, HTTP, FTP and TLS found that a call on descriptor -1
   stopped the supervisor. Of those 1,325 tests, only one now fails in a run, and it fails outside too.
 - **That `WAIT_KILLABLE_RECV` ends spurious `EINTR`.** It protects a call only once the keeper has taken it. dash handles
@@ -96,6 +96,20 @@ A new connection passes the gate twice, to dial and to send, and each time may f
   | The same, at nice -20 | 13 |
   | `SCHED_FIFO` | 19 |
 
-  No priority closes the window, and a filter cannot tell a member's pid from another's. bash had none in 4,500. Landlock's
-  scope for signals would be exact, but it needs Linux 6.12 and can only refuse, so nobody could stop a server that they had
-  started in another run. This remains a flaw.
+  No priority closes the window, and a filter cannot tell a member's pid from another's. bash had none in 4,500. This remains a flaw.
+
+## Can calls that never wait go unstopped?
+
+No call that is stopped is safe from that `EINTR`, so we looked for ways to leave `kill`, `bind` and `sendmsg` to the kernel. Each gives worse answers than it removes.
+
+| Option | What came of it |
+| --- | --- |
+| Landlock's scope for signals (tried) | It refuses signal 0 too, so a server that another run started looks dead. `kill -0` failed, `pg_ctl status` said "no server running", and **a second PostgreSQL 15 took a live server's lock file, ran recovery and wrote a checkpoint**. Each had its own IPC namespace, as runs do. Without the scope it refused to start. |
+| A pid namespace (by reasoning, as are the next three) | Pid files fail in the same way. |
+| Not stopping `bind` | It would succeed on ports that the host has taken and on other machines' addresses, and nothing would tell of a UDP server. `listen` never waits either, and would still be stopped. |
+| Not stopping `sendmsg` | A filter cannot see its address, and Linux 6.18 cannot confine paths of sockets. So Unix datagram sockets would have to be refused altogether. |
+| Tracing members, to restart the call | It is exact, but nobody outside could attach a debugger, and every fork and signal would stop. |
+| A preloaded library that repeats the call (tried) | An interrupted call has done nothing, so this is right. With `kill`, `bind` and `sendmsg` wrapped, both reproducers held 3 times of 3. It misses static programs, and those that lose `LD_PRELOAD`. |
+| `SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV` | This is the cure: the kernel restarts a call that has not been taken. It was queued for Linux in October 2026, and 7.3 rejects it, so we could not test it. |
+
+Nor would builds gain. Of about 73,000 system calls by `make`, `cc`, `tar` and `git commit`, a run would stop 8, all of them `connect`.

@@ -51,8 +51,9 @@ Release build without LTO, on a machine with a load of 70 to 170 on 32 cores, so
 | 512 MiB while files are being closed (one run) | | | 137 MB/s |
 
 The exit first took 41.5 ms. Closing the network's packet socket waits for RCU, and the front waits for the keeper. Not waiting would have left the mount
-busy after the exit, and a zombie in containers with no init. So the keeper sends that socket into a Unix socket that holds itself, which the kernel collects
-on a thread of its own, at the latest when the machine next closes a Unix socket. That alone gave the 18 ms.
+busy after the exit, and a zombie in containers with no init. For a while the keeper sent that socket into a Unix socket that held itself, for the kernel's collector
+to close. That gave the 18 ms, but it was a trick. Four raw sockets now see the same packets, and close at once. On a busy machine, `true` took 36.1 ms with the trick
+and 36.5 with them (medians of 100, alternately). A TCP echo within a run took 10.7, 10.6 and 12.8 µs before, and 11.7, 15.7 and 13.2 after: the kernel clones a packet before a raw socket's filter sees it.
 
 ## Git's hook
 

@@ -196,6 +196,5 @@ impl Keeper {
 
     async fn drain(&self) {
         tokio::join!(self.relays.finish(), self.network.drain());
-        self.network.prepare_to_exit();
     }
 }

@@ -34,7 +34,7 @@ use datagrams::Datagrams;
 use inbound::Inbound;
 use kept::KeptSockets;
 use outbound::Outbound;
-use packets::Packet;
+use packets::{Packet, Tap};
 use sides::Sides;
 use unix::UnixSockets;
 
@@ -80,7 +80,9 @@ impl Network {
         });
         tokio::spawn(supervisor.kept.clone().watch());
         tokio::spawn(prune(supervisor.clone(), Closings::new(&supervisor.sides.namespace)?));
-        tokio::spawn(carry_packets(supervisor.clone()));
+        for tap in &supervisor.sides.packets.taps {
+            tokio::spawn(carry_packets(supervisor.clone(), tap.clone()));
+        }
         Ok(Network { entrance: Arc::new(Entrance::new(supervisor.clone())?), supervisor })
     }
 
@@ -94,7 +96,9 @@ impl Network {
     /// Waits until all that members have sent has left, and frees their ports. Call it once the last has ended.
     pub async fn drain(&self) {
         let Supervisor { sides, inbound, datagrams, kept, .. } = &*self.supervisor;
-        while sides.packets.take(|packet| carry(&self.supervisor, packet)).is_ok() {}
+        for tap in &sides.packets.taps {
+            while tap.take(|packet| carry(&self.supervisor, packet)).is_ok() {}
+        }
         _ = tokio::join!(
             sides.pass(),
             inbound.prune(None),
@@ -103,15 +107,10 @@ impl Network {
             sides.finish_relays()
         );
     }
-
-    /// Lets this process exit without waiting for the kernel to take the network down.
-    pub(crate) fn prepare_to_exit(&self) {
-        _ = self.supervisor.sides.packets.leave_to_kernel();
-    }
 }
 
-async fn carry_packets(supervisor: Arc<Supervisor>) {
-    while supervisor.sides.packets.next(|packet| carry(&supervisor, packet)).await.is_ok() {}
+async fn carry_packets(supervisor: Arc<Supervisor>, tap: Arc<Tap>) {
+    while tap.next(|packet| carry(&supervisor, packet)).await.is_ok() {}
 }
 
 fn carry(supervisor: &Arc<Supervisor>, packet: Packet) {

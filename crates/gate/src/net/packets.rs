@@ -1,20 +1,19 @@
 //! Seeing the SYNs and datagrams that members send, and making packets that seem to come from their peers.
 
-use std::io::{self, Read};
+use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::os::fd::{AsRawFd, IntoRawFd};
-use std::os::unix::net::UnixDatagram;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
-use etherparse::{
-    IpHeaders, NetSlice, PacketBuilder, PacketBuilderStep, SlicedPacket, TcpHeader, TransportSlice,
-};
-use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
+use etherparse::{IpHeaders, Ipv4Slice, PacketBuilder, PacketBuilderStep, TcpHeader, UdpSlice};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn6, recvmsg};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::device::disable_on_loopback;
 use super::filter::{Program, attach, load_byte, load_word, mask, step, verdict, when};
 use super::namespace::Namespace;
 use super::sockets::{Flow, register, set_option};
@@ -28,10 +27,6 @@ const PROTOCOL: i32 = libc::SKF_AD_OFF + libc::SKF_AD_PROTOCOL;
 const TCP_FLAGS: i32 = 13;
 const SYN: u32 = 0x02;
 const ACK: u32 = 0x10;
-/// The tap puts a `virtio_net_hdr` before each frame, with the size of its segments at this offset.
-const SEGMENT_SIZE: usize = 4;
-const VIRTIO_HEADER: usize = 10;
-const LINK_HEADER: i32 = 14;
 const HOPS: u8 = 64;
 const TAP_BYTES: i32 = 8 << 20;
 
@@ -40,74 +35,98 @@ pub(super) enum Packet<'a> {
     Datagram(Flow, &'a [u8]),
 }
 
-pub(super) struct Packets {
-    tap: AsyncFd<Socket>,
+/// A raw socket, which gets a copy of each SYN or each datagram of one family. One packet socket would see
+/// them all, but closing it waits out two RCU grace periods, which would hold up the exit of every run.
+pub(super) struct Tap {
+    socket: AsyncFd<Socket>,
+    domain: Domain,
+    protocol: i32,
     buffer: Mutex<Vec<u8>>,
+}
+
+impl Tap {
+    fn new(namespace: &Namespace, domain: Domain, protocol: i32) -> io::Result<Tap> {
+        let socket = namespace.socket(domain, Type::RAW, protocol)?;
+        // Only root may go past the host's limit.
+        set_option(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, TAP_BYTES)
+            .or_else(|_| socket.set_recv_buffer_size(TAP_BYTES as usize))?;
+        if domain == Domain::IPV6 {
+            set_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, 1)?;
+        }
+        let wanted = if protocol == libc::IPPROTO_TCP { syns(domain) } else { verdict(KEEP) };
+        attach(&socket, &[if_keepers(DROP), wanted])?;
+        Ok(Tap {
+            socket: register(socket)?,
+            domain,
+            protocol,
+            buffer: Mutex::new(vec![0; 1 << 16]),
+        })
+    }
+
+    pub(super) async fn next(&self, handle: impl Fn(Packet)) -> io::Result<()> {
+        self.socket.async_io(Interest::READABLE, |_| self.take(&handle)).await
+    }
+
+    /// Handles a packet, if one is waiting.
+    pub(super) fn take(&self, handle: impl Fn(Packet)) -> io::Result<()> {
+        let (mut buffer, mut control) = (self.buffer.lock(), nix::cmsg_space!(libc::in6_pktinfo));
+        let (socket, mut parts) = (self.socket.as_raw_fd(), [IoSliceMut::new(&mut buffer)]);
+        let message =
+            recvmsg::<SockaddrIn6>(socket, &mut parts, Some(&mut control), MsgFlags::empty())?;
+        let length = message.bytes;
+        // Only IPv4's raw sockets get the packet's header.
+        let packet = if self.domain == Domain::IPV4 {
+            Ipv4Slice::from_slice(&buffer[..length]).ok().and_then(|ip| {
+                let (from, to) = (ip.header().source(), ip.header().destination());
+                self.parse(from.into(), to.into(), ip.payload().payload)
+            })
+        } else if let Some(ControlMessageOwned::Ipv6PacketInfo(to)) = message.cmsgs()?.next()
+            && let Some(from) = message.address
+        {
+            self.parse(from.ip().into(), to.ipi6_addr.s6_addr.into(), &buffer[..length])
+        } else {
+            None
+        };
+        packet.into_iter().for_each(handle);
+        Ok(())
+    }
+
+    fn parse<'a>(&self, from: IpAddr, to: IpAddr, bytes: &'a [u8]) -> Option<Packet<'a>> {
+        let flow = |source, destination| Flow {
+            from: (from, source).into(),
+            to: (to, destination).into(),
+        };
+        Some(if self.protocol == libc::IPPROTO_TCP {
+            let (syn, _) = TcpHeader::from_slice(bytes).ok()?;
+            Packet::Syn(flow(syn.source_port, syn.destination_port), syn)
+        } else {
+            let udp = UdpSlice::from_slice(bytes).ok()?;
+            Packet::Datagram(flow(udp.source_port(), udp.destination_port()), udp.payload())
+        })
+    }
+}
+
+pub(super) struct Packets {
+    pub(super) taps: Vec<Arc<Tap>>,
     raw_v4: Socket,
     raw_v6: Option<Socket>,
 }
 
 impl Packets {
     pub(super) fn new(namespace: &Namespace) -> io::Result<Packets> {
-        let everything = (libc::ETH_P_ALL as u16).to_be().into();
-        let tap = namespace.socket(Domain::PACKET, Type::RAW, everything)?;
-        set_option(&tap, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)?;
-        // The loopback device shows each packet as it goes, and again as it comes.
-        set_option(&tap, libc::SOL_PACKET, libc::PACKET_IGNORE_OUTGOING, 1)?;
-        // Only root may go past the host's limit.
-        set_option(&tap, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, TAP_BYTES)
-            .or_else(|_| tap.set_recv_buffer_size(TAP_BYTES as usize))?;
-        attach(&tap, &syns_and_datagrams())?;
-        let raw = |domain| {
+        let mut taps = Vec::new();
+        let mut open = |domain| {
+            for protocol in [libc::IPPROTO_TCP, libc::IPPROTO_UDP] {
+                taps.push(Arc::new(Tap::new(namespace, domain, protocol)?));
+            }
             let socket = namespace.socket(domain, Type::RAW, libc::IPPROTO_RAW)?;
             socket.set_mark(KEEPERS).map(|()| socket)
         };
-        Ok(Packets {
-            tap: register(tap)?,
-            buffer: Mutex::new(vec![0; 65 << 10]),
-            raw_v4: raw(Domain::IPV4)?,
-            raw_v6: namespace.has_ipv6.then(|| raw(Domain::IPV6)).transpose()?,
-        })
-    }
-
-    pub(super) async fn next(&self, handle: impl Fn(Packet)) -> io::Result<()> {
-        match self.tap.async_io(Interest::READABLE, |_| self.take(&handle)).await {
-            // The kernel has dropped a packet whose segments it cannot describe.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
-            taken => taken,
-        }
-    }
-
-    /// Handles a packet, if one is waiting.
-    pub(super) fn take(&self, handle: impl Fn(Packet)) -> io::Result<()> {
-        let mut buffer = self.buffer.lock();
-        let length = self.tap.get_ref().read(&mut buffer)?;
-        let segment = u16::from_ne_bytes([buffer[SEGMENT_SIZE], buffer[SEGMENT_SIZE + 1]]);
-        match buffer.get(VIRTIO_HEADER + LINK_HEADER as usize..length).and_then(parse) {
-            // The datagrams of one call with UDP_SEGMENT, as QUIC makes, travel as one packet.
-            Some(Packet::Datagram(flow, payload)) if segment > 0 => {
-                payload
-                    .chunks(segment.into())
-                    .for_each(|payload| handle(Packet::Datagram(flow, payload)));
-            }
-            packet => packet.into_iter().for_each(handle),
-        }
-        Ok(())
-    }
-
-    /// Closing a packet socket waits out two RCU grace periods, which would hold up the exit of every run
-    /// (journal/run.md). A socket that has been sent to itself is left to the kernel's collector, with all that it holds.
-    pub(super) fn leave_to_kernel(&self) -> io::Result<()> {
-        let (sender, holder) = UnixDatagram::pair()?;
-        let held = [self.tap.as_raw_fd(), holder.into_raw_fd()];
-        sendmsg::<()>(
-            sender.as_raw_fd(),
-            &[],
-            &[ControlMessage::ScmRights(&held)],
-            MsgFlags::empty(),
-            None,
-        )?;
-        Ok(())
+        let raw_v4 = open(Domain::IPV4)?;
+        let raw_v6 = namespace.has_ipv6.then(|| open(Domain::IPV6)).transpose()?;
+        // The datagrams of one call with UDP_SEGMENT, as QUIC makes, would reach a tap as one.
+        disable_on_loopback(&raw_v4, c"tx-udp-segmentation")?;
+        Ok(Packets { taps, raw_v4, raw_v6 })
     }
 
     pub(super) fn inject(&self, packet: &Packet) -> io::Result<()> {
@@ -183,51 +202,18 @@ pub(super) fn as_v6(address: IpAddr) -> Ipv6Addr {
     }
 }
 
-fn parse(bytes: &[u8]) -> Option<Packet<'_>> {
-    let packet = SlicedPacket::from_ip(bytes).ok()?;
-    let (from, to): (IpAddr, IpAddr) = match packet.net? {
-        NetSlice::Ipv4(ip) => (ip.header().source().into(), ip.header().destination().into()),
-        NetSlice::Ipv6(ip) => (ip.header().source().into(), ip.header().destination().into()),
-        NetSlice::Arp(_) => return None,
-    };
-    let flow =
-        |source, destination| Flow { from: (from, source).into(), to: (to, destination).into() };
-    match packet.transport? {
-        TransportSlice::Tcp(tcp) => {
-            Some(Packet::Syn(flow(tcp.source_port(), tcp.destination_port()), tcp.to_header()))
-        }
-        TransportSlice::Udp(udp) => {
-            Some(Packet::Datagram(flow(udp.source_port(), udp.destination_port()), udp.payload()))
-        }
-        _ => None,
-    }
-}
-
 fn if_keepers(outcome: u32) -> Program {
     [load_word(MARK), when(KEEPERS, &[verdict(outcome)])].concat()
 }
 
-fn syns_and_datagrams() -> [Program; 5] {
-    let by_transport = |protocol_at: i32, load_flags| {
-        let tcp = [load_flags, mask(SYN | ACK), when(SYN, &[verdict(KEEP)]), verdict(DROP)];
-        let udp = when(libc::IPPROTO_UDP as u32, &[verdict(KEEP)]);
-        [
-            load_byte(LINK_HEADER + protocol_at),
-            udp,
-            when(libc::IPPROTO_TCP as u32, &tcp),
-            verdict(DROP),
-        ]
+fn syns(domain: Domain) -> Program {
+    let load_flags = if domain == Domain::IPV4 {
+        let skip_header = step(libc::BPF_LDX | libc::BPF_B | libc::BPF_MSH, 0);
+        [skip_header, step(libc::BPF_LD | libc::BPF_B | libc::BPF_IND, TCP_FLAGS as u32)].concat()
+    } else {
+        load_byte(TCP_FLAGS)
     };
-    let skip_header = step(libc::BPF_LDX | libc::BPF_B | libc::BPF_MSH, LINK_HEADER as u32);
-    let flags = LINK_HEADER + TCP_FLAGS;
-    let v4_flags = [skip_header, step(libc::BPF_LD | libc::BPF_B | libc::BPF_IND, flags as u32)];
-    [
-        if_keepers(DROP),
-        load_word(PROTOCOL),
-        when(libc::ETH_P_IP as u32, &by_transport(9, v4_flags.concat())),
-        when(libc::ETH_P_IPV6 as u32, &by_transport(6, load_byte(40 + flags))),
-        verdict(DROP),
-    ]
+    [load_flags, mask(SYN | ACK), when(SYN, &[verdict(KEEP)]), verdict(DROP)].concat()
 }
 
 /// Has a listener ignore each SYN until the keeper repeats it.
