@@ -58,7 +58,7 @@ The tools' own 1.1 s, the mount and the save's 20 fsyncs make a floor of about 2
 
 The first two rows are three runs of ed9fcf04 on a lone mount. Each makes about 225,000 requests of the daemon, in a run or a batch, and the daemon works for 5.7 and 10.9 s. They make only 33 and 55 PUTs.
 The rest are of 903141ea. A small script ran each tool 13 times in one run on Django, kept the last ten, and compared their output with the disk's. Outside a run, `git status` took 979 to 1,211 ms.
-**That script's first try, at ed9fcf04, had not finished `git status` after 160 s, and left no sign of where it was.** The whole script took 97 s at 903141ea. We do not know the cause.
+**That script's first try, at ed9fcf04, had not finished `git status` after 160 s, and left no sign of where it was.** The whole script took 97 s at 903141ea. The likely cause was [a run that never exited](bugs/run-never-exits.md).
 
 ## The gate
 

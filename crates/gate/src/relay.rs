@@ -106,8 +106,10 @@ impl Relays {
             asked.push((flushed, relay));
         }
         for (flushed, relay) in asked {
-            if flushed.await.is_err() {
-                relay.closed().await;
+            // A flush that is sent just as its relay ends can stay in the queue, neither answered nor dropped.
+            tokio::select! {
+                Ok(()) = flushed => {}
+                () = relay.closed() => {}
             }
         }
     }
@@ -120,5 +122,24 @@ impl Relays {
     /// A descriptor whose file refused bytes that a member believes it has written, as a full disk does.
     pub(crate) fn take_unwritten(&self) -> Option<(RawFd, io::Error)> {
         self.unwritten.lock().take()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[test]
+    fn a_flush_that_is_stranded_in_an_ended_relays_queue_returns() {
+        let (flush, mut queue) = mpsc::unbounded_channel();
+        let relays = Relays { flushes: vec![(Kind::Output(1), flush)], ..Relays::default() };
+        let (mut flushing, mut context) =
+            (pin!(relays.flush()), Context::from_waker(Waker::noop()));
+        assert!(flushing.as_mut().poll(&mut context).is_pending());
+        queue.close();
+        assert!(flushing.poll(&mut context).is_ready());
     }
 }
