@@ -9,7 +9,7 @@ use tarn_format::Ino;
 use tarn_fs::{Filesystem, NewNode, RenameMode, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
-use tarn_mirror::{Nodes, Unconditional, Unlinking, Unsent};
+use tarn_mirror::{Nodes, Unlinking, Unsent};
 
 pub(crate) use self::listing::Listings;
 use crate::kernel_cache::KernelCache;
@@ -36,7 +36,7 @@ impl Names {
         check: &Check<'_>,
         dentry: Dentry,
         node: NewNode,
-    ) -> Result<Unconditional<Entry>> {
+    ) -> Result<Entry> {
         let _changing = self.namespace.changing(dentry.directory);
         let made = self
             .filesystem
@@ -47,15 +47,10 @@ impl Names {
         self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
         self.nodes.tell_by(node, &unsent, &stat);
-        Ok(Unconditional(Entry { node, stat }, unsent))
+        Ok(Entry { node, stat, unsent: Some(unsent) })
     }
 
-    pub(crate) async fn link(
-        &self,
-        check: &Check<'_>,
-        ino: Ino,
-        dentry: Dentry,
-    ) -> Result<Unconditional<Entry>> {
+    pub(crate) async fn link(&self, check: &Check<'_>, ino: Ino, dentry: Dentry) -> Result<Entry> {
         let _changing = self.namespace.changing(dentry.directory);
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
@@ -70,7 +65,7 @@ impl Names {
             .await?;
         self.nodes.introduce(&dentry, &stat, self.nodes.mark());
         self.nodes.tell_by(node, &unsent, &stat);
-        Ok(Unconditional(Entry { node, stat }, unsent))
+        Ok(Entry { node, stat, unsent: Some(unsent) })
     }
 
     pub(crate) async fn unlink(&self, check: &Check<'_>, dentry: Dentry) -> Result<()> {

@@ -35,9 +35,11 @@ const UNANSWERED: Errno = Errno(libc::ENOMEM);
 pub(crate) struct Entry {
     pub(crate) node: NodeId,
     pub(crate) stat: Stat,
+    /// The mirror watches this for the sending of the reply.
+    pub(crate) unsent: Option<Unsent>,
 }
 
-/// The answer to a LOOKUP. The kernel may cache the name if this has an [`Unsent`].
+/// The answer to a LOOKUP. The kernel may cache the name if this has an [`Unsent`] of its own.
 pub(crate) struct Found(pub(crate) Entry, pub(crate) Option<Unsent>);
 
 /// Answers LOOKUP, and keeps the kernel's tree of names true.
@@ -163,7 +165,7 @@ impl Namespace {
                 Verdict::Answer => note(Some(stat.ino)),
                 Verdict::Disguise(node) => {
                     note(None);
-                    return Ok(Entry { node, stat });
+                    return Ok(Entry { node, stat, unsent: None });
                 }
                 Verdict::Refuse => return Err(Errno(libc::ESTALE)),
             }
@@ -229,8 +231,8 @@ impl Namespace {
     }
 
     fn entry(&self, thread: Thread, node: NodeId, mut stat: Stat, is_contradicted: bool) -> Entry {
-        self.cache.mirror.finish_lookup(thread, node, &mut stat, is_contradicted);
-        Entry { node, stat }
+        let unsent = self.cache.mirror.finish_lookup(thread, node, &mut stat, is_contradicted);
+        Entry { node, stat, unsent: Some(unsent) }
     }
 
     /// Whether `thread` has just looked up the file that it has now `found` by another name, which is no

@@ -7,9 +7,10 @@ use tarn_format::Ino;
 use tarn_fs::{Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
+use tarn_mirror::Unsent;
 
-/// The answer to a lookup.
-pub type Shown = (NodeId, Stat);
+/// The answer to a lookup, and what must be held until that has been sent.
+pub type Shown = (NodeId, Stat, Option<Unsent>);
 
 /// The daemon's ordinary lookups, which record what the kernel is shown.
 #[async_trait]

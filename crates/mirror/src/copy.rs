@@ -10,8 +10,10 @@
 //! We number the changes to those attributes in the order in which our replies show them, and record the
 //! latest that the kernel is known to have taken.
 
+mod facts;
 mod former;
 mod former_sizes;
+mod lookups;
 mod unconditional;
 
 use std::sync::{Arc, Weak};
@@ -22,12 +24,14 @@ use tarn_fs::Stat;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
 
+use self::facts::Facts;
 use self::former::Former;
 pub use self::former::Protection;
 use self::former_sizes::FormerSizes;
+use self::lookups::Lookups;
 pub(crate) use self::unconditional::{UnconditionalReply, Unconditionals};
 use crate::order::ReplyMark;
-use crate::receipts::{Receipt, Unsent};
+use crate::receipts::{Delivery, Receipt, Unsent};
 
 const SET_ID_BITS: u16 = 0o6000;
 
@@ -47,6 +51,7 @@ pub struct KernelCopy {
     taken: u64,
     pub(crate) last: Marks,
     pub(crate) unconditional: Unconditionals,
+    pub(crate) lookups: Lookups,
     /// What else the kernel may have gone by, in checking a call that holds the inode's lock.
     former: Former,
     former_sizes: FormerSizes,
@@ -60,13 +65,6 @@ pub struct KernelCopy {
     created: Option<Box<(Thread, Stat)>>,
     /// Held by the request that is bringing the copy up to date.
     turn: Option<Arc<Mutex<()>>>,
-}
-
-/// The attributes that the kernel acts on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Facts {
-    protection: Protection,
-    size: u64,
 }
 
 /// Where a reply stands among the others.
@@ -107,7 +105,7 @@ impl KernelCopy {
             self.resize(|old| old.max(size));
         }
         self.tell_links(attributes);
-        self.tell_facts(Facts { protection: attributes.into(), size })
+        self.tell_facts(attributes.into())
     }
 
     /// Like [`Self::tell`], for attributes that were read after `mark`. A WRITE that has been staged
@@ -227,10 +225,14 @@ impl KernelCopy {
         (self.taken, self.last.proved) = (self.taken.max(change), now);
     }
 
-    /// Records that the kernel has evicted the inode. It may now build a new copy from any old
-    /// reply that is still on its way, so the copy counts as out of date.
-    pub(crate) fn evicted(&mut self) {
-        self.changes += u64::from(self.changes > 0);
+    /// Counts the copy as out of date if an old LOOKUP may have made it afresh. Then forgets each that `is_taken`.
+    pub(crate) fn review_lookups(&mut self, is_taken: impl Fn(&Delivery) -> bool) {
+        self.changes += u64::from(self.lookups.outdated(self.told).next().is_some());
+        self.lookups.forget(is_taken);
+    }
+
+    pub(crate) fn outdated_lookups(&self) -> Vec<Delivery> {
+        self.lookups.outdated(self.told).cloned().collect()
     }
 
     /// Whether the copy has `change` or a later one, and no late reply can undo that.

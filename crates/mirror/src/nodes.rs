@@ -1,6 +1,7 @@
 //! The inodes that the kernel holds, from the first reply that names each until it is forgotten.
 
 pub(crate) mod directories;
+mod evictions;
 mod handles;
 pub(crate) mod links;
 pub(crate) mod open_directories;
@@ -106,7 +107,6 @@ impl Nodes {
         let mut directories = self.directories.lock();
         let forgotten = self.nodes.remove_if_mut(&id, |_, node| {
             node.lookups = node.lookups.saturating_sub(lookups);
-            node.copy.evicted();
             node.lookups == 0
         });
         if let Some((_, Node { ino, place, kind: Some(Kind::Directory), .. })) = forgotten {

@@ -75,6 +75,6 @@ impl Hook for Lookups {
     }
 }
 
-fn shown(Entry { node, stat }: Entry) -> Shown {
-    (node, stat)
+fn shown(Entry { node, stat, unsent }: Entry) -> Shown {
+    (node, stat, unsent)
 }

@@ -30,9 +30,10 @@ pub(super) const NANOSECONDS_PER_SECOND: Time = 1_000_000_000;
 /// What follows the header of a reply that reports success.
 pub(crate) struct Reply {
     body: Body,
-    /// Marks an unconditional reply as unsent. It is dropped with the reply, once that has been
-    /// sent.
+    /// Marks a reply with attributes as unsent. It is dropped with the reply, once that has been sent.
     _unsent: Option<Unsent>,
+    /// The same for a name that the kernel may cache.
+    _unsent_name: Option<Unsent>,
 }
 
 enum Body {
@@ -48,7 +49,11 @@ pub(super) struct Page {
 
 impl Reply {
     pub(super) fn of(structure: &(impl IntoBytes + Immutable + ?Sized)) -> Self {
-        Self { body: Body::Structure(structure.as_bytes().into()), _unsent: None }
+        Self {
+            body: Body::Structure(structure.as_bytes().into()),
+            _unsent: None,
+            _unsent_name: None,
+        }
     }
 
     /// The reply to a caller that has `room` bytes for an extended attribute. A `room` of zero asks
@@ -117,7 +122,7 @@ impl From<()> for Reply {
 
 impl From<Bytes> for Reply {
     fn from(bytes: Bytes) -> Self {
-        Self { body: Body::Data(bytes), _unsent: None }
+        Self { body: Body::Data(bytes), _unsent: None, _unsent_name: None }
     }
 }
 
@@ -134,22 +139,22 @@ impl From<Stat> for Reply {
 }
 
 impl From<Entry> for Reply {
-    fn from(Entry { node, stat }: Entry) -> Self {
-        Self::of(&entry_out(node, &stat))
+    fn from(Entry { node, stat, unsent }: Entry) -> Self {
+        Self { _unsent: unsent, ..Self::of(&entry_out(node, &stat)) }
     }
 }
 
 impl From<Shown> for Reply {
-    fn from((node, stat): Shown) -> Self {
-        Entry { node, stat }.into()
+    fn from((node, stat, unsent): Shown) -> Self {
+        Entry { node, stat, unsent }.into()
     }
 }
 
 impl From<Found> for Reply {
-    fn from(Found(Entry { node, stat }, unsent): Found) -> Self {
-        let life = unsent.as_ref().map_or(0, |_| NAME_LIFE.subsec_nanos());
+    fn from(Found(Entry { node, stat, unsent }, name): Found) -> Self {
+        let life = name.as_ref().map_or(0, |_| NAME_LIFE.subsec_nanos());
         let entry = fuse_entry_out { entry_valid_nsec: life, ..entry_out(node, &stat) };
-        Self { _unsent: unsent, ..Self::of(&entry) }
+        Self { _unsent: unsent, _unsent_name: name, ..Self::of(&entry) }
     }
 }
 

@@ -274,6 +274,7 @@ impl Handles {
             bypass,
         };
         self.files.insert(handle, file)?;
+        self.nodes.note_held(ino);
         if access.writes {
             self.filesystem.batches.note_open(handle, || open.caller.batch_tag());
         }

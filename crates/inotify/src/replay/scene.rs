@@ -83,7 +83,7 @@ impl Phantom {
             parent: Ino(0),
             version: 0,
         };
-        (node, Stat { ino: Ino(node.0), attributes })
+        (node, Stat { ino: Ino(node.0), attributes }, None)
     }
 }
 

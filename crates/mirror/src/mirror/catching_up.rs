@@ -38,6 +38,7 @@ impl<D: Driver> Mirror<D> {
             Box::pin(self.drop_old_pages(&driver.stat(ino).await?)).await;
         }
         self.until(are_sent).await;
+        nodes.allow_for_eviction(node, caller);
         let (holding, mark) = (driver.holding(node), nodes.mark());
         // Pages have been revoked because of what may happen next, and no answer from this lease can undo that.
         let is_lease_ending = driver.is_read_lease_ending();

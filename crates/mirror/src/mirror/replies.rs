@@ -12,14 +12,14 @@ use crate::order::ReplyMark;
 use crate::receipts::Unsent;
 
 impl<D: Driver> Mirror<D> {
-    /// Readies `stat` for the reply to `thread`'s LOOKUP, once `node` has been introduced.
+    /// Readies `stat` for the reply to `thread`'s LOOKUP, once `node` has been introduced. The reply must hold the result.
     pub fn finish_lookup(
         &self,
         thread: Thread,
         node: NodeId,
         stat: &mut Stat,
         is_contradicted: bool,
-    ) {
+    ) -> Unsent {
         if is_contradicted {
             // A reply that overtook this one showed other attributes. Its caller is already
             // running, and must not meet the older ones, so the kernel is told to discard them.
@@ -33,6 +33,7 @@ impl<D: Driver> Mirror<D> {
             Some(Overtaking::Discard) => self.driver.void_replies(node),
             None => {}
         }
+        self.nodes.begin_lookup(node, thread, &stat.attributes)
     }
 
     /// Call this last before a program's GETATTR is answered with `stat`.
@@ -44,6 +45,7 @@ impl<D: Driver> Mirror<D> {
 
     /// Answers a GETATTR from one of the daemon's own threads. Catching up relies on those, so it cannot wait for that.
     pub async fn answer_own_getattr(&self, thread: Thread, node: NodeId) -> Result<Stat> {
+        self.nodes.allow_for_eviction(node, Some(thread));
         // Requests that began after this one rely on its reply too, so that must be no older than theirs.
         let mut stat = loop {
             let mark = self.nodes.mark();

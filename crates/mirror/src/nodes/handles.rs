@@ -58,8 +58,9 @@ impl Nodes {
         }
     }
 
-    /// Notes the release of `handle`, which comes after the end of its last mapping.
-    pub fn note_unmapped(&self, ino: Ino, handle: Handle) {
+    /// Notes the RELEASE of `handle`, which comes after the end of its last mapping. Call this before it is answered.
+    pub fn note_released(&self, ino: Ino, handle: Handle) {
+        self.copy(ino, |copy| copy.lookups.handles = copy.lookups.handles.saturating_sub(1));
         self.with_open(ino, |open| open.closed.remove(&handle));
     }
 

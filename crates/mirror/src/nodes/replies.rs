@@ -54,6 +54,7 @@ impl Nodes {
 
     /// Registers an unconditional reply about a node, whose caller holds `lock`. Its attributes must be read after this.
     pub fn begin_unconditional(&self, id: NodeId, thread: Thread, lock: NodeId) -> Unsent {
+        self.allow_for_eviction(id, Some(thread));
         self.copy(id, |copy| copy.begin_unconditional(thread, lock, self.order.next()))
     }
 

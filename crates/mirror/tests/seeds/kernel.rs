@@ -15,8 +15,6 @@ pub(crate) struct Kernel {
     pub(crate) inode: Option<Inode>,
     /// The open handles, by number.
     pub(crate) handles: BTreeSet<u64>,
-    /// A call that overtakes one of these FORGETs is promised nothing, since that race is still open.
-    pub(crate) excusing_forgets: usize,
 }
 
 pub(crate) struct Inode {

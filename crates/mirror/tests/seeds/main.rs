@@ -27,7 +27,7 @@ use self::world::{Record, World};
 
 const SEEDS: Range<u64> = 0..4000;
 /// These have shown races that are rarer than that. Find others if a change to the model alters its schedules.
-const RARE_SEEDS: [u64; 2] = [8635, 33608];
+const RARE_SEEDS: [u64; 3] = [8635, 11355, 33608];
 const CALLS_PER_THREAD: usize = 12;
 /// Few, so that a file often returns to a mode that it has had.
 const MODES: u64 = 3;
@@ -44,7 +44,6 @@ enum Step {
     Create,
     Map,
     Evict,
-    EvictWithoutExcuse,
     ChmodElsewhere,
     /// Another mount changes the mode, and soon changes it back.
     FlapElsewhere,
@@ -84,12 +83,6 @@ fn no_stale_name() {
 #[test]
 fn nothing_stale_after_an_eviction() {
     explore(&[Stat, Stat, Create, Evict, Evict, ChmodElsewhere, CommitElsewhere]);
-}
-
-#[test]
-#[ignore = "an open bug, which about one seed in 50,000 shows: see docs/known-issues.md"]
-fn nothing_stale_for_a_call_that_overtakes_a_forget() {
-    explore(&[Stat, Map, Map, EvictWithoutExcuse, CommitElsewhere, CommitElsewhere]);
 }
 
 #[test]
@@ -175,8 +168,7 @@ async fn program(caller: Caller, steps: &'static [Step]) {
             // An open checks permissions first.
             Map if caller.getattr().await.is_ok() => caller.map().await,
             Map => {}
-            Evict => caller.evict(true).await,
-            EvictWithoutExcuse => caller.evict(false).await,
+            Evict => caller.evict().await,
             ChmodElsewhere => change_elsewhere(&caller, |it| it.mode = mode),
             FlapElsewhere => {
                 let former = caller.volume.lock().stat(FILE).attributes.mode;

@@ -14,7 +14,7 @@ impl Handles {
     /// Takes a handle out of use. Its locks must end before [`Self::finish_release`].
     pub(crate) fn begin_release(&self, handle: Handle) -> Option<Arc<OpenFile>> {
         let file = self.files.remove(handle)?;
-        self.nodes.note_unmapped(file.ino, handle);
+        self.nodes.note_released(file.ino, handle);
         self.cache.sentinel.release(handle.0);
         Some(file)
     }

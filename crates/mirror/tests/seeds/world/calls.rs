@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use futures::FutureExt;
 use tarn_format::Attributes;
-use tarn_fs::Result;
+use tarn_fs::{Handle, Result};
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Driver, HeldLock, Unsent};
 
@@ -33,8 +33,9 @@ impl Caller {
         {
             return InUse(self.mount.clone());
         }
-        let (asked_at, shown) = self.ask("LOOKUP", daemon::lookup(&self.mount, self.thread)).await;
-        self.take_entry(Some(asked_at), shown.expect("it is there")).await
+        let asked_at = self.kernel(|kernel| kernel.clock);
+        let shown = self.ask_watched("LOOKUP", daemon::lookup(&self.mount, self.thread)).await;
+        self.take_entry(Some(asked_at), shown).await
     }
 
     /// Whatever follows goes by the kernel's copy, whether or not that has taken this reply.
@@ -61,7 +62,7 @@ impl Caller {
         let _lock = self.machine.block(self.thread, self.locks.file.lock()).await;
         self.kernel(|kernel| kernel.inode().is_size_unstable = matches!(change, Change::Size(_)));
         let answer = daemon::setattr(&self.mount, self.thread, change);
-        let shown = self.ask_unconditionally(&format!("SETATTR {change:?}"), answer).await;
+        let shown = self.ask_watched(&format!("SETATTR {change:?}"), answer).await;
         self.log(format!("{:?} takes {}", self.thread, describe(&shown)));
         let old_size =
             self.kernel(|kernel| (kernel.inode().attributes.size, kernel.take(&shown)).0);
@@ -74,14 +75,13 @@ impl Caller {
     pub(crate) async fn link(&self) {
         let locks = async { (self.locks.root.write().await, self.locks.file.lock().await) };
         let _locks = self.machine.block(self.thread, locks).await;
-        let shown = self.ask_unconditionally("LINK", daemon::link(&self.mount, self.thread)).await;
+        let shown = self.ask_watched("LINK", daemon::link(&self.mount, self.thread)).await;
         self.take_entry(None, shown).await;
     }
 
     pub(crate) async fn create(&self) {
         let _lock = self.machine.block(self.thread, self.locks.root.write()).await;
-        let shown =
-            self.ask_unconditionally("CREATE", daemon::create(&self.mount, self.thread)).await;
+        let shown = self.ask_watched("CREATE", daemon::create(&self.mount, self.thread)).await;
         // Making an inode can wait for memory.
         self.machine.block(self.thread, self.machine.delay()).await;
         self.take_entry(None, shown).await;
@@ -103,7 +103,8 @@ impl Caller {
             self.machine.idle(self.thread).await;
         }
         self.kernel(|kernel| kernel.handles.remove(&handle));
-        // Nobody waits for a RELEASE.
+        self.mount.nodes.note_released(FILE, Handle(handle));
+        // A RELEASE keeps the inode until it is answered, but nobody waits for the rest of its work.
         let mount = self.mount.clone();
         tokio::spawn(async move {
             mount.driver.machine.delay().await;
@@ -137,24 +138,18 @@ impl Caller {
     }
 
     /// Evicts the inode, as the kernel does when memory is short.
-    pub(crate) async fn evict(&self, is_excuse: bool) {
+    pub(crate) async fn evict(&self) {
         if let Some(inode) = self.kernel(|kernel| kernel.inode.take_if(|it| it.users == 0)) {
             self.log("the inode is evicted".into());
-            self.kernel(|kernel| kernel.excusing_forgets += usize::from(is_excuse));
             self.machine.delay().await;
             self.log(format!("FORGET {}", inode.lookups));
             self.mount.nodes.forget(FILE.into(), inode.lookups);
-            self.kernel(|kernel| kernel.excusing_forgets -= usize::from(is_excuse));
         }
     }
 
     /// The revision that a call which begins now must see.
     pub(crate) fn revision_due(&self) -> usize {
-        if self.kernel(|kernel| kernel.excusing_forgets > 0) {
-            0
-        } else {
-            self.volume.lock().revision()
-        }
+        self.volume.lock().revision()
     }
 
     /// Holds the mirror to its word that the kernel has nothing older than `revision`.
@@ -181,7 +176,8 @@ impl Caller {
         (asked_at, self.machine.request(self.thread, answer.map(|it| (it, None))).await)
     }
 
-    async fn ask_unconditionally(
+    /// Like [`Self::ask`], for a reply whose sending the mirror watches.
+    async fn ask_watched(
         &self,
         kind: &str,
         answer: impl Future<Output = Result<(Attributes, Unsent)>>,

@@ -1,7 +1,7 @@
 //! The answer to each request, with the calls on the mirror that `tarn-fuse` makes for it, in the same order.
 
 use tarn_format::{Attributes, Ino};
-use tarn_fs::{Errno, RenameMode, Result};
+use tarn_fs::{Errno, Handle, RenameMode, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Action, Driver, Receipt, ReplyMark, Unsent};
@@ -31,7 +31,7 @@ fn dentry(name: u8) -> Dentry {
     Dentry { directory: NodeId::ROOT, name: vec![name] }
 }
 
-pub(crate) async fn lookup(mount: &Mount, thread: Thread) -> Result<Attributes> {
+pub(crate) async fn lookup(mount: &Mount, thread: Thread) -> Result<(Attributes, Unsent)> {
     let (mark, _holding) = (mount.nodes.mark(), mount.driver.holding(NodeId::ROOT));
     let mut stat = mount.driver.stat(FILE).await?;
     mount.drop_outgrown_pages(&stat).await;
@@ -40,8 +40,8 @@ pub(crate) async fn lookup(mount: &Mount, thread: Thread) -> Result<Attributes> 
     }
     let (node, is_contradicted) = mount.nodes.introduce(&dentry(FILE_NAME), &stat, mark);
     mount.driver.machine.delay().await;
-    mount.finish_lookup(thread, node, &mut stat, is_contradicted);
-    Ok(stat.attributes)
+    let unsent = mount.finish_lookup(thread, node, &mut stat, is_contradicted);
+    Ok((stat.attributes, unsent))
 }
 
 pub(crate) async fn getattr(mount: &Mount, thread: Thread) -> Result<Attributes> {
@@ -107,9 +107,14 @@ pub(crate) async fn create(mount: &Mount, thread: Thread) -> Result<(Attributes,
 
 pub(crate) async fn open(mount: &Mount, thread: Thread, access: Access) -> Result<ReplyMark> {
     let since = mount.nodes.open(FILE, access);
-    mount.drop_old_pages(&mount.driver.stat(FILE).await?).await;
+    let stat = mount.driver.stat(FILE).await?;
+    mount.nodes.note_held(FILE);
+    mount.drop_old_pages(&stat).await;
     let caught_up = mount.catch_up(NODE, Some(thread)).await;
-    caught_up.map(|_| since).inspect_err(|_| mount.nodes.release(FILE, access, since))
+    caught_up.map(|_| since).inspect_err(|_| {
+        mount.nodes.note_released(FILE, Handle(0));
+        mount.nodes.release(FILE, access, since);
+    })
 }
 
 /// Fills the page at `start`. The attributes stand for the bytes that were read.
