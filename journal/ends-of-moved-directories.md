@@ -25,11 +25,28 @@ the old parent keep the node there for as long as they like. We made the second 
 | Counting only a rename's first GETATTR as its own | Built. The `fstat` still failed within 2 s, since the move can come between a rename's checks. |
 | The long name in a watched parent too | An event on the directory would carry it. A `read` with a buffer of 4,096 bytes or fewer then gives `EINVAL`, and that event stays first in the queue. Not built. |
 
+## Without root, or without tracing
+
+**A nameless node's watch** (`rootless-left-behind-watch-goes-deaf`). The kind was wider than the case: a main node loses its name too, as soon as another directory is looked up at its old one.
+The replay now has any node that it cannot open given a name, by the moves that exist. A main node gets its true one, and any other gets one in limbo, which no watch hears and `getcwd` cannot show.
+The replay waits for as long as the old parent is locked. A `..` that races with the move gives `ESTALE`, and the kernel starts it again.
+
+| Option | Why not |
+| --- | --- |
+| Keeping a descriptor of each watched directory | Without root it is on the user's own mount, which would always be busy. |
+| A holder's `/proc/PID/fd` | A watch needs no holder. |
+| A made-up name in the node's own parent, which takes no lock | The parent's watch could hear it. |
+| Giving the node its true name back | The other node may be watched too, and they would take turns. |
+
+**The rename** (`untraced-rename-onto-a-moved-parent-gives-eisdir`). The daemon can tell that the call is one of two that must both fail, but not which. It now refuses both with `ESTALE`. The price is that an exchange loses its true `EINVAL`.
+Only a lie would make the kernel send the RENAME with its flags: that the source is a directory, or that the target is none. Either drops a dentry, with what is mounted on it, and the first must be told before the daemon knows the call.
+
 ## What is left
 
 - In a watched parent, and on kernels that take no such long name, `getcwd` still shows the made-up one (`getcwd-in-a-watched-parent-shows-a-made-up-name`). While a program's lookup of the true name is open,
   `d_alloc_parallel` lets no other be made. Its reply can show another node, or one that may fail to move, or one that is in that parent already under another name.
+  The case shows a second name too: to raise `MOVED_TO` for a move that the kernel has followed already, the replay has the node step aside (`rename_again`). `leave_true_name` does likewise.
+  The only rule that ends all three is that a node waits in limbo, and never in a watched parent. Its way back can then fail, so valid paths and `..` would give `ESTALE` beside any rename, wherever an editor watches the tree. Not built.
 - A watch that the daemon has not found yet can be sent the long name. So can a later one, if a node has kept that name because another inode has its own.
 - `left-behind-program-is-refused-a-free-lock` stays. `fuse_dir_operations` has no `flock`, so the daemon hears of no lock, and must choose beforehand which node may be locked.
-- Without root, a watched node that has lost its name hears nothing. Without tracing, the rename still gives `EISDIR`, since an exchange sends the same requests and must give `EINVAL`.
-  And an `fstat` can still be turned back beside a call that takes the lock before any lookup, such as a create.
+- Without tracing, an `fstat` can still be turned back beside a call that takes the lock before any lookup, such as a create.

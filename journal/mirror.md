@@ -43,10 +43,7 @@ All five were there before the split. None has been reproduced on a real mount. 
 | A mode changed and changed back while a refresh held the one in between. A later call saw no news, and relied on that refresh. | 15 | A refresh that has been contradicted reads again. |
 | A notification raised the size after a later truncation had been passed on. It was either slow, or sent for a size that had been overtaken. | 10, and 31 | Catching up outlasts it, and an overtaken size is read again. |
 | A short READ lowered the size after the file had grown back. | 1 | Read again. |
-| **Open:** the kernel evicts an inode and makes it again from an old LOOKUP's reply. A GETATTR overtakes the FORGET, and its own reply is discarded. | 1 | None. |
-
-The last needs either a receipt for every LOOKUP, or the draining of the FORGETs before every GETATTR of a file that has ever changed. Both would slow warm requests.
-So the judge promises nothing to a call that begins while a FORGET is on its way, and an ignored test runs without that excuse.
+| The kernel evicts an inode and makes it again from an old LOOKUP's reply. A GETATTR overtakes the FORGET, and its own reply is discarded. | 1 | [Receipts for LOOKUPs](bugs/call-overtakes-a-forget.md). |
 
 Our first fix of the third compared a size with the last one told. The seeds showed that this can be a stale one too.
 

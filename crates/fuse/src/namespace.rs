@@ -4,6 +4,7 @@ mod contests;
 mod guards;
 mod layers;
 mod moves;
+mod nameless;
 mod parents;
 mod rename_race;
 mod rivals;

@@ -296,16 +296,31 @@ impl<'a> Calls<'a> {
         Some(Spot { directory: self.open_directory(node)?, dentry })
     }
 
-    /// A node that has been left behind may have no name, and only root can open that one.
+    /// A node that has been left behind may have no name, and only root can open it without one.
     fn open_directory(&mut self, node: NodeId) -> Option<Rc<OwnedFd>> {
         if self.recent.as_ref().is_none_or(|(recent, _)| *recent != node) {
             self.recent = None;
             let by_number = || open_by_number(self.root.as_fd(), node).map(Rc::new);
             let is_alive = self.table.has_name(self.replay.nodes.ino(node));
-            let opened = self.open_by_names(node).or_else(|| is_alive.then(by_number)?);
+            let otherwise = || by_number().or_else(|| self.open_by_new_name(node));
+            let opened = self.open_by_names(node).or_else(|| is_alive.then(otherwise)?);
             self.recent = Some((node, opened?));
         }
         self.recent.as_ref().map(|(_, opened)| opened.clone())
+    }
+
+    fn open_by_new_name(&self, node: NodeId) -> Option<Rc<OwnedFd>> {
+        let Replay { nodes, hook, .. } = self.replay;
+        loop {
+            hook.make_way_to(node).then_some(())?;
+            let way = nodes.dentries_of(node);
+            let opened = self.open_by_names(node);
+            // Any call of a program inside it can have taken that name away again.
+            let is_intact = || nodes.top_of(node) == NodeId::ROOT && nodes.dentries_of(node) == way;
+            if opened.is_some() || is_intact() {
+                return opened;
+            }
+        }
     }
 
     /// Opens a directory by the names that the kernel has for it and its ancestors. A watch does

@@ -32,6 +32,10 @@ pub trait Hook: Send + Sync {
     /// Makes `call` once the kernel has to look each of `dentries` up, unless that could take long. It blocks until then.
     fn while_uncached(&self, dentries: &[Dentry], call: Box<dyn FnOnce() + '_>);
 
+    /// Has the kernel take a name for `directory`, or for the ancestor that has lost its own. It blocks until then,
+    /// and returns false if that cannot be done.
+    fn make_way_to(&self, directory: NodeId) -> bool;
+
     /// Learns which inodes are watched, whenever that changes.
     fn note_watched(&self, inodes: HashSet<Ino>);
 

@@ -11,6 +11,7 @@ use tarn_inotify::{Hook, Replay, Shown};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 use tarn_mirror::timing::LOOK_INTERVAL;
+use tokio::runtime::Handle;
 
 use crate::caller::batch_tag_of;
 use crate::driver::Mirror;
@@ -23,6 +24,7 @@ struct Lookups {
     namespace: Arc<Namespace>,
     files: Arc<OpenFiles>,
     batches: Arc<Batches>,
+    runtime: Handle,
 }
 
 pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
@@ -32,6 +34,7 @@ pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
         namespace: namespace.clone(),
         files: files.clone(),
         batches: filesystem.batches.clone(),
+        runtime: Handle::current(),
     });
     Replay::new(filesystem.clone(), nodes.clone(), notifier.clone(), own_calls.clone(), hook)
 }
@@ -60,6 +63,14 @@ impl Hook for Lookups {
             }
         }
         self.mirror.unbar_names();
+    }
+
+    fn make_way_to(&self, directory: NodeId) -> bool {
+        let (namespace, caller) = (self.namespace.clone(), Thread::current());
+        // The replaying thread has given up its descriptors of the connection.
+        let task =
+            self.runtime.spawn(async move { namespace.make_way_to(caller, directory).await });
+        self.runtime.block_on(task).unwrap_or(false)
     }
 
     fn note_watched(&self, inodes: HashSet<Ino>) {

@@ -25,7 +25,7 @@ use super::rename_race::Prelude;
 use crate::timing::LOOK_INTERVAL;
 
 /// How often a move is tried before the call that waits for it fails.
-const TRIES_MAX: usize = 200;
+pub(super) const TRIES_MAX: usize = 200;
 /// The same for a caller that cannot be seen, and so may hold the lock that is in the way.
 const UNSEEN_TRIES_MAX: usize = 24;
 /// How often it is tried before a caller is turned back, if it may hold the directory's lock.
@@ -75,11 +75,14 @@ impl Namespace {
     ) -> Result<()> {
         let above =
             self.nodes.lineage(directory).find(|it| self.nodes.ino(*it) == self.nodes.ino(target));
-        match above.is_some_and(|it| it != target)
-            && caller.waiting_call().await.is_some_and(|call| call.replaces())
-        {
-            true => Err(Errno(libc::ENOTEMPTY)),
-            false => Ok(()),
+        if above.is_none_or(|it| it == target) {
+            return Ok(());
+        }
+        match caller.waiting_call().await {
+            Some(call) if call.replaces() => Err(Errno(libc::ENOTEMPTY)),
+            Some(_) => Ok(()),
+            // It may be an exchange, for which that would be as wrong.
+            None => Err(Errno(libc::ESTALE)),
         }
     }
 
@@ -124,7 +127,7 @@ impl Namespace {
                 }
                 unreachable_tries += 1;
                 if unreachable_tries >= UNREACHABLE_TRIES_MAX {
-                    outcome = self.bring_to_limbo(caller, directory).await;
+                    outcome = self.bring_to_limbo(caller, directory, None).await;
                     match outcome {
                         Ok(()) => break,
                         Err(Obstacle::Unreachable) => return Err(Errno(libc::ESTALE)),
@@ -274,10 +277,12 @@ impl Namespace {
         }
     }
 
+    /// Our own calls can then find `directory` there, if it is given a `name`.
     pub(super) async fn bring_to_limbo(
         self: &Arc<Self>,
         caller: Thread,
         directory: NodeId,
+        name: Option<Vec<u8>>,
     ) -> Outcome {
         let mark = self.nodes.mark();
         let root =
@@ -290,7 +295,7 @@ impl Namespace {
         self.bring(
             caller,
             directory,
-            Route { parent: LIMBO, arrival: None, goal: None, since: None },
+            Route { parent: LIMBO, arrival: name.clone(), goal: name, since: None },
         )
         .await
     }

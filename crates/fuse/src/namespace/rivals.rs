@@ -119,7 +119,7 @@ impl Namespace {
             }
             sleep(LOOK_INTERVAL).await;
         }
-        if self.bring_to_limbo(caller, node).await.is_ok()
+        if self.bring_to_limbo(caller, node, None).await.is_ok()
             && let Some(dentry) = self.nodes.dentry_of(usurper)
         {
             self.nodes.end_move(node, LIMBO, Some(dentry));

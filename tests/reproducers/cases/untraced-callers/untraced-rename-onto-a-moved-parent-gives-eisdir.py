@@ -1,6 +1,7 @@
-"""Under a daemon that may not trace its callers, renaming a file onto its own directory can give EISDIR for ENOTEMPTY, if another mount has just moved that.
+"""Under a daemon that may not trace its callers, renaming a file onto its own directory can give ESTALE for ENOTEMPTY, if another mount has just moved that.
 
-Cause: the directory has two nodes, and an exchange, which must give EINVAL, sends the same requests (journal/ends-of-moved-directories.md).
+The kernel would give EISDIR, so the daemon refuses the call. Cause: the directory has two nodes, and an exchange, which must give EINVAL,
+sends the same requests (journal/ends-of-moved-directories.md).
 """
 import errno
 import os

@@ -1,6 +1,6 @@
-"""Under a daemon without root, a watch stops hearing a directory that another mount has moved while its old parent stayed locked in the kernel.
+"""Under a daemon without root, a watch goes on hearing a directory that another mount has moved while its old parent stayed locked in the kernel.
 
-The scene is that of `left-behind-watches-go-deaf`, which holds with root (journal/ends-of-moved-directories.md).
+The scene is that of `left-behind-watches-go-deaf` (journal/ends-of-moved-directories.md).
 """
 import ctypes
 import os
