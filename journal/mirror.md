@@ -63,7 +63,7 @@ Each line breaks the mirror in one place. The counts are of 4,000 seeds in each 
 | Any sleep is a receipt | 185 | A name's life is not rounded to ticks | 501 |
 | Rival replies are ignored | 10 | A name is admitted unchecked | 68 |
 | A contradicted LOOKUP is not voided | 1 | The gate ignores tenures | 998 |
-| Evictions are ignored | 1 | A renamed name is not followed | 207 |
+| Evictions are ignored | 2 | A renamed name is not followed | 207 |
 | Any change time is the stamp | 166 | An overdue name is not dropped | 40 |
 
-Three were caught only once, so run `scripts/test-long.sh mirror` after a change to the crate.
+Three were caught only once or twice, so run `scripts/test-long.sh mirror` after a change to the crate.

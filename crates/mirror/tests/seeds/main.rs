@@ -27,7 +27,7 @@ use self::world::{Record, World};
 
 const SEEDS: Range<u64> = 0..4000;
 /// These have shown races that are rarer than that. Find others if a change to the model alters its schedules.
-const RARE_SEEDS: [u64; 3] = [8635, 11355, 33608];
+const RARE_SEEDS: [u64; 4] = [8635, 10292, 11355, 33608];
 const CALLS_PER_THREAD: usize = 12;
 /// Few, so that a file often returns to a mode that it has had.
 const MODES: u64 = 3;
@@ -108,6 +108,16 @@ async fn a_late_release_leaves_the_handles_of_a_node_that_was_forgotten_and_open
     assert!(nodes.is_open_to_read(FILE));
     nodes.release(FILE, access, second);
     assert!(!nodes.is_open_to_read(FILE));
+}
+
+#[tokio::test]
+async fn a_short_read_is_made_again_if_the_file_has_grown_back() {
+    let mount = World::mount(0);
+    let (nodes, stat) = (&mount.nodes, mount.driver.volume.lock().stat(FILE));
+    let (before, size) = (nodes.mark(), stat.attributes.size);
+    nodes.introduce_again(FILE.into(), &stat, before);
+    assert!(!mount.note_short_page(FILE, size - 1, before));
+    assert!(mount.note_short_page(FILE, size, before));
 }
 
 fn explore(steps: &'static [Step]) {
