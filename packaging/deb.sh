@@ -19,7 +19,9 @@ install -D --strip "$program" "$root/usr/bin/tarn"
 install -d "$root/DEBIAN" "$root/usr/sbin" target
 ln -s ../bin/tarn "$root/usr/sbin/mount.tarn"
 put() { install -D -m 644 /dev/stdin "$root/usr/$1"; }
-sed 's|/usr/local/bin/|/usr/bin/|' packaging/tarn@.service | put lib/systemd/system/tarn@.service
+for unit in packaging/*.service; do
+    sed 's|/usr/local/bin/|/usr/bin/|' "$unit" | put "lib/systemd/system/${unit##*/}"
+done
 put share/doc/tarn/copyright <LICENSE
 "$program" completions bash | put share/bash-completion/completions/tarn
 "$program" completions zsh | put share/zsh/vendor-completions/_tarn

@@ -5,9 +5,12 @@ set -euxo pipefail
 keys=(AWS_ACCESS_KEY_ID=tarn AWS_SECRET_ACCESS_KEY=tarn-secret AWS_ALLOW_HTTP=true
     AWS_ENDPOINT_URL=http://127.0.0.1:9000)
 export "${keys[@]}"
-volumes=(unit fstab automount)
+volumes=(unit fstab automount agent)
 
 if [[ -e /etc/tarn ]]; then
+    tarn list s3://bucket/agent | grep paused
+    systemctl start tarn-agent
+    TARN_AGENT=/run/tarn-agent/socket tarn mount s3://bucket/agent /mnt/agent
     for name in "${volumes[@]}"; do
         timeout 60 sh -c "until [ -d /mnt/$name/never-synced ]; do sleep 1; done"
     done
@@ -16,7 +19,7 @@ if [[ -e /etc/tarn ]]; then
 fi
 
 bash -eu install.sh
-mkdir /etc/tarn /mnt/fstab /mnt/automount
+mkdir /etc/tarn /mnt/fstab /mnt/automount /mnt/agent
 printf '%s\n' "${keys[@]}" TARN_URL=s3://bucket/unit "TARN_FLAGS=--listen 0.0.0.0:7400" \
     >/etc/tarn/unit.env
 for name in "${volumes[@]}"; do tarn create "s3://bucket/$name"; done
@@ -38,6 +41,15 @@ FSTAB
 systemctl daemon-reload
 systemctl start mnt-fstab.mount mnt-automount.automount
 timeout 60 ls /mnt/automount
+
+systemd-analyze verify tarn-agent.service
+systemctl enable --now tarn-agent
+TARN_AGENT=/run/tarn-agent/socket tarn mount s3://bucket/agent /mnt/agent
+{ systemctl restart tarn-agent && echo closed; } >/mnt/agent/file
+tarn agent list | grep serving
+systemctl stop tarn-agent
+grep closed /mnt/agent/file
+systemctl start tarn-agent
 
 useradd --create-home user
 tarn create s3://bucket/user --from /home/user

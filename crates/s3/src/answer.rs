@@ -47,6 +47,15 @@ pub(crate) struct Page {
     key_count: Option<usize>,
     #[serde(default)]
     pub(crate) contents: Vec<Line>,
+    #[serde(default)]
+    pub(crate) common_prefixes: Vec<Directory>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct Directory {
+    #[serde(default)]
+    pub(crate) prefix: String,
 }
 
 #[derive(Clone, Deserialize)]
@@ -148,7 +157,10 @@ fn flaw_of_page(prefix: &str, page: &Page) -> Option<&'static str> {
         && page.next_continuation_token.as_ref().is_none_or(|it| it.is_empty())
     {
         Some("it is truncated, and does not say where to go on")
-    } else if page.key_count.is_some_and(|count| count > page.contents.len()) {
+    } else if page
+        .key_count
+        .is_some_and(|count| count > page.contents.len() + page.common_prefixes.len())
+    {
         Some("it has fewer keys than it says")
     } else {
         None

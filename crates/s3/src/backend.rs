@@ -57,9 +57,14 @@ impl S3Backend {
 
     /// Reaches `url` as `config` says. No request is made yet.
     pub fn new(url: &VolumeUrl, config: &S3Config) -> Result<Self, ConfigError> {
+        Ok(Self { prefix: format!("{}/", url.volume()), ..Self::of_bucket(url.bucket(), config)? })
+    }
+
+    /// Reaches all of `bucket`, to look for volumes there.
+    pub fn of_bucket(bucket: &str, config: &S3Config) -> Result<Self, ConfigError> {
         let config = config.with_files_read()?;
         let credentials = config.credentials().map(Arc::new);
-        let builder = config.builder(url.bucket(), credentials.clone())?;
+        let builder = config.builder(bucket, credentials.clone())?;
         // Reads need a customer's key too. Any other is for `encrypt_with` to give, since the settings
         // may be meant for another volume.
         let cipher = config.cipher()?.filter(|cipher| cipher.method == config::BY_CUSTOMER);
@@ -67,12 +72,12 @@ impl S3Backend {
             client: config::client(&builder, cipher.as_deref())?,
             builder: Arc::new(builder),
             writer: Arc::default(),
-            has_order: Arc::new(AtomicBool::new(zone_of(url.bucket()).is_none())),
+            has_order: Arc::new(AtomicBool::new(zone_of(bucket).is_none())),
             credentials,
-            endpoint: config.route(url.bucket()).endpoint,
+            endpoint: config.route(bucket).endpoint,
             config: Arc::new(config),
-            bucket: url.bucket().to_owned(),
-            prefix: format!("{}/", url.volume()),
+            bucket: bucket.to_owned(),
+            prefix: String::new(),
         })
     }
 
@@ -142,6 +147,7 @@ impl S3Backend {
         let after = listing.after.filter(|_| self.has_order.load(Ordering::Relaxed));
         let options = PaginatedListOptions {
             offset: after.map(|after| format!("{}{after}", self.prefix)),
+            delimiter: listing.is_shallow.then(|| "/".into()),
             page_token: listing.token.clone(),
             ..PaginatedListOptions::default()
         };
@@ -285,13 +291,15 @@ impl Backend for S3Backend {
 
     async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
         let prefix = format!("{}/", self.path(listing.prefix)?);
-        let mut page = self.page(&prefix, &listing).await;
+        // The root of a bucket has no slash.
+        let prefix = prefix.trim_start_matches('/');
+        let mut page = self.page(prefix, &listing).await;
         // Not every store that lacks an order has a name that says so.
         if listing.after.is_some()
             && page.as_ref().is_err_and(|it| has_status(it, StatusCode::NOT_IMPLEMENTED))
         {
             self.has_order.store(false, Ordering::Relaxed);
-            page = self.page(&prefix, &listing).await;
+            page = self.page(prefix, &listing).await;
         }
         let unknown = |why: &str| RequestError::Unknown(why.to_owned());
         let page =
@@ -304,7 +312,11 @@ impl Backend for S3Backend {
             let key = self.own_key(&line.key).filter(|key| Some(*key) > listing.after)?;
             Some(Listed { key: key.to_owned(), size: line.size })
         });
-        Ok(Page { listed: listed.collect(), next })
+        let directories = page.common_prefixes.iter().filter_map(|directory| {
+            let key = self.own_key(directory.prefix.strip_suffix('/')?)?;
+            Some(Listed { key: format!("{key}/"), size: 0 })
+        });
+        Ok(Page { listed: listed.chain(directories).collect(), next })
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

@@ -36,8 +36,9 @@ pub(crate) const BY_CUSTOMER: &str = "sse-c";
 const METHODS: &[&str] = &["AES256", "aws:kms", "aws:kms:dsse", BY_CUSTOMER];
 /// No chain of roles is longer, unless it is a circle.
 const PROFILES_MAX: usize = 16;
-/// How the variables that name files of keys end, after `AWS` or `TARN_LOG`.
-const FILES: &[&str] = &["_CONFIG_FILE", "_CREDENTIALS_FILE", "_TOKEN_FILE"];
+/// How the variables that name files of keys or of certificates end.
+const FILES: &[&str] =
+    &["_CONFIG_FILE", "_CREDENTIALS_FILE", "_TOKEN_FILE", "_CA_BUNDLE", "SSL_CERT_FILE"];
 
 /// Why the settings do not describe a store.
 #[derive(Debug, thiserror::Error)]
@@ -83,6 +84,16 @@ impl S3Config {
             let path = FILES.iter().any(|it| name.ends_with(it)).then(|| absolute(&value));
             Some((name, path.flatten().unwrap_or(value)))
         }))
+    }
+
+    /// The variables that another process needs to reach the store as these settings do.
+    pub fn into_variables(mut self) -> BTreeMap<String, String> {
+        self.variables.retain(|name, _| {
+            ["AWS_", "TARN_LOG_", "SSL_CERT_"].iter().any(|start| name.starts_with(start))
+                || name.to_ascii_uppercase().ends_with("_PROXY")
+                || ["HOME", "PATH"].contains(&name.as_str())
+        });
+        self.variables
     }
 
     /// The settings that an environment holding only `variables` would give.
@@ -239,7 +250,8 @@ impl S3Config {
             .map(|method| Box::new(Cipher { method: method.into(), kms_key, uses_bucket_key })))
     }
 
-    fn has_keys(&self) -> bool {
+    /// Whether the keys are among the variables, so that no file, program or role is asked for any.
+    pub fn has_keys(&self) -> bool {
         self.variables.contains_key("AWS_ACCESS_KEY_ID")
     }
 

@@ -13,4 +13,4 @@ mod url;
 
 pub use backend::S3Backend;
 pub use config::{ConfigError, S3Config};
-pub use url::{UrlError, VolumeUrl};
+pub use url::{PrefixUrl, UrlError, VolumeUrl};

@@ -57,6 +57,32 @@ impl fmt::Display for VolumeUrl {
     }
 }
 
+/// Where to look for volumes: `s3://BUCKET`, or `s3://BUCKET/PREFIX`.
+#[derive(Clone, Debug)]
+pub struct PrefixUrl {
+    /// The bucket's name.
+    pub bucket: String,
+    /// It may be empty, and has no slash at either end.
+    pub prefix: String,
+}
+
+impl FromStr for PrefixUrl {
+    type Err = UrlError;
+
+    /// It is valid if a volume could be named under it.
+    fn from_str(url: &str) -> Result<Self, UrlError> {
+        let VolumeUrl { bucket, volume } =
+            format!("{}/volume", url.trim_end_matches('/')).parse()?;
+        Ok(Self { bucket, prefix: volume.rsplit_once('/').unwrap_or_default().0.to_owned() })
+    }
+}
+
+impl fmt::Display for PrefixUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(format!("s3://{}/{}", self.bucket, self.prefix).trim_end_matches('/'))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

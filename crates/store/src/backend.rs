@@ -38,6 +38,8 @@ pub struct Listing<'a> {
     pub prefix: &'a str,
     /// Only the keys that sort after this one are wanted.
     pub after: Option<&'a str>,
+    /// Whether one line, whose key ends in a slash, may stand for all that is in a subdirectory.
+    pub is_shallow: bool,
     /// The [`Page::next`] of the page before.
     pub token: Option<String>,
 }
@@ -60,7 +62,8 @@ impl<'a> Listing<'a> {
     ) -> Result<Vec<Listed>, E> {
         let (mut all, mut token) = (Vec::new(), None);
         loop {
-            let Page { listed, next } = ask(Self { prefix, after, token }).await?;
+            let Page { listed, next } =
+                ask(Self { prefix, after, is_shallow: false, token }).await?;
             all.extend(listed);
             token = next;
             if token.is_none() {

@@ -19,7 +19,7 @@ pub(crate) use self::probe::is_probe;
 use crate::meter::{Meter, size_of};
 use crate::turnstile::Turnstiles;
 use crate::{
-    Backend, Condition, Health, Listed, Listing, Object, Progress, RequestError, StoreError,
+    Backend, Condition, Health, Listed, Listing, Object, Page, Progress, RequestError, StoreError,
     Version,
 };
 
@@ -206,10 +206,12 @@ impl Bucket {
         prefix: &'a str,
         after: Option<&'a str>,
     ) -> Result<Vec<Listed>, StoreError> {
-        let page = |listing: Listing<'a>| {
-            self.persist(Operation::unhedged(prefix), move || self.meter.list_page(listing.clone()))
-        };
-        Listing::gather(prefix, after, page).await
+        Listing::gather(prefix, after, |listing| self.page(listing)).await
+    }
+
+    pub(crate) async fn page(&self, listing: Listing<'_>) -> Result<Page, StoreError> {
+        self.persist(Operation::unhedged(listing.prefix), || self.meter.list_page(listing.clone()))
+            .await
     }
 
     pub(crate) async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -15,8 +15,8 @@ use crate::encryption::{Ciphers, Holder};
 use crate::fast_log::LogState;
 use crate::relatives::Relatives;
 use crate::{
-    Backend, ConnectToLog, ConnectToVolume, Created, Health, Listed, Object, ProbeError,
-    StoreError, Urgency, Usage, Version,
+    Backend, ConnectToLog, ConnectToVolume, Created, Health, Listed, Listing, Object, Page,
+    ProbeError, StoreError, Urgency, Usage, Version,
 };
 
 /// A volume's objects. Operations retry, back off and hedge, for up to 30 seconds.
@@ -164,6 +164,11 @@ impl Store {
         // The main bucket keeps the seals from before the log was moved.
         listing.retain(|listed| self.log.holds(&listed.key) == self.log.holds(prefix));
         Ok(listing)
+    }
+
+    /// One page of a listing of the main bucket, for a caller that goes on meanwhile.
+    pub async fn list_page(&self, listing: Listing<'_>) -> Result<Page, StoreError> {
+        self.main.page(listing).await
     }
 
     /// Deletes any number of objects.

@@ -1,5 +1,6 @@
 //! The subcommands, one to a file.
 
+mod agent;
 mod batch;
 mod completions;
 mod create;
@@ -10,6 +11,7 @@ mod fsck;
 mod fsmonitor;
 mod gc;
 mod level;
+mod list;
 mod mount;
 mod move_log;
 mod quota;
@@ -42,6 +44,8 @@ pub(crate) enum Command {
     Mount(mount::Args),
     /// Save everything, unmount, and wait for the daemon to exit
     Umount(umount::Args),
+    /// Make and watch this machine's mounts, for the commands that TARN_AGENT sends to it
+    Agent(agent::Args),
     /// Have a mount that has lapsed write again, without unmounting it
     Rejoin(rejoin::Args),
     /// Run a shell or a job whose closes do not wait for the store, and whose output does instead
@@ -50,6 +54,8 @@ pub(crate) enum Command {
     Batch(batch::Args),
     /// Mark directories such as node_modules, so that closes below them do not wait for the store
     Rebuildable(rebuildable::Args),
+    /// List the volumes in a bucket, or the forks of a volume
+    List(list::Args),
     /// Show who has a volume mounted, and what it holds
     Status(status::Args),
     /// Show a mount's operations, latencies, caches, leases and costs as they happen
@@ -89,10 +95,12 @@ impl Command {
             Self::Quota(args) => quota::run(args),
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
+            Self::Agent(args) => agent::run(args),
             Self::Rejoin(args) => rejoin::run(args),
             Self::Run(args) => run::run(args),
             Self::Batch(args) => batch::run(args),
             Self::Rebuildable(args) => rebuildable::run(args),
+            Self::List(args) => list::run(args),
             Self::Status(args) => status::run(args),
             Self::Top(args) => top::run(args),
             Self::Watch(args) => watch::run(args),
@@ -112,7 +120,7 @@ impl Command {
     /// Services keep a log. The other commands say what they have to say as they end.
     pub(crate) fn log_level(&self) -> Level {
         match self {
-            Self::Mount(_) | Self::Store(_) => Level::INFO,
+            Self::Mount(_) | Self::Agent(_) | Self::Store(_) => Level::INFO,
             _ => Level::ERROR,
         }
     }

@@ -1,5 +1,6 @@
 //! The `tarn` command.
 
+mod agent;
 mod commands;
 mod control;
 mod daemon;
@@ -42,7 +43,7 @@ Keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_PROFILE, or the 
 store is chosen by AWS_REGION and AWS_ENDPOINT_URL, and trusted by AWS_CA_BUNDLE or AWS_ALLOW_HTTP.
 A new volume remembers the encryption that AWS_SSE_KMS_KEY_ID or AWS_SERVER_SIDE_ENCRYPTION gives it.
 For a volume's fast log, each TARN_LOG_X takes the place of AWS_X, as in TARN_LOG_ENDPOINT_URL.
-RUST_LOG sets how much is logged.
+TARN_AGENT names the socket of an agent to mount and unmount through. RUST_LOG sets how much is logged.
 
 Examples:
   tarn create s3://workspaces/ws-42 --from ~/project

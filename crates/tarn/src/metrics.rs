@@ -1,4 +1,4 @@
-//! A mount's counters, served to Prometheus.
+//! The counters of one mount, or of all an agent's, served to Prometheus.
 
 use std::convert::Infallible;
 use std::fmt;
@@ -41,10 +41,30 @@ pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, Failure> 
     Ok(listener)
 }
 
+type Labels = Vec<(&'static str, String)>;
+/// A metric's name, its help, and its value.
+type Figure<V> = (&'static str, &'static str, V);
+
+/// One mount's figures.
+pub(crate) struct Reading {
+    pub(crate) labels: Labels,
+    /// None if its daemon does not answer.
+    pub(crate) sample: Option<Arc<Sample>>,
+}
+
 pub(crate) async fn serve(listener: TcpListener, volume: VolumeUrl, observer: Observer) {
-    let label = ("volume".into(), volume.to_string().escape_debug().to_string().into());
-    let mut registry = Registry::with_prefix_and_labels("tarn", [label].into_iter());
-    registry.register_collector(Box::new(Metrics(observer)));
+    let read = move || vec![Reading { labels: Vec::new(), sample: Some(observer.sample().into()) }];
+    serve_all(listener, vec![("volume", volume.to_string())], read).await;
+}
+
+pub(crate) async fn serve_all(
+    listener: TcpListener,
+    common: Labels,
+    read: impl Fn() -> Vec<Reading> + Send + Sync + 'static,
+) {
+    let common = common.into_iter().map(|(name, value)| (name.into(), value.into()));
+    let mut registry = Registry::with_prefix_and_labels("tarn", common);
+    registry.register_collector(Box::new(Metrics(Box::new(read))));
     let (registry, mut scrapes) = (Arc::new(registry), JoinSet::new());
     loop {
         tokio::select! {
@@ -73,7 +93,7 @@ async fn answer(client: TcpStream, registry: Arc<Registry>) {
     let _ = timeout(SCRAPE_DEADLINE, serving).await;
 }
 
-struct Metrics(Observer);
+struct Metrics(Box<dyn Fn() -> Vec<Reading> + Send + Sync>);
 
 impl fmt::Debug for Metrics {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -83,48 +103,75 @@ impl fmt::Debug for Metrics {
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let Sample { vitals, timings, .. } = self.0.sample();
-        encode_timings(&mut encoder, &timings)?;
-        let waiting = timings.iter().map(|timings| timings.waiting).sum();
-        for (name, help, value) in [
-            ("operations_waiting", "Requests of the kernel not yet answered", waiting),
-            ("undurable_bytes", "Committed bytes not yet in the store", vitals.undurable_bytes),
-            ("served", "Whether a steward is serving this mount", vitals.is_served.into()),
-            ("steward", "Whether this mount is the steward", vitals.is_steward.into()),
-            (
-                "lapsed",
-                "Whether this mount has lost its right to write",
-                vitals.lapse.is_some().into(),
-            ),
-        ] {
-            let metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            ConstGauge::new(value as i64).encode(metric)?;
-        }
-        for (name, help, value) in counters(&vitals) {
-            let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
-            ConstCounter::new(value).encode(metric)?;
-        }
+        let readings = self.0();
+        let up = |it: &Reading| {
+            [("up", "Whether the mount's daemon answers", it.sample.is_some().into())]
+        };
+        let gauge = |value: u64| ConstGauge::new(value as i64);
+        encode_table(&mut encoder, readings.iter().map(|it| (&it.labels, up(it))), gauge)?;
+        let samples = || readings.iter().filter_map(|it| Some((&it.labels, it.sample.as_deref()?)));
+        encode_timings(&mut encoder, samples())?;
+        encode_table(&mut encoder, samples().map(|(labels, it)| (labels, gauges(it))), gauge)?;
+        let counted = samples().map(|(labels, it)| (labels, counters(&it.vitals)));
+        encode_table(&mut encoder, counted, ConstCounter::new)?;
         let (name, help) = ("store_dollars", "What the requests would cost on S3 Standard");
-        let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
-        ConstCounter::new(vitals.store.dollars()).encode(metric)
+        let costs =
+            samples().map(|(labels, it)| (labels, [(name, help, it.vitals.store.dollars())]));
+        encode_table(&mut encoder, costs, ConstCounter::new)
     }
 }
 
-fn encode_timings(encoder: &mut DescriptorEncoder<'_>, all: &[Timings]) -> fmt::Result {
-    let (name, help) = ("operation_seconds", "How long the kernel's requests took");
-    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
-    for timings in all {
-        let limit = |bucket| Timings::limit(bucket).map_or(f64::INFINITY, |it| it.as_secs_f64());
-        let buckets: Vec<_> = (0..).map(limit).zip(timings.buckets).collect();
-        let (sum, count) = (timings.total.as_secs_f64(), timings.count());
-        family
-            .encode_family(&[("operation", &*timings.operation)])?
-            .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+/// Each mount has the same figures in the same order. The format wants them grouped by figure.
+fn encode_table<'a, V: Copy, M: EncodeMetric>(
+    encoder: &mut DescriptorEncoder<'_>,
+    mounts: impl Iterator<Item = (&'a Labels, impl IntoIterator<Item = Figure<V>>)>,
+    metric: impl Fn(V) -> M,
+) -> fmt::Result {
+    let rows = Vec::from_iter(mounts.map(|(labels, figures)| (labels, Vec::from_iter(figures))));
+    let Some((_, first)) = rows.first() else { return Ok(()) };
+    for (column, (name, help, value)) in first.iter().enumerate() {
+        let mut family =
+            encoder.encode_descriptor(name, help, None, metric(*value).metric_type())?;
+        for (labels, figures) in &rows {
+            metric(figures[column].2).encode(family.encode_family(*labels)?)?;
+        }
     }
     Ok(())
 }
 
-fn counters(vitals: &Vitals) -> impl IntoIterator<Item = (&'static str, &'static str, u64)> {
+fn encode_timings<'a>(
+    encoder: &mut DescriptorEncoder<'_>,
+    mounts: impl Iterator<Item = (&'a Labels, &'a Sample)>,
+) -> fmt::Result {
+    let (name, help) = ("operation_seconds", "How long the kernel's requests took");
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for (labels, sample) in mounts {
+        for timings in &sample.timings {
+            let limit =
+                |bucket| Timings::limit(bucket).map_or(f64::INFINITY, |it| it.as_secs_f64());
+            let buckets: Vec<_> = (0..).map(limit).zip(timings.buckets).collect();
+            let (sum, count) = (timings.total.as_secs_f64(), timings.count());
+            let labels = [labels.as_slice(), &[("operation", timings.operation.clone())]].concat();
+            family
+                .encode_family(&labels)?
+                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+        }
+    }
+    Ok(())
+}
+
+fn gauges(Sample { vitals, timings, .. }: &Sample) -> impl IntoIterator<Item = Figure<u64>> {
+    let waiting = timings.iter().map(|timings| timings.waiting).sum();
+    [
+        ("operations_waiting", "Requests of the kernel not yet answered", waiting),
+        ("undurable_bytes", "Committed bytes not yet in the store", vitals.undurable_bytes),
+        ("served", "Whether a steward is serving this mount", vitals.is_served.into()),
+        ("steward", "Whether this mount is the steward", vitals.is_steward.into()),
+        ("lapsed", "Whether this mount has lost its right to write", vitals.lapse.is_some().into()),
+    ]
+}
+
+fn counters(vitals: &Vitals) -> impl IntoIterator<Item = Figure<u64>> {
     let Vitals { reads, store, .. } = vitals;
     [
         ("revivals", "Times that this mount came back from a lapse", vitals.revivals),

@@ -58,10 +58,19 @@ pub(crate) fn find_around(directory: &Path) -> Result<MountEntry, Failure> {
 fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
     let resolved = tarn_fuse::resolve(directory).map_err(|error| Failure::at(directory, error))?;
     let found = resolved.ancestors().take(levels).find_map(|it| MountEntry::at(it).transpose());
-    found.transpose()?.ok_or_else(|| {
-        Failure::of(Kind::Absent, format!("no volume is mounted at {}", directory.display()))
-            .hint("`findmnt -t fuse.tarn` lists the mounts.")
-    })
+    found.transpose()?.ok_or_else(|| nothing_mounted(directory))
+}
+
+pub(crate) fn nothing_mounted(directory: &Path) -> Failure {
+    Failure::of(Kind::Absent, format!("no volume is mounted at {}", directory.display()))
+        .hint("`findmnt -t fuse.tarn` lists the mounts.")
+}
+
+/// The path by which the agent is to know `directory`, which it may have yet to make.
+pub(crate) fn for_agent(directory: &Path) -> Result<PathBuf, Failure> {
+    let path = path::absolute(directory).map_err(|error| Failure::at(directory, error))?;
+    let in_parent = || Some(tarn_fuse::resolve(path.parent()?).ok()?.join(path.file_name()?));
+    Ok(tarn_fuse::resolve(&path).ok().or_else(in_parent).unwrap_or(path))
 }
 
 /// Whether a program has a file open or works in the volume, through any copy of the mount. The kernel

@@ -9,7 +9,7 @@ use tarn_chunks::CacheConfig;
 use tarn_format::{Encryption, Head};
 use tarn_fs::{MountError, Setup};
 use tarn_host::{HostRef, Network};
-use tarn_s3::{S3Backend, S3Config, VolumeUrl};
+use tarn_s3::{PrefixUrl, S3Backend, S3Config, VolumeUrl};
 use tarn_store::{Backend, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
 
@@ -70,11 +70,7 @@ impl Volume {
         let backend = S3Backend::new(url, &config)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
         let volume_url = url.to_string();
-        let connect = move |url: &str| {
-            let url = url.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
-            let relative = backend.relative(&url).map_err(|error| error.to_string())?;
-            Ok(Arc::new(relative) as Arc<dyn Backend>)
-        };
+        let connect = move |url: &str| connect_to_relative(&backend, url);
         // The log is first reached when the volume is mounted, perhaps over these settings' files.
         let for_log = config.for_fast_log().with_files_read();
         let for_log = for_log.map_err(|error| error.to_string());
@@ -177,6 +173,23 @@ impl Volume {
             cache,
         })
     }
+}
+
+/// All of the bucket that `url` is in. Makes no request. Must be called inside the runtime.
+pub(crate) fn bucket_of(url: &PrefixUrl) -> Result<Store, Failure> {
+    let backend = S3Backend::of_bucket(&url.bucket, &S3Config::from_env())?;
+    let root = format!("s3://{}", url.bucket);
+    let own_url = root.clone();
+    let connect = move |url: &str| match url == own_url {
+        true => Ok(Arc::new(backend.clone()) as Arc<dyn Backend>),
+        false => connect_to_relative(&backend, url),
+    };
+    Ok(Store::among_relatives(SystemHost::current(), &root, Arc::new(connect))?)
+}
+
+fn connect_to_relative(backend: &S3Backend, url: &str) -> Result<Arc<dyn Backend>, String> {
+    let url = url.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
+    Ok(Arc::new(backend.relative(&url).map_err(|error| error.to_string())?))
 }
 
 fn connect_to_log(directory: &str, config: &S3Config) -> Result<Arc<dyn Backend>, String> {

@@ -23,7 +23,7 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const REWRITE_AGE_FALL: Duration = Duration::from_secs(10);
 
 /// Whether the store says that `stored` was written long ago.
-fn looks_abandoned(stored: &Object) -> bool {
+pub(crate) fn looks_abandoned(stored: &Object) -> bool {
     stored.age.is_some_and(|age| age >= SUSPECT_AGE)
 }
 

@@ -2,6 +2,7 @@
 
 mod abandonment;
 mod access_list;
+mod catalogue;
 mod create;
 mod deletion;
 mod descriptor;
@@ -27,6 +28,7 @@ mod snapshots;
 mod source;
 mod stored_view;
 
+pub use catalogue::{ListedVolume, VolumeState, list_forks, list_volumes};
 pub use create::{Settings, create};
 pub use deletion::Destroyed;
 pub use destroy::{delete_snapshot, destroy};
@@ -40,7 +42,7 @@ pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
 pub use rekey::rekey;
 pub use retire::release_stale_pins;
-pub use sizes::{Sizes, count_sizes};
+pub use sizes::{Sizes, count_sizes, count_stored_bytes};
 pub use snapshot_name::SnapshotName;
 pub use snapshots::{ListedSnapshot, SnapshotState, list_snapshots, open_snapshot, take_snapshot};
 pub use source::Owner;

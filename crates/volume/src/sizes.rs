@@ -5,18 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryFutureExt;
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use tarn_chunks::{CacheConfig, ReadError, Reader};
-use tarn_format::{Head, ObjectId};
+use tarn_format::{Head, ObjectId, PinKey};
 use tarn_index::Merge;
 use tarn_store::Store;
 use tarn_upkeep::check_ancestors;
 
-use crate::VolumeError;
 use crate::inode::Inodes;
 use crate::stored_view::current_head;
+use crate::{SnapshotName, VolumeError};
 
 const CACHE_BYTES: u64 = 8 << 20;
 const ATTEMPTS_MAX: usize = 5;
@@ -56,9 +55,14 @@ pub async fn count_sizes(store: &Store) -> Result<Sizes, VolumeError> {
         }
         Err(VolumeError::Busy)
     };
-    let (sizes, listing) = try_join(of_index, store.list("", None).err_into()).await?;
-    let own = listing.iter().filter(|listed| is_own(&listed.key));
-    Ok(Sizes { stored_bytes: own.map(|listed| listed.size).sum(), ..sizes })
+    let (sizes, stored_bytes) = try_join(of_index, count_stored_bytes(store)).await?;
+    Ok(Sizes { stored_bytes, ..sizes })
+}
+
+/// [`Sizes::stored_bytes`] alone, which even a destroyed volume has while its forks live.
+pub async fn count_stored_bytes(store: &Store) -> Result<u64, VolumeError> {
+    let listing = store.list("", None).await?;
+    Ok(listing.iter().filter(|listed| is_own(&listed.key)).map(|listed| listed.size).sum())
 }
 
 async fn count_index(reader: &Reader, head: &Head) -> Result<Sizes, ReadError> {
@@ -82,5 +86,9 @@ async fn count_index(reader: &Reader, head: &Head) -> Result<Sizes, ReadError> {
 /// Another volume may be nested under this one's prefix.
 fn is_own(key: &str) -> bool {
     let in_snapshot = key.strip_prefix("snapshot/").and_then(|rest| rest.split_once('/'));
-    ObjectId::parse(in_snapshot.map_or(key, |(_, key)| key)).is_some()
+    let key = in_snapshot.map_or(key, |(_, key)| key);
+    key == Head::KEY
+        || ObjectId::parse(key).is_some()
+        || PinKey::parse(key).is_some()
+        || SnapshotName::of_key(key).is_some()
 }

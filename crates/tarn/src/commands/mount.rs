@@ -14,6 +14,7 @@ use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
 use sd_notify::NotifyState;
 use serde_json::json;
+use tarn_api::{Agent, MountRequest, RootOptions};
 use tarn_format::{Head, Level};
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Mount, MountOptions};
@@ -33,6 +34,9 @@ use crate::pid_file::PidFile;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{idle, metrics, runtime};
 
+pub(super) const ROOT_CACHE_DIR: &str = "/var/cache/tarn";
+const CACHE_SIZE: ByteSize = ByteSize::gib(2);
+
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -47,9 +51,9 @@ pub(crate) struct Args {
     /// Where to cache what is read [default: /var/cache/tarn, or ~/.cache/tarn]
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
-    /// The most to keep there, in bytes or as in 500MB or 2GiB; 0 caches in memory alone
-    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
-    cache_size: ByteSize,
+    /// The most to keep there, in bytes or as in 500MB or 2GiB; 0 caches in memory alone [default: 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    cache_size: Option<ByteSize>,
     /// Write the daemon's process id here once the mount is usable
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
@@ -114,6 +118,30 @@ pub(crate) struct Args {
     format: Format,
 }
 
+/// The same mount, for the agent to make.
+fn request(args: &Args) -> Result<MountRequest, Failure> {
+    let Args { read_only, async_close, frugal, rejoin, metrics_listen, .. } = *args;
+    let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
+    let mut variables = S3Config::from_env().into_variables();
+    variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));
+    Ok(MountRequest {
+        url: args.url.to_string(),
+        directory: mount_point::for_agent(&args.dir)?,
+        variables,
+        options: tarn_api::Options { read_only, async_close, frugal, rejoin },
+        root_options: RootOptions {
+            cache_dir: absolute(&args.cache_dir)?,
+            cache_size: args.cache_size.map(|size| size.0),
+            pid_file: absolute(&args.pid_file)?,
+            log_file: absolute(&args.log_file)?,
+            threads: Some(args.threads).filter(|count| *count != runtime::FEW_THREADS),
+            listen: args.network.listen.map(|ports| ports.to_string()),
+            advertise: args.network.advertise.clone(),
+            metrics_listen,
+        },
+    })
+}
+
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
     // There every address is local, so it would take other machines' mounts for dead neighbours.
     if tarn_gate::is_member() {
@@ -122,7 +150,10 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         );
     }
     if !args.foreground && !args.is_daemon {
-        daemon::start(args.log_file.as_deref())?;
+        match Agent::from_env() {
+            Some(agent) => agent.mount(request(&args)?).map_err(Failure)?,
+            None => daemon::start(args.log_file.as_deref())?,
+        }
         let json = json!({ "url": args.url.to_string(), "directory": args.dir.to_string_lossy() });
         return args.format.confirm(json, []);
     }
@@ -244,9 +275,10 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     for file in [config.files_of_keys(), config.for_fast_log().files_of_keys()].concat() {
         outside(&directory, &file)?;
     }
+    let cache_size = args.cache_size.unwrap_or(CACHE_SIZE);
     let disk_cache = match args.cache_dir.clone().or_else(default_cache_dir) {
-        Some(path) if args.cache_size.0 > 0 => {
-            hold_cache_dir(&outside(&directory, &path)?).map(|path| (path, args.cache_size.0))
+        Some(path) if cache_size.0 > 0 => {
+            hold_cache_dir(&outside(&directory, &path)?).map(|path| (path, cache_size.0))
         }
         _ => None,
     };
@@ -346,7 +378,7 @@ fn scratch_file(directory: &Path) -> Option<std::fs::File> {
 
 fn default_cache_dir() -> Option<PathBuf> {
     match rustix::process::geteuid().is_root() {
-        true => Some("/var/cache/tarn".into()),
+        true => Some(ROOT_CACHE_DIR.into()),
         false => Some(env::home_dir()?.join(".cache/tarn")),
     }
 }

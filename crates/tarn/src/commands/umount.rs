@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
+use tarn_api::Agent;
 use tarn_fuse::Unmount;
 
 use crate::control::Daemon;
@@ -22,8 +23,15 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { dir, format }: Args) -> Result<(), Failure> {
-    let daemon = detach(&dir).map_err(|failure| failure.during("cannot unmount"))?;
-    let had_died = daemon.map(Daemon::wait_for_exit).transpose()?.is_none();
+    let had_died = match Agent::from_env() {
+        Some(agent) => {
+            agent.unmount(mount_point::for_agent(&dir)?).map_err(Failure)?.daemon_had_died
+        }
+        None => {
+            let daemon = detach(&dir).map_err(|failure| failure.during("cannot unmount"))?;
+            daemon.map(Daemon::wait_for_exit).transpose()?.is_none()
+        }
+    };
     let text = had_died
         .then(|| format!("The daemon had died. Removed what it left at {}.", dir.display()));
     format.confirm(json!({ "directory": dir.to_string_lossy(), "daemon_had_died": had_died }), text)

@@ -1,8 +1,11 @@
 //! Seeing and running real mounts, as a platform would.
 
+mod agent;
 mod followers;
 mod idle;
 mod installing;
+mod list;
+mod reports;
 mod restarting;
 mod secrets;
 mod status;
