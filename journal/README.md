@@ -100,6 +100,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
 | [How do they become inotify events?](inotify-by-replay.md) | A thread of the daemon repeats each change, with calls that do nothing. |
+| [What does a worker's agent own?](agent.md) | Only records. It runs the same commands as a person would. |
+| [How are 40,000 volumes listed?](listing-volumes.md) | By reading every head, close to the store's limit. |
 | [How does `git status` avoid asking about every file?](fsmonitor.md) | A hook compares git's index with the volume in bulk. A history of changes could be wrong. |
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |
 | [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
