@@ -2,10 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
+use serde_json::json;
+use tarn_api::Agent;
 use tarn_fuse::Unmount;
 
 use crate::control::Daemon;
 use crate::failure::Failure;
+use crate::output::Format;
 use crate::{mount_point, unmounting};
 
 #[derive(clap::Args)]
@@ -15,16 +18,23 @@ Examples:
 pub(crate) struct Args {
     /// Where the volume is mounted
     dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
 }
 
-pub(crate) fn run(Args { dir }: Args) -> Result<(), Failure> {
-    match detach(&dir).map_err(|failure| failure.during("cannot unmount"))? {
-        Some(daemon) => daemon.wait_for_exit(),
-        None => {
-            eprintln!("The daemon had died. Removed what it left at {}.", dir.display());
-            Ok(())
+pub(crate) fn run(Args { dir, format }: Args) -> Result<(), Failure> {
+    let had_died = match Agent::from_env() {
+        Some(agent) => {
+            agent.unmount(mount_point::for_agent(&dir)?).map_err(Failure)?.daemon_had_died
         }
-    }
+        None => {
+            let daemon = detach(&dir).map_err(|failure| failure.during("cannot unmount"))?;
+            daemon.map(Daemon::wait_for_exit).transpose()?.is_none()
+        }
+    };
+    let text = had_died
+        .then(|| format!("The daemon had died. Removed what it left at {}.", dir.display()));
+    format.confirm(json!({ "directory": dir.to_string_lossy(), "daemon_had_died": had_died }), text)
 }
 
 fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
