@@ -7,9 +7,10 @@ use tarn_format::Ino;
 use tarn_fs::{Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
+use tarn_mirror::Unsent;
 
-/// The answer to a lookup.
-pub type Shown = (NodeId, Stat);
+/// The answer to a lookup, and what must be held until that has been sent.
+pub type Shown = (NodeId, Stat, Option<Unsent>);
 
 /// The daemon's ordinary lookups, which record what the kernel is shown.
 #[async_trait]
@@ -30,6 +31,10 @@ pub trait Hook: Send + Sync {
 
     /// Makes `call` once the kernel has to look each of `dentries` up, unless that could take long. It blocks until then.
     fn while_uncached(&self, dentries: &[Dentry], call: Box<dyn FnOnce() + '_>);
+
+    /// Has the kernel take a name for `directory`, or for the ancestor that has lost its own. It blocks until then,
+    /// and returns false if that cannot be done.
+    fn make_way_to(&self, directory: NodeId) -> bool;
 
     /// Learns which inodes are watched, whenever that changes.
     fn note_watched(&self, inodes: HashSet<Ino>);
