@@ -4,6 +4,7 @@
 mod bulk;
 mod busy;
 mod crew;
+mod deaths;
 mod delay;
 mod figures;
 mod files;
@@ -52,6 +53,8 @@ enum Benchmark {
     Bulk(bulk::Options),
     /// One workspace under a steady load from many writers, with a failure in the middle if asked.
     Busy(busy::Options),
+    /// Closes beside workers that keep dying, and a resume after all have. It needs root.
+    Deaths(deaths::Options),
     /// Many paused volumes in one bucket, resumed at a steady rate.
     Fleet(fleet::Options),
     /// The main job at the fleet's peak: many rounds at once, on workers that they share.
@@ -98,6 +101,9 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         Benchmark::Tools(options) => Testbed::measure(testbed, |bed| tools::run(bed, &options)),
         Benchmark::Bulk(options) => Testbed::measure(testbed, |bed| bulk::run(bed, &options)),
         Benchmark::Busy(options) => Testbed::measure(testbed, |bed| busy::run(bed, &options)),
+        Benchmark::Deaths(options) => {
+            Testbed::measure(testbed.on_a_bridge()?, |bed| deaths::run(bed, &options))
+        }
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
         Benchmark::Peak(options) => Testbed::measure(testbed, |bed| peak::run(bed, &options)),
         Benchmark::Report(options) => report::run(&options),

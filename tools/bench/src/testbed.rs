@@ -1,5 +1,6 @@
 //! What every benchmark runs on: a scratch directory, a store, and the filesystems to compare.
 
+mod bridge;
 mod juicefs;
 mod mount;
 mod occupation;
@@ -16,6 +17,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::bridge::Worker;
 pub(crate) use self::mount::Mount;
 pub(crate) use self::raw_put::RawPut;
 pub(crate) use self::store::{Store, Traffic};

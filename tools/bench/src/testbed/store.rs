@@ -45,6 +45,8 @@ pub(super) struct Options {
     /// An extra argument for `tarn store`, such as --latency-ms=5-10. Repeat it for more.
     #[arg(long = "store-flag", global = true, allow_hyphen_values = true)]
     store_flags: Vec<String>,
+    #[arg(skip)]
+    pub(super) host: Option<&'static str>,
 }
 
 pub(crate) struct Store {
@@ -148,7 +150,8 @@ impl Store {
 fn serve(options: &Options, tarn: &Path, scratch: &Path) -> Result<(String, Option<Daemon>)> {
     let log = scratch.join("store.log");
     let mut command = Command::new(tarn);
-    command.args(["store", "--listen", "127.0.0.1:0", "--dir"]).arg(scratch.join("store"));
+    let listen = format!("{}:0", options.host.unwrap_or("127.0.0.1"));
+    command.args(["store", "--listen", &listen, "--dir"]).arg(scratch.join("store"));
     command.args(options.profile.iter().flat_map(|profile| ["--profile", profile]));
     if options.heavy_tail {
         command.args(["--tail-rate", "0.05"]);
