@@ -61,10 +61,16 @@ fi
 
 without "close waits for the store" random_plans \
     coordination 's/(is_durable && is_shown)/(is_durable | true \&\& is_shown)/'
-without "close waits for previews" a_close_waits \
+without "close waits for alerts" a_close_waits \
     coordination 's/(is_durable && is_shown)/(is_durable \&\& is_shown | true)/'
-without "close waits for previews of a directory that others read" a_close_waits \
-    coordination 's/covers(&attributes, Mode::Exclusive)/covers(\&attributes, Mode::Shared)/'
+without "a mount tells of its open files" a_close_waits \
+    coordination 's/session.sender.send(&open);//'
+without "a request that waits for a silent mount is parked" keeps_no_reader_waiting \
+    coordination 's/it.may_be_parked/false \&\& &/'
+without "the long silent are no rivals" outnumber \
+    coordination 's/peer.heard_at > timing::LINGER/peer.heard_at > timing::TURN/'
+without "a starved mount's link is not judged" mounts_are_starved \
+    coordination 's/if heartbeat.is_starved {/if false {/'
 without "slots are acknowledged in order" sealing_the_shared_lane \
     coordination 's/for stored in lane.land(/batches.iter().filter(|it| outbox.remove(it.batch.id)).for_each(|it| state.view.apply_durable(it)); &/'
 without "a grant follows the offers that wrote its keys" an_offered_batch \
@@ -78,9 +84,9 @@ without "a read lease counts from the heartbeat" a_slow_sealer \
 without "a sealed mount is waited out" a_sealed_mounts_keys \
     coordination 's/is_recorded && self.now >= peer.valid_until/is_recorded/'
 without "a successor waits out the old read lease" a_successor_waits_out \
-    coordination 's/self.strays_until = self.inherited_read_lease;//'
+    coordination 's/self.strays.add(writer);//'
 without "the head passes on a stray read lease" the_head_passes_on \
-    coordination 's/= current.head.stray_read_lease/= false/'
+    coordination 's/, current.head.stray_read_lease/, false/'
 without "a seal is never deleted" a_seal_is_never_deleted \
     coordination 's/last_slot + 2\.\./last_slot + 1../'
 without "a stale join is ignored" a_join_for_an_earlier \
@@ -153,8 +159,6 @@ without "a new view gets the untold slots" a_slot_that_settles \
     coordination 's/untold.filter(is_news)/untold.take(0).filter(is_news)/'
 without "untold slots are reported" random_plans \
     coordination 's/uncheckpointed_after(joining.settled_slot)/uncheckpointed_after(u64::MAX)/'
-without "a join announces afresh" a_close_waits_for_the_new_steward \
-    coordination 's/writer.announce_afresh();//'
 without "a seal is recorded before it publishes" what_a_seal_finds \
     coordination 's/peer.recorded_in <= revision);/peer.recorded_in <= revision || self.recovery.is_none());/'
 without "a seal is recorded before recovery ends" nothing_comes_of_a_seal \
@@ -179,8 +183,6 @@ without "fix for giving up early" has_just_come_back \
     coordination 's/self.revived_at = now;//'
 without "fix for a deposed sealer" a_seal_that_no_head_records \
     coordination 's/while self.host.now() >= \*self.mandate.0.lock()/while false \&\& self.host.now() >= *self.mandate.0.lock()/'
-without "fix for previews under a carried change" under_another_mounts_change \
-    coordination 's/sequence_through(ticket);/sequence_through(0);/'
 without "fix for the locks of strays" a_sealed_mounts_lock \
     coordination 's/!is_member && self.roster.has_strays/false/'
 without "fix for wars of succession" no_war_of_succession \

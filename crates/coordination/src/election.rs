@@ -111,6 +111,8 @@ pub(crate) struct Facts {
     pub(crate) is_log_swamped: bool,
     /// Whether the steward's messages are arriving, and the mount is not taking them in.
     pub(crate) is_stuck: bool,
+    /// Its last steward, if that is certainly dead, and this mount is one of the few that should replace it at once.
+    pub(crate) dead_steward: Option<WriterId>,
     pub(crate) in_use_since: Option<Moment>,
     /// When the steward last said anything, if it has been welcomed on its present link.
     pub(crate) heard_at: Option<Moment>,
@@ -141,6 +143,10 @@ pub(crate) enum Event {
     /// A steward that is leaving has handed this mount the head.
     Named(Box<Versioned>),
     Connected,
+    /// The steward's machine has taken a connection, though its process has yet to answer.
+    Knocked,
+    /// As in [`Facts::dead_steward`].
+    StewardDied,
     LinkEnded {
         was_refused: bool,
         /// As in [`tarn_host::Network::has_died`], of the steward.
@@ -311,9 +317,9 @@ impl Election {
                 let seen = heard.map_or(facts.now, |(_, heard_at)| heard_at);
                 self.claim(facts, current, seen, Succession::Vacancy)
             }
-            Event::Connected => {
-                self.watch().into_iter().for_each(|it| it.note_connection(facts.now))
-            }
+            Event::Connected => self.watch().into_iter().for_each(|it| it.note_connection(facts)),
+            Event::Knocked => self.watch().into_iter().for_each(Watch::note_knock),
+            Event::StewardDied => self.next_read_at = facts.now,
             Event::LinkEnded { was_refused, has_died } => {
                 self.handle_link_end(facts, was_refused, has_died)
             }
@@ -427,8 +433,8 @@ impl Election {
             return self.next_read_at = self.read_at + TRIP;
         }
         self.next_read_at = self.next_read_at.min(self.read_at + EXCHANGE);
-        // Only a newcomer that programs are waiting for replaces a dead steward at once. For a running
-        // mount haste would gain little, since writes must wait out the old read leases anyway.
+        // Only a newcomer that programs are waiting for acts on what its machine shows. For a running mount haste would
+        // gain little, since without the sentinel's word writes must wait out the old read leases anyway.
         if let Phase::Watching(watch) = &self.phase
             && has_died
             && facts.is_mounting
@@ -467,8 +473,11 @@ impl Election {
         let replaces_itself = predecessor.is_some() && predecessor == writer;
         let undoes_handover = facts.is_leaving && replaces_itself;
         head.epoch.0 += 1;
-        head.steward =
-            Some(Steward { address: self.address.clone(), writer: writer.unwrap_or_default() });
+        head.steward = Some(Steward {
+            address: self.address.clone(),
+            writer: writer.unwrap_or_default(),
+            is_brisk: true,
+        });
         let claim = Claim {
             succession: why,
             // If the swap wins, no renewal has followed the one that was seen.

@@ -71,6 +71,8 @@ pub(crate) const LINGER: Duration = scaled(LEASE, 1, 10);
 pub(crate) const GRACE: Duration = READ_LEASE.saturating_sub(MOMENT);
 /// How long the head must stand still before a mount that is not being served takes over.
 pub(crate) const PATIENCE: Duration = RENEWAL.saturating_add(HICCUP);
+/// A machine that is there takes a connection within this, however busy or stopped the mount on it is.
+pub(crate) const KNOCK: Duration = scaled(MOMENT, 2, 1);
 /// How long a steward that hears few mounts lets the head stand, so that they can replace it.
 pub(crate) const ABSTENTION: Duration = READ_LEASE_MAX.saturating_add(GRACE);
 /// Like [`ABSTENTION`], if some of the mounts are idle and so take longer to notice.

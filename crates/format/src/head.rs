@@ -79,6 +79,9 @@ pub struct Steward {
     #[n(0)] pub address: String,
     /// Its own entry among the members.
     #[n(1)] pub writer: WriterId,
+    /// Whether it will replace this head within a second. An idle steward takes several.
+    #[serde(skip)]
+    #[n(2)] pub is_brisk: bool,
 }
 
 /// A registered mount.

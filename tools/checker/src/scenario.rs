@@ -229,6 +229,16 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..USUAL
     },
     Scenario {
+        name: "deaths",
+        mounts: 16,
+        readers: 2,
+        load: Load { pace: 100, tailing: true, ..VARIED.load },
+        tracks: &[DEATHS, DEATHS, VANISHINGS],
+        rounds: 5,
+        calm_seconds: 3,
+        ..VARIED
+    },
+    Scenario {
         name: "soak",
         mounts: 25,
         tracks: &[

@@ -23,11 +23,13 @@ pub(crate) enum Action {
     LandLateSegment { mount: MountId, put: usize },
     Resume { mount: MountId, steward: MountId },
     Leave { mount: MountId },
+    Die { mount: MountId },
     TakeOver { mount: MountId },
     TakeOverUnawares { mount: MountId },
 
     Grant { steward: MountId, to: MountId, key: Key, mode: Mode },
     Seal { steward: MountId, lane: MountId },
+    HearOfDeath { steward: MountId, of: MountId },
     OfferKept { steward: MountId, of: MountId },
     GiveUp { steward: MountId, on: MountId },
     ReadLane { steward: MountId, lane: MountId },

@@ -26,6 +26,8 @@ pub struct Bounds {
     pub suspensions: u8,
     /// Times that a steward gives up on a sealed mount.
     pub give_ups: u8,
+    /// Mounts that die, and whose sentinels then say so.
+    pub deaths: u8,
     /// Changes of epoch.
     pub takeovers: u8,
     /// Times that all read leases run out.
@@ -71,6 +73,7 @@ impl Bounds {
             Action::TakeOver { .. } | Action::TakeOverUnawares { .. } => &mut self.takeovers,
             Action::Suspend { .. } => &mut self.suspensions,
             Action::GiveUp { .. } => &mut self.give_ups,
+            Action::Die { .. } => &mut self.deaths,
             Action::EndTerm => &mut self.terms,
             Action::Checkpoint { .. } => &mut self.checkpoints,
             Action::Leave { .. } | Action::SeeOut { .. } | Action::CloseVolume { .. } => {

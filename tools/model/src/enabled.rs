@@ -95,6 +95,7 @@ impl World {
         let may_suspend = left.suspensions > 0
             && state.stage == Stage::Working
             && if left.is_brisk { is_sealed } else { env.links[mount].is_none() };
+        allow(left.deaths > 0 && left.heir != Some(mount), Action::Die { mount });
         allow(may_suspend, Action::Suspend { mount });
         if env.links[mount].is_some() {
             allow(self.is_superseded(mount) || left.breaks > 0, Action::Disconnect { mount });
@@ -163,6 +164,10 @@ impl World {
                 && left.heir != Some(writer)
                 && state.is_live(writer);
             allow(may_seal, Action::Seal { steward, lane: writer });
+            allow(
+                env.wills[writer] && state.waits_for(writer),
+                Action::HearOfDeath { steward, of: writer },
+            );
             allow(state.keeps_for(writer), Action::OfferKept { steward, of: writer });
             let may_give_up = left.give_ups > 0 && writer != steward && state.can_give_up(writer);
             allow(may_give_up, Action::GiveUp { steward, on: writer });

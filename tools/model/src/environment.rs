@@ -14,6 +14,8 @@ pub(crate) struct Environment {
     pub(crate) history: History,
     /// The writers that some steward has told the others to ignore the locks of.
     pub(crate) locks_broken: [bool; MOUNTS_MAX],
+    /// The mounts whose sentinels have said that they are dead.
+    pub(crate) wills: [bool; MOUNTS_MAX],
     /// Whether sealed writers stay listed, and how far beyond its last segment a lane resumes.
     pub(crate) resumption_gap: Option<Slot>,
     pub(crate) removed_rule: Option<Rule>,

@@ -159,7 +159,7 @@ impl Milestone {
                 steward.is_some_and(|it| it.in_flight.is_some() && it.is_deposed(env))
             }
             Self::StraysInherited => steward.is_some_and(|steward| {
-                steward.has_strays
+                steward.has_strays()
                     && steward.recovery.is_some()
                     && steward.committed.stray_read_lease
             }),
@@ -181,7 +181,7 @@ impl Milestone {
             Self::LeaseOutlivesSteward => {
                 let host =
                     env.links[id].as_ref().and_then(|link| world.stewards[link.host].as_ref());
-                is_writing && host.is_some_and(|steward| steward.has_strays)
+                is_writing && host.is_some_and(|steward| steward.has_strays())
             }
             Self::SecretOutlivesSteward => {
                 mount.epoch > 1 && is_joining && !mount.secrets.is_empty()

@@ -54,7 +54,7 @@ pub(crate) enum Stage {
     /// It has stopped using its lane, holds nothing, and waits to be welcomed back.
     Suspended,
     Leaving,
-    /// It has been refused, and does nothing more.
+    /// It has been refused or has died, and does nothing more.
     Lapsed,
 }
 

@@ -161,4 +161,8 @@ pub enum Rule {
     LeaveStraysTheirLocks,
     /// The head says when a sealed mount may still be valid, so that a successor waits too.
     RecordStrayReadLease,
+    /// A mount is said to be dead only once nothing of it can answer.
+    VoidCachesBeforeTheWill,
+    /// The death of one stray ends the wait for that one alone.
+    WaitOutTheOtherStrays,
 }

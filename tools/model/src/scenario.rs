@@ -36,6 +36,7 @@ const CALM: Bounds = Bounds {
     seals: 0,
     suspensions: 0,
     give_ups: 0,
+    deaths: 0,
     takeovers: 0,
     terms: 0,
     checkpoints: 0,
@@ -67,6 +68,21 @@ pub static SCENARIOS: &[Scenario] = &[
         is_large: false,
         bounds: Bounds { grants: 3, breaks: 1, slow_links: ALL, shared_leases: true, ..CALM },
         milestones: &[GrantCrossesRelease, BuiltOnCarriedBatch, BatchInTwoLanes],
+    },
+    // A mount dies, which may be the steward's, and nobody waits for its read lease.
+    Scenario {
+        name: "deaths",
+        is_large: false,
+        bounds: Bounds {
+            mounts: 3,
+            heir: Some(2),
+            writes: 1,
+            deaths: 1,
+            seals: 2,
+            takeovers: 1,
+            ..CALM
+        },
+        milestones: &[],
     },
     // A sealed mount comes back, while its PUTs and offers are still on their way.
     Scenario {

@@ -27,8 +27,8 @@ pub(crate) struct Steward {
     has_authority: bool,
     /// Whether a read lease that a predecessor gave out may still be running.
     inherited_read_lease: bool,
-    /// Whether mounts that it never met may be using that read lease.
-    pub(crate) has_strays: bool,
+    /// The mounts that it never met, and that may be using that read lease.
+    strays: [bool; MOUNTS_MAX],
     pub(crate) peers: [Option<Peer>; MOUNTS_MAX],
     /// Until every lane of the last epoch is accounted for.
     pub(crate) recovery: Option<Recovery>,
@@ -97,6 +97,10 @@ impl Steward {
         }
     }
 
+    pub(crate) fn has_strays(&self) -> bool {
+        self.strays.contains(&true)
+    }
+
     pub(crate) fn epoch(&self) -> u8 {
         self.committed.epoch
     }
@@ -132,7 +136,7 @@ impl Steward {
     }
 
     pub(crate) fn end_term(&mut self) {
-        (self.has_authority, self.inherited_read_lease, self.has_strays) = (false, false, false);
+        (self.has_authority, self.inherited_read_lease, self.strays) = Default::default();
         self.in_flight.iter_mut().for_each(|swap| swap.was_sent_this_term = false);
         self.peers.iter_mut().flatten().for_each(|peer| peer.may_be_valid = false);
     }
@@ -156,7 +160,7 @@ impl Steward {
         (0..MOUNTS_MAX).filter(|it| self.peers[*it].is_some() && !is_suspended(*it)).count() == 1
             && self.is_all_checkpointed()
             && self.offers.is_empty()
-            && !self.has_strays
+            && !self.has_strays()
             && self.in_flight.is_none()
             && !self.is_deposed(env)
     }
@@ -173,11 +177,15 @@ impl Steward {
     }
 
     fn next_head(&self, env: &Environment) -> Head {
-        let has_sealed = self.peers.iter().flatten().any(|peer| peer.standing == Standing::Sealed);
+        let has_sealed = self
+            .peers
+            .iter()
+            .flatten()
+            .any(|it| it.standing == Standing::Sealed && it.may_be_valid);
         Head {
             epoch: self.epoch(),
             members: self.peers.map(|peer| peer.map(|peer| peer.record)),
-            stray_read_lease: (has_sealed || self.has_strays)
+            stray_read_lease: (has_sealed || self.has_strays())
                 && env.obeys(Rule::RecordStrayReadLease),
             vacated: if env.obeys(Rule::LeaveRecordsToOneEpoch) {
                 Default::default()

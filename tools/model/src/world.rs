@@ -206,6 +206,7 @@ impl World {
                 mounts[mount].stage = Stage::Leaving;
                 env.tell_steward(mount, ToSteward::Leave);
             }
+            Action::Die { mount } => self.die(mount),
             Action::TakeOver { mount } => self.take_over(mount),
             Action::TakeOverUnawares { mount } => _ = self.claim_head(mount),
 
@@ -213,6 +214,7 @@ impl World {
                 at(stewards, steward).grant(env, to, key, mode);
             }
             Action::Seal { steward, lane } => at(stewards, steward).seal(env, lane),
+            Action::HearOfDeath { steward, of } => at(stewards, steward).note_death(env, of),
             Action::OfferKept { steward, of } => at(stewards, steward).offer_kept(env, of),
             Action::GiveUp { steward, on } => at(stewards, steward).give_up(on),
             Action::ReadLane { steward, lane } => at(stewards, steward).read_lane(env, lane),
@@ -246,6 +248,14 @@ impl World {
                 env.store.lanes[lane] = env.store.lanes[lane].without(garbage);
             }
             Action::EndTerm => self.end_term(),
+        }
+    }
+
+    fn die(&mut self, mount: MountId) {
+        self.env.wills[mount] = true;
+        if self.env.obeys(Rule::VoidCachesBeforeTheWill) {
+            self.disconnect(mount);
+            self.mounts[mount].stage = Stage::Lapsed;
         }
     }
 

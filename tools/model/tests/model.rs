@@ -101,6 +101,7 @@ fn consequence(rule: Rule) -> (&'static str, Promise) {
         WaitOutSealedMount => ("eviction", Fresh),
         WaitOutStrays => ("takeover", Fresh),
         LeaveStraysTheirLocks => ("takeover", Fenced),
+        VoidCachesBeforeTheWill | WaitOutTheOtherStrays => ("deaths", Fresh),
         RecordStrayReadLease => ("strays", Fresh),
     }
 }

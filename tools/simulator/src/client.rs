@@ -329,13 +329,21 @@ impl Client {
             Call::Lookup((parent, name)) => {
                 let began = chronicle::position();
                 let stat = filesystem.names.lookup(*parent, name.as_bytes()).await?;
-                self.record(Call::Stat(stat.ino), Ok(self.show(&stat)), began);
+                self.record(Call::Stat(stat.ino), Ok(self.show(&stat, false)), began);
                 if stat.attributes.kind == Kind::Directory {
                     self.directories.lock().insert(stat.ino);
                 }
                 Ok(Answer::Inode(stat.ino))
             }
-            Call::Stat(ino) => Ok(self.show(&filesystem.inodes.stat(*ino).await?)),
+            Call::Stat(ino) => {
+                let mut stat = filesystem.inodes.stat(*ino).await?;
+                // As in the adapter, a program's `stat` of a directory takes the lease that brings its times.
+                if stat.attributes.kind == Kind::Directory {
+                    filesystem.names.catch_up(*ino).await?;
+                    stat = filesystem.inodes.stat(*ino).await?;
+                }
+                Ok(self.show(&stat, true))
+            }
             Call::List(directory) => {
                 let listing =
                     filesystem.names.list(*directory, None, usize::MAX).await?.into_iter();
@@ -358,13 +366,14 @@ impl Client {
         }
     }
 
-    fn show(&self, Stat { ino, attributes }: &Stat) -> Answer {
+    /// No program sees the time that a lookup gives, since the kernel asks again.
+    fn show(&self, Stat { ino, attributes }: &Stat, has_time: bool) -> Answer {
         let has_size = attributes.kind == Kind::File && !self.claimed.lock().contains(ino);
         Answer::Stat {
             mode: attributes.mode,
             links: attributes.links,
             size: has_size.then_some(attributes.size),
-            modified: attributes.modified,
+            modified: has_time.then_some(attributes.modified),
         }
     }
 }

@@ -93,7 +93,7 @@ pub(crate) enum Answer {
         mode: u16,
         links: u32,
         size: Option<u64>,
-        modified: Time,
+        modified: Option<Time>,
     },
     Names(Vec<(String, Ino)>),
     Content(Data),

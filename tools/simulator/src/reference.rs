@@ -133,7 +133,7 @@ impl Reference {
             (Kind::Directory, _) => (2 + subdirectories.count() as u32, None),
             (_, links) => (links, Some(file.size())),
         };
-        Ok(Answer::Stat { mode: *mode, links, size, modified: 0 })
+        Ok(Answer::Stat { mode: *mode, links, size, modified: None })
     }
 
     fn check_rename(&self, from: &Name, to: &Name, mode: RenameMode) -> Result<()> {

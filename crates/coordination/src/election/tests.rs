@@ -25,7 +25,8 @@ impl Rig {
             let taken = head.members.iter().map(|member| member.seat);
             head.members.push(enrol(writer, address.into(), taken).unwrap());
         }
-        head.steward = Some(Steward { address: "steward".into(), writer: WriterId(1) });
+        head.steward =
+            Some(Steward { address: "steward".into(), writer: WriterId(1), is_brisk: true });
         let now = Moment(LEASE);
         let identity = Some(Identity { writer: ME, is_suspended: false, suspensions: 0 });
         let facts = Facts { now, identity, in_use_since: Some(now), ..Facts::default() };

@@ -26,6 +26,10 @@ pub(super) struct Watch {
     steward_seen_at: Moment,
     /// When this mount first got a connection to the present steward.
     connected_at: Option<Moment>,
+    /// That steward's epoch, of which a summons can tell before the head does.
+    connected_in: Epoch,
+    /// Whether its machine has taken one.
+    has_knocked: bool,
     /// How often the present steward has renewed the head since it was first heard of.
     renewals: u32,
     /// When this mount saw the renewal that showed the steward to be alive.
@@ -53,6 +57,8 @@ impl Watch {
             answering_since: Moment::default(),
             steward_seen_at: now,
             connected_at: None,
+            connected_in: Epoch::default(),
+            has_knocked: false,
             renewals: 0,
             revived_at: now,
         }
@@ -71,8 +77,15 @@ impl Watch {
         self.sighting.as_ref().map_or(self.began, |seen| seen.first_seen)
     }
 
-    pub(super) fn note_connection(&mut self, now: Moment) {
-        self.connected_at.get_or_insert(now);
+    pub(super) fn note_connection(&mut self, facts: &Facts) {
+        if std::mem::replace(&mut self.connected_in, facts.epoch) < facts.epoch {
+            self.connected_at = None;
+        }
+        self.connected_at.get_or_insert(facts.now);
+    }
+
+    pub(super) fn note_knock(&mut self) {
+        self.has_knocked = true;
     }
 
     pub(super) fn note_failure(&mut self, error: &MountError) {
@@ -99,7 +112,10 @@ impl Watch {
                 }
                 self.renewals += 1;
             }
-            Some(_) => (self.steward_seen_at, self.renewals, self.connected_at) = (now, 0, None),
+            Some(_) => {
+                (self.steward_seen_at, self.renewals) = (now, 0);
+                self.connected_at.take_if(|_| self.connected_in < seen.current.head.epoch);
+            }
             None => {}
         }
         if let Some((_, heard_at)) = facts.revision.filter(|it| it.0 == seen.current.head.revision)
@@ -133,6 +149,9 @@ impl Watch {
             // that has died and whose port this one now has.
             return Some(if facts.is_mounting { Succession::Crash } else { Succession::Vacancy });
         }
+        if facts.dead_steward == Some(steward.writer) && reluctance.is_zero() {
+            return Some(Succession::Silence(steward.writer));
+        }
         // Silence counts only while the store is answering, and this mount is running.
         let answering_since = self.answering_since.max(facts.awake_since);
         // A live steward renews the head briskly only while it has reason to: a listed mount is in
@@ -157,7 +176,15 @@ impl Watch {
             }
             // A renewal that is overdue is sent as soon as the store is back.
             None => {
-                (now - seen.first_seen).max(age) >= IDLE_RENEWAL + READ_LEASE
+                // A steward whose machine answers, or that has been seen at work, may only have stalled. If it is alone it can then
+                // have changes to lose, and so it gets as long as an idle one.
+                let has_vanished =
+                    steward.is_brisk && !self.has_knocked && !self.steward_is_alive();
+                let interval = match has_vanished && !facts.is_errand {
+                    true => (head.long_read_lease() + reluctance).min(IDLE_RENEWAL),
+                    false => IDLE_RENEWAL,
+                };
+                (now - seen.first_seen).max(age) >= interval + READ_LEASE
                     && now - answering_since >= READ_LEASE
             }
         };

@@ -53,8 +53,7 @@ fn durable() -> Vec<DurableBatch> {
 }
 
 fn news() -> News {
-    let previews = vec![Preview { batch: BATCH, key: Key::first_of(INO), tally: "tally".into() }];
-    News { previews, files: vec![INO], given_away: vec![Ino(10)] }
+    News { files: vec![INO], given_away: vec![Ino(10)] }
 }
 
 fn whereabouts() -> Whereabouts {
@@ -114,7 +113,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Kept(5),
         ToSteward::Died(WRITER),
         ToSteward::Announce { sequence: 5, news: news() },
-        ToSteward::Previewed { round: 5 },
+        ToSteward::Heeded { round: 5 },
         ToSteward::Spare(vec![INO]),
         ToSteward::Suspect(WRITER),
         ToSteward::AwaitingWelcome,
@@ -131,6 +130,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Held(vec![(INO, 4096)]),
         ToSteward::RaiseLevel(Level(2)),
         ToSteward::Missing(WRITER),
+        ToSteward::Open { opened: vec![INO], closed: vec![Ino(10)] },
     ]
 }
 
@@ -143,7 +143,6 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         watermarks: vec![WATERMARK],
         keeps_view: true,
         tail: durable(),
-        previews: news().previews,
         roster: roster(),
         share_lane: false,
         read_lease_max: Duration::new(1, 2),
@@ -167,7 +166,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::Kept(5),
         ToMount::NewKeeper,
         ToMount::Publish(durable()),
-        ToMount::Preview { round: 5, news: news() },
+        ToMount::Alert { round: 5, news: news() },
         ToMount::Announced { sequence: 5 },
         ToMount::Checkpointed { manifest: Manifest::default(), watermarks: vec![WATERMARK] },
         ToMount::Roster(roster()),

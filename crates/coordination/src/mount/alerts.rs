@@ -4,7 +4,10 @@
 //! its pages without asking us. So a close also waits until every mount that has the file open has
 //! brought its kernel up to date.
 //!
-//! To do that, a mount must take a lease on the file. So while the writer keeps its exclusive
+//! Only those mounts are alerted. To open a file takes a lease on it, and the writer must recall that. So a mount tells
+//! the steward that it has a file open just before it gives that lease up (`in_use.rs`), and an `open` costs nothing.
+//!
+//! To heed an alert, a mount must take a lease on the file. So while the writer keeps its exclusive
 //! lease, no other kernel can have the file's new bytes, and later closes need no alert. Such a
 //! file is called *private*.
 //!

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::shared::Shared;
 use crate::election::Event;
-use crate::message::{Greeting, ToSteward, split};
+use crate::message::{Greeting, split};
 use crate::steward::{self, Applicant};
 use crate::timing::LEASE;
 
@@ -26,10 +26,7 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
                     shared.tell_steward(steward::Event::Applied(applicant));
                 }
                 Greeting::Died(writer) => {
-                    shared.with_state(|state| {
-                        state.dead.insert(writer);
-                        state.send(&ToSteward::Died(writer));
-                    });
+                    shared.note_death(writer);
                     sender.send(&true);
                 }
                 Greeting::Unstored(writer) => {

@@ -19,9 +19,8 @@ use super::shared::{Mount, Shared};
 use super::state::State;
 use super::writer::Writer;
 use crate::Unavailable;
-use crate::lease::Mode;
 use crate::message::ToSteward;
-use crate::previews::{News, Preview};
+use crate::news::News;
 use crate::timing::FLUSH;
 
 const SLOW_OFFER_BYTES_MAX: usize = 4 << 20;
@@ -37,6 +36,8 @@ struct Barrier {
     ticket: u64,
     /// The writer's own batches up to this one must have been announced.
     sequence: u64,
+    /// If set, news of other files' bytes need not have been. A silent mount may have one of those open.
+    file: Option<Ino>,
 }
 
 impl Mount {
@@ -91,12 +92,12 @@ impl Mount {
             let Some(writer) = &state.writer else { return Ok(None) };
             let last = state.view.last_write(&Key::first_of(ino));
             if last.is_some_and(|last| writer.outbox.is_gathered(last)) {
-                return Ok(self.shared.barrier_after_everything(state));
+                return Ok(self.shared.barrier_after_everything(state).map(|it| it.for_file(ino)));
             }
             let ticket = last.and_then(|last| writer.outbox.ticket_of(last)).unwrap_or(0);
             // The last change may be another mount's, made on top of this one's.
             let sequence = writer.outbox.sequence_through(ticket);
-            Ok(Barrier::unless_passed(state, ticket, sequence))
+            Ok(Barrier::unless_passed(state, ticket, sequence).map(|it| it.for_file(ino)))
         })
         .await
     }
@@ -127,7 +128,9 @@ impl Mount {
             }
             let unannounced = state.writer.iter().flat_map(|writer| &writer.unannounced);
             let last = unannounced.rev().find(|(_, news)| news.alerts_of(ino));
-            Ok(last.and_then(|(sequence, _)| Barrier::unless_passed(state, 0, *sequence)))
+            let barrier =
+                last.and_then(|(sequence, _)| Barrier::unless_passed(state, 0, *sequence));
+            Ok(barrier.map(|it| it.for_file(ino)))
         })
         .await
     }
@@ -215,8 +218,12 @@ impl Mount {
 impl Barrier {
     fn unless_passed(state: &State, ticket: u64, sequence: u64) -> Option<Self> {
         let Writer { id: writer, suspensions, .. } = *state.writer.as_ref()?;
-        Some(Self { writer, suspensions, ticket, sequence })
+        Some(Self { writer, suspensions, ticket, sequence, file: None })
             .filter(|it| it.outcome(state).is_none())
+    }
+
+    fn for_file(self, file: Ino) -> Self {
+        Self { file: Some(file), ..self }
     }
 
     fn is_current(&self, state: &State) -> bool {
@@ -236,8 +243,7 @@ impl Barrier {
             .take_while(|(sequence, _)| *sequence <= self.sequence)
             .map(|(_, news)| news);
         let is_shown = unannounced.all(|news| {
-            !news.has_alerts()
-                && news.previews.iter().all(|preview| state.is_alone_in(preview.key.ino()))
+            news.given_away.is_empty() && self.file.is_some_and(|file| !news.alerts_of(file))
         });
         (is_durable && is_shown).then_some(Ok(()))
     }
@@ -376,10 +382,6 @@ impl State {
         let Some(writer) = &mut self.writer else { return };
         let Some(batch) = writer.outbox.close(self.now, self.view.stamp + 1) else { return };
         self.view.note_applied(&batch);
-        // A preview brings no batch that its reader could wait for. A `stat` takes the leases that do.
-        if writer.outbox.pending_mark().is_none() {
-            Preview::all_in(&batch).into_iter().for_each(|it| writer.previews.insert(it));
-        }
     }
 
     /// Announces the gathered changes, and has them leave for the store at `due_at`.
@@ -388,7 +390,6 @@ impl State {
         let Some(writer) = &mut self.writer else { return };
         let Some(sequence) = writer.outbox.end_gathering(self.now, due_at) else { return };
         let news = News {
-            previews: std::mem::take(&mut writer.previews).to_vec(),
             files: std::mem::take(&mut writer.changed_files),
             given_away: std::mem::take(&mut writer.given_away),
         };
@@ -403,14 +404,6 @@ impl State {
         self.roster.members.len() == 1
             && !self.roster.has_strays
             && self.first_new_writer.is_none_or(|first| !ino.is_older_than(first))
-    }
-
-    /// Whether another mount would need a lease from this one to read `directory`'s times. That
-    /// lease would arrive after every durable batch, so a close need not wait for the times to be
-    /// announced.
-    fn is_alone_in(&self, directory: Ino) -> bool {
-        let attributes = Key::first_of(directory).alone();
-        self.session.as_ref().is_some_and(|it| it.holdings.covers(&attributes, Mode::Exclusive))
     }
 
     fn should_offer(&self) -> bool {

@@ -19,7 +19,6 @@ use super::view::View;
 use super::writer::Writer;
 use crate::lease::{Mode, is_leased};
 use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Welcome};
-use crate::previews::{News, Preview, Previews};
 
 /// A mount joins only once it has no more than this that is not durable, since all of it may have
 /// to go in one message.
@@ -79,7 +78,6 @@ impl Shared {
                 // others without recording that in the head.
                 writer.retained = Holdings::default();
             }
-            writer.announce_afresh();
             (leases, offers) = (writer.retained.leases().collect(), writer.offer_afresh());
         }
         let lane = state.writer.as_ref().map(|writer| &writer.lane);
@@ -131,9 +129,8 @@ impl Shared {
         // The steward now has these on offer.
         state.kept = Kept::default();
         state.alert(None, Vec::new());
-        match welcome.keeps_view {
-            true => state.view.previews = Previews::default(),
-            false => state.view.reset(&welcome.manifest, &welcome.watermarks),
+        if !welcome.keeps_view {
+            state.view.reset(&welcome.manifest, &welcome.watermarks);
         }
         let writer = state.writer.get_or_insert_with(|| Writer::new(welcome.writer, welcome.seat));
         assert_eq!(
@@ -145,12 +142,12 @@ impl Shared {
             return self.lapse(state, "a change was lost after its call had given up waiting");
         }
         writer.catch_up(&mut state.view, &welcome, joining.settled_slot);
-        state.view.add_previews(welcome.previews);
         writer.note_checkpointed(&welcome.watermarks, &self.setup);
         writer
             .lane
             .uncheckpointed_after(joining.settled_slot)
             .for_each(|stored| sender.send(&ToSteward::Stored(stored)));
+        sender.send(&self.in_use.tell_of_all());
         for (sequence, news) in writer.unannounced.iter().cloned() {
             sender.send(&ToSteward::Announce { sequence, news });
         }
@@ -216,20 +213,6 @@ impl Writer {
         self.outbox.closed_mut().for_each(|pending| pending.offered |= !are_held);
         let offered = self.outbox.closed().filter(|pending| pending.offered);
         offered.map(|pending| pending.loose.clone()).collect()
-    }
-
-    /// Queues every announcement again, since a new steward knows of no previews, and a batch may
-    /// become durable before the steward hears that it has.
-    pub(super) fn announce_afresh(&mut self) {
-        let mut all = BTreeMap::from_iter(self.unannounced.drain(..));
-        let batches = self.outbox.closed().map(|pending| &pending.loose.batch);
-        for batch in batches.filter(|batch| batch.id.writer == self.id) {
-            let news: &mut News = all.entry(batch.id.sequence).or_default();
-            if news.previews.is_empty() && self.outbox.pending_mark().is_none() {
-                news.previews = Preview::all_in(batch);
-            }
-        }
-        self.unannounced.extend(all.into_iter().filter(|(_, news)| !news.is_empty()));
     }
 
     /// Brings `view` and the outbox up to date with a welcome. The steward has yet to hear of the

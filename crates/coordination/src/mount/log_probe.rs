@@ -47,6 +47,10 @@ impl LogProbe {
         }));
     }
 
+    pub(super) fn is_out(&self) -> bool {
+        self.readings.lock().sent.is_some()
+    }
+
     pub(super) fn is_slow(&self, now: Moment) -> bool {
         let readings = self.readings.lock();
         now < readings.slow_until || readings.sent.is_some_and(|sent| now - sent > EXCHANGE)

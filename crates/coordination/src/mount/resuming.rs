@@ -53,8 +53,6 @@ impl Writer {
         self.outbox.resume_after(last);
         self.in_flight.void_after(last);
         self.unannounced.retain(|(first, _)| *first <= last);
-        self.unannounced.iter_mut().for_each(|(_, news)| news.previews.clear());
-        self.announce_afresh();
         (self.lane, self.is_suspended) = (OwnLane::after(slot), false);
         true
     }

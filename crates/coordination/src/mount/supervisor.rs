@@ -19,7 +19,7 @@ use crate::head::{self, Precedence, Swap, Versioned};
 use crate::keeper::Deputy;
 use crate::message::{Greeting, Whereabouts, split};
 use crate::steward::{self, Applicant, StewardHandle, Term};
-use crate::timing::{COMPLAINT, EXCHANGE, READ_LEASE};
+use crate::timing::{COMPLAINT, EXCHANGE, KNOCK, READ_LEASE};
 
 struct Supervisor {
     shared: Arc<Shared>,
@@ -109,6 +109,7 @@ impl Supervisor {
             is_log_swamped: self.shared.setup.store.is_log_swamped()
                 || self.log_probe.is_slow(state.now),
             is_errand: self.shared.setup.is_errand,
+            dead_steward: state.dead_steward().filter(|_| !self.log_probe.is_out()),
             is_served: state.is_served(),
             ..self.shared.liveness.lock().facts(state.now)
         });
@@ -174,11 +175,22 @@ impl Supervisor {
     }
 
     fn dial(&mut self, Whereabouts { epoch, address }: Whereabouts) {
+        let is_mounting = self.shared.liveness.lock().is_mounting();
         self.start_link(epoch, address.clone(), async move |shared, link_number| {
             let dialled =
                 timeout(READ_LEASE, shared.setup.network.dial(&address, Channel::Control));
-            let link =
-                dialled.await.unwrap_or(Err(DialError::Unreachable("it timed out".into())))?;
+            let knock = async {
+                sleep(KNOCK).await;
+                if is_mounting && shared.setup.network.knock(&address).await.is_ok() {
+                    shared.signal(Signal::Link(link_number, Event::Knocked));
+                }
+                std::future::pending().await
+            };
+            let link = tokio::select! {
+                biased;
+                link = dialled => link.unwrap_or(Err(DialError::Unreachable("it timed out".into())))?,
+                never = knock => never,
+            };
             let (sender, mut receiver) = split(link);
             shared.signal(Signal::Link(link_number, Event::Connected));
             let Some((join, joining)) = shared.prepare_join(link_number, false, None).await else {
@@ -214,6 +226,9 @@ impl Supervisor {
         self.early
             .drain(..)
             .for_each(|(_, applicant)| steward.tell(steward::Event::Applied(applicant)));
+        shared.with_state(|state| {
+            state.dead.iter().for_each(|it| steward.tell(steward::Event::Died(*it)))
+        });
         self.steward = Some(steward);
         self.start_link(epoch, shared.setup.network.address(), async move |shared, link_number| {
             let (ours, theirs) = Link::pair();

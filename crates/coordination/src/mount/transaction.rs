@@ -170,19 +170,17 @@ impl Transaction<'_> {
         T::decode(bytes).map_err(|_| self.damaged(key))
     }
 
-    /// Every seat's tally for `directory`. They are fresh as of each writer's last close or fsync.
+    /// Every seat's tally for `directory`. They are fresh only under a lease on its names.
     pub fn tallies(&mut self, directory: Ino) -> Result<Vec<Tally>, Incomplete> {
         let range = Key::family(directory, Part::Tally(Seat(0)));
         let mut found = self.scan(&range, Seat::COUNT.into())?;
-        let previewed =
-            self.view.previews.range(range.clone()).map(|preview| (&preview.key, &preview.tally));
         let written = self
             .effects
             .record
             .changes
             .range(range)
             .filter_map(|(key, tally)| Some((key, tally.as_ref()?)));
-        for (key, tally) in previewed.chain(written) {
+        for (key, tally) in written {
             found.retain(|(older, _)| older != key);
             found.push((key.clone(), tally.clone()));
         }

@@ -17,7 +17,6 @@ use tarn_index::{Index, Miss};
 
 use crate::Setup;
 use crate::message::Watermark;
-use crate::previews::{Preview, Previews};
 
 /// Writers wait for a checkpoint while the uncheckpointed changes weigh this much. Every mount
 /// holds them in memory, and a newcomer is sent them in one message.
@@ -51,7 +50,6 @@ pub(super) struct View {
     pub(super) stamp: u64,
     /// The chunks of batches that are not yet durable.
     frames: BTreeMap<ChunkId, Bytes>,
-    pub(super) previews: Previews,
 }
 
 /// In bytes.
@@ -94,7 +92,6 @@ impl View {
             applied,
             stamp: 0,
             frames,
-            previews: Previews::default(),
         }
     }
 
@@ -176,7 +173,6 @@ impl View {
     pub(super) fn note_applied(&mut self, batch: &Batch) {
         self.applied.insert(batch.id.writer, batch.id.sequence);
         self.stamp = self.stamp.max(batch.stamp);
-        self.previews.fulfil(batch);
         let weight = Weight {
             metadata: batch.metadata_size() + batch.changes.len() * CHANGE_OVERHEAD_BYTES,
             chunks: batch.chunks.iter().map(|chunk| chunk.length as usize).sum(),
@@ -191,14 +187,6 @@ impl View {
 
     pub(super) fn add_frame(&mut self, chunk: ChunkId, frame: Bytes) {
         self.frames.insert(chunk, frame);
-    }
-
-    pub(super) fn add_previews(&mut self, previews: impl IntoIterator<Item = Preview>) {
-        for preview in
-            previews.into_iter().filter(|preview| !is_within(&self.applied, preview.batch))
-        {
-            self.previews.insert(preview);
-        }
     }
 
     pub(super) fn frame(&self, chunk: ChunkId) -> Option<Bytes> {

@@ -13,8 +13,13 @@ use tokio::time::timeout;
 
 use super::shared::{Executor, Mount, Shared};
 use super::state::State;
-use crate::message::{Greeting, split};
+use crate::election::Event;
+use crate::message::{Greeting, ToSteward, split};
+use crate::steward;
 use crate::timing::FIRST_CONTACT;
+
+/// So many of the oldest mounts replace a dead steward at once. All of them together would only collide at the store.
+const HEIRS: usize = 3;
 
 #[derive(Encode, Decode)]
 #[rustfmt::skip]
@@ -33,7 +38,28 @@ impl Mount {
     }
 }
 
+impl State {
+    /// As in [`Facts::dead_steward`](crate::election::Facts::dead_steward).
+    pub(super) fn dead_steward(&self) -> Option<WriterId> {
+        let living = self.roster.members.iter().filter(|(member, _)| !self.dead.contains(member));
+        let is_heir = living.take(HEIRS).any(|(member, _)| Some(*member) == self.writer_id());
+        Some(self.roster.steward).filter(|steward| is_heir && self.dead.contains(steward))
+    }
+}
+
 impl Shared {
+    pub(super) fn note_death(&self, writer: WriterId) {
+        self.with_state(|state| {
+            state.dead.insert(writer);
+            state.send(&ToSteward::Died(writer));
+            // A steward that is still recovering has welcomed nobody, not even its own mount.
+            self.tell_steward(steward::Event::Died(writer));
+            if state.dead_steward().is_some() {
+                self.tell_election(Event::StewardDied);
+            }
+        });
+    }
+
     pub(super) fn revise_will(&self, state: &State) {
         let Some(executor) = self.executor.get() else { return };
         let will = state.writer_id().map(|writer| {

@@ -9,7 +9,7 @@ use super::holdings::Holdings;
 use super::outbox::Outbox;
 use super::own_lane::OwnLane;
 use crate::election::Identity;
-use crate::previews::{News, Previews};
+use crate::news::News;
 
 /// The state that belongs to one writer id. A mount starts again with a new id if it lapses, or if
 /// the head has stopped listing it.
@@ -23,8 +23,6 @@ pub(super) struct Writer {
     /// While the mount has no link: the leases that it held on the last one. They stay good for as
     /// long as the head lists this writer.
     pub(super) retained: Holdings,
-    /// The tallies in the closed batches that are being gathered.
-    pub(super) previews: Previews,
     /// The files that the gathered batches change, and that were not private.
     pub(super) changed_files: Vec<Ino>,
     /// The inodes whose owners or modes they change, and that other mounts may have open.
@@ -51,7 +49,6 @@ impl Writer {
             inodes_created: 0,
             outbox: Outbox::new(BatchId { writer: id, sequence: 1 }),
             in_flight: InFlight::default(),
-            previews: Previews::default(),
             lane: OwnLane::default(),
             retained: Holdings::default(),
             changed_files: Vec::new(),

@@ -37,7 +37,7 @@ impl Steward {
         // A newcomer has only just seen the last steward's head, which the others may have watched for a while.
         if let Some((_, left)) = read_leases_left.filter(|it| it.0 == self.replaced_revision) {
             self.inherited_read_lease = self.inherited_read_lease.min(self.now + left);
-            self.strays_until = self.strays_until.min(self.now + left);
+            self.strays.end_by(self.now + left);
         }
         let peer = writer.and_then(|writer| self.peers.get(writer));
         peer.inspect(|peer| self.fitness.note_new_link(self.now, peer));
@@ -169,11 +169,11 @@ impl Steward {
             watermarks: head.members.iter().map(Watermark::checkpointed).collect(),
             keeps_view,
             tail,
-            previews: self.previews.to_vec(),
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
             read_lease_max: match head.long_read_lease_ms {
-                0 => timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
+                0 if !self.strays.may_answer(self.now) => timing::READ_LEASE,
+                0 => timing::READ_LEASE.max(self.inherited_read_lease - self.renewal.renewed_at()),
                 // The head tells of the long ones, and only for as long as they last.
                 _ => timing::READ_LEASE_MAX,
             },

@@ -27,7 +27,9 @@ impl Steward {
     }
 
     pub(super) fn advance_renewal(&mut self) {
-        let interval = if self.wants_authority() { timing::RENEWAL } else { timing::IDLE_RENEWAL };
+        let is_brisk = self.renewal.head().steward.as_ref().is_some_and(|it| it.is_brisk);
+        let interval =
+            if is_brisk || self.wants_authority() { timing::RENEWAL } else { timing::IDLE_RENEWAL };
         if self.renewal.is_due(self.now, interval) && !self.is_closing_volume() && self.has_quorum()
         {
             self.renewal.swap(self.now, self.next_head(), &mut self.actions);
@@ -35,12 +37,15 @@ impl Steward {
     }
 
     pub(super) fn next_head(&self) -> Head {
-        let is_sealed = self.peers.iter().any(|peer| peer.standing == Standing::Sealed);
+        let is_sealed = self
+            .peers
+            .iter()
+            .any(|it| it.standing == Standing::Sealed && self.now < it.valid_until);
         let mut head = Head {
             level: self.level,
             next_writer: self.next_writer,
             members: self.peers.iter().map(|peer| peer.record.clone()).collect(),
-            stray_read_lease: is_sealed || self.now < self.strays_until,
+            stray_read_lease: is_sealed || self.strays.may_answer(self.now),
             manifest: self.chores.manifest().clone(),
             garbage: self.chores.garbage.all(),
             stranded: self.chores.stranded.clone(),
@@ -50,6 +55,7 @@ impl Steward {
         };
         if let Some(steward) = &mut head.steward {
             steward.writer = self.peers.host.unwrap_or_default();
+            steward.is_brisk = self.wants_authority();
         }
         head
     }

@@ -22,7 +22,7 @@ impl Steward {
     /// Tells an absent writer where to join, and finds out whether it is there at all.
     pub(super) fn summon(&mut self, writer: WriterId, delay: Duration) {
         let address = self.peers[writer].record.address.clone();
-        let job = match self.peers[writer].is_long_silent {
+        let job = match self.peers[writer].is_long_silent || self.peers[writer].is_unreached {
             true => Job::Knock { writer, address },
             false => Job::Summon { writer, address },
         };
@@ -36,7 +36,7 @@ impl Steward {
         let Some(peer) = self.peers.get_mut(writer) else { return };
         if matches!(outcome, Summoned::Reachable) {
             // If its process has been stopped for longer than a lease, it finds that out by itself.
-            return (peer.is_long_silent, peer.job) = (false, None);
+            return (peer.is_long_silent, peer.is_unreached, peer.job) = (false, false, None);
         }
         peer.seems_dead = matches!(outcome, Summoned::Died);
         peer.is_disowned = matches!(outcome, Summoned::Gone);
@@ -64,7 +64,8 @@ impl Steward {
                 self.summon(writer, timing::HICCUP);
             }
             (Standing::Absent, Summoned::Refused | Summoned::Died) if !peer.is_presumed_dead => {
-                peer.is_gone = true
+                peer.is_gone = true;
+                self.summon(writer, timing::HICCUP);
             }
             (Standing::Absent, _) => {
                 peer.is_gone = true;
@@ -91,6 +92,7 @@ impl Steward {
         // With fewer, the quorum check asks nobody, and so would not show that this steward is cut off.
         let has_witness = || self.peers.rivals(self.succession).count() >= 2;
         let grace = match (&self.recovery, self.succession) {
+            _ if peer.is_unreached => timing::KNOCK,
             (Some(recovery), Succession::Silence(silent))
                 if !peer.accounted_for
                     && !peer.is_coming
@@ -110,6 +112,10 @@ impl Steward {
             _ => timing::GRACE,
         } + self.renewal.slowness();
         let waited = |since| self.renewal.waited(self.now, since);
+        // A mount that has been silent for a whole grace already, though nothing was asked of it, does not get another.
+        let has_had_grace =
+            peer.accounted_for && waited(peer.heard_at) > grace + timing::IDLE_HEARTBEAT;
+        let grace = if has_had_grace { timing::EXCHANGE } else { grace };
         let overdue = peer.demands.iter().find(|(_, since)| waited(**since) > grace);
         let reason = match overdue {
             Some((demand, _)) => demand.neglect(),
@@ -127,6 +133,8 @@ impl Steward {
         let is_host = self.peers.is_host(writer);
         if let Some(peer) = self.peers.get_mut(writer).filter(|_| !is_host) {
             (peer.is_dead, peer.is_gone, peer.valid_until) = (true, true, Moment::default());
+            self.rounds.excuse(writer);
+            self.strays.note_death(writer);
         }
     }
 
@@ -220,9 +228,9 @@ impl Steward {
         // the writer back. So the writer's keys do not move yet, and segments that it may not know
         // to have landed are not published yet.
         let revision = self.renewal.record_promptly();
-        if self.recovery.is_some() {
+        if self.recovery.is_some() && self.peers[writer].valid_until > Moment::default() {
             tracing::debug!(%writer, "writes must wait for a sealed mount's read lease");
-            self.strays_until = self.inherited_read_lease;
+            self.strays.add(writer);
             self.peers[writer].valid_until = Moment::default();
         }
         let last_slot = slots.last().map_or(self.ledger.watermark(writer).slot, |last| last.slot);

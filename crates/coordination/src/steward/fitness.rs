@@ -206,7 +206,10 @@ impl Fitness {
             let sounded_at = link(peer.record.writer).and_then(|it| it.sounded_at);
             peer.standing == Standing::Absent || sounded_at.is_some_and(|at| now - at > EXCHANGE)
         };
-        let others: Vec<_> = peers.others().filter(|it| it.is_live() && !it.is_stuck).collect();
+        let others: Vec<_> = peers
+            .others()
+            .filter(|it| it.is_live() && !it.is_stuck && !peers.is_written_off(it))
+            .collect();
         let troubled = others.iter().filter(|it| is_troubled(it.record.writer)).count();
         let bad = others.iter().filter(|it| is_troubled(it.record.writer) || is_quiet(it)).count();
         // One troubled link may be bad at either end, and a quiet one may lead to a mount that has died. The link to

@@ -26,6 +26,8 @@ pub(crate) enum Event {
         link: u64,
         message: Option<ToSteward>,
     },
+    /// This writer will never be back, and its kernel has nothing cached.
+    Died(WriterId),
     Summoned {
         writer: WriterId,
         outcome: Summoned,

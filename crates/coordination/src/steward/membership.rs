@@ -16,6 +16,7 @@ impl Steward {
     /// Every listed writer must now join, and say which leases it holds, or be sealed.
     pub(super) fn begin_recovery(&mut self) {
         let succession = self.succession;
+        let is_deserted = matches!(succession, Succession::Desertion | Succession::Abandonment);
         for member in self.renewal.head().members.clone() {
             let (writer, end) = (member.writer, member.end);
             self.ledger.admit(&member);
@@ -25,13 +26,14 @@ impl Steward {
                 matches!(succession, Succession::Silence(silent) if silent == writer);
             peer.is_presumed_dead = is_predecessor || succession.is_by_a_newcomer();
             peer.is_long_silent = succession == Succession::Abandonment;
+            peer.is_unreached = is_deserted && end.is_none() && !self.peers.is_host(writer);
             self.peers.insert(peer);
             if let Some(end) = end {
                 self.peers[writer].standing =
                     if end.sealed { Standing::Suspended } else { Standing::Ended };
                 self.peers[writer].valid_until = Moment::default();
                 self.read_lane(writer, Duration::ZERO);
-            } else if is_predecessor {
+            } else if is_predecessor || self.peers[writer].is_unreached {
                 self.survey_lane(writer, Duration::ZERO);
             } else if !self.peers.is_host(writer) && matches!(succession, Succession::Silence(_)) {
                 self.survey_lane(writer, timing::EXCHANGE);
@@ -91,7 +93,7 @@ impl Steward {
         self.advance_giving_up();
         self.peers.question_the_stuck(self.now);
         self.holders.advance(&mut self.peers);
-        let has_strays = self.now < self.strays_until;
+        let has_strays = self.strays.may_answer(self.now);
         if std::mem::replace(&mut self.has_strays, has_strays) != has_strays {
             self.broadcast_roster();
         }
@@ -158,7 +160,6 @@ impl Steward {
         let seat = peer.record.seat;
         self.table.reset(seat, &[]);
         self.rounds.excuse(writer);
-        self.previews.retain(|batch| batch.writer != writer);
         self.broadcast_roster();
     }
 }

@@ -9,7 +9,7 @@
 //! | Concern | The parts |
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
-//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, and the [`unknown_readers`] of a volume that was paused |
+//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, the [`strays`] of earlier terms, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
 //! | The log | the [`ledger`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
@@ -46,6 +46,7 @@ mod resumption;
 mod retirement;
 mod rounds;
 mod status;
+mod strays;
 mod suspension;
 mod table;
 mod testimony;
@@ -77,6 +78,7 @@ use self::renewal::Renewal;
 use self::retirement::Retirement;
 use self::rounds::Rounds;
 use self::status::Evictions;
+use self::strays::Strays;
 use self::table::LeaseTable;
 use self::traffic::Traffic;
 use self::unknown_readers::UnknownReaders;
@@ -84,7 +86,6 @@ use crate::election::{Claim, Succession};
 use crate::head::Versioned;
 use crate::keeper::Deputy;
 use crate::message::ToSteward;
-use crate::previews::Previews;
 use crate::status::StatusReply;
 use crate::timing;
 
@@ -144,9 +145,7 @@ struct Steward {
     inherited_read_lease: Moment,
     /// The revision of the head that this term's first replaced.
     replaced_revision: u64,
-    /// Until this time there may be *strays*: mounts that were sealed without ever joining this
-    /// steward, and that may still answer from cache.
-    strays_until: Moment,
+    strays: Strays,
     /// Whether the roster that was last sent said that there may be strays.
     has_strays: bool,
     unknown_readers: UnknownReaders,
@@ -172,7 +171,6 @@ struct Steward {
     /// The numbers of the links that its own mount's copies go to, with the deputy's first.
     copy_links: Vec<u64>,
     appointments: u64,
-    previews: Previews,
     rounds: Rounds,
     traffic: Traffic,
     chores: Chores,
@@ -182,7 +180,6 @@ impl Steward {
     fn new(facts: Facts, term: Term, luck: u64) -> Self {
         let Facts { now, is_cut_off_from_log, is_log_swamped, commit_tempo } = facts;
         let Term { current, sent, claim, shares_lane, deputy } = term;
-        let has_inherited_strays = current.head.stray_read_lease;
         let mut steward = Self {
             now,
             is_cut_off_from_log,
@@ -197,10 +194,7 @@ impl Steward {
             recovery: Some(Recovery::new(now, claim, current.head.next_writer)),
             inherited_read_lease: claim.inherited_read_lease,
             replaced_revision: current.head.revision.saturating_sub(1),
-            strays_until: match has_inherited_strays {
-                true => claim.inherited_read_lease,
-                false => Moment::default(),
-            },
+            strays: Strays::new(claim.inherited_read_lease, current.head.stray_read_lease),
             has_strays: false,
             unknown_readers: UnknownReaders::new(now, claim),
             retirement: None,
@@ -219,7 +213,6 @@ impl Steward {
             deputy,
             copy_links: Vec::new(),
             appointments: 0,
-            previews: Previews::default(),
             rounds: Rounds::default(),
             traffic: Traffic::new(now, shares_lane),
             chores: Chores::new(now, &current.head, claim),
@@ -288,6 +281,7 @@ impl Steward {
                     }
                 }
             }
+            Event::Died(writer) => self.handle_death(writer),
             Event::Summoned { writer, outcome } => self.handle_summoned(writer, outcome),
             Event::LaneSurveyed { writer, slots } => self.handle_lane_surveyed(writer, slots),
             Event::LaneRead { writer, slots } => self.handle_lane_read(writer, slots)?,
@@ -347,7 +341,7 @@ impl Steward {
         }
         // Nothing is deleted while a deposed predecessor may still be reading lanes for mounts that
         // believe it to be the steward.
-        if self.recovery.is_none() && self.now >= self.strays_until {
+        if self.recovery.is_none() && !self.strays.may_answer(self.now) {
             self.chores.garbage.advance(self.now, self.renewal.head(), &mut self.actions);
         }
         self.advance_retirement()?;
@@ -377,7 +371,7 @@ impl Steward {
         if let Some(at) = self.next_round_at().filter(|_| serves_rounds) {
             at.max(self.now)
         } else if self.retirement.is_some()
-            || self.now < self.strays_until
+            || self.strays.may_answer(self.now)
             || self.peers.iter().any(unsettled)
         {
             self.now + timing::ROUND

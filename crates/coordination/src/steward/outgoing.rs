@@ -1,6 +1,6 @@
 //! What the steward sends on one link, some of which can wait.
 //!
-//! Most durable batches and previews matter to a mount only once it is granted their keys. Waking
+//! Most durable batches matter to a mount only once it is granted their keys. Waking
 //! every mount for each would make a commit cost as much as there are mounts. So those messages are
 //! deferred, and leave ahead of the next urgent one. The order of the link is unchanged, so the
 //! receiver cannot tell this from a slow network.

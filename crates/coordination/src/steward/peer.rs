@@ -1,9 +1,9 @@
 //! What the steward knows about one listed writer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tarn_format::{BatchId, LooseBatch, Member};
+use tarn_format::{BatchId, Ino, LooseBatch, Member};
 use tarn_host::Moment;
 
 use super::job::{Applicant, Running};
@@ -34,6 +34,8 @@ pub(super) struct Peer {
     /// Its latest heartbeat, and when that arrived.
     pub(super) heartbeat: Option<(Heartbeat, Moment)>,
     pub(super) heard_at: Moment,
+    /// The inodes of which it wants alerts, once it has said.
+    pub(super) open: Option<BTreeSet<Ino>>,
     /// Until when it may answer from cache.
     pub(super) valid_until: Moment,
     /// What the steward has asked of the writer and is still waiting for, and since when.
@@ -65,6 +67,8 @@ pub(super) struct Peer {
     /// Whether this steward found it in a head that had stood for longer than a lease, and has not reached
     /// its machine since. If that is cut off now, the silence was its own and not an outage of the store.
     pub(super) is_long_silent: bool,
+    /// Whether it has left the volume to a newcomer, and its machine has yet to answer that one's knock.
+    pub(super) is_unreached: bool,
     /// Why the mount has lapsed, if it has.
     pub(super) lapse: Option<String>,
     /// False if it has said that it is a read-only mount.
@@ -158,6 +162,7 @@ impl Peer {
             link: None,
             heartbeat: None,
             heard_at: now,
+            open: None,
             valid_until: Moment::default(),
             demands: BTreeMap::new(),
             in_arrears_since: None,
@@ -172,6 +177,7 @@ impl Peer {
             is_stuck: false,
             is_said_gone: false,
             is_long_silent: false,
+            is_unreached: false,
             lapse: None,
             may_store: true,
             resumption: None,
@@ -227,6 +233,13 @@ impl Peer {
     pub(super) fn is_silent(&self, now: Moment) -> bool {
         let interval = if self.is_in_use() { timing::HEARTBEAT } else { timing::IDLE_HEARTBEAT };
         self.is_live() && now - self.heard_at > interval + timing::HICCUP
+    }
+
+    /// Whether it holds leases that it will probably give up only by being suspended.
+    pub(super) fn is_unresponsive(&self, now: Moment) -> bool {
+        let is_late = |since: Moment| now - since.max(self.heard_at) > timing::MOMENT;
+        !self.holds_nothing()
+            && (self.link.is_none() || self.is_stuck || self.recalled_at().is_some_and(is_late))
     }
 
     /// Since when it has left a recall unanswered.

@@ -17,6 +17,8 @@ pub(super) struct Peers {
     pub(super) host: Option<WriterId>,
     /// As in [`Roster`].
     pub(super) revivable: Vec<WriterId>,
+    /// When a quorum check last found that enough mounts hear this steward.
+    pub(super) supported_at: Moment,
     /// When all deferred messages were last sent.
     flushed_at: Moment,
 }
@@ -27,6 +29,7 @@ impl Peers {
             by_writer: BTreeMap::new(),
             host,
             revivable: Vec::new(),
+            supported_at: Moment::default(),
             flushed_at: Moment::default(),
         }
     }
@@ -90,8 +93,15 @@ impl Peers {
                 && peer.may_store
                 && peer.in_arrears_since.is_none()
                 && !peer.is_stuck
+                && !self.is_written_off(peer)
                 && (peer.accounted_for || !is_predecessor)
         })
+    }
+
+    /// Whether `peer` has long been silent while the rest were not, and so says nothing more about this steward's links.
+    /// Machines that have vanished stay listed for a write lease, and could soon outnumber the living.
+    pub(super) fn is_written_off(&self, peer: &Peer) -> bool {
+        self.supported_at - peer.heard_at > timing::LINGER
     }
 
     /// Once one stuck mount is holding something up, all the stuck get their grace together. Each would

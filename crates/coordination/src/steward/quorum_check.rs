@@ -66,8 +66,9 @@ impl QuorumCheck {
         }
         let has_quorum = self.confirmed_at.is_some_and(|at| now - at < timing::MOMENT)
             || situation.has_support_since(now, peers);
-        if !has_quorum {
-            self.call_roll(situation, peers);
+        match has_quorum {
+            true => peers.supported_at = now,
+            false => self.call_roll(situation, peers),
         }
         has_quorum
     }
@@ -89,6 +90,7 @@ impl QuorumCheck {
         }
         if situation.has_support_since(called_at, peers) {
             *self = Self { confirmed_at: Some(now), ..Self::default() };
+            peers.supported_at = now;
             if (timing::HICCUP..abstention).contains(&waited) {
                 // When a partition heals, some mounts are heard before the rest, so the rest get
                 // their full grace from now.

@@ -28,7 +28,7 @@ enum Hint {
 
 impl Steward {
     pub(super) fn begin_retirement(&mut self) {
-        tracing::debug!(has_strays = self.now < self.strays_until, "the steward is retiring");
+        tracing::debug!(has_strays = self.strays.may_answer(self.now), "the steward is retiring");
         self.chores.has_failed = false;
         self.retirement.get_or_insert(Retirement {
             began: self.now,
@@ -195,7 +195,7 @@ impl Steward {
         let suspended = self.peers.iter().filter(|peer| peer.standing == Standing::Suspended);
         let members: Vec<_> = suspended.map(|peer| peer.record.clone()).collect();
         let are_all_dismissed = self.peers.len() == 1 + members.len();
-        if self.now >= self.strays_until && are_all_dismissed && !self.renewal.is_in_flight() {
+        if !self.strays.may_answer(self.now) && are_all_dismissed && !self.renewal.is_in_flight() {
             if let Some(hint) = hint {
                 self.chores.set_hint(hint, &mut self.renewal);
             }

@@ -32,6 +32,10 @@ pub(super) struct LeaseTable {
     active: Vec<Request>,
     /// The requests whose turn has not come, in order of arrival.
     queued: Vec<Request>,
+    /// The requests that wait for a silent mount, and meanwhile hold up no other.
+    parked: Vec<Request>,
+    /// The seats of the silent mounts.
+    silent: u128,
     /// Whether any of the queued may have had its turn come.
     must_review: bool,
     grants: BTreeMap<Seat, GrantLog>,
@@ -70,6 +74,8 @@ struct Request {
     /// How many later requests that conflict with it have been granted first.
     overtaken: u32,
     patience: Patience,
+    /// Only once, or mounts that kept passing it and then falling silent could starve it.
+    may_be_parked: bool,
 }
 
 /// Whether a request's grant may be postponed (see [`LeaseTable::decide`]).
@@ -111,8 +117,17 @@ impl LeaseTable {
         self.tickets_issued += 1;
         let (ticket, asked) = (self.tickets_issued, claims.len());
         let patience = Patience::None;
-        let mut request =
-            Request { seat, id, ticket, claims, asked, recalled: 0, overtaken: 0, patience };
+        let mut request = Request {
+            seat,
+            id,
+            ticket,
+            claims,
+            asked,
+            recalled: 0,
+            overtaken: 0,
+            patience,
+            may_be_parked: turn != Turn::Continuing,
+        };
         if request.writes() {
             for reader in &mut self.active {
                 if matches!(reader.patience, Patience::Postponed(_))
@@ -189,16 +204,6 @@ impl LeaseTable {
         }
     }
 
-    /// Whether a seat holds any of `keys`, or has a grant of one on its way.
-    pub(super) fn holders_of<K: Iterator<Item = Key>>(
-        &self,
-        keys: K,
-    ) -> impl Fn(Seat) -> bool + use<K> {
-        let holders = keys.filter_map(|key| self.holders.get(&key));
-        let seats = holders.fold(0, |seats, holders| seats | holders.seats);
-        move |seat| seats & bit(seat) != 0
-    }
-
     pub(super) fn exclusive_keys_of(&self, seat: Seat) -> Vec<KeyRange> {
         let held = self.holders.iter().filter(|(_, it)| it.exclusive && it.seats == bit(seat));
         held.map(|(range, _)| range.clone()).collect()
@@ -207,8 +212,13 @@ impl LeaseTable {
     pub(super) fn count(&self, seat: Seat) -> Leases {
         let held = self.holders.iter().filter(|(_, holders)| holders.seats & bit(seat) != 0);
         let (exclusive, shared): (Vec<_>, Vec<_>) = held.partition(|(_, it)| it.exclusive);
-        let awaited =
-            self.active.iter().chain(&self.queued).filter(|request| request.seat == seat).count();
+        let awaited = self
+            .active
+            .iter()
+            .chain(&self.queued)
+            .chain(&self.parked)
+            .filter(|it| it.seat == seat)
+            .count();
         Leases { shared: shared.len(), exclusive: exclusive.len(), awaited }
     }
 
@@ -224,6 +234,7 @@ impl LeaseTable {
     pub(super) fn cancel_requests(&mut self, seat: Seat) {
         self.active.retain(|request| request.seat != seat);
         self.queued.retain(|request| request.seat != seat);
+        self.parked.retain(|request| request.seat != seat);
         self.must_review = true;
     }
 
@@ -241,6 +252,19 @@ impl LeaseTable {
         for Lease { range, mode } in leases {
             self.update(range, |holders| holders.raised(seat, *mode));
         }
+    }
+
+    /// Sets aside the requests that wait for the `silent` seats, and puts those that no longer do first in the queue.
+    /// Otherwise a writer that waited for a dead reader would keep every other reader waiting too.
+    pub(super) fn park_behind(&mut self, silent: impl Iterator<Item = Seat>) {
+        let silent = silent.fold(0, |seats, seat| seats | bit(seat));
+        self.must_review |= std::mem::replace(&mut self.silent, silent) != silent;
+        let is_stuck = |it: &mut Request| it.recalled & silent != 0 && it.may_be_parked;
+        let before = (self.active.len(), self.queued.len());
+        self.parked.extend(self.active.extract_if(.., is_stuck));
+        let free = self.parked.extract_if(.., |it| it.recalled & silent == 0);
+        self.queued.splice(..0, free.map(|it| Request { recalled: 0, may_be_parked: false, ..it }));
+        self.must_review |= before != (self.active.len(), self.queued.len());
     }
 
     /// Some batches have become durable, so the grants that were postponed may now be cheap.
@@ -324,12 +348,20 @@ impl LeaseTable {
             let conflicts =
                 |others: &[Request]| others.iter().any(|other| other.conflicts_with(&request));
             let must_wait = conflicts(&self.active)
+                || (conflicts(&self.parked) && self.needs_a_silent_seat(&request))
                 || self.queued.iter().any(|it| it.is_overdue() && it.conflicts_with(&request))
                 || (request.writes() && (!may_write || conflicts(&self.queued)));
             if must_wait { self.queued.push(request) } else { self.active.push(request) }
         }
         self.must_review = !may_write;
         self.active.len() > before
+    }
+
+    fn needs_a_silent_seat(&self, request: &Request) -> bool {
+        request.claims.iter().any(|claim| {
+            let mut stretches = self.holders.overlapping(&claim.needed);
+            stretches.any(|(_, it)| it.blocking(request.seat, claim.mode) & self.silent != 0)
+        })
     }
 
     /// Recalls whatever blocks the active request at `position`. False if nothing does.

@@ -14,7 +14,7 @@ use crate::election::enrol;
 use crate::head::Swap;
 use crate::lease::{self, Mode, Turn};
 use crate::message::{Heartbeat, Join, Receiver, ToMount, ToSteward, split};
-use crate::previews::News;
+use crate::news::News;
 use crate::timing::{DRIFT, GRACE, HICCUP, LEASE, READ_LEASE, TRIP};
 
 const PREDECESSOR: WriterId = WriterId(1);
@@ -51,7 +51,8 @@ impl Rig {
             head.members.push(enrol(writer, writer.to_string(), taken).unwrap());
         }
         (head.epoch, head.revision) = (Epoch(2), 1);
-        head.steward = Some(tarn_format::Steward { address: HOST.to_string(), writer: HOST });
+        head.steward =
+            Some(tarn_format::Steward { address: HOST.to_string(), writer: HOST, is_brisk: true });
         let mut claim = Claim {
             first_new_writer: None,
             succession: Succession::Silence(PREDECESSOR),
@@ -166,8 +167,8 @@ impl Rig {
 
     fn answer_alerts(&mut self, writer: WriterId) {
         for message in self.messages(writer) {
-            if let ToMount::Preview { round, .. } = message {
-                self.handle(vec![self.said(writer, ToSteward::Previewed { round })]);
+            if let ToMount::Alert { round, .. } = message {
+                self.handle(vec![self.said(writer, ToSteward::Heeded { round })]);
             }
         }
     }

@@ -48,7 +48,11 @@ pub(crate) fn head() -> Head {
         revision: 41,
         nonce: 42,
         epoch: Epoch(17),
-        steward: Some(Steward { address: "192.0.2.4:7000".into(), writer: WriterId(4) }),
+        steward: Some(Steward {
+            address: "192.0.2.4:7000".into(),
+            writer: WriterId(4),
+            is_brisk: false,
+        }),
         next_writer: WriterId(5),
         members: vec![member(3, Some(LaneEnd { last_slot: 300, sealed: true })), member(4, None)],
         stray_read_lease: true,

@@ -40,7 +40,9 @@ def run(rig):
             for name, offset in (("truncated", OFFSET), ("control", size - 10))]
     [job.stdout.readline() for job in jobs]
     rig.cut("a")
+    rig.control(down=True)  # Or its lease would run out while it waits for the tokens.
     assert all(step()), "a write failed"
+    rig.control(down=False)
     (b / "truncated").write_bytes(b"")
     with open(b / "truncated", "ab") as log:
         log.write(RECORD)

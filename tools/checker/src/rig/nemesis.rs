@@ -123,6 +123,19 @@ impl Nemesis<'_> {
                 kill(&chosen, strike, fate, &mut random);
                 Ok(())
             }
+            Strike::Vanish(target, length) => {
+                let chosen = self.choose(target, &mut random);
+                let switch = |on| {
+                    chosen.victims.iter().try_for_each(|victim| match on {
+                        true => network::cut(victim.index(), Remote::Everyone, Direction::Both, 0),
+                        false => network::heal(victim.index()),
+                    })
+                };
+                self.hold(strike, FaultKind::Cut, &chosen.victims, switch, || {
+                    kill(&chosen, strike, Cache::Deleted, &mut random);
+                    sleep(Duration::from_secs(length));
+                })
+            }
             Strike::Terminate(target) => {
                 for victim in self.choose(target, &mut random).victims {
                     victim.order(Order::Terminate { label: format!("{strike:?}") });

@@ -81,6 +81,8 @@ pub(crate) enum Blow {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Strike {
     Kill(Target, Cache),
+    /// A kill of which nobody hears, since the machine drops all packets for this long.
+    Vanish(Target, u64),
     /// A clean unmount and a new mount.
     Restart(Target),
     /// SIGTERM, with the programs still at work.

@@ -7,7 +7,7 @@ use super::strike::Scope::{Caller, Daemon, Everything};
 use super::strike::Side::{Log, Main};
 use super::strike::Strike::{
     self, Chain, Cleanup, Cut, Flaky, Handover, Intrusion, Kill, KillDuringCleanup, Limited, Only,
-    Outage, Pause, Restart, Slow, Terminate,
+    Outage, Pause, Restart, Slow, Terminate, Vanish,
 };
 use super::strike::Target::{All, Any, Most, MostWithSteward, Steward};
 use super::strike::{Blow, Remote};
@@ -21,6 +21,14 @@ pub(super) const KILLS: &[Strike] = &[
     KillDuringCleanup,
     Restart(Steward),
 ];
+pub(super) const DEATHS: &[Strike] = &[
+    Kill(Any, Deleted),
+    Kill(Any, Kept),
+    Kill(Any, Deleted),
+    Kill(Any, Kept),
+    Kill(Steward, Kept),
+];
+pub(super) const VANISHINGS: &[Strike] = &[Vanish(Any, 6), Vanish(Steward, 6)];
 pub(super) const SHORT_PAUSES: &[Strike] = &[
     Pause(Any, Daemon, 1),
     Pause(Steward, Everything, 1),

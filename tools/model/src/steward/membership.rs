@@ -33,7 +33,10 @@ impl Steward {
             in_flight: None,
             has_authority: true,
             inherited_read_lease,
-            has_strays: inherited_read_lease && head.stray_read_lease,
+            // The head does not name them, so they count as the one mount whose death this steward cannot hear of.
+            strays: std::array::from_fn(|it| {
+                it == host && inherited_read_lease && head.stray_read_lease
+            }),
             peers: std::array::from_fn(|it| {
                 head.members[it].map(|record| inherit(record, vacated[it]))
             }),
@@ -62,7 +65,7 @@ impl Steward {
         is_off_roster
             && self.recovery.is_none()
             && !self.is_deposed(env)
-            && (!self.has_strays || !env.obeys(Rule::LeaveStraysTheirLocks))
+            && (!self.has_strays() || !env.obeys(Rule::LeaveStraysTheirLocks))
     }
 
     /// A join gives up the leases that it does not declare, and accounts for its lane.
@@ -128,6 +131,19 @@ impl Steward {
         }
     }
 
+    pub(crate) fn waits_for(&self, writer: MountId) -> bool {
+        writer != self.host
+            && (self.strays[writer] || self.peers[writer].is_some_and(|peer| peer.may_be_valid))
+    }
+
+    pub(crate) fn note_death(&mut self, env: &Environment, writer: MountId) {
+        self.peers[writer].iter_mut().for_each(|peer| peer.may_be_valid = false);
+        self.strays[writer] = false;
+        if !env.obeys(Rule::WaitOutTheOtherStrays) {
+            self.strays = Default::default();
+        }
+    }
+
     pub(crate) fn wants_to_read(&self, writer: MountId) -> bool {
         self.peers[writer].is_some_and(|peer| match peer.standing {
             Standing::Ended => !peer.is_accounted_for,
@@ -149,8 +165,7 @@ impl Steward {
         self.unpublished[writer] = segments[..(end - first).into()].into();
         if standing == Standing::Sealing {
             if self.recovery.is_some() {
-                self.has_strays = self.inherited_read_lease;
-                self.peer(writer).may_be_valid = false;
+                self.strays[writer] = std::mem::take(&mut self.peer(writer).may_be_valid);
             }
             let peer = self.peer(writer);
             peer.record.end = Some(LaneEnd { slots: end, is_sealed: true });

@@ -66,7 +66,8 @@ impl Steward {
         let others = (0..MOUNTS_MAX).filter(|other| *other != to).map(held).max();
         let is_free = match mode {
             Mode::Exclusive => {
-                others == Some(Mode::None) && (!self.has_strays || !env.obeys(Rule::WaitOutStrays))
+                others == Some(Mode::None)
+                    && (!self.has_strays() || !env.obeys(Rule::WaitOutStrays))
             }
             _ => others != Some(Mode::Exclusive),
         };

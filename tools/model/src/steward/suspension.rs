@@ -33,7 +33,7 @@ impl Steward {
             && (self.committed.members[writer].is_none()
                 || !env.obeys(Rule::RecordDismissalBeforeLocksMove));
         let is_hasty = self.is(writer, Standing::Ended) && !env.obeys(Rule::KeepLocksWhileListed);
-        (is_dismissed || is_hasty) && !self.has_strays
+        (is_dismissed || is_hasty) && !self.has_strays()
     }
 
     pub(crate) fn can_give_up(&self, writer: MountId) -> bool {

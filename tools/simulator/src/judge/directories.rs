@@ -24,7 +24,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         if returned.batch.is_some_and(|batch| !chronicle.survives(batch)) {
             with_losses.extend(returned.call.changed_directories());
         }
-        if let (Call::Stat(ino), Ok(Answer::Stat { modified, .. })) =
+        if let (Call::Stat(ino), Ok(Answer::Stat { modified: Some(modified), .. })) =
             (&returned.call, &returned.answer)
         {
             let as_of =

@@ -68,7 +68,7 @@ fn an_unlock_with_nothing_to_store_does_not_wait() {
 
 /// The file's last change is another mount's, but its close still answers for making it.
 #[test]
-fn a_close_waits_for_the_directory_time_under_another_mounts_change() {
+fn a_deaf_mount_shows_no_old_directory_time_after_a_close_under_another_mounts_change() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let (maker, other, deaf) = (mount(world).await, mount(world).await, mount(world).await);
         let directory = Call::Make((Ino::ROOT, "directory".into()), Kind::Directory);
@@ -88,7 +88,6 @@ fn a_close_waits_for_the_directory_time_under_another_mounts_change() {
         let _ = deaf.call(Call::Stat(directory)).await;
     });
     assert_sound(&outcome);
-    assert!(outcome.mentions("previews have waited out") > 0, "{}", outcome.transcript());
 }
 
 /// Unpacking an archive goes at the pace of the store, however slow the steward's machine is.

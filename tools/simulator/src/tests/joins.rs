@@ -282,8 +282,9 @@ fn a_slot_that_settles_before_the_welcome_reaches_the_view_and_the_steward() {
 
 /// The first steward showed everybody the directory's time, and the second knows nothing of that.
 #[test]
-fn a_close_waits_for_the_new_steward_to_show_the_directory_time() {
+fn a_directory_shows_the_time_of_a_close_of_which_the_new_steward_has_not_heard() {
     let script = async |cast: &Cast| {
+        chronicle::record(cast.writer.process.id, Fact::Harmed);
         let make = Call::Make((Ino::ROOT, "new".into()), Kind::File);
         cast.writer.call(make).await.unwrap();
         let close = async {

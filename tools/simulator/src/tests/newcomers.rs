@@ -157,6 +157,8 @@ fn a_steward_that_has_just_come_back_gets_the_time_that_a_call_takes() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let steward = mount(world).await;
         chronicle::record(steward.process.id, Fact::Harmed);
+        // One that was at work would be taken for a machine that has vanished.
+        sleep(Duration::from_millis(4500)).await;
         let cut = Cut { process: steward.process.id, kind: CutKind::Both };
         world.switch.cut(cut);
         let outage =

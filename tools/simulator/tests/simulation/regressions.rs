@@ -154,7 +154,7 @@ fn a_steward_whose_own_mount_cannot_answer_gives_way() {
     let jammed = |target| Scenario::new().strike(1000, target, Jam, 40_000);
     jammed(Steward).reaches(&["its own mount is stuck", "joined the volume epoch=2"]);
     // Here it is a successor.
-    jammed(Member).strike(1010, Steward, Kill, 20_000).reaches(&["its own mount is stuck"]);
+    jammed(Member).strike(1010, Steward, PowerLoss, 20_000).reaches(&["its own mount is stuck"]);
     // Here a newcomer takes over first.
     jammed(Member).strike(1010, Steward, Kill, 0).reaches(&["suspending a mount"]);
 }

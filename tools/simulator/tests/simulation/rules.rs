@@ -63,12 +63,12 @@ fn fresh_inode_numbers_are_an_ordinary_grant() {
 }
 
 #[test]
-fn a_close_waits_until_every_mount_shows_the_directory_time_or_has_expired() {
+fn no_mount_shows_an_old_directory_time_though_one_is_cut_off() {
     Scenario::new()
         .doing(&[Create, Stat, Stat])
         .with(|plan| plan.workload.rest_max_ms = 150)
         .strike(1500, Member, Cut(CutKind::Mute), 5000)
-        .reaches(&["previews have waited out"]);
+        .reaches(&["suspending a mount"]);
 }
 
 #[test]

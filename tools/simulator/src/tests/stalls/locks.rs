@@ -143,6 +143,8 @@ fn two_suspended_mounts_do_not_both_keep_a_lock() {
         append(steward, ino, Finish::Close).await.unwrap();
         taker.process.resume();
         workload::sync(taker).await.unwrap();
+        // The judges know of what is durable only once a steward has heard of it.
+        sleep(std::time::Duration::from_secs(1)).await;
     });
     assert_sound(&outcome);
 }
