@@ -29,6 +29,11 @@ samples anyway, and asking works with a daemon of any release. `revivals` shows 
 
 We guessed that the metrics library writes labels as they are, as the daemon's own port had assumed. It escapes them, so a quote in a volume's name had been escaped twice.
 
+## Shutting down
+
+`KillMode=process` spares the daemons at a restart, but also at shutdown, until the network has gone. So a second unit runs `tarn agent stop-mounts` before that. At first this only
+sent SIGTERM, and `scripts/test-boot.sh` found the volume still mounted after a reboot. That machine's Linux 6.1 has no `SO_PEERPIDFD`, so no signal was sent. It now detaches each mount too.
+
 ## What the group can have root do
 
 Passing a caller's flags and environment on would make every member root:

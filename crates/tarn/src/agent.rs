@@ -19,7 +19,7 @@ use std::{env, thread};
 use sd_notify::NotifyState;
 use serde::Serialize;
 use tarn_api::{Kind, MountRequest, Request, RootOptions, Unmounted};
-use tarn_fuse::MountEntry;
+use tarn_fuse::{MountEntry, Unmount};
 use tarn_s3::VolumeUrl;
 use tokio::net::UnixListener;
 use tokio::runtime::Handle;
@@ -32,7 +32,7 @@ use self::policy::{Caller, Policy};
 use self::records::{Record, Records};
 use crate::control::Daemon;
 use crate::failure::Failure;
-use crate::{metrics, mount_point, runtime};
+use crate::{metrics, mount_point, runtime, unmounting};
 
 /// Several times the longest session token.
 const REQUEST_BYTES_MAX: u64 = 64 << 10;
@@ -106,20 +106,22 @@ pub(crate) fn serve(
 
 /// Ends every mount of the agent at `socket`, as SIGTERM does, whether or not that is running.
 pub(crate) fn stop_mounts(socket: &Path) -> Result<(), Failure> {
-    let stop = |record: Record| match record.mount()? {
-        Some(entry) if !mount_point::is_dead(&entry) => {
-            Daemon::connect(&entry)?.watch_for_exit()?.wait_for_exit()
-        }
-        _ => Ok(()),
+    let stop = |record: Record| {
+        let _lock = unmounting::lock(&record.directory)?;
+        let Some(entry) = record.mount()?.filter(|it| !mount_point::is_dead(it)) else {
+            return Ok(None);
+        };
+        let daemon = Daemon::connect(&entry)?.watch_for_exit()?;
+        // A daemon that cannot be signalled from here ends once its mount has gone.
+        entry.unmount(Unmount::Detach)?;
+        Ok::<_, Failure>(Some(thread::Builder::new().spawn(|| daemon.wait_for_exit())?))
     };
-    let records = Records::beside(socket).all()?.into_iter();
-    let stopping =
-        Vec::from_iter(records.map(|record| thread::Builder::new().spawn(move || stop(record))));
-    // A failure must not cut short the wait for the others.
-    let outcomes = Vec::from_iter(
-        stopping.into_iter().map(|thread| thread?.join().expect("it does not panic")),
-    );
-    outcomes.into_iter().collect()
+    // All are begun, and all are awaited, before any failure is reported.
+    let stopping = Vec::from_iter(Records::beside(socket).all()?.into_iter().map(stop));
+    let stopping = stopping.into_iter().filter_map(Result::transpose);
+    Vec::from_iter(stopping.map(|thread| thread?.join().expect("it does not panic")))
+        .into_iter()
+        .collect()
 }
 
 impl Agent {
