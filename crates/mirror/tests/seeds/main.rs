@@ -27,7 +27,7 @@ use self::world::{Record, World};
 
 const SEEDS: Range<u64> = 0..4000;
 /// These have shown races that are rarer than that. Find others if a change to the model alters its schedules.
-const RARE_SEEDS: [u64; 2] = [8635, 33608];
+const RARE_SEEDS: [u64; 4] = [8635, 10292, 11355, 33608];
 const CALLS_PER_THREAD: usize = 12;
 /// Few, so that a file often returns to a mode that it has had.
 const MODES: u64 = 3;
@@ -44,7 +44,6 @@ enum Step {
     Create,
     Map,
     Evict,
-    EvictWithoutExcuse,
     ChmodElsewhere,
     /// Another mount changes the mode, and soon changes it back.
     FlapElsewhere,
@@ -87,12 +86,6 @@ fn nothing_stale_after_an_eviction() {
 }
 
 #[test]
-#[ignore = "an open bug, which about one seed in 50,000 shows: see docs/known-issues.md"]
-fn nothing_stale_for_a_call_that_overtakes_a_forget() {
-    explore(&[Stat, Map, Map, EvictWithoutExcuse, CommitElsewhere, CommitElsewhere]);
-}
-
-#[test]
 fn a_seed_repeats_its_events() {
     let steps = &[Stat, Chmod, Truncate, Link, Create, Map, Evict, CommitElsewhere, Walk, Rename];
     (0..20).for_each(|seed| assert_eq!(run(seed, steps).events, run(seed, steps).events));
@@ -115,6 +108,16 @@ async fn a_late_release_leaves_the_handles_of_a_node_that_was_forgotten_and_open
     assert!(nodes.is_open_to_read(FILE));
     nodes.release(FILE, access, second);
     assert!(!nodes.is_open_to_read(FILE));
+}
+
+#[tokio::test]
+async fn a_short_read_is_made_again_if_the_file_has_grown_back() {
+    let mount = World::mount(0);
+    let (nodes, stat) = (&mount.nodes, mount.driver.volume.lock().stat(FILE));
+    let (before, size) = (nodes.mark(), stat.attributes.size);
+    nodes.introduce_again(FILE.into(), &stat, before);
+    assert!(!mount.note_short_page(FILE, size - 1, before));
+    assert!(mount.note_short_page(FILE, size, before));
 }
 
 fn explore(steps: &'static [Step]) {
@@ -175,8 +178,7 @@ async fn program(caller: Caller, steps: &'static [Step]) {
             // An open checks permissions first.
             Map if caller.getattr().await.is_ok() => caller.map().await,
             Map => {}
-            Evict => caller.evict(true).await,
-            EvictWithoutExcuse => caller.evict(false).await,
+            Evict => caller.evict().await,
             ChmodElsewhere => change_elsewhere(&caller, |it| it.mode = mode),
             FlapElsewhere => {
                 let former = caller.volume.lock().stat(FILE).attributes.mode;
