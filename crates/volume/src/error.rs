@@ -1,6 +1,6 @@
 //! Why a job could not be done. Damage that it finds is a [`Problem`].
 
-use std::ffi::OsStr;
+use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -139,16 +139,16 @@ impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
 /// A path under `root` for a message, given its names from the last to the first.
 ///
 /// Only the end of a very long path is shown, so that a deep tree cannot make a report huge.
-pub(crate) fn shown_path<'a>(root: &Path, names: impl Iterator<Item = &'a OsStr>) -> PathBuf {
+pub(crate) fn shown_path(root: &Path, names: impl Iterator<Item: Into<OsString>>) -> PathBuf {
     const PATH_BYTES_MAX: usize = 4096;
     let (mut shown, mut bytes) = (Vec::new(), 0);
-    for name in names {
+    for name in names.map(Into::into) {
         bytes += name.len() + 1;
         if bytes > PATH_BYTES_MAX {
-            shown.push(OsStr::new("..."));
+            shown.push(OsString::from("..."));
             break;
         }
         shown.push(name);
     }
-    std::iter::once(root.as_os_str()).chain(shown.into_iter().rev()).collect()
+    std::iter::once(root.into()).chain(shown.into_iter().rev()).collect()
 }

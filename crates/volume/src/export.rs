@@ -6,25 +6,25 @@
 
 mod bytes;
 mod local;
+mod scratch;
 mod staging;
 mod tree;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use tarn_chunks::ReadError;
 use tarn_format::Ino;
 use tarn_host::HostRef;
-use tarn_index::{Gap, Gaps};
+use tarn_index::Gaps;
 use tarn_store::Store;
 use tarn_upkeep::check_ancestors;
 
+use self::scratch::ScratchError;
 use self::staging::Staging;
-use self::tree::{Node, Tree};
+use self::tree::{Node, Survey, Tree};
 use crate::error::At;
 use crate::head::check_same_volume;
-use crate::inode::Inode;
 use crate::stored_view::{Attempts, StoredView};
 use crate::{OnProgress, Problem, Progress, VolumeError};
 
@@ -47,9 +47,27 @@ pub struct Exported {
 
 impl Exported {
     /// Records that every name of `node` is left out.
-    fn refuse<'a>(&mut self, tree: &Tree<'a>, node: &Node<'a>, error: &io::Error) {
+    fn refuse(&mut self, tree: &Tree, node: &Node, error: &io::Error) {
         let copy = || io::Error::new(error.kind(), error.to_string());
         self.refused.extend(tree.paths(node).map(|path| (path, copy())));
+    }
+}
+
+/// Why an attempt has ended early.
+enum Halt {
+    Read(ReadError),
+    Local(io::Error),
+}
+
+impl From<ReadError> for Halt {
+    fn from(error: ReadError) -> Self {
+        Self::Read(error)
+    }
+}
+
+impl From<ScratchError> for Halt {
+    fn from(ScratchError(error): ScratchError) -> Self {
+        Self::Local(error)
     }
 }
 
@@ -73,21 +91,14 @@ pub async fn export(
     loop {
         let mut exported = Exported { problems: view.problems(), ..Exported::default() };
         exported.problems.extend(lost.clone().map(Problem::Ancestor));
-        match linked_inodes(&view, &mut exported.problems).await {
-            Ok((inodes, gaps)) => {
-                for gap in &gaps {
-                    exported.problems.push(Problem::of(gap.error.clone())?);
-                }
-                let tree = Tree::of(&inodes, &gaps, target, &mut exported);
-                staging.check_privacy(&tree).at(target)?;
-                staging.make_directories(&tree);
-                bytes::fill(&view, &tree, &mut staging, &mut exported, on_progress).await?;
-                if !attempts.should_repeat(&store, &view, &exported.problems).await? {
-                    staging.publish(&tree, &mut exported).at(target)?;
-                    return Ok(exported);
-                }
+        match stage(&view, target, &mut staging, &mut exported, on_progress).await {
+            Ok(()) if attempts.should_repeat(&store, &view, &exported.problems).await? => {}
+            Ok(()) => {
+                staging.publish(&mut exported).map_err(|ScratchError(error)| error).at(target)?;
+                return Ok(exported);
             }
-            Err(error) => {
+            Err(Halt::Local(error)) => return Err(error).at(target),
+            Err(Halt::Read(error)) => {
                 let problem = [Problem::of(error.clone())?];
                 if !attempts.should_repeat(&store, &view, &problem).await? {
                     return Err(lost.map_or(error.into(), VolumeError::from));
@@ -101,25 +112,39 @@ pub async fn export(
     }
 }
 
-/// Leaves out those that may have had keys in a damaged block, and fails if the root is one.
-async fn linked_inodes(
+/// Makes one attempt. It leaves out the inodes that may have had keys in a damaged block, and fails if the root is one.
+async fn stage(
     view: &StoredView,
-    problems: &mut Vec<Problem>,
-) -> Result<(BTreeMap<Ino, Inode>, Vec<Gap>), ReadError> {
+    target: &Path,
+    staging: &mut Staging,
+    exported: &mut Exported,
+    on_progress: OnProgress<'_>,
+) -> Result<(), Halt> {
     let gaps = Gaps::default();
-    let (mut inodes, mut linked) = (view.salvaged_inodes(&gaps).await?, BTreeMap::new());
+    let (mut inodes, mut survey) =
+        (view.salvaged_inodes(&gaps).await?, Survey::begin(&staging.path())?);
     while let Some(inode) = inodes.next().await? {
-        problems.extend(inode.undecodable.iter().cloned().map(Problem::Undecodable));
+        exported.problems.extend(inode.undecodable.iter().cloned().map(Problem::Undecodable));
         if inode.linked().is_some() {
-            linked.insert(inode.ino, inode);
+            survey.add(&inode)?;
         }
     }
+    drop(inodes);
     let gaps = gaps.lock().clone();
-    for gap in &gaps {
-        if gap.inodes.contains(&Ino::ROOT) {
-            return Err(gap.error.clone());
-        }
-        linked.retain(|ino, _| !gap.inodes.contains(ino));
+    if let Some(gap) = gaps.iter().find(|gap| gap.inodes.contains(&Ino::ROOT)) {
+        return Err(gap.error.clone().into());
     }
-    Ok((linked, gaps))
+    for gap in &gaps {
+        exported.problems.push(problem(gap.error.clone())?);
+    }
+    let tree = survey.finish(&gaps, target, exported)?;
+    staging.prepare(&tree)?;
+    let unfilled = bytes::fill(view, &tree, staging, exported, on_progress).await?;
+    staging.note_filled(tree, unfilled);
+    Ok(())
+}
+
+/// What `error` says about the volume, unless the store has failed.
+fn problem(error: ReadError) -> Result<Problem, Halt> {
+    Problem::of(error.clone()).or(Err(Halt::Read(error)))
 }

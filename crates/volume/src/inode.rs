@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tarn_chunks::ReadError;
 use tarn_format::{
     Attributes, ChunkId, Damaged, Entry, Extent, FileLock, Ino, Key, Kind, ObjectId, Part, Place,
@@ -10,7 +11,7 @@ use tarn_format::{
 };
 use tarn_index::Merge;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Inode {
     pub(crate) ino: Ino,
     pub(crate) attributes: Option<Attributes>,
@@ -24,6 +25,7 @@ pub(crate) struct Inode {
     pub(crate) entries: Vec<(Vec<u8>, Entry)>,
     /// Inode 0 only: each pack with its size.
     pub(crate) packs: Vec<(ObjectId, u64)>,
+    #[serde(skip)]
     pub(crate) undecodable: Vec<Key>,
 }
 
@@ -35,6 +37,15 @@ impl Inode {
 
     pub(crate) fn is_file(&self) -> bool {
         self.linked().is_some_and(|attributes| attributes.kind == Kind::File)
+    }
+
+    pub(crate) fn is_directory(&self) -> bool {
+        self.linked().is_some_and(|attributes| attributes.kind == Kind::Directory)
+    }
+
+    /// Its size without its holes.
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        self.extents.iter().map(|(_, extent)| u64::from(extent.length)).sum()
     }
 
     fn add(&mut self, key: &Key, value: Bytes) -> Result<(), Damaged> {

@@ -1,5 +1,6 @@
 //! Filling the files of an export, many at a time.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -7,58 +8,53 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tarn_chunks::ReadError;
-use tarn_format::Extent;
+use tarn_format::{Extent, Ino};
 use tokio::sync::Semaphore;
 
 use super::staging::Staging;
 use super::tree::{Node, Tree};
-use super::{Exported, local};
+use super::{Exported, Halt, local, problem};
 use crate::inode::Inode;
 use crate::stored_view::StoredView;
-use crate::{OnProgress, Problem, Progress, VolumeError};
+use crate::{OnProgress, Problem, Progress};
 
 const FILES_AT_ONCE: usize = 64;
 const CHUNKS_AT_ONCE: usize = 64;
 
-/// Writes the files' bytes in inode order, which is the order of the packs.
+/// Writes the files' bytes in inode order, which is the order of the packs. Returns the files that it has left out.
 pub(super) async fn fill(
     view: &StoredView,
-    tree: &Tree<'_>,
-    staging: &mut Staging,
+    tree: &Tree,
+    staging: &Staging,
     exported: &mut Exported,
     on_progress: OnProgress<'_>,
-) -> Result<(), VolumeError> {
-    staging.keep_current(tree);
-    let files = tree.nodes.iter().filter(|node| node.inode.is_file());
-    let (filled, mut files): (Vec<_>, Vec<_>) = files.partition(|file| staging.is_filled(file));
-    files.sort_by_key(|file| file.inode.ino);
-    let bytes = |files: &[&Node<'_>]| -> u64 {
-        let extents = files.iter().flat_map(|file| &file.inode.extents);
-        extents.map(|(_, extent)| u64::from(extent.length)).sum()
-    };
-    let bytes_total = bytes(&filled) + bytes(&files);
+) -> Result<BTreeSet<Ino>, Halt> {
     let copier = Copier {
         view,
         staging,
         on_progress,
-        start: Progress { inodes: tree.nodes.len() as u64, bytes_done: 0, bytes_total },
-        bytes_done: AtomicU64::new(bytes(&filled)),
+        start: tree.size,
+        bytes_done: AtomicU64::new(0),
         chunks_in_memory: Semaphore::new(CHUNKS_AT_ONCE),
     };
-    let copies = stream::iter(0..files.len()).map(|position| copier.file(files[position]));
-    let outcomes: Vec<_> = copies.buffered(FILES_AT_ONCE).try_collect().await?;
-    exported.progress = copier.advance(0);
-    for (file, outcome) in files.into_iter().zip(outcomes) {
+    let copies = stream::iter(tree.leaves()?).map(async |leaf| {
+        let leaf = leaf?;
+        copier.file(&leaf).await.map(|outcome| (leaf, outcome))
+    });
+    let (mut copies, mut unfilled) = (copies.buffered(FILES_AT_ONCE), BTreeSet::new());
+    while let Some((file, outcome)) = copies.try_next().await? {
         match outcome {
-            Outcome::Filled => staging.note_filled(file),
+            Outcome::Filled => continue,
             Outcome::Lost(problem) => {
                 exported.problems.push(problem);
-                exported.lost.extend(tree.paths(file));
+                exported.lost.extend(tree.paths(&file));
             }
-            Outcome::Refused(error) => exported.refuse(tree, file, &error),
+            Outcome::Refused(error) => exported.refuse(tree, &file, &error),
         }
+        unfilled.insert(file.inode.ino);
     }
-    Ok(())
+    exported.progress = copier.advance(0);
+    Ok(unfilled)
 }
 
 /// How the copy of a file ended, unless the store failed, which ends the export.
@@ -88,11 +84,15 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    async fn file(&self, node: &Node<'_>) -> Result<Outcome, VolumeError> {
+    async fn file(&self, node: &Node) -> Result<Outcome, Halt> {
+        if !node.inode.is_file() || self.staging.is_filled(node)? {
+            self.advance(node.inode.stored_bytes());
+            return Ok(Outcome::Filled);
+        }
         let Err(error) = self.extents(node).await else { return Ok(Outcome::Filled) };
         self.staging.discard(node.inode.ino);
         Ok(match error {
-            CopyError::Read(error) => Outcome::Lost(Problem::of(error)?),
+            CopyError::Read(error) => Outcome::Lost(problem(error)?),
             CopyError::Write(error) => Outcome::Refused(error),
             CopyError::BrokenExtent(_) => {
                 Outcome::Lost(Problem::Inode(node.inode.ino, error.to_string()))
@@ -100,9 +100,9 @@ impl Copier<'_> {
         })
     }
 
-    async fn extents(&self, node: &Node<'_>) -> Result<(), CopyError> {
+    async fn extents(&self, node: &Node) -> Result<(), CopyError> {
         let file = self.staging.start_file(node)?;
-        let copy = |(end, extent)| self.extent(node.inode, end, extent, &file);
+        let copy = |(end, extent)| self.extent(&node.inode, end, extent, &file);
         let copies = stream::iter(node.inode.extents.clone()).map(copy);
         copies.buffer_unordered(CHUNKS_AT_ONCE).try_collect::<()>().await?;
         Ok(local::close(file)?)

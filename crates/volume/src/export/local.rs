@@ -20,7 +20,7 @@ use crate::access_list;
 use crate::descriptor::path_of;
 
 /// Makes an empty inode that only we can use, named by its number.
-pub(super) fn make(directory: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
+pub(super) fn make(directory: BorrowedFd<'_>, node: &Node) -> io::Result<()> {
     let (name, device) = (node.inode.ino.to_string(), node.attributes.device.into());
     let special = |kind| mknodat(directory, &name, kind, Mode::RUSR, device);
     match node.attributes.kind {
@@ -41,7 +41,7 @@ pub(super) fn make(directory: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()>
 ///
 /// What is not allowed or not supported here is passed over, and reported at the end. After any
 /// other failure the copy is left private.
-pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
+pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node) -> io::Result<()> {
     let (Node { inode, attributes, .. }, path) = (node, path_of(copy));
     let uid = Uid::from_raw_unchecked(attributes.uid);
     let gid = Gid::from_raw_unchecked(attributes.gid);

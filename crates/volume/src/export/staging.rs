@@ -11,7 +11,7 @@
 //! Finished files stay here from one attempt to the next. A large volume takes longer to copy than a
 //! busy one is not compacted, so if each attempt started from nothing, none would ever end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata, Permissions};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -20,15 +20,20 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, unlinkat};
 use rustix::process::geteuid;
-use tarn_format::{Extent, Ino, Kind};
+use tarn_format::Ino;
 
+use super::scratch::ScratchError;
 use super::tree::{Link, Node, Tree};
 use super::{Exported, local};
 use crate::descriptor::path_of;
 use crate::guarded_path;
 
-/// A file's size and extents. A chunk's content never changes, so these decide its bytes.
-type Content = (u64, Vec<(u64, Extent)>);
+/// What the last attempt has left here.
+struct Filled {
+    tree: Tree,
+    /// The files of that tree whose bytes are not here.
+    but_for: BTreeSet<Ino>,
+}
 
 /// Dropping it removes whatever has not been published.
 pub(super) struct Staging {
@@ -38,9 +43,7 @@ pub(super) struct Staging {
     is_private: bool,
     name: String,
     directory: File,
-    /// The files whose bytes are all here.
-    filled: BTreeMap<Ino, Content>,
-    directories: BTreeSet<Ino>,
+    filled: Option<Filled>,
 }
 
 impl Staging {
@@ -64,53 +67,46 @@ impl Staging {
         let directory = open_directory(target.as_fd(), &name)?;
         // A share that maps its users shows even our own files as somebody else's.
         let is_private = is_closed && (is_ours || directory.metadata()?.uid() == found.uid());
-        Ok(Self {
-            target,
-            found: Some(found),
-            is_private,
-            name,
-            directory,
-            filled: BTreeMap::new(),
-            directories: BTreeSet::new(),
-        })
+        Ok(Self { target, found: Some(found), is_private, name, directory, filled: None })
     }
 
-    /// Fails if the root of `tree` keeps somebody out, and the target cannot be made to.
-    pub(super) fn check_privacy(&self, tree: &Tree<'_>) -> io::Result<()> {
-        let is_public = |root: &Node<'_>| root.attributes.mode & 0o055 == 0o055;
-        if self.is_private || tree.nodes.first().is_none_or(is_public) {
-            return Ok(());
+    pub(super) fn path(&self) -> PathBuf {
+        path_of(self.directory.as_fd())
+    }
+
+    /// Gets ready for the files of `tree`. Fails if its root keeps somebody out, and the target cannot be made to.
+    pub(super) fn prepare(&self, tree: &Tree) -> Result<(), ScratchError> {
+        let is_public = |root: Node| root.attributes.mode & 0o055 == 0o055;
+        if !self.is_private && !tree.node(Ino::ROOT)?.is_none_or(is_public) {
+            let why = "the volume is private, and this directory cannot be made so";
+            return Err(io::Error::other(why).into());
         }
-        Err(io::Error::other("the volume is private, and this directory cannot be made so"))
-    }
-
-    /// Forgets the files of an earlier attempt that `tree` no longer has, or has with other bytes.
-    pub(super) fn keep_current(&mut self, tree: &Tree<'_>) {
-        let mut earlier = std::mem::take(&mut self.filled);
-        for node in &tree.nodes {
-            if earlier.get(&node.inode.ino).is_some_and(|kept| *kept == content(node)) {
-                self.filled.extend(earlier.remove_entry(&node.inode.ino));
+        if let Some(earlier) = &self.filled {
+            for leaf in earlier.tree.leaves()? {
+                let leaf = leaf?;
+                if !has_the_bytes_of(tree, &leaf)? {
+                    self.discard(leaf.inode.ino);
+                }
             }
         }
-        earlier.into_keys().for_each(|ino| self.discard(ino));
-    }
-
-    /// Comes before any file is made. On a target that runs out of room, files that had taken it all would
-    /// have nowhere to go. A directory that is refused is tried again, and reported, when it is published.
-    pub(super) fn make_directories(&mut self, tree: &Tree<'_>) {
-        for node in tree.nodes.iter().skip(1).filter(|it| it.attributes.kind == Kind::Directory) {
-            if local::make(self.directory.as_fd(), node).is_ok() {
-                self.directories.insert(node.inode.ino);
-            }
+        // On a target that runs out of room, files that had taken it all would have nowhere to go. A
+        // directory that is refused is tried again, and reported, when it is published.
+        for directory in tree.directories()? {
+            let _ = local::make(self.directory.as_fd(), &directory?);
         }
+        Ok(())
     }
 
-    pub(super) fn is_filled(&self, node: &Node<'_>) -> bool {
-        self.filled.contains_key(&node.inode.ino)
+    /// Whether an earlier attempt has left all the bytes of `file` here.
+    pub(super) fn is_filled(&self, file: &Node) -> Result<bool, ScratchError> {
+        match &self.filled {
+            Some(it) if !it.but_for.contains(&file.inode.ino) => has_the_bytes_of(&it.tree, file),
+            _ => Ok(false),
+        }
     }
 
     /// Makes a file of the right size that is all one hole.
-    pub(super) fn start_file(&self, node: &Node<'_>) -> io::Result<File> {
+    pub(super) fn start_file(&self, node: &Node) -> io::Result<File> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let name = node.inode.ino.to_string();
         let file = File::from(openat(&self.directory, name, flags, Mode::RUSR | Mode::WUSR)?);
@@ -118,8 +114,8 @@ impl Staging {
         Ok(file)
     }
 
-    pub(super) fn note_filled(&mut self, node: &Node<'_>) {
-        self.filled.insert(node.inode.ino, content(node));
+    pub(super) fn note_filled(&mut self, tree: Tree, but_for: BTreeSet<Ino>) {
+        self.filled = Some(Filled { tree, but_for });
     }
 
     /// Frees the space of a file that will not be published.
@@ -129,38 +125,46 @@ impl Staging {
 
     /// Gives everything its names and attributes, and waits for the disk, since the volume may be
     /// destroyed next. Files that are not filled have been reported already.
-    pub(super) fn publish(mut self, tree: &Tree<'_>, exported: &mut Exported) -> io::Result<()> {
-        let Some((root, others)) = tree.nodes.split_first() else { return Ok(()) };
+    pub(super) fn publish(mut self, exported: &mut Exported) -> Result<(), ScratchError> {
+        let Some(Filled { tree, but_for: mut absent }) = self.filled.take() else { return Ok(()) };
+        let Some(root) = tree.node(Ino::ROOT)? else { return Ok(()) };
         // Otherwise a power cut could keep a file's name and size, and lose its bytes.
         local::sync(&self.target)?;
         self.found = None;
-        let mut made = Vec::new();
-        for node in others {
-            let outcome = match node.attributes.kind {
-                Kind::File => Ok(self.is_filled(node)),
-                Kind::Directory if self.directories.contains(&node.inode.ino) => Ok(true),
-                _ => local::make(self.directory.as_fd(), node).map(|()| true),
-            };
-            match outcome {
-                Ok(is_made) => made.extend(is_made.then_some(node)),
-                Err(error) => exported.refuse(tree, node, &error),
+        for directory in tree.directories()? {
+            let directory = directory?;
+            if !self.make(&tree, &directory, exported) {
+                absent.insert(directory.inode.ino);
             }
         }
-        let (directories, leaves): (Vec<_>, Vec<_>) =
-            made.into_iter().partition(|node| node.attributes.kind == Kind::Directory);
-        for node in leaves.into_iter().chain(directories.into_iter().rev()) {
-            self.place(tree, node, exported);
+        for node in tree.leaves()?.chain(tree.directories()?.rev()) {
+            let node = node?;
+            let is_here = match node.inode.is_file() || node.inode.is_directory() {
+                true => !absent.contains(&node.inode.ino),
+                false => self.make(&tree, &node, exported),
+            };
+            if is_here {
+                self.place(&tree, &node, exported);
+            }
         }
-        let target = self.target.try_clone()?;
-        drop(self);
-        if let Err(error) = local::finish(target.as_fd(), root) {
-            exported.unfinished.push((tree.path(None), error));
+        let (target, path) = (self.target.try_clone()?, tree.path(None));
+        // NFS gives the tree's file a name for as long as it is open.
+        drop((tree, self));
+        if let Err(error) = local::finish(target.as_fd(), &root) {
+            exported.unfinished.push((path, error));
         }
-        local::sync(&target)
+        Ok(local::sync(&target)?)
+    }
+
+    /// Whether `node` is here now. If not, that has been reported.
+    fn make(&self, tree: &Tree, node: &Node, exported: &mut Exported) -> bool {
+        let refusal = local::make(self.directory.as_fd(), node).err();
+        let refusal = refusal.filter(|error| error.kind() != io::ErrorKind::AlreadyExists);
+        refusal.inspect(|error| exported.refuse(tree, node, error)).is_none()
     }
 
     /// Moves `node` into its parents, which must still be here, and sets its attributes.
-    fn place<'a>(&self, tree: &Tree<'a>, node: &Node<'a>, exported: &mut Exported) {
+    fn place(&self, tree: &Tree, node: &Node, exported: &mut Exported) {
         let name = node.inode.ino.to_string();
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let inode = match openat(&self.directory, &name, flags, Mode::empty()) {
@@ -168,25 +172,25 @@ impl Staging {
             Err(error) => return exported.refuse(tree, node, &error.into()),
         };
         for (position, link) in node.links.iter().enumerate() {
-            let (from, (to, path)) = (&self.directory, self.destination(*link));
+            let (from, (to, path)) = (&self.directory, self.destination(link));
             let linked = match position + 1 == node.links.len() {
                 true => local::rename(from, &name, to, &path),
                 false => linkat(from, &name, to, path, AtFlags::empty()),
             };
             if let Err(error) = linked {
-                exported.refused.push((tree.path(Some(*link)), error.into()));
+                exported.refused.push((tree.path(Some(link)), error.into()));
             }
         }
         // This comes last, because only a directory that we may write can be moved.
         if let Err(error) = local::finish(inode.as_fd(), node) {
-            exported.unfinished.push((tree.path(node.first_link()), error));
+            exported.unfinished.push((tree.path(node.links.first()), error));
         }
     }
 
-    fn destination(&self, link: Link<'_>) -> (&File, PathBuf) {
+    fn destination(&self, link: &Link) -> (&File, PathBuf) {
         match link.directory {
-            Ino::ROOT => (&self.target, link.name.into()),
-            directory => (&self.directory, Path::new(&directory.to_string()).join(link.name)),
+            Ino::ROOT => (&self.target, link.name.clone().into()),
+            directory => (&self.directory, Path::new(&directory.to_string()).join(&link.name)),
         }
     }
 }
@@ -194,7 +198,8 @@ impl Staging {
 impl Drop for Staging {
     /// A directory whose own name was refused stays here with its content, for the user to rescue.
     fn drop(&mut self) {
-        let entries = fs::read_dir(path_of(self.directory.as_fd())).into_iter().flatten();
+        self.filled = None;
+        let entries = fs::read_dir(self.path()).into_iter().flatten();
         for entry in entries.flatten() {
             let _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir(entry.path()));
         }
@@ -211,6 +216,9 @@ fn open_directory(parent: BorrowedFd<'_>, name: &str) -> io::Result<File> {
     Ok(openat(parent, name, flags, Mode::empty())?.into())
 }
 
-fn content(node: &Node<'_>) -> Content {
-    (node.attributes.size, node.inode.extents.clone())
+/// A chunk's content never changes, so a file's size and extents decide its bytes.
+fn has_the_bytes_of(tree: &Tree, file: &Node) -> Result<bool, ScratchError> {
+    Ok(tree.node(file.inode.ino)?.is_some_and(|it| {
+        it.attributes.size == file.attributes.size && it.inode.extents == file.inode.extents
+    }))
 }

@@ -241,3 +241,20 @@ fn fail_close(descriptor: u32) {
         assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &program), 0);
     }
 }
+
+#[tokio::test]
+async fn a_tree_whose_metadata_outgrows_an_exports_memory_comes_back_the_same() {
+    let (fixture, tree) = (Fixture::empty(), TempDir::new().unwrap());
+    for number in 0..25_000 {
+        let directory = tree.path().join(format!("{}/{}", number % 7, number % 100));
+        fs::create_dir_all(&directory).unwrap();
+        symlink(format!("{number:04000}"), directory.join(number.to_string())).unwrap();
+    }
+    fixture.create(Some(tree.path())).await.unwrap();
+    let (copy, exported) = fixture.export().await;
+    let (mut before, mut after) = (BTreeMap::new(), BTreeMap::new());
+    describe(tree.path(), tree.path(), &mut before);
+    describe(copy.path(), copy.path(), &mut after);
+    assert!(before == after);
+    assert_eq!(exported.progress.inodes, before.len() as u64);
+}
