@@ -1,6 +1,7 @@
 //! Single measurements, each of one wait that the main job is made of.
 
 mod echoing;
+mod large;
 mod reading;
 mod sharing;
 mod starting;
@@ -50,8 +51,10 @@ enum Measurement {
     Namespace,
     /// `rm -rf` of 30,000 files, with other mounts attached.
     RemoveTree,
-    /// A sequential write and cold read of 512 MiB.
+    /// A file of 1 GiB: written, read cold, and read warm, in order and at random.
     Large,
+    /// The same, with bytes that compress to half.
+    LargeCompressible,
     /// 25 mounts append to one log for 5 s.
     SharedLog,
     /// Two mounts each write their own half of one file of 512 MiB for 5 s.
@@ -72,7 +75,8 @@ impl Measurement {
             Self::DurableWrite => writing::durable(trial),
             Self::Namespace => writing::namespace(trial),
             Self::RemoveTree => writing::remove_tree(trial),
-            Self::Large => writing::large(trial),
+            Self::Large => large::noise(trial),
+            Self::LargeCompressible => large::compressible(trial),
             Self::SharedLog => sharing::log(trial),
             Self::SharedFile => sharing::halves(trial),
             Self::Gate => echoing::gate(trial),

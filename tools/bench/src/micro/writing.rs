@@ -1,7 +1,7 @@
 //! Durable writes and changes to the namespace. Another mount checks the result of each.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::Path;
 use std::process::Command;
 
@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use super::{Trial, timed};
 use crate::process::output;
 use crate::testbed::{Mount, RawPut};
-use crate::workspace::{self, MEBIBYTE, SmallFile};
+use crate::workspace::{self, SmallFile};
 use crate::{files, parallel};
 
 pub(super) fn durable(trial: &Trial) -> Result<()> {
@@ -76,38 +76,6 @@ pub(super) fn remove_tree(trial: &Trial) -> Result<()> {
             ensure!(!fs::exists(tree(&others[0]))?, "another mount still sees the tree");
             Ok(())
         })
-    })
-}
-
-pub(super) fn large(trial: &Trial) -> Result<()> {
-    let blocks = 8 * trial.workspace.large_file_mb.min(64);
-    let block = |index: usize| trial.choices.noise(index * MEBIBYTE, MEBIBYTE);
-    let volume = trial.testbed.create_empty_volume(trial.target)?;
-    let transfer = |verb: &str, work: &dyn Fn(&Path) -> Result<()>| {
-        trial.with_mounts(&volume, 1, |mounts| {
-            let ((), seconds) = timed(|| work(&mounts[0].root.join("large")))?;
-            trial.column.add(verb, "MB/s", (blocks * MEBIBYTE) as f64 / 1e6 / seconds);
-            if let Some(daemon) = &mounts[0].daemon {
-                let row = format!("peak memory to {verb}");
-                trial.column.add(&row, "MB", daemon.peak_resident_mb()?);
-            }
-            Ok(())
-        })
-    };
-    transfer("write", &|path| {
-        let mut file = File::create(path)?;
-        (0..blocks).try_for_each(|index| file.write_all(&block(index)))?;
-        file.sync_all()?;
-        Ok(files::close(file)?)
-    })?;
-    transfer("read", &|path| {
-        let (mut file, mut found) = (File::open(path)?, vec![0; MEBIBYTE]);
-        for index in 0..blocks {
-            file.read_exact(&mut found)?;
-            ensure!(found == block(index), "wrong bytes in mebibyte {index}");
-        }
-        ensure!(file.read(&mut found)? == 0, "the file is too long");
-        Ok(())
     })
 }
 
