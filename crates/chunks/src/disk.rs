@@ -10,8 +10,8 @@ use tarn_host::blocking::Thread;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
-use crate::slots::{Scopes, SlotFile};
-use crate::span::{Span, Stretch, is_last};
+use crate::slots::{Pace, Scopes, SlotFile};
+use crate::span::{SPAN_BYTES, Span, Stretch, is_last};
 use crate::tasks::Tasks;
 
 /// Spans waiting to be written. Beyond this they are not cached, rather than hold anybody up.
@@ -73,9 +73,26 @@ impl Disk {
     pub(crate) async fn read(&self, stretch: Stretch) -> Vec<(Span, Bytes)> {
         let read = async {
             let (file, turn) = (self.file.clone(), self.readers.clone().acquire_owned().await);
-            Some(Thread::take().await?.run(move || (file.read(stretch), turn).0).await)
+            // Memory that each reading thread took from its own heap would stay there when it was freed.
+            let buffers = Vec::from_iter(
+                stretch.spans().map(|span| (span, Vec::with_capacity(SPAN_BYTES as usize))),
+            );
+            Some(Thread::take().await?.run(move || (file.read(buffers), turn).0).await)
         };
         timeout(PATIENCE, read).await.ok().flatten().unwrap_or_default()
+    }
+
+    /// The few spans of `stretch`, if all are cached. That takes no other thread if the kernel has them in memory.
+    pub(crate) async fn read_whole(&self, stretch: Stretch) -> Option<Vec<Bytes>> {
+        let file = self.file.opened.get()?.as_ref()?;
+        if let Some(spans) =
+            stretch.spans().map(|span| file.read(span, Vec::new(), Pace::Hurried)).collect()
+        {
+            return Some(spans);
+        }
+        let found = Box::pin(self.read(stretch)).await;
+        (found.len() as u64 == stretch.len())
+            .then(|| found.into_iter().map(|(_, bytes)| bytes).collect())
     }
 
     /// Queues the spans of `stretch` for writing.
@@ -121,15 +138,16 @@ impl LazyFile {
         self.opened.get_or_init(open).as_ref()
     }
 
-    fn read(&self, stretch: Stretch) -> Vec<(Span, Bytes)> {
+    fn read(&self, buffers: Vec<(Span, Vec<u8>)>) -> Vec<(Span, Bytes)> {
         let Some(file) = self.open() else { return Vec::new() };
         let mut has_ended = false;
-        let read = |span| {
-            let bytes = if has_ended { Bytes::new() } else { file.read(span)? };
+        let read = |(span, buffer)| {
+            let bytes =
+                if has_ended { Bytes::new() } else { file.read(span, buffer, Pace::Patient)? };
             has_ended = is_last(&bytes);
             Some((span, bytes))
         };
-        stretch.spans().filter_map(read).collect()
+        buffers.into_iter().filter_map(read).collect()
     }
 
     fn write(&self, spans: &[(Span, Bytes)]) {

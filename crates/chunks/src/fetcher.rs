@@ -82,6 +82,18 @@ impl Claim {
     pub(crate) fn has_asked(&self) -> bool {
         !self.is_ready() && self.joined.is_none()
     }
+
+    /// Its spans, from the requests that are under way, however long those take.
+    pub(crate) async fn arrival(self) -> Result<Vec<Bytes>, ReadError> {
+        let mut spans = Vec::with_capacity(self.slots.len());
+        for slot in self.slots {
+            spans.push(match slot {
+                Slot::Ready(bytes) => bytes,
+                Slot::Awaited(outcome) => outcome.await.unwrap_or_else(|_| Err(stopped()))?,
+            });
+        }
+        Ok(spans)
+    }
 }
 
 impl Fetcher {
@@ -134,17 +146,8 @@ impl Fetcher {
 
     /// The spans of a claim. They may come from anywhere, so they are not to be trusted.
     pub(crate) async fn wait(&self, claim: Claim) -> Result<Vec<Bytes>, ReadError> {
-        let Claim { stretch, urgency, slots, joined } = claim;
-        let mut arrival = pin!(async {
-            let mut spans = Vec::with_capacity(slots.len());
-            for slot in slots {
-                spans.push(match slot {
-                    Slot::Ready(bytes) => bytes,
-                    Slot::Awaited(outcome) => outcome.await.unwrap_or_else(|_| Err(stopped()))?,
-                });
-            }
-            Ok(spans)
-        });
+        let Claim { stretch, urgency, joined, .. } = claim;
+        let mut arrival = pin!(claim.arrival());
         let Some(joined) = joined else { return arrival.await };
         let outranks = urgency == Urgency::Foreground && joined != urgency;
         let patience = BACKGROUND_PATIENCE + Duration::from_micros(stretch.len() * SPAN_BYTES);

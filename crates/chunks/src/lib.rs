@@ -14,6 +14,7 @@ mod fetcher;
 mod hint;
 mod lru;
 mod memory;
+mod peeks;
 mod peer_server;
 mod peers;
 mod read_ahead;

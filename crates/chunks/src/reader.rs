@@ -3,6 +3,7 @@
 mod resume;
 mod small_files;
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use crate::disk::Disk;
 use crate::fetcher::{Fetcher, Route};
 use crate::hint::{Collector, Guide, Recorder};
 use crate::lru::Lru;
+use crate::peeks::Peeks;
 use crate::peers::Peers;
 use crate::read_ahead::{Advice, ReadAhead, is_large};
 use crate::sources::Sources;
@@ -42,11 +44,13 @@ pub struct Reader {
 
 /// What background tasks may hold without keeping themselves running.
 struct Shared {
+    host: HostRef,
     volume: VolumeId,
     fetcher: Arc<Fetcher>,
     /// The kernel reads a chunk in pieces. This is by id and stored length, so it outlives a move
     /// by upkeep, yet never gives a hollowed (and so shorter) chunk to a reader of the whole one.
     decoded: Mutex<Lru<(ChunkId, u32)>>,
+    peeks: Peeks,
     read_ahead: Mutex<ReadAhead>,
     recorder: Mutex<Recorder>,
     collector: Mutex<Collector>,
@@ -82,6 +86,7 @@ impl Reader {
             volume,
             fetcher,
             decoded: Mutex::new(Lru::new(decoded_bytes)),
+            peeks: Peeks::default(),
             read_ahead: Mutex::default(),
             recorder: Mutex::new(Recorder::new(host.random())),
             collector: Mutex::default(),
@@ -89,6 +94,7 @@ impl Reader {
             hint_on_its_way: Mutex::default(),
             waits: Waits::new(),
             tasks,
+            host,
         };
         Self { shared: Arc::new(shared), _running: Arc::new(running) }
     }
@@ -130,11 +136,33 @@ impl Reader {
         self.content(id, place, false).await
     }
 
+    /// The bytes `wanted` of such a chunk, for a reader that is unlikely to go on to the rest. `None` if it is too short.
+    pub async fn peek(
+        &self,
+        id: ChunkId,
+        place: Place,
+        wanted: Range<u32>,
+    ) -> Result<Option<Bytes>, ReadError> {
+        let Shared { fetcher, peeks, .. } = &*self.shared;
+        let disk = fetcher.disk.as_ref().filter(|_| !self.shared.has_decoded(id, place));
+        if let Some(disk) = disk
+            && let Some(bytes) = peeks.read(disk, id, place, wanted.clone()).await
+        {
+            let mut counters = fetcher.counters.lock();
+            counters.note_read(Place { length: bytes.len() as u32, ..place }, false);
+            counters.bytes_from_disk += bytes.len() as u64;
+            return Ok(Some(bytes));
+        }
+        let content = self.fragment(id, place).await?;
+        disk.inspect(|disk| peeks.prepare(disk, id, place, &content));
+        Ok(content.get(wanted.start as usize..wanted.end as usize).map(|it| content.slice_ref(it)))
+    }
+
     async fn content(&self, id: ChunkId, place: Place, has_kin: bool) -> Result<Bytes, ReadError> {
+        self.shared.recorder.lock().record(id, place);
         if let Some(content) = self.shared.decoded.lock().get(&(id, place.length)) {
             return Ok(content);
         }
-        self.shared.recorder.lock().record(id, place);
         let read = async || match self.read_copy(id, place).await? {
             Some(content) => Ok(content),
             None if has_kin => self.read_chunk(id, place).await,
@@ -151,21 +179,40 @@ impl Reader {
             })),
         };
         let content = content.await?;
-        if is_large(place) {
-            // What a stream has consumed must leave the cache before what was fetched ahead of it.
-            // Its last span is also the next chunk's first.
-            let stretch = Stretch::covering(place);
-            self.shared.fetcher.demote(Stretch { end: stretch.end - 1, ..stretch });
-        }
-        self.shared.decoded.lock().insert((id, place.length), content.clone());
+        self.shared.keep_decoded(id, place, content.clone());
         Ok(content)
     }
 
     /// Starts fetching a chunk that is likely to be read soon.
     pub fn prefetch(&self, id: ChunkId, place: Place) {
-        if self.shared.decoded.lock().peek(&(id, place.length)).is_none() {
+        if !self.shared.has_decoded(id, place) {
             self.shared.fetcher.prefetch(Stretch::covering(place));
         }
+    }
+
+    /// Starts decoding a chunk that has been prefetched and is about to be read, so that its reader need not.
+    pub fn decode_ahead(&self, id: ChunkId, place: Place) {
+        let (shared, stretch) = (self.shared.clone(), Stretch::covering(place));
+        if u64::from(place.length) < SPAN_BYTES
+            || shared.has_decoded(id, place)
+            || shared.fetcher.lacks(stretch)
+        {
+            return;
+        }
+        let claim =
+            shared.fetcher.claim(stretch, &Advice::only(stretch), Urgency::Guess, Route::Shared);
+        // A failure is left for the read that meets it.
+        self.shared.tasks.spawn(async move {
+            let Ok(spans) = claim.arrival().await else { return };
+            let identity = Identity::Chunk(shared.volume, id);
+            let decode = move || frame::decode(identity, &stretch.extract(&spans, place));
+            if let Ok(content) = shared.host.compute(decode).await
+                && !shared.has_decoded(id, place)
+            {
+                shared.fetcher.counters.lock().note_read(place, true);
+                shared.keep_decoded(id, place, content);
+            }
+        });
     }
 
     /// Starts fetching the first `length` bytes of an object whose frames are not yet known.
@@ -210,6 +257,7 @@ impl Reader {
     /// Empties the caches in memory. The one on disk stays.
     pub fn shed_memory(&self) {
         self.shared.decoded.lock().clear();
+        self.shared.peeks.clear();
         self.shared.recorder.lock().forget_seen();
         *self.shared.read_ahead.lock() = ReadAhead::default();
         self.shared.fetcher.shed_memory();
@@ -293,6 +341,20 @@ impl Reader {
 }
 
 impl Shared {
+    fn has_decoded(&self, id: ChunkId, place: Place) -> bool {
+        self.decoded.lock().peek(&(id, place.length)).is_some()
+    }
+
+    fn keep_decoded(&self, id: ChunkId, place: Place, content: Bytes) {
+        if is_large(place) {
+            // What a stream has consumed must leave the cache before what was fetched ahead of it.
+            // Its last span is also the next chunk's first.
+            let stretch = Stretch::covering(place);
+            self.fetcher.demote(Stretch { end: stretch.end - 1, ..stretch });
+        }
+        self.decoded.lock().insert((id, place.length), content);
+    }
+
     async fn decode(
         &self,
         identity: Identity,

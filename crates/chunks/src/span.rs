@@ -5,18 +5,31 @@ use std::ops::Range;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::Serialize;
-use tarn_format::{ObjectId, Place};
+use tarn_format::{CHUNK_BYTES_MAX, ObjectId, Place};
 
 /// The unit of caching. Only an object's last span is shorter, and those past its end are empty.
 pub(crate) const SPAN_BYTES: u64 = 32 << 10;
 /// No request crosses a multiple of this many spans, so each has one peer responsible for it.
 pub(crate) const STRIPE_SPANS: u64 = 128;
+/// No object is this long. The disk cache keeps plain copies of compressed chunks as if they lay beyond it.
+const UNPACKED_OFFSET: u64 = 1 << 62;
 
 /// The `index`th span of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub(crate) struct Span {
     pub(crate) object: ObjectId,
     pub(crate) index: u64,
+}
+
+impl Span {
+    pub(crate) fn is_unpacked(self) -> bool {
+        self.index >= UNPACKED_OFFSET / SPAN_BYTES
+    }
+}
+
+/// Where the plain copy of the compressed chunk at `place` belongs.
+pub(crate) fn unpacked_offset(place: Place) -> u64 {
+    UNPACKED_OFFSET + u64::from(place.offset as u32) * CHUNK_BYTES_MAX as u64
 }
 
 /// The spans of one object from `start` up to but not including `end`.

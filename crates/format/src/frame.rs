@@ -10,7 +10,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{ChunkId, ObjectId, VolumeId};
+use crate::{ChunkId, ObjectId, Place, VolumeId};
 
 /// No frame decodes to more than this, whatever it claims.
 pub const CONTENT_BYTES_MAX: usize = 64 << 20;
@@ -78,6 +78,11 @@ pub fn decode(identity: Identity, frame: &Bytes) -> Result<Bytes, Damaged> {
         ZSTD => decompress(&body).ok_or(Damaged("it does not decompress")),
         _ => Err(Damaged("its codec is unknown")),
     }
+}
+
+/// Where in its object the frame at `place` has its content of `length` bytes, unless it is compressed.
+pub fn plain_offset(place: Place, length: usize) -> Option<u64> {
+    (place.length as usize == 1 + length + CHECKSUM_BYTES).then_some(place.offset + 1)
 }
 
 fn checksum(identity: Identity, covered: &[u8]) -> [u8; CHECKSUM_BYTES] {

@@ -33,6 +33,7 @@ mod open;
 mod openers;
 mod orphans;
 mod outsiders;
+mod pack_buffers;
 mod parking;
 mod permissions;
 mod pieces;

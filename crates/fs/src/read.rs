@@ -33,12 +33,14 @@ use crate::locks::Held;
 use crate::open::OpenHandle;
 use crate::pieces::Piece;
 use crate::spilled::{Spilled, SpilledBytes};
-use crate::streams::Streams;
+use crate::streams::{Ahead, Streams};
 use crate::{Errno, Handle, Result, inode, orphans};
 
 const READ_AHEAD_EXTENTS_MAX: usize = 256;
 /// A read of more fills than this copies each out of its chunk at once, and lets go of the chunk.
 const CHUNKS_HELD_MAX: usize = 4;
+/// Each peek can cost the decoding of a chunk, which the fills of a larger read share.
+const PEEKED_FILLS_MAX: usize = 2;
 
 /// What a read found.
 pub struct Excerpt {
@@ -57,14 +59,24 @@ struct Plan {
     ino: Ino,
     range: Range<u64>,
     fills: Vec<(u64, Fill)>,
-    /// Whether the read meets an extent that is not the whole file.
-    is_fragmented: bool,
+    manner: Manner,
     /// Whether `range` ends early because the page of fragments is full.
     has_more: bool,
     is_floating: bool,
     version: u64,
     /// That of the index in which the chunks were found.
     generation: Generation,
+}
+
+/// What a read says about the bytes around those that it wants.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Manner {
+    /// The file is one extent, and its neighbours may be next.
+    Whole,
+    /// It meets an extent that is not the whole file.
+    Fragments,
+    /// It jumps to a few such, and the rest of their chunks is unlikely to be next.
+    Peek,
 }
 
 enum Fill {
@@ -118,7 +130,7 @@ impl Reads {
         &self,
         open: &OpenHandle,
         range: Range<u64>,
-        ahead: Option<Range<u64>>,
+        ahead: Option<Ahead>,
     ) -> Result<Excerpt> {
         let (first, mut has_more) = self.read_page(open, range.clone(), ahead).await?;
         if !has_more {
@@ -156,7 +168,7 @@ impl Reads {
         &self,
         open: &OpenHandle,
         range: Range<u64>,
-        mut ahead: Option<Range<u64>>,
+        mut ahead: Option<Ahead>,
     ) -> Result<(Excerpt, bool)> {
         loop {
             let plan = self.plan_page(open, range.clone(), ahead.take()).await?;
@@ -172,22 +184,24 @@ impl Reads {
         &self,
         open: &OpenHandle,
         range: Range<u64>,
-        mut ahead: Option<Range<u64>>,
+        mut ahead: Option<Ahead>,
     ) -> Result<Plan> {
         loop {
             let planned = self.context.inspect(|transaction| {
                 let plan = self.plan(transaction, open, range.clone())?;
-                let upcoming = ahead
-                    .clone()
-                    .map(|ahead| stored_chunks(transaction, open.file.ino, ahead))
-                    .transpose()?;
-                Ok((plan, upcoming))
+                let mut chunks = |range| stored_chunks(transaction, open.file.ino, range);
+                Ok(match ahead.clone() {
+                    Some(Ahead { fetch, decode }) => (plan, chunks(fetch)?, chunks(decode)?),
+                    None => (plan, Vec::new(), Vec::new()),
+                })
             });
-            let (plan, upcoming) = planned.await?;
-            upcoming
+            let ((plan, far, near), reader) = (planned.await?, self.context.mount.reader());
+            far.into_iter().for_each(|(_, chunk, place)| reader.prefetch(chunk, place));
+            // One that begins earlier was in the last step too.
+            let near = near
                 .into_iter()
-                .flatten()
-                .for_each(|(chunk, place)| self.context.mount.reader().prefetch(chunk, place));
+                .filter(|(start, ..)| ahead.as_ref().is_some_and(|it| it.decode.contains(start)));
+            near.for_each(|(_, chunk, place)| reader.decode_ahead(chunk, place));
             ahead = None;
             if let Some(plan) = plan {
                 return Ok(plan);
@@ -307,11 +321,18 @@ impl Reads {
         let is_floating = !fits
             || staged.has_floating_appends()
                 && range.end > range.start.max(staged.appends_start(committed_size));
+        let manner = match is_fragmented {
+            false => Manner::Whole,
+            true if fills.len() <= PEEKED_FILLS_MAX && open.stream.lock().is_scattered() => {
+                Manner::Peek
+            }
+            true => Manner::Fragments,
+        };
         Ok(Some(Plan {
             ino,
             range,
             fills,
-            is_fragmented,
+            manner,
             has_more: !beyond.is_empty(),
             is_floating,
             version: attributes.version,
@@ -320,7 +341,7 @@ impl Reads {
     }
 
     async fn assemble(&self, plan: Plan) -> Result<Bytes, Failure> {
-        let Plan { range, fills, is_fragmented, .. } = plan;
+        let Plan { range, fills, manner, .. } = plan;
         let copies = fills.len() > CHUNKS_HELD_MAX;
         // Scattered writes can cut one chunk into thousands of fills, which must not each decode it.
         let (mut groups, mut group_of) = (Vec::<Vec<_>>::new(), BTreeMap::new());
@@ -334,7 +355,7 @@ impl Reads {
         let fetch = async |group: Vec<(usize, usize, Fill)>| {
             let (mut parts, mut content) = (Vec::new(), None);
             for (order, at, fill) in group {
-                let mut part = self.fetch(fill, is_fragmented, &mut content).await?;
+                let mut part = self.fetch(fill, manner, &mut content).await?;
                 if copies {
                     part = Bytes::copy_from_slice(&part);
                 }
@@ -365,7 +386,7 @@ impl Reads {
     async fn fetch(
         &self,
         fill: Fill,
-        is_fragment: bool,
+        manner: Manner,
         decoded: &mut Option<Bytes>,
     ) -> Result<Bytes, Failure> {
         let reader = self.context.mount.reader();
@@ -389,9 +410,14 @@ impl Reads {
                 SpilledBytes::Discarded => return Err(Failure::Discarded),
             },
         };
+        let too_short = Failure::Chunk(chunk, Damaged("it is shorter than its extent"));
         let content = match (decoded.take(), source) {
             (Some(content), _) => content,
-            (None, ChunkSource::Stored(place)) if is_fragment => {
+            (None, ChunkSource::Stored(place)) if manner == Manner::Peek => {
+                let part = reader.peek(chunk, place, skip..skip.saturating_add(length));
+                return part.await.map_err(Failure::Read)?.ok_or(too_short);
+            }
+            (None, ChunkSource::Stored(place)) if manner == Manner::Fragments => {
                 reader.fragment(chunk, place).await.map_err(Failure::Read)?
             }
             (None, ChunkSource::Stored(place)) => {
@@ -404,9 +430,7 @@ impl Reads {
         };
         let content = decoded.insert(content);
         let wanted = content.get(skip as usize..skip as usize + length as usize);
-        wanted
-            .map(|part| content.slice_ref(part))
-            .ok_or(Failure::Chunk(chunk, Damaged("it is shorter than its extent")))
+        wanted.map(|part| content.slice_ref(part)).ok_or(too_short)
     }
 }
 
@@ -439,15 +463,17 @@ impl Fill {
     }
 }
 
+/// Each comes with the offset at which its extent begins.
 fn stored_chunks(
     transaction: &mut Transaction<'_>,
     ino: Ino,
     range: Range<u64>,
-) -> Result<Vec<(ChunkId, Place)>> {
+) -> Result<Vec<(u64, ChunkId, Place)>> {
     let mut chunks = Vec::new();
-    for Located { extent, .. } in extents::find(transaction, ino, range, READ_AHEAD_EXTENTS_MAX)? {
+    for Located { start, extent } in extents::find(transaction, ino, range, READ_AHEAD_EXTENTS_MAX)?
+    {
         if let ChunkSource::Stored(place) = transaction.chunk(ino, extent.chunk)? {
-            chunks.push((extent.chunk, place));
+            chunks.push((start, extent.chunk, place));
         }
     }
     Ok(chunks)

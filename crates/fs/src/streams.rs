@@ -13,6 +13,8 @@ const RUN_MIN: u64 = 768 << 10;
 const STEP_MIN: u64 = 2 << 20;
 /// All windows together. More would be pushed out of the cache before it was read.
 const WINDOWS_MAX: u64 = 48 << 20;
+/// The nearest part of a window, one in this many, is decoded too.
+const DECODED_SHARE: u64 = 4;
 /// The kernel's reads of one stream arrive a little out of order.
 const SEQUENTIAL_SLACK: u64 = 1 << 20;
 /// A stream counts as active if it took one of this many latest steps.
@@ -23,6 +25,21 @@ const RECENT_STEPS: usize = 32;
 pub(crate) struct Stream {
     run: Range<u64>,
     fetched_to: u64,
+    decoded_to: u64,
+}
+
+/// What to begin on ahead of a stream.
+#[derive(Clone)]
+pub(crate) struct Ahead {
+    pub(crate) fetch: Range<u64>,
+    pub(crate) decode: Range<u64>,
+}
+
+impl Stream {
+    /// Whether the latest reads have been here and there, and not one after another.
+    pub(crate) fn is_scattered(&self) -> bool {
+        self.run.start > 0 && self.run.end - self.run.start < RUN_MIN
+    }
 }
 
 /// The handles that have lately moved their windows on, which share the room for them.
@@ -36,9 +53,9 @@ impl Streams {
         handle: Handle,
         stream: &mut Stream,
         read: &Range<u64>,
-    ) -> Option<Range<u64>> {
+    ) -> Option<Ahead> {
         if read.start.abs_diff(stream.run.end) > SEQUENTIAL_SLACK {
-            *stream = Stream { run: read.clone(), fetched_to: 0 };
+            *stream = Stream { run: read.clone(), ..Stream::default() };
             return None;
         }
         stream.run = stream.run.start.min(read.start)..stream.run.end.max(read.end);
@@ -59,7 +76,10 @@ impl Streams {
         recent.truncate(RECENT_STEPS - 1);
         recent.push_front(handle);
         stream.fetched_to = to;
-        Some(from..to)
+        let near = stream.run.end + (to - stream.run.end) / DECODED_SHARE;
+        let decode = stream.decoded_to.clamp(stream.run.end, near)..near;
+        stream.decoded_to = near;
+        Some(Ahead { fetch: from..to, decode })
     }
 }
 

@@ -27,6 +27,11 @@ pub trait Host: Send + Sync + 'static {
     /// Runs `task` in the background. Prefer [`Task::spawn`], which ties it to an owner.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
+    /// Does `work`, which keeps a processor busy, beside the tasks if the machine has threads. See `compute`.
+    fn run_apart(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        Box::pin(async { work() })
+    }
+
     /// A clock that never steps and keeps running while the process or the machine is suspended.
     fn now(&self) -> Moment;
 
@@ -35,6 +40,15 @@ pub trait Host: Send + Sync + 'static {
 
     /// Unpredictable bits.
     fn random(&self) -> u64;
+}
+
+impl dyn Host {
+    /// The result of `work`, which would hold up other tasks if it ran among them.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (finish, finished) = tokio::sync::oneshot::channel();
+        self.run_apart(Box::new(move || _ = finish.send(work()))).await;
+        finished.await.expect("the work has been done")
+    }
 }
 
 /// A shared handle on the machine.

@@ -5,25 +5,43 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
+use tarn_host::blocking::Thread;
 use tarn_host::{Host, HostRef, Moment};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+/// Enough to compress what a fast network carries. Each thread also keeps a heap of its own.
+const COMPUTING_THREADS_MAX: usize = 4;
 
 /// This machine, with a tokio runtime for its tasks.
 #[derive(Debug)]
 pub struct SystemHost {
     runtime: Handle,
+    computing: Arc<Semaphore>,
 }
 
 impl SystemHost {
     /// A host on the runtime that the caller is inside. Any thread may use it afterwards.
     pub fn current() -> HostRef {
-        Arc::new(Self { runtime: Handle::current() })
+        let computing = Arc::new(Semaphore::new(COMPUTING_THREADS_MAX));
+        Arc::new(Self { runtime: Handle::current(), computing })
     }
 }
 
 impl Host for SystemHost {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.runtime.spawn(task);
+    }
+
+    fn run_apart(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        let computing = self.computing.clone();
+        Box::pin(async move {
+            let _turn = computing.acquire().await;
+            match Thread::take().await {
+                Some(thread) => thread.run(work).await,
+                None => work(),
+            }
+        })
     }
 
     fn now(&self) -> Moment {

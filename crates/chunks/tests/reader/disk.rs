@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
 use tarn_chunks::CacheConfig;
+use tarn_format::{ChunkId, Identity, PackBuilder, WriterId, frame};
 
-use crate::fixture::{Chunk, Mount, Volume, repack};
+use crate::fixture::{Chunk, Mount, VOLUME, Volume, content, repack};
 
 async fn read_through(volume: &Volume, directory: &Path, bytes: u64, chunks: &[Chunk]) -> Mount {
     let disk = Some((directory.to_owned(), bytes));
@@ -110,4 +111,67 @@ async fn what_is_shed_from_memory_comes_back_from_the_disk() {
     mount.read(&chunks).await;
     assert_eq!(mount.gets(), gets);
     assert!(mount.reader.counters().bytes_from_disk >= from_disk + 4 * 600_000);
+}
+
+/// A chunk of 1 MiB in which only the bits of `mask` vary, stored as the pack `number` after a small one.
+fn large_chunk(volume: &Volume, number: u64, mask: u8) -> (Chunk, Vec<u8>) {
+    let id = ChunkId { writer: WriterId(0), number };
+    let bytes = Vec::from_iter(content(id, 1 << 20).into_iter().map(|byte| byte & mask));
+    let mut pack = PackBuilder::new(repack(number));
+    pack.push(&[0; 1000]);
+    let place = pack.push(&frame::encode(Identity::Chunk(VOLUME, id), &bytes));
+    volume.objects.overwrite(&repack(number).to_string(), pack.finish().1);
+    ((id, place), bytes)
+}
+
+/// A mount with no room in memory for a chunk.
+fn peeker(volume: &Volume, directory: &Path, bytes: u64) -> Mount {
+    volume.mount(CacheConfig { memory_bytes: 0, disk: Some((directory.to_owned(), bytes)) })
+}
+
+async fn peek(mount: &Mount, ((id, place), bytes): &(Chunk, Vec<u8>), at: u32) {
+    let found = mount.reader.peek(*id, *place, at..at + 4096).await.unwrap().unwrap();
+    assert!(found == bytes[at as usize..][..4096], "wrong bytes at {at}");
+    mount.reader.settle().await;
+}
+
+#[tokio::test]
+async fn a_second_peek_into_a_large_chunk_reads_only_its_own_spans() {
+    for mask in [0xff, 0x0f] {
+        let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
+        let (chunk, mount) =
+            (large_chunk(&volume, 1, mask), peeker(&volume, directory.path(), 8 << 20));
+        peek(&mount, &chunk, 5).await;
+        for at in [0, 30_000, 32_768, 500_000, (1 << 20) - 4096] {
+            let before = mount.reader.counters().bytes_from_disk;
+            peek(&mount, &chunk, at).await;
+            assert!((1..=64 << 10).contains(&(mount.reader.counters().bytes_from_disk - before)));
+        }
+        let ((id, place), _) = chunk;
+        assert_eq!(mount.reader.peek(id, place, 1_048_570..1_048_577).await.unwrap(), None);
+        assert_eq!(mount.gets(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_peek_is_not_given_bad_bytes_that_another_mount_has_cached() {
+    let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
+    let (chunk, mount) =
+        (large_chunk(&volume, 1, 0xff), peeker(&volume, directory.path(), 8 << 20));
+    peek(&mount, &chunk, 100_000).await;
+    let other = peeker(&volume, directory.path(), 8 << 20);
+    other.reader.remember_on_disk(repack(1), vec![7; 1 << 20].into());
+    other.reader.settle().await;
+    peek(&mount, &chunk, 100_000).await;
+}
+
+#[tokio::test]
+async fn unpacked_copies_take_no_room_from_the_chunks_themselves() {
+    let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
+    let chunks = Vec::from_iter((0..16).map(|number| large_chunk(&volume, number, 0x01)));
+    let mount = peeker(&volume, directory.path(), 8 << 20);
+    for chunk in chunks.iter().cycle().take(48) {
+        peek(&mount, chunk, 100_000).await;
+    }
+    assert_eq!(mount.gets(), 16);
 }
