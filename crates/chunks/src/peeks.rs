@@ -1,6 +1,6 @@
 //! Small reads from the middle of large chunks, as a database makes them.
 //!
-//! A frame has one checksum, so the first such read decodes it all. That leaves a checksum of each span
+//! A frame has one checksum, so it must once be decoded whole. That leaves a checksum of each span
 //! of the content here, by which later reads can trust a single span from the disk cache.
 
 use std::ops::Range;
@@ -35,25 +35,36 @@ impl Default for Peeks {
 }
 
 impl Peeks {
-    /// Notes the checked `content` of a chunk, and leaves a plain copy on `disk` if it is compressed.
-    pub(crate) fn prepare(&self, disk: &Disk, id: ChunkId, place: Place, content: &[u8]) {
-        if content.len() < CONTENT_BYTES_MIN {
-            return;
+    /// Notes the checked `content` of a chunk, unless it is compressed.
+    pub(crate) fn note(&self, id: ChunkId, place: Place, content: &[u8]) {
+        if let Some(offset) = frame::plain_offset(place, content.len()) {
+            self.note_at(id, place, content, offset);
         }
-        let in_frame = frame::plain_offset(place, content.len());
-        let offset = in_frame.unwrap_or(unpacked_offset(place));
-        let plain = Place { offset, length: content.len() as u32, ..place };
-        if in_frame.is_none() {
-            let stretch = Stretch::covering(plain);
+    }
+
+    /// Notes that of a compressed chunk, and leaves a plain copy on `disk`.
+    pub(crate) fn unpack(&self, disk: &Disk, id: ChunkId, place: Place, content: &[u8]) {
+        if frame::plain_offset(place, content.len()).is_none()
+            && let Some(stretch) = self.note_at(id, place, content, unpacked_offset(place))
+        {
             disk.write(stretch, &stretch.split(content));
         }
+    }
+
+    /// Returns the spans that are to hold `content`, unless it is too small to be noted.
+    fn note_at(&self, id: ChunkId, place: Place, content: &[u8], offset: u64) -> Option<Stretch> {
+        if content.len() < CONTENT_BYTES_MIN {
+            return None;
+        }
+        let plain = Place { offset, length: content.len() as u32, ..place };
         let (first, rest) = content.split_at((SPAN_BYTES - offset % SPAN_BYTES) as usize);
         let checksums =
             [first].into_iter().chain(rest.chunks(SPAN_BYTES as usize)).map(sum).collect();
         self.0.lock().insert((id, place), Arc::new(Checked { content: plain, checksums }));
+        Some(Stretch::covering(plain))
     }
 
-    /// The bytes `wanted` of a chunk's content, if it has been prepared and `disk` still has them right.
+    /// The bytes `wanted` of a chunk's content, if it has been noted and `disk` still has them right.
     pub(crate) async fn read(
         &self,
         disk: &Disk,

@@ -154,7 +154,7 @@ impl Reader {
             return Ok(Some(bytes));
         }
         let content = self.fragment(id, place).await?;
-        disk.inspect(|disk| peeks.prepare(disk, id, place, &content));
+        disk.inspect(|disk| peeks.unpack(disk, id, place, &content));
         Ok(content.get(wanted.start as usize..wanted.end as usize).map(|it| content.slice_ref(it)))
     }
 
@@ -352,6 +352,7 @@ impl Shared {
             let stretch = Stretch::covering(place);
             self.fetcher.demote(Stretch { end: stretch.end - 1, ..stretch });
         }
+        self.peeks.note(id, place, &content);
         self.decoded.lock().insert((id, place.length), content);
     }
 

@@ -37,8 +37,8 @@ const NOBODY: u32 = 0;
 const RESERVE_BYTES: u64 = 1 << 30;
 /// A span that has not been used for this long is no part of anybody's working set.
 const WORKING_SET_AGE_MAX: Duration = Duration::from_secs(600);
-/// A read that must not wait for the disk cannot write a tag, and so takes only a span that is younger.
-const HURRIED_AGE_MAX: Duration = Duration::from_secs(60);
+/// A read leaves a younger tag as it is, since writes to the file take turns and may wait for the disk.
+const FRESH_AGE_MAX: Duration = Duration::from_secs(60);
 
 /// Says whose each object is. A fork finds what it inherited under the id of the ancestor that has it.
 pub(crate) type Scopes = Arc<dyn Fn(ObjectId) -> VolumeId + Send + Sync>;
@@ -122,7 +122,8 @@ impl SlotFile {
         let (set, key) = self.find(span, pace);
         let way = set.way_of(key)?;
         let tag = set.tags[way];
-        if pace == Pace::Hurried && set.age(&tag) > HURRIED_AGE_MAX {
+        let is_fresh = set.age(&tag) <= FRESH_AGE_MAX && [self.user, NOBODY].contains(&tag.user);
+        if pace == Pace::Hurried && !is_fresh {
             return None;
         }
         bytes.resize(tag.length as usize, 0);
@@ -131,7 +132,7 @@ impl SlotFile {
         if checksum(key, &bytes) != tag.checksum {
             return None;
         }
-        if pace == Pace::Patient {
+        if !is_fresh {
             let _ = self.write_tag(&set, way, span, tag);
         }
         Some(bytes.into())

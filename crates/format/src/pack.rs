@@ -17,13 +17,7 @@ pub struct PackBuilder {
 impl PackBuilder {
     /// Starts the pack that will be stored as `object`.
     pub fn new(object: ObjectId) -> Self {
-        Self::reusing(object, Vec::new())
-    }
-
-    /// The same, in the memory of `bytes`.
-    pub fn reusing(object: ObjectId, mut bytes: Vec<u8>) -> Self {
-        bytes.clear();
-        Self { object, bytes }
+        Self { object, bytes: Vec::new() }
     }
 
     /// Appends a frame and says where it will be.

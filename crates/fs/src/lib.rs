@@ -33,7 +33,6 @@ mod open;
 mod openers;
 mod orphans;
 mod outsiders;
-mod pack_buffers;
 mod parking;
 mod permissions;
 mod pieces;

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::fs::File;
 use std::pin::pin;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +22,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
 use crate::open::OpenFile;
-use crate::pack_buffers::PackBuffers;
 use crate::parking::Parking;
 use crate::spilled::{MemoryShare, MemoryUse, Spilled, SpilledBytes, Upload};
 use crate::staged::Staged;
@@ -62,7 +61,6 @@ pub(crate) struct Spiller {
     /// When the first upload was sent that has failed since one last ended.
     failing_since: Arc<Mutex<Option<Moment>>>,
     parking: OnceLock<Arc<Parking>>,
-    buffers: Mutex<Weak<PackBuffers>>,
 }
 
 impl Spiller {
@@ -74,7 +72,6 @@ impl Spiller {
             usage: Arc::default(),
             failing_since: Arc::default(),
             parking: OnceLock::new(),
-            buffers: Mutex::default(),
         }
     }
 
@@ -234,8 +231,6 @@ impl Spiller {
         usage.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
         let resend = Arc::new(Notify::new());
         let overdue = resend.clone();
-        let buffers =
-            if is_streaming { PackBuffers::join(&mut self.buffers.lock()) } else { Arc::default() };
         let upload = async move {
             let permit = turns.acquire_owned().await;
             usage.waiting_bytes.fetch_sub(bytes, Ordering::Relaxed);
@@ -247,9 +242,8 @@ impl Spiller {
             if done.is_closed() {
                 return discard();
             }
-            let (builder, volume) = (PackBuilder::reusing(pack, buffers.take()), reader.volume());
-            let content = chunks.clone();
-            let encoded = host.compute(move || encode(volume, builder, &content));
+            let (volume, content) = (reader.volume(), chunks.clone());
+            let encoded = host.compute(move || encode(volume, pack, &content));
             let Ok((body, places)) = encoded.await else { return };
             let name = pack.to_string();
             let send = || store.create(&name, body.clone(), Urgency::Foreground);
@@ -276,13 +270,12 @@ impl Spiller {
                 Ok(Created::Won) => {
                     let size = body.len() as u64;
                     match is_streaming {
-                        true => reader.remember_on_disk(pack, body.clone()),
-                        false => reader.remember(pack, body.clone()),
+                        true => reader.remember_on_disk(pack, body),
+                        false => reader.remember(pack, body),
                     }
                     for (chunk, place) in chunks.iter().zip(places) {
                         *chunk.bytes.lock() = SpilledBytes::Encoded(ChunkSource::Stored(place));
                     }
-                    buffers.give_back(body);
                     let _ = done.send(size);
                 }
                 Ok(Created::Taken(_)) => {
@@ -308,9 +301,10 @@ impl Spiller {
 /// Builds the pack, and has its chunks share its memory instead of keeping their own.
 fn encode(
     volume: VolumeId,
-    mut builder: PackBuilder,
+    pack: ObjectId,
     chunks: &[Arc<Spilled>],
 ) -> Result<(Bytes, Vec<Place>)> {
+    let mut builder = PackBuilder::new(pack);
     let push = |chunk: &Arc<Spilled>| {
         Ok(builder.push(&frame::encode(Identity::Chunk(volume, chunk.id), &chunk.raw()?)))
     };
