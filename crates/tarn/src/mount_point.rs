@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::io::Errno;
+use tarn_api::Kind;
 use tarn_fuse::{MountEntry, MountLock, Unmount};
 
 use crate::control::Daemon;
@@ -27,8 +28,11 @@ pub(crate) fn prepare(directory: &Path) -> Result<(PathBuf, MountLock), Failure>
     let lock = lock(&resolved)?;
     while let Some(entry) = MountEntry::at(&resolved)? {
         if !is_dead(&entry) {
-            return Err(Failure::new(format!("{} is mounted there already", entry.source))
-                .hint(format!("Run `tarn umount {}` first.", directory.display())));
+            return Err(Failure::of(
+                Kind::Exists,
+                format!("{} is mounted there already", entry.source),
+            )
+            .hint(format!("Run `tarn umount {}` first.", directory.display())));
         }
         entry.unmount(Unmount::Abort).map_err(|error| Failure::at(directory, error))?;
     }
@@ -54,10 +58,19 @@ pub(crate) fn find_around(directory: &Path) -> Result<MountEntry, Failure> {
 fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
     let resolved = tarn_fuse::resolve(directory).map_err(|error| Failure::at(directory, error))?;
     let found = resolved.ancestors().take(levels).find_map(|it| MountEntry::at(it).transpose());
-    found.transpose()?.ok_or_else(|| {
-        Failure::new(format!("no volume is mounted at {}", directory.display()))
-            .hint("`findmnt -t fuse.tarn` lists the mounts.")
-    })
+    found.transpose()?.ok_or_else(|| nothing_mounted(directory))
+}
+
+pub(crate) fn nothing_mounted(directory: &Path) -> Failure {
+    Failure::of(Kind::Absent, format!("no volume is mounted at {}", directory.display()))
+        .hint("`findmnt -t fuse.tarn` lists the mounts.")
+}
+
+/// The path by which the agent is to know `directory`, which it may have yet to make.
+pub(crate) fn for_agent(directory: &Path) -> Result<PathBuf, Failure> {
+    let path = path::absolute(directory).map_err(|error| Failure::at(directory, error))?;
+    let in_parent = || Some(tarn_fuse::resolve(path.parent()?).ok()?.join(path.file_name()?));
+    Ok(tarn_fuse::resolve(&path).ok().or_else(in_parent).unwrap_or(path))
 }
 
 /// Whether a program has a file open or works in the volume, through any copy of the mount. The kernel
@@ -73,7 +86,7 @@ pub(crate) fn open_directory(path: &Path) -> Result<File, Failure> {
 }
 
 pub(crate) fn not_in_a_mount(path: &Path) -> Failure {
-    Failure::new(format!("{} is not inside a mounted volume", path.display()))
+    Failure::of(Kind::Absent, format!("{} is not inside a mounted volume", path.display()))
         .hint("`findmnt -t fuse.tarn` lists the mounts.")
 }
 

@@ -9,29 +9,39 @@ use tarn_chunks::CacheConfig;
 use tarn_format::{Encryption, Head};
 use tarn_fs::{MountError, Setup};
 use tarn_host::{HostRef, Network};
-use tarn_s3::{S3Backend, S3Config, VolumeUrl};
+use tarn_s3::{PrefixUrl, S3Backend, S3Config, VolumeUrl};
 use tarn_store::{Backend, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
 
 use crate::failure::Failure;
-use crate::ports::bind_when_free;
+use crate::ports::Ports;
 
 const MEMORY_CACHE_BYTES: u64 = 96 << 20;
 
 /// How the volume's other mounts reach this one.
 #[derive(clap::Args)]
 pub(crate) struct NetworkArgs {
-    /// Listen for other mounts here [default: a free port on every interface]
+    /// Listen for other mounts at this IP:PORT, or at a free one of IP:FIRST-LAST [default: a free port on every interface]
     #[arg(long, value_name = "ADDR")]
-    listen: Option<SocketAddr>,
+    pub(crate) listen: Option<Ports>,
     /// Tell them to connect to this HOST or HOST:PORT [default: the address that faces the store]
     #[arg(long, value_name = "ADDR", value_parser = parse_advertised)]
-    advertise: Option<String>,
+    pub(crate) advertise: Option<String>,
 }
 
 impl NetworkArgs {
     pub(crate) fn at(address: SocketAddr) -> Self {
-        Self { listen: Some(address), advertise: None }
+        Self { listen: Some(address.into()), advertise: None }
+    }
+
+    /// Fails if the other mounts could be sent to another port than the one that is taken.
+    pub(crate) fn check(&self) -> Result<(), Failure> {
+        let port = self.advertise.as_ref().and_then(|it| it.parse::<Authority>().ok()?.port_u16());
+        if self.listen.is_some_and(Ports::is_range) && port.is_some_and(|port| port != 0) {
+            return Err(Failure::new("--advertise names one port, and --listen a range")
+                .hint("Give --advertise the host alone."));
+        }
+        Ok(())
     }
 }
 
@@ -60,11 +70,7 @@ impl Volume {
         let backend = S3Backend::new(url, &config)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
         let volume_url = url.to_string();
-        let connect = move |url: &str| {
-            let url = url.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
-            let relative = backend.relative(&url).map_err(|error| error.to_string())?;
-            Ok(Arc::new(relative) as Arc<dyn Backend>)
-        };
+        let connect = move |url: &str| connect_to_relative(&backend, url);
         // The log is first reached when the volume is mounted, perhaps over these settings' files.
         let for_log = config.for_fast_log().with_files_read();
         let for_log = for_log.map_err(|error| error.to_string());
@@ -141,13 +147,20 @@ impl Volume {
 
     pub(crate) async fn setup(
         self,
-        NetworkArgs { listen, advertise }: &NetworkArgs,
+        network: &NetworkArgs,
         disk_cache: Option<(PathBuf, u64)>,
     ) -> Result<Setup, Failure> {
-        let bind =
-            || TlsNetwork::bind(self.url.clone(), *listen, advertise.clone(), &self.endpoint);
-        let network = bind_when_free(bind).await.map_err(|error| {
-            Failure::new(format!("there is no port for other mounts to connect to: {error}"))
+        network.check()?;
+        let bind = |listen| {
+            TlsNetwork::bind(self.url.clone(), listen, network.advertise.clone(), &self.endpoint)
+        };
+        let bound = match network.listen {
+            Some(ports) => ports.take(|address| bind(Some(address))).await,
+            None => bind(None).await,
+        };
+        let network = bound.map_err(|error| {
+            Failure::from(error)
+                .during("there is no port for other mounts to connect to")
                 .hint("--listen needs an address of this machine, and a port that is free or 0.")
         })?;
         let cache = CacheConfig { memory_bytes: MEMORY_CACHE_BYTES, disk: disk_cache };
@@ -160,6 +173,23 @@ impl Volume {
             cache,
         })
     }
+}
+
+/// All of the bucket that `url` is in. Makes no request. Must be called inside the runtime.
+pub(crate) fn bucket_of(url: &PrefixUrl) -> Result<Store, Failure> {
+    let backend = S3Backend::of_bucket(&url.bucket, &S3Config::from_env())?;
+    let root = format!("s3://{}", url.bucket);
+    let own_url = root.clone();
+    let connect = move |url: &str| match url == own_url {
+        true => Ok(Arc::new(backend.clone()) as Arc<dyn Backend>),
+        false => connect_to_relative(&backend, url),
+    };
+    Ok(Store::among_relatives(SystemHost::current(), &root, Arc::new(connect))?)
+}
+
+fn connect_to_relative(backend: &S3Backend, url: &str) -> Result<Arc<dyn Backend>, String> {
+    let url = url.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
+    Ok(Arc::new(backend.relative(&url).map_err(|error| error.to_string())?))
 }
 
 fn connect_to_log(directory: &str, config: &S3Config) -> Result<Arc<dyn Backend>, String> {

@@ -274,6 +274,7 @@ impl Handles {
             bypass,
         };
         self.files.insert(handle, file)?;
+        self.nodes.note_held(ino);
         if access.writes {
             self.filesystem.batches.note_open(handle, || open.caller.batch_tag());
         }
@@ -282,6 +283,9 @@ impl Handles {
             self.cache.sentinel.follow_read_lease(|| self.filesystem.read_lease_left());
         }
         self.cache.mirror.drop_old_pages(&stat).await;
+        if access.writes_pages() {
+            self.cache.mirror.stop_rising(ino).await;
+        }
         // The files that were open when the read lease ended have lost their pages already.
         if open.can_call_read() && self.filesystem.is_between_read_leases() {
             self.cache.revoke([ino]);

@@ -8,7 +8,7 @@
 use std::pin::pin;
 
 use futures::FutureExt;
-use futures::future::OptionFuture;
+use futures::future::{FusedFuture, OptionFuture};
 use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
@@ -38,6 +38,7 @@ impl<D: Driver> Mirror<D> {
             Box::pin(self.drop_old_pages(&driver.stat(ino).await?)).await;
         }
         self.until(are_sent).await;
+        nodes.allow_for_eviction(node, caller);
         let (holding, mark) = (driver.holding(node), nodes.mark());
         // Pages have been revoked because of what may happen next, and no answer from this lease can undo that.
         let is_lease_ending = driver.is_read_lease_ending();
@@ -103,7 +104,14 @@ impl<D: Driver> Mirror<D> {
                     nodes.copy(node, |copy| copy.refreshed(latest, nodes.order.next()))
                 }
                 // While the file is being written, the kernel discards everything but an unconditional reply.
-                Refresh::Discarded => _ = self.within(LOOK_INTERVAL, &mut imposing).await,
+                Refresh::Discarded => {
+                    // Beside a paged writer, nothing else can bring a larger size.
+                    if imposing.is_terminated() && self.has_paged_writer(nodes.ino(node)) {
+                        driver.after(LOOK_INTERVAL).await;
+                        imposing.set(self.impose(node, caller).fuse());
+                    }
+                    self.within(LOOK_INTERVAL, &mut imposing).await;
+                }
                 Refresh::Moved => {}
                 Refresh::Unreachable => {
                     let Stat { ino, .. } = driver.stat(nodes.ino(node)).await?;
