@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tarn_coordination::Transaction;
 use tarn_format::Ino;
 
-use super::{Fill, Plan, Reads};
+use super::{Fill, Manner, Plan, Reads};
 use crate::extents::{self, Located};
 use crate::{Result, inode};
 
@@ -27,7 +27,7 @@ impl Reads {
                 ino,
                 range: range.clone(),
                 fills: fills.collect::<Result<_>>()?,
-                is_fragmented: true,
+                manner: Manner::Fragments,
                 has_more: false,
                 is_floating: false,
                 version,
