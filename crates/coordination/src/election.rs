@@ -572,10 +572,10 @@ fn ending(head: &Head, identity: Option<Identity>) -> Option<Action> {
 pub(crate) fn enrol(
     writer: WriterId,
     address: String,
-    taken: impl Iterator<Item = Seat> + Clone,
+    taken: impl Iterator<Item = Seat>,
 ) -> Option<Member> {
-    let seat =
-        (0..Seat::COUNT).map(Seat).find(|seat| !taken.clone().any(|other| other == *seat))?;
+    let taken = std::collections::BTreeSet::from_iter(taken);
+    let seat = (0..Seat::COUNT).map(Seat).find(|seat| !taken.contains(seat))?;
     Some(Member {
         writer,
         seat,

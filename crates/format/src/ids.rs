@@ -39,7 +39,7 @@ identifier! {
 }
 identifier! {
     /// A small number that no two writers listed in the head share.
-    Seat(u8)
+    Seat(u16)
 }
 identifier! {
     /// An inode number, which tells who created the inode. Inode 0 holds the pack table.
@@ -53,7 +53,20 @@ identifier! {
 
 impl Seat {
     /// How many writers the head can list at once.
-    pub const COUNT: u8 = 128;
+    pub const COUNT: u16 = 1024;
+
+    /// Its form at the end of a key: one byte if that is enough, or else two.
+    pub(crate) fn to_suffix(self) -> impl Iterator<Item = u8> {
+        self.0.to_be_bytes().into_iter().skip(usize::from(self.0 <= u8::MAX.into()))
+    }
+
+    pub(crate) fn from_suffix(bytes: &[u8]) -> Option<Self> {
+        match *bytes {
+            [low] => Some(Self(low.into())),
+            [high @ 1..=u8::MAX, low] => Some(Self(u16::from_be_bytes([high, low]))),
+            _ => None,
+        }
+    }
 }
 
 impl From<Ino> for u64 {

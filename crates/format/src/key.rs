@@ -80,7 +80,7 @@ impl Key {
         let mut key = Self::tagged(ino, part.tag());
         match part {
             Part::Attributes | Part::Generation | Part::Target | Part::Locks => {}
-            Part::Tally(seat) => key.0.push(seat.0),
+            Part::Tally(seat) => key.0.extend(seat.to_suffix()),
             Part::Xattr(name) | Part::Entry(name) => key.0.extend_from_slice(name),
             Part::Extent(end) => key.0.extend_from_slice(&end.to_be_bytes()),
             Part::LaterExtent(generation, end) => {
@@ -151,7 +151,7 @@ impl Key {
     pub fn part(&self) -> Option<Part<'_>> {
         Some(match self.0.get(8..)? {
             [0] => Part::Attributes,
-            [1, seat] => Part::Tally(Seat(*seat)),
+            [1, seat @ ..] => Part::Tally(Seat::from_suffix(seat)?),
             [2, name @ ..] => Part::Xattr(name),
             [3] => Part::Generation,
             [3, LATER, rest @ ..] if rest.len() == 16 => {

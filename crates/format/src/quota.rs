@@ -136,12 +136,14 @@ impl QuotaKey {
     /// Where it is stored.
     pub fn key(self) -> Key {
         let key = |name: &[u8]| Key::new(Ino(0), Part::Xattr(name));
+        let seated =
+            |tag, seat: Seat| key(&Vec::from_iter([tag].into_iter().chain(seat.to_suffix())));
         match self {
             Self::Limits => key(&[0]),
             Self::Base => key(&[1]),
-            Self::Tally(seat) => key(&[2, seat.0]),
+            Self::Tally(seat) => seated(2, seat),
             // Earlier builds kept other things under 3 to 6.
-            Self::Reservation(seat) => key(&[7, seat.0]),
+            Self::Reservation(seat) => seated(7, seat),
         }
     }
 
@@ -149,8 +151,8 @@ impl QuotaKey {
         match (key.ino(), key.part()?) {
             (Ino(0), Part::Xattr([0])) => Some(Self::Limits),
             (Ino(0), Part::Xattr([1])) => Some(Self::Base),
-            (Ino(0), Part::Xattr([2, seat])) => Some(Self::Tally(Seat(*seat))),
-            (Ino(0), Part::Xattr([7, seat])) => Some(Self::Reservation(Seat(*seat))),
+            (Ino(0), Part::Xattr([2, seat @ ..])) => Seat::from_suffix(seat).map(Self::Tally),
+            (Ino(0), Part::Xattr([7, seat @ ..])) => Seat::from_suffix(seat).map(Self::Reservation),
             _ => None,
         }
     }

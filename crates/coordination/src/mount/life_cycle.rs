@@ -259,7 +259,7 @@ async fn give_up_mounting(shared: &Shared) -> MountError {
     match setup.store.setbacks() > setbacks {
         true => MountError::StoreUnreachable("it is throttling requests, or swamped".into()),
         false => MountError::Stuck(
-            "the volume's earlier mounts could not be recovered, or it has 128 already".into(),
+            "the volume's earlier mounts could not be recovered, or it has no seat left".into(),
         ),
     }
 }

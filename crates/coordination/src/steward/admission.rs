@@ -178,7 +178,7 @@ impl Steward {
                 _ => timing::READ_LEASE_MAX,
             },
         };
-        self.broadcast_roster();
+        self.has_new_roster = true;
         self.peers[writer].standing = Standing::Present;
         self.peers[writer].heard_at = self.now;
         self.peers[writer].demands.remove(&Demand::SignOfLife);

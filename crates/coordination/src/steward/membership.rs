@@ -137,7 +137,14 @@ impl Steward {
             || (peer.is_gone && (peer.is_long_silent || (has_deserted && is_at_a_limit)))
     }
 
+    pub(super) fn broadcast_new_roster(&mut self) {
+        if self.has_new_roster {
+            self.broadcast_roster();
+        }
+    }
+
     pub(super) fn broadcast_roster(&mut self) {
+        self.has_new_roster = false;
         self.peers.broadcast(&ToMount::Roster(self.peers.roster(self.has_strays)));
     }
 
@@ -160,6 +167,6 @@ impl Steward {
         let seat = peer.record.seat;
         self.table.reset(seat, &[]);
         self.rounds.excuse(writer);
-        self.broadcast_roster();
+        self.has_new_roster = true;
     }
 }

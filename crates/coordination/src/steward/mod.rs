@@ -45,6 +45,7 @@ mod renewal;
 mod resumption;
 mod retirement;
 mod rounds;
+mod seats;
 mod status;
 mod strays;
 mod suspension;
@@ -148,6 +149,8 @@ struct Steward {
     strays: Strays,
     /// Whether the roster that was last sent said that there may be strays.
     has_strays: bool,
+    /// Mounts come and go in crowds, and each roster costs the square of their number. So one tells of all.
+    has_new_roster: bool,
     unknown_readers: UnknownReaders,
     retirement: Option<Retirement>,
     handover: Handover,
@@ -196,6 +199,7 @@ impl Steward {
             replaced_revision: current.head.revision.saturating_sub(1),
             strays: Strays::new(claim.inherited_read_lease, current.head.stray_read_lease),
             has_strays: false,
+            has_new_roster: false,
             unknown_readers: UnknownReaders::new(now, claim),
             retirement: None,
             handover: Handover::new(claim, luck),
@@ -319,6 +323,7 @@ impl Steward {
     }
 
     fn advance(&mut self) -> Result<(), End> {
+        self.broadcast_new_roster();
         if self.handover.has_successor() {
             self.advance_leases();
             self.advance_rounds();
@@ -332,6 +337,7 @@ impl Steward {
         }
         if !self.is_closing_volume() {
             self.advance_membership()?;
+            self.broadcast_new_roster();
             if self.recovery.is_none() {
                 self.advance_leases();
                 self.advance_rounds();

@@ -8,6 +8,7 @@ use tarn_format::{Ino, Key, KeyRange, Part, Seat};
 use tarn_host::Moment;
 
 use super::contention::Contention;
+use super::seats::Seats;
 use super::vacated::Vacated;
 use crate::lease::{Claim, Lease, Mode, Surrender, Turn, intersection, overlap};
 use crate::status::Leases;
@@ -35,7 +36,7 @@ pub(super) struct LeaseTable {
     /// The requests that wait for a silent mount, and meanwhile hold up no other.
     parked: Vec<Request>,
     /// The seats of the silent mounts.
-    silent: u128,
+    silent: Seats,
     /// Whether any of the queued may have had its turn come.
     must_review: bool,
     grants: BTreeMap<Seat, GrantLog>,
@@ -54,7 +55,7 @@ pub(super) enum Decision {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Holders {
-    seats: u128,
+    seats: Seats,
     exclusive: bool,
 }
 
@@ -70,7 +71,7 @@ struct Request {
     /// anticipation.
     asked: usize,
     /// The seats that have not yet answered a recall.
-    recalled: u128,
+    recalled: Seats,
     /// How many later requests that conflict with it have been granted first.
     overtaken: u32,
     patience: Patience,
@@ -123,7 +124,7 @@ impl LeaseTable {
             ticket,
             claims,
             asked,
-            recalled: 0,
+            recalled: Seats::default(),
             overtaken: 0,
             patience,
             may_be_parked: turn != Turn::Continuing,
@@ -151,7 +152,7 @@ impl LeaseTable {
 
     /// Such a request may be a first lookup, during which its mount's kernel keeps the directory locked.
     fn lacks_a_name(&self, Request { seat, claims, .. }: &Request) -> bool {
-        let is_held = |name| self.holders.get(name).is_some_and(|it| it.seats & bit(*seat) != 0);
+        let is_held = |name| self.holders.get(name).is_some_and(|it| it.seats.has(*seat));
         claims.iter().filter_map(Claim::name).any(|name| !is_held(name))
     }
 
@@ -200,17 +201,17 @@ impl LeaseTable {
         }
         if let Some(request) = self.active.iter_mut().find(|request| Some(request.ticket) == recall)
         {
-            request.recalled &= !bit(seat);
+            request.recalled = request.recalled.without(seat);
         }
     }
 
     pub(super) fn exclusive_keys_of(&self, seat: Seat) -> Vec<KeyRange> {
-        let held = self.holders.iter().filter(|(_, it)| it.exclusive && it.seats == bit(seat));
+        let held = self.holders.iter().filter(|(_, it)| it.exclusive && it.seats.has(seat));
         held.map(|(range, _)| range.clone()).collect()
     }
 
     pub(super) fn count(&self, seat: Seat) -> Leases {
-        let held = self.holders.iter().filter(|(_, holders)| holders.seats & bit(seat) != 0);
+        let held = self.holders.iter().filter(|(_, holders)| holders.seats.has(seat));
         let (exclusive, shared): (Vec<_>, Vec<_>) = held.partition(|(_, it)| it.exclusive);
         let awaited = self
             .active
@@ -240,7 +241,9 @@ impl LeaseTable {
 
     /// Stops waiting for `seat` to answer. Whatever is still in the way will be recalled again.
     pub(super) fn forget_recalls(&mut self, seat: Seat) {
-        self.active.iter_mut().for_each(|request| request.recalled &= !bit(seat));
+        self.active
+            .iter_mut()
+            .for_each(|request| request.recalled = request.recalled.without(seat));
     }
 
     /// Takes everything from `seat` but `leases`.
@@ -257,13 +260,19 @@ impl LeaseTable {
     /// Sets aside the requests that wait for the `silent` seats, and puts those that no longer do first in the queue.
     /// Otherwise a writer that waited for a dead reader would keep every other reader waiting too.
     pub(super) fn park_behind(&mut self, silent: impl Iterator<Item = Seat>) {
-        let silent = silent.fold(0, |seats, seat| seats | bit(seat));
+        let silent = silent.fold(Seats::default(), Seats::with);
         self.must_review |= std::mem::replace(&mut self.silent, silent) != silent;
-        let is_stuck = |it: &mut Request| it.recalled & silent != 0 && it.may_be_parked;
+        if silent.is_empty() && self.parked.is_empty() {
+            return;
+        }
+        let is_stuck = |it: &mut Request| !(it.recalled & silent).is_empty() && it.may_be_parked;
         let before = (self.active.len(), self.queued.len());
         self.parked.extend(self.active.extract_if(.., is_stuck));
-        let free = self.parked.extract_if(.., |it| it.recalled & silent == 0);
-        self.queued.splice(..0, free.map(|it| Request { recalled: 0, may_be_parked: false, ..it }));
+        let free = self.parked.extract_if(.., |it| (it.recalled & silent).is_empty());
+        self.queued.splice(
+            ..0,
+            free.map(|it| Request { recalled: Seats::default(), may_be_parked: false, ..it }),
+        );
         self.must_review |= before != (self.active.len(), self.queued.len());
     }
 
@@ -287,7 +296,7 @@ impl LeaseTable {
         loop {
             let mut position = 0;
             while let Some(request) = self.active.get(position) {
-                let must_wait = request.recalled != 0
+                let must_wait = !request.recalled.is_empty()
                     || (request.writes() && !may_write)
                     || matches!(request.patience, Patience::Postponed(until) if now < until);
                 if must_wait
@@ -360,7 +369,8 @@ impl LeaseTable {
     fn needs_a_silent_seat(&self, request: &Request) -> bool {
         request.claims.iter().any(|claim| {
             let mut stretches = self.holders.overlapping(&claim.needed);
-            stretches.any(|(_, it)| it.blocking(request.seat, claim.mode) & self.silent != 0)
+            stretches
+                .any(|(_, it)| !(it.blocking(request.seat, claim.mode) & self.silent).is_empty())
         })
     }
 
@@ -369,18 +379,18 @@ impl LeaseTable {
         let request = &mut self.active[position];
         let blockers = |claim: &Claim| {
             let stretches = self.holders.overlapping(&claim.needed);
-            stretches
-                .fold(0, |seats, (_, holders)| seats | holders.blocking(request.seat, claim.mode))
+            stretches.fold(Seats::default(), |seats, (_, holders)| {
+                seats | holders.blocking(request.seat, claim.mode)
+            })
         };
-        let blocked: Vec<u128> = request.claims.iter().map(blockers).collect();
-        request.recalled = blocked.iter().fold(0, |all, seats| all | seats);
-        for seat in seats_in(request.recalled) {
-            let claims =
-                request.claims.iter().zip(&blocked).filter(|(_, seats)| *seats & bit(seat) != 0);
+        let blocked: Vec<Seats> = request.claims.iter().map(blockers).collect();
+        request.recalled = blocked.iter().fold(Seats::default(), |all, seats| all | *seats);
+        for seat in request.recalled.iter() {
+            let claims = request.claims.iter().zip(&blocked).filter(|(_, seats)| seats.has(seat));
             let claims = claims.map(|(claim, _)| claim.clone()).collect();
             decisions.push(Decision::Recall { seat, recall: request.ticket, claims });
         }
-        request.recalled != 0
+        !request.recalled.is_empty()
     }
 
     /// In a contended directory, a name that nobody else cares about is usually looked up in order
@@ -393,7 +403,7 @@ impl LeaseTable {
             };
             let is_free = |name| {
                 let holders = self.holders.get(name).copied().unwrap_or_default();
-                holders.blocking(request.seat, Mode::Exclusive) == 0
+                holders.blocking(request.seat, Mode::Exclusive).is_empty()
             };
             let is_likely = |name: &Key| self.contention.includes(name.ino());
             if claim.name().is_some_and(|name| is_likely(name) && is_free(name)) && !is_sought() {
@@ -413,7 +423,9 @@ impl LeaseTable {
         let Some(Part::Entry(name)) = key.part() else { return None };
         let prefixed = |length| names_beginning(key.ino(), &name[..length]);
         let is_own = |range: &KeyRange| {
-            self.holders.overlapping(range).all(|(_, holders)| holders.seats == bit(seat))
+            self.holders
+                .overlapping(range)
+                .all(|(_, holders)| holders.seats.without(seat).is_empty())
         };
         let mut ranges =
             (1..=name.len().min(PREFIX_BYTES_MAX)).map(prefixed).skip_while(|range| !is_own(range));
@@ -437,7 +449,10 @@ impl LeaseTable {
         let leases: Vec<_> = claims.into_iter().map(lease).collect();
         for lease in &leases {
             self.update(&lease.range, |holders| {
-                assert_eq!(holders.blocking(seat, lease.mode), 0, "two mounts would hold one key");
+                assert!(
+                    holders.blocking(seat, lease.mode).is_empty(),
+                    "two mounts would hold one key"
+                );
                 holders.raised(seat, lease.mode)
             });
             self.vacated.values_mut().for_each(|vacated| vacated.note_grant(&lease.range));
@@ -462,7 +477,7 @@ impl LeaseTable {
             }
             let mode = claim.mode;
             let ends_growth = |(step, (stretch, holders)): (usize, (&KeyRange, &Holders))| {
-                (step == GROWTH_STEPS_MAX || holders.blocking(seat, mode) != 0)
+                (step == GROWTH_STEPS_MAX || !holders.blocking(seat, mode).is_empty())
                     .then(|| stretch.clone())
             };
             let below = claim.wanted.start.clone()..claim.needed.end.clone();
@@ -491,9 +506,9 @@ impl LeaseTable {
             .flat_map(|new| self.holders.gaps(range).map(move |gap| (gap, new)));
         let changed: Vec<_> = held.chain(free).collect();
         for (stretch, holders) in changed {
-            match holders.seats {
-                0 => self.holders.remove(stretch),
-                _ => self.holders.insert(stretch, holders),
+            match holders.seats.is_empty() {
+                true => self.holders.remove(stretch),
+                false => self.holders.insert(stretch, holders),
             }
         }
     }
@@ -525,23 +540,27 @@ impl Request {
 
 impl Holders {
     /// The seats that must give way before `seat` can have `mode`.
-    fn blocking(self, seat: Seat, mode: Mode) -> u128 {
-        if self.exclusive || mode == Mode::Exclusive { self.seats & !bit(seat) } else { 0 }
+    fn blocking(self, seat: Seat, mode: Mode) -> Seats {
+        if self.exclusive || mode == Mode::Exclusive {
+            self.seats.without(seat)
+        } else {
+            Seats::default()
+        }
     }
 
     fn raised(self, seat: Seat, at_least: Mode) -> Self {
         Self {
-            seats: self.seats | bit(seat),
+            seats: self.seats.with(seat),
             exclusive: self.exclusive || at_least == Mode::Exclusive,
         }
     }
 
     fn lowered(self, seat: Seat, at_most: Option<Mode>) -> Self {
         match at_most {
-            _ if self.seats & bit(seat) == 0 => self,
+            _ if !self.seats.has(seat) => self,
             Some(Mode::Exclusive) => self,
             Some(Mode::Shared) => Self { exclusive: false, ..self },
-            None => Self { seats: self.seats & !bit(seat), exclusive: false },
+            None => Self { seats: self.seats.without(seat), exclusive: false },
         }
     }
 }
@@ -554,16 +573,6 @@ fn names_beginning(directory: Ino, prefix: &[u8]) -> KeyRange {
         None => Key::family(directory, Part::Entry(b"")).end,
     };
     name(prefix)..end
-}
-
-fn bit(seat: Seat) -> u128 {
-    1 << seat.0
-}
-
-fn seats_in(seats: u128) -> impl Iterator<Item = Seat> {
-    (0..(u128::BITS - seats.leading_zeros()) as u8)
-        .map(Seat)
-        .filter(move |seat| seats & bit(*seat) != 0)
 }
 
 #[cfg(test)]

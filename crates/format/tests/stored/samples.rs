@@ -20,7 +20,7 @@ pub(crate) fn head() -> Head {
     let [.., run, hint] = objects();
     let member = |number: u32, end| Member {
         writer: WriterId(number),
-        seat: Seat(number as u8 + 10),
+        seat: Seat(number as u16 + 10),
         address: format!("192.0.2.{number}:7000"),
         checkpointed_slot: 290,
         checkpointed_sequence: 280,

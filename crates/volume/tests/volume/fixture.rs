@@ -96,7 +96,7 @@ impl Fixture {
         let writer = self.head().next_writer;
         self.edit_head(|head| {
             head.next_writer.0 += 1;
-            let (seat, address) = (Seat(writer.0 as u8), format!("worker-{writer}"));
+            let (seat, address) = (Seat(writer.0 as u16), format!("worker-{writer}"));
             head.members.push(Member {
                 levels: tarn_format::Levels::SPOKEN,
                 writer,
