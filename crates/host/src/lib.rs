@@ -51,5 +51,11 @@ impl dyn Host {
     }
 }
 
+impl std::fmt::Debug for dyn Host {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a host")
+    }
+}
+
 /// A shared handle on the machine.
 pub type HostRef = Arc<dyn Host>;

@@ -7,6 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
+use crate::HostRef;
+
 /// The key that a volume's mounts prove to each other. It is stored in the volume.
 pub type Secret = [u8; 32];
 
@@ -30,6 +32,8 @@ pub struct Link {
     pub incoming: mpsc::UnboundedReceiver<Bytes>,
     /// A quicker way to send, if the connection leaves this process.
     pub outlet: Option<Weak<dyn Outlet>>,
+    /// Runs tasks beside the one that reads the socket, which then wakes no other thread for them.
+    pub host: Option<HostRef>,
 }
 
 /// Sends on the caller's own thread. What is in a socket is delivered even if this process is then stopped.
@@ -47,8 +51,8 @@ impl Link {
         let (to_right, from_left) = mpsc::unbounded_channel();
         let (to_left, from_right) = mpsc::unbounded_channel();
         (
-            Self { outgoing: to_right, incoming: from_right, outlet: None },
-            Self { outgoing: to_left, incoming: from_left, outlet: None },
+            Self { outgoing: to_right, incoming: from_right, outlet: None, host: None },
+            Self { outgoing: to_left, incoming: from_left, outlet: None, host: None },
         )
     }
 }
@@ -85,6 +89,14 @@ pub trait Network: Send + Sync + 'static {
     fn has_died(&self, _address: &str) -> bool {
         false
     }
+
+    /// Where a steward should run, if not among the other tasks.
+    fn stewards_host(&self) -> Option<HostRef> {
+        None
+    }
+
+    /// Gives that host and the control links that have been accepted threads of their own, or takes those back.
+    fn set_busy(&self, _is_busy: bool) {}
 
     /// Waits for the next peer that dials `channel`. Cancelling it loses no connection.
     async fn accept(&self, channel: Channel) -> Link;

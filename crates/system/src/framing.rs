@@ -11,7 +11,7 @@ use std::{fmt, io};
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use rustix::net::sockopt;
-use tarn_host::{Link, Outlet};
+use tarn_host::{HostRef, Link, Outlet};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
@@ -30,8 +30,8 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     Ok(sockopt::set_tcp_keepidle(socket, KEEPALIVE_AFTER)?)
 }
 
-/// Carries messages over `stream` in the background, until either side closes it.
-pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Link {
+/// Carries messages over `stream` in a task of `host`, until either side closes it.
+pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static, host: HostRef) -> Link {
     let ((mut near, far), (reader, writer)) = (Link::pair(), tokio::io::split(stream));
     let sending = Arc::new(SharedSending(Mutex::new(Sending {
         writer: BufWriter::with_capacity(COALESCED_BYTES_MAX, Box::pin(writer)),
@@ -41,7 +41,8 @@ pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Link
         failure: None,
     })));
     near.outlet = Some(Arc::downgrade(&sending) as _);
-    tokio::spawn(async move {
+    near.host = Some(host.clone());
+    host.spawn(Box::pin(async move {
         let mut receiving = pin!(receive(reader, far.outgoing));
         let ending = tokio::select! {
             received = &mut receiving => received,
@@ -52,7 +53,7 @@ pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Link
             }
         };
         tracing::debug!(?ending, "a link closed");
-    });
+    }));
     near
 }
 

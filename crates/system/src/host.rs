@@ -8,6 +8,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tarn_host::blocking::Thread;
 use tarn_host::{Host, HostRef, Moment};
 use tokio::runtime::Handle;
+
+use crate::annex::Desk;
 use tokio::sync::Semaphore;
 
 /// Enough to compress what a fast network carries. Each thread also keeps a heap of its own.
@@ -17,20 +19,28 @@ const COMPUTING_THREADS_MAX: usize = 4;
 #[derive(Debug)]
 pub struct SystemHost {
     runtime: Handle,
+    desk: Option<Desk>,
     computing: Arc<Semaphore>,
 }
 
 impl SystemHost {
     /// A host on the runtime that the caller is inside. Any thread may use it afterwards.
     pub fn current() -> HostRef {
+        Self::at(None)
+    }
+
+    pub(crate) fn at(desk: Option<Desk>) -> HostRef {
         let computing = Arc::new(Semaphore::new(COMPUTING_THREADS_MAX));
-        Arc::new(Self { runtime: Handle::current(), computing })
+        Arc::new(Self { runtime: Handle::current(), desk, computing })
     }
 }
 
 impl Host for SystemHost {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(task);
+        match &self.desk {
+            Some(desk) => desk.clone().spawn(task),
+            None => drop(self.runtime.spawn(task)),
+        }
     }
 
     fn run_apart(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {

@@ -3,26 +3,33 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_host::Link;
+use tarn_host::{Channel, Link};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::framing;
+use crate::annex::{Annex, Socket};
 use crate::identity::{CHANNELS, protocol};
+use crate::{SystemHost, framing};
 
 const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(10);
-/// Each holds a descriptor and at most about 100 kB. A full volume dials 48 at once.
+/// Each holds a descriptor and at most about 100 kB. A mount whose handshake is dropped dials again.
 const HANDSHAKES_MAX: usize = 256;
 
 /// Where accepted links go, in the order of [`CHANNELS`].
 pub(crate) type Arrivals = [UnboundedSender<Link>; 2];
 
-pub(crate) async fn listen(listener: TcpListener, acceptor: TlsAcceptor, arrivals: Arrivals) {
+pub(crate) async fn listen(
+    listener: TcpListener,
+    acceptor: TlsAcceptor,
+    arrivals: Arrivals,
+    annex: Arc<Annex>,
+) {
     let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
     loop {
         let (socket, source) = match listener.accept().await {
@@ -39,7 +46,7 @@ pub(crate) async fn listen(listener: TcpListener, acceptor: TlsAcceptor, arrival
             // Lets the others make progress, however fast connections come.
             tokio::task::yield_now().await;
         }
-        let admission = admit(socket, acceptor.clone(), arrivals.clone());
+        let admission = admit(socket, acceptor.clone(), arrivals.clone(), annex.clone());
         let handshake = tokio::spawn(async move {
             if let Err(error) = admission.await {
                 tracing::debug!(%source, %error, "turned a connection away");
@@ -62,11 +69,21 @@ fn evict(handshakes: &mut Vec<(IpAddr, AbortHandle)>) {
     }
 }
 
-async fn admit(socket: TcpStream, acceptor: TlsAcceptor, arrivals: Arrivals) -> io::Result<()> {
+async fn admit(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+    arrivals: Arrivals,
+    annex: Arc<Annex>,
+) -> io::Result<()> {
     framing::tune(&socket)?;
-    let stream = timeout(HANDSHAKE_DEADLINE, acceptor.accept(socket)).await??;
+    let mut stream = timeout(HANDSHAKE_DEADLINE, acceptor.accept(Socket::new(socket))).await??;
     let asked = stream.get_ref().1.alpn_protocol();
     let index = CHANNELS.iter().position(|&channel| asked == Some(protocol(channel)));
     let index = index.ok_or_else(|| io::Error::other("it named no channel"))?;
-    arrivals[index].send(framing::link(stream)).map_err(|_| io::ErrorKind::NotConnected.into())
+    let desk = (CHANNELS[index] == Channel::Control).then(|| annex.next_links_desk());
+    desk.iter().for_each(|desk| stream.get_mut().0.seat_at(desk.clone()));
+    let host = SystemHost::at(desk);
+    arrivals[index]
+        .send(framing::link(stream, host))
+        .map_err(|_| io::ErrorKind::NotConnected.into())
 }

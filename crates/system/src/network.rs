@@ -2,18 +2,20 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use rustls::InvalidMessage::InvalidContentType;
-use tarn_host::{Channel, DialError, Link, Network, Secret, machine_of};
+use tarn_host::{Channel, DialError, HostRef, Link, Network, Secret, machine_of};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
 
+use crate::annex::Annex;
 use crate::identity::{Identity, protocol, server_name};
 use crate::presence::Presence;
-use crate::{address, framing, listener};
+use crate::{SystemHost, address, framing, listener};
 
 /// A mount's endpoint: TCP, with TLS that only holders of the volume's secret can complete.
 pub struct TlsNetwork {
@@ -23,6 +25,7 @@ pub struct TlsNetwork {
     control: Mutex<UnboundedReceiver<Link>>,
     bulk: Mutex<UnboundedReceiver<Link>>,
     listening: AbortHandle,
+    annex: Arc<Annex>,
     _presence: Presence,
 }
 
@@ -48,14 +51,16 @@ impl TlsNetwork {
 
         let (identity, trusted) = watch::channel(None);
         let ((to_control, control), (to_bulk, bulk)) = (unbounded_channel(), unbounded_channel());
+        let annex = Arc::new(Annex::new());
+        let for_links = annex.clone();
         let listening = tokio::spawn(async move {
             // Until the secret is known, connections wait in the kernel's backlog.
             let acceptor = wait_for_identity(trusted).await.acceptor;
-            listener::listen(socket, acceptor, [to_control, to_bulk]).await;
+            listener::listen(socket, acceptor, [to_control, to_bulk], for_links).await;
         });
         let (control, bulk) = (Mutex::new(control), Mutex::new(bulk));
         let listening = listening.abort_handle();
-        Ok(Self { volume, address, identity, control, bulk, listening, _presence })
+        Ok(Self { volume, address, identity, control, bulk, listening, annex, _presence })
     }
 
     async fn connect(&self, address: &str, channel: Channel) -> io::Result<Link> {
@@ -63,7 +68,7 @@ impl TlsNetwork {
         let socket = open_socket(address).await?;
         framing::tune(&socket)?;
         let connector = connector.with_alpn(vec![protocol(channel).to_vec()]);
-        Ok(framing::link(connector.connect(server_name(), socket).await?))
+        Ok(framing::link(connector.connect(server_name(), socket).await?, SystemHost::current()))
     }
 }
 
@@ -127,6 +132,14 @@ impl Network for TlsNetwork {
     fn has_died(&self, address: &str) -> bool {
         machine_of(address) == machine_of(&self.address)
             && Presence::is_missing(&self.volume, address)
+    }
+
+    fn stewards_host(&self) -> Option<HostRef> {
+        Some(SystemHost::at(Some(self.annex.stewards_desk())))
+    }
+
+    fn set_busy(&self, is_busy: bool) {
+        self.annex.set_open(is_busy);
     }
 
     async fn accept(&self, channel: Channel) -> Link {

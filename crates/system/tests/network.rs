@@ -50,6 +50,34 @@ async fn everything_sent_before_a_close_arrives_in_order() {
 }
 
 #[tokio::test]
+async fn a_link_loses_nothing_as_it_moves_between_threads_which_end_with_the_load() {
+    let threads_of_the_annex = || {
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let names = threads.filter_map(|thread| std::fs::read(thread.path().join("comm")).ok());
+        names.filter(|name| name == b"annex\n").count()
+    };
+    let (left, right) = (endpoint(1).await, endpoint(1).await);
+    let (mut near, mut far) = connect(&left, &right, Channel::Control).await;
+    // The large ones are still waiting for room in the socket as it moves.
+    for (turn, size) in [1, 16 << 20, 16 << 20, 100].into_iter().cycle().take(20).enumerate() {
+        let message = Bytes::from(vec![turn as u8; size]);
+        near.outgoing.send(message.clone()).unwrap();
+        far.outgoing.send(message.clone()).unwrap();
+        tokio::task::yield_now().await;
+        right.set_busy(turn % 2 == 0);
+        assert!(turn % 2 == 1 || threads_of_the_annex() > 0);
+        assert!(near.incoming.recv().await.unwrap() == message);
+        assert!(far.incoming.recv().await.unwrap() == message);
+    }
+    let have_ended = async {
+        while threads_of_the_annex() > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), have_ended).await.unwrap();
+}
+
+#[tokio::test]
 async fn what_an_outlet_has_sent_arrives_though_its_runtime_never_runs_again() {
     let right = endpoint(1).await;
     let (address, (stopped, has_stopped)) = (right.address(), tokio::sync::oneshot::channel());

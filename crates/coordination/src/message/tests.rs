@@ -78,7 +78,7 @@ fn any_bytes_are_refused_or_are_a_message() {
 /// What a receiver makes of a peer that sends `opening` and `messages`, and hangs up.
 fn receive<M: Message + Debug>(opening: Vec<u8>, messages: Vec<Vec<u8>>) -> Vec<String> {
     let ((outgoing, _), (peer, incoming)) = (unbounded_channel(), unbounded_channel());
-    let (_, mut receiver) = split(Link { outgoing, incoming, outlet: None });
+    let (_, mut receiver) = split(Link { outgoing, incoming, outlet: None, host: None });
     for message in [opening].into_iter().chain(messages) {
         peer.send(message.into()).expect("the link is open");
     }

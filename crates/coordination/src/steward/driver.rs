@@ -1,8 +1,10 @@
 //! The task that runs a [`Steward`]: it reads the clock, and carries out the steward's jobs.
 
+use std::sync::Arc;
+
 use tarn_chunks::Reader;
 use tarn_format::{Epoch, WriterId};
-use tarn_host::{Channel, DialError, Task};
+use tarn_host::{Channel, DialError, HostRef, Network, Task};
 use tarn_upkeep::{Revision, Upkeep};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -26,11 +28,33 @@ pub(crate) struct StewardHandle {
 #[derive(Clone)]
 struct Driver {
     setup: Setup,
+    /// Where the steward itself runs.
+    host: HostRef,
     reader: Reader,
     upkeep: Upkeep,
     epoch: Epoch,
     mandate: Mandate,
     events: mpsc::UnboundedSender<Event>,
+}
+
+/// Tells the network whether the steward is busy, which one that has stopped is not.
+struct Gauge {
+    network: Arc<dyn Network>,
+    is_busy: bool,
+}
+
+impl Gauge {
+    fn set(&mut self, is_busy: bool) {
+        if std::mem::replace(&mut self.is_busy, is_busy) != is_busy {
+            self.network.set_busy(is_busy);
+        }
+    }
+}
+
+impl Drop for Gauge {
+    fn drop(&mut self) {
+        self.set(false);
+    }
 }
 
 impl StewardHandle {
@@ -41,10 +65,12 @@ impl StewardHandle {
         term: Term,
         ended: impl FnOnce() + Send + 'static,
     ) -> Self {
-        let (host, epoch) = (setup.host.clone(), term.current.head.epoch);
+        let host = setup.network.stewards_host().unwrap_or_else(|| setup.host.clone());
+        let epoch = term.current.head.epoch;
         let (events, inbox) = mpsc::unbounded_channel();
         let driver = Driver {
-            upkeep: Upkeep::new(host.clone(), setup.store.clone(), reader.clone(), epoch),
+            host: host.clone(),
+            upkeep: Upkeep::new(setup.host.clone(), setup.store.clone(), reader.clone(), epoch),
             mandate: Mandate::after_swap(term.sent, host.now()),
             events: events.clone(),
             setup,
@@ -73,23 +99,25 @@ impl StewardHandle {
 impl Driver {
     async fn run(self, mut steward: Steward, mut inbox: mpsc::UnboundedReceiver<Event>) -> End {
         let (mut events, mut jobs) = (Vec::new(), Vec::<(Wanted, Task)>::new());
+        let mut gauge = Gauge { network: self.setup.network.clone(), is_busy: false };
         loop {
             let facts = self.facts();
             if let Err(end) = steward.handle(facts, events.drain(..)) {
                 return end;
             }
+            gauge.set(steward.is_busy());
             jobs.retain(|(job, _)| job.is_wanted());
             while let Some(action) = steward.poll_action() {
                 match action {
                     Action::Start { job, delay, wanted } if wanted.is_wanted() => {
-                        let driver = self.clone();
+                        let (driver, host) = (self.clone(), self.host_for(&job).clone());
                         let work = async move {
                             if !delay.is_zero() {
                                 sleep(delay).await;
                             }
                             let _ = driver.events.send(driver.perform(job).await);
                         };
-                        jobs.push((wanted, Task::spawn(&self.setup.host, work)));
+                        jobs.push((wanted, Task::spawn(&host, work)));
                     }
                     Action::Start { .. } => {}
                     Action::NoteReads(reads) => self.reader.note_reads(reads),
@@ -98,6 +126,13 @@ impl Driver {
             }
             let nap = steward.next_timeout() - facts.now;
             let _ = timeout(nap, inbox.recv_many(&mut events, EVENTS_AT_ONCE)).await;
+        }
+    }
+
+    fn host_for<'a>(&'a self, job: &'a Job) -> &'a HostRef {
+        match job {
+            Job::Listen { receiver, .. } => receiver.host.as_ref().unwrap_or(&self.host),
+            _ => &self.setup.host,
         }
     }
 

@@ -262,6 +262,10 @@ impl Steward {
         Ok(())
     }
 
+    fn is_busy(&self) -> bool {
+        self.traffic.shares_lane()
+    }
+
     fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop()
     }
