@@ -14,12 +14,20 @@ use crate::tools::{Answer, Project, Projects, check};
 #[derive(clap::Args)]
 #[command(next_help_heading = "The bulk work")]
 pub(crate) struct Options {
-    /// How many mounts the volume has. The steward's does the work, and then another.
+    /// How many mounts the volume has.
     #[arg(long, default_value_t = 3, value_parser = crate::at_least_one())]
     mounts: usize,
     /// How many volumes each target gets.
     #[arg(long, default_value_t = 3, value_parser = crate::at_least_one())]
     runs: usize,
+    /// Which mounts do the work in turn: 0 is the steward's, and 1 another.
+    #[arg(long, value_delimiter = ',', default_value = "0,1")]
+    #[arg(value_parser = clap::value_parser!(u8).range(0..2))]
+    working: Vec<u8>,
+    /// Which installs come before the removal.
+    #[arg(long, value_delimiter = ',', default_value = "git,tar,npm")]
+    #[arg(value_parser = ["git", "tar", "npm"])]
+    installs: Vec<String>,
     /// Where downloads and prepared projects are kept from one run to the next.
     #[arg(long, env = "TARN_BENCH_PROJECTS", default_value = ".tools/projects")]
     projects: PathBuf,
@@ -40,6 +48,12 @@ const INSTALLS: [(&str, &str); 3] = [
 ];
 const REMOVAL: (&str, &str) = ("rm -rf", "rm -rf ./*");
 
+impl Options {
+    fn installs(&self) -> impl Iterator<Item = (&'static str, &'static str)> {
+        INSTALLS.into_iter().filter(|(name, _)| self.installs.iter().any(|it| name.starts_with(it)))
+    }
+}
+
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     let is_tarn = |target: &Target| matches!(target, Target::Tarn | Target::Run | Target::Baseline);
     ensure!(
@@ -55,7 +69,7 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     }
     let on_disk = testbed.fresh_path("expected");
     std::fs::create_dir(&on_disk)?;
-    for (_, script) in INSTALLS {
+    for (_, script) in options.installs() {
         output(&mut projects.shell(script, &on_disk, &[]))?;
     }
     let expected = Answer::of_tree(&on_disk)?;
@@ -64,7 +78,8 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     let meeting = testbed.crew.meet_hosts("bulk")?;
     let mut trial = Trial { testbed, options, projects, expected, meeting };
     for _ in 0..options.runs {
-        for worker in 0..options.mounts.min(2) {
+        let working = options.working.iter().copied().map(usize::from);
+        for worker in working.filter(|worker| *worker < options.mounts) {
             testbed.targets.iter().try_for_each(|&target| trial.run(target, worker))?;
         }
     }
@@ -95,7 +110,7 @@ impl Trial<'_> {
         }
         let (working, checking) = (mounts[worker].as_ref(), mounts[(worker + 1) % count].as_ref());
         let section = ["on the steward's mount", "on another mount"][worker];
-        for step in INSTALLS {
+        for step in self.options.installs() {
             self.time(&volume, working, step, section)?;
         }
         if let Some(mount) = checking {
