@@ -520,7 +520,7 @@ impl State {
         };
         self.requests_made += 1;
         let (request, (granted, grant)) = (self.requests_made, oneshot::channel());
-        session.sender.send(&ToSteward::Acquire { request, claims: claims.clone(), turn });
+        session.sender.send_now(&ToSteward::Acquire { request, claims: claims.clone(), turn });
         session.requests.insert(
             request,
             Request {

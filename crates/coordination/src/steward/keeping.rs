@@ -124,4 +124,13 @@ impl Event {
     pub(super) fn is_about_copies(&self) -> bool {
         matches!(self, Self::Heard { message: Some(ToSteward::Keep(_) | ToSteward::Kept(_)), .. })
     }
+
+    /// Whether it can make nothing urgent but a lease or a round.
+    pub(super) fn is_routine(&self) -> bool {
+        use ToSteward::{Acquire, Announce, Heartbeat, Heeded, Offer, Open, Release, Stored};
+        let Self::Heard { message: Some(message), .. } = self else { return false };
+        self.is_about_copies()
+            || matches!(message, Acquire { .. } | Release { .. } | Offer(_) | Stored(_))
+            || matches!(message, Announce { .. } | Heeded { .. } | Open { .. } | Heartbeat(_))
+    }
 }

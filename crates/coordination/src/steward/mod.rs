@@ -58,6 +58,7 @@ mod unknown_readers;
 mod vacated;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tarn_format::{Level, WriterId};
 use tarn_host::Moment;
@@ -134,6 +135,8 @@ struct Steward {
     commit_tempo: u32,
     actions: Actions,
     wakes_at: Moment,
+    /// When it last did all that was due, and not only passed leases and news.
+    reviewed_at: Moment,
     /// When the last pause ended that was long enough for a mount to give up on this steward.
     stalled_until: Moment,
 
@@ -190,6 +193,7 @@ impl Steward {
             commit_tempo,
             actions: Actions::default(),
             wakes_at: now,
+            reviewed_at: now,
             stalled_until: Moment::default(),
             quorum_check: QuorumCheck::default(),
             fitness: Fitness::new(now, claim),
@@ -246,8 +250,9 @@ impl Steward {
         if self.now - self.wakes_at + timing::HICCUP / 2 > timing::PATIENCE {
             self.stalled_until = self.now;
         }
-        let mut are_all_copies = None;
+        let (mut are_all_copies, mut are_all_routine) = (None, true);
         for event in events {
+            are_all_routine &= event.is_routine();
             *are_all_copies.get_or_insert(true) &= event.is_about_copies();
             self.handle_event(event)?;
         }
@@ -255,6 +260,15 @@ impl Steward {
         if are_all_copies == Some(true) && self.now < self.wakes_at {
             return Ok(());
         }
+        // A review looks at every mount, which a busy steward cannot afford for each message.
+        let review_at = self.reviewed_at + self.review_interval();
+        if are_all_routine && self.is_busy() && self.is_settled() && self.now < review_at {
+            self.pass_leases();
+            self.advance_rounds();
+            self.wakes_at = self.next_round_at().unwrap_or(review_at).min(review_at);
+            return Ok(());
+        }
+        self.reviewed_at = self.now;
         self.advance()?;
         self.appoint_deputy();
         self.peers.flush_deferred(self.now);
@@ -264,6 +278,15 @@ impl Steward {
 
     fn is_busy(&self) -> bool {
         self.traffic.shares_lane()
+    }
+
+    /// Whether the term is neither beginning nor ending.
+    fn is_settled(&self) -> bool {
+        self.recovery.is_none() && self.retirement.is_none() && !self.handover.has_successor()
+    }
+
+    fn review_interval(&self) -> Duration {
+        (timing::REVIEW_PER_MOUNT * self.peers.len() as u32).min(timing::ROUND)
     }
 
     fn poll_action(&mut self) -> Option<Action> {

@@ -14,8 +14,9 @@ const CHEAP_BYTES_MAX: usize = 16 << 10;
 const MESSAGE_BYTES: usize = 2 << 10;
 
 /// A set of batches, given as a sequence number for each writer: that batch and all its earlier ones.
+/// They are in a sorted list, since each offer has a copy.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Frontier(BTreeMap<WriterId, u64>);
+pub(super) struct Frontier(Vec<BatchId>);
 
 /// Which offers one mount depends on, and which it has been sent.
 #[derive(Debug, Default)]
@@ -187,9 +188,9 @@ impl Offers {
     ) {
         let frontiers = dependencies
             .flat_map(|dependencies| [&mut dependencies.depends_on, &mut dependencies.sent]);
-        frontiers.for_each(|frontier| _ = frontier.0.remove(&writer));
-        self.by_id.values_mut().for_each(|offer| _ = offer.depends_on.0.remove(&writer));
-        self.all.0.remove(&writer);
+        frontiers.for_each(|frontier| frontier.remove(writer));
+        self.by_id.values_mut().for_each(|offer| offer.depends_on.remove(writer));
+        self.all.remove(writer);
     }
 }
 
@@ -202,15 +203,25 @@ impl Dependencies {
 
 impl Frontier {
     fn of(&self, writer: WriterId) -> u64 {
-        self.0.get(&writer).copied().unwrap_or(0)
+        self.find(writer).map_or(0, |position| self.0[position].sequence)
     }
 
-    fn add(&mut self, BatchId { writer, sequence }: BatchId) {
-        let last = self.0.entry(writer).or_default();
-        *last = sequence.max(*last);
+    fn add(&mut self, batch: BatchId) {
+        match self.find(batch.writer) {
+            Ok(position) => self.0[position] = batch.max(self.0[position]),
+            Err(position) => self.0.insert(position, batch),
+        }
+    }
+
+    fn remove(&mut self, writer: WriterId) {
+        self.0.retain(|last| last.writer != writer);
+    }
+
+    fn find(&self, writer: WriterId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&writer, |last| last.writer)
     }
 
     fn last_batches(&self) -> impl Iterator<Item = BatchId> {
-        self.0.iter().map(|(writer, sequence)| BatchId { writer: *writer, sequence: *sequence })
+        self.0.iter().copied()
     }
 }

@@ -13,6 +13,7 @@ use crate::timing;
 
 pub(super) struct Peers {
     by_writer: BTreeMap<WriterId, Peer>,
+    by_seat: BTreeMap<Seat, WriterId>,
     /// The mount in this process, whose lane stores what is on offer.
     pub(super) host: Option<WriterId>,
     /// As in [`Roster`].
@@ -27,6 +28,7 @@ impl Peers {
     pub(super) fn new(host: Option<WriterId>) -> Self {
         Self {
             by_writer: BTreeMap::new(),
+            by_seat: BTreeMap::new(),
             host,
             revivable: Vec::new(),
             supported_at: Moment::default(),
@@ -35,11 +37,12 @@ impl Peers {
     }
 
     pub(super) fn insert(&mut self, peer: Peer) {
+        self.by_seat.insert(peer.record.seat, peer.record.writer);
         self.by_writer.insert(peer.record.writer, peer);
     }
 
     pub(super) fn remove(&mut self, writer: WriterId) {
-        self.by_writer.remove(&writer);
+        self.by_writer.remove(&writer).map(|peer| self.by_seat.remove(&peer.record.seat));
     }
 
     pub(super) fn get(&self, writer: WriterId) -> Option<&Peer> {
@@ -51,7 +54,7 @@ impl Peers {
     }
 
     pub(super) fn in_seat(&mut self, seat: Seat) -> &mut Peer {
-        let peer = self.iter_mut().find(|peer| peer.record.seat == seat);
+        let peer = self.by_seat.get(&seat).and_then(|writer| self.by_writer.get_mut(writer));
         peer.expect("only listed writers hold leases")
     }
 
