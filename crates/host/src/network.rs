@@ -40,11 +40,6 @@ pub struct Link {
 pub trait Outlet: Debug + Send + Sync {
     /// Sends `message` after all that is queued. Returns whether it is all in the socket. If not, the rest follows.
     fn send_now(&self, message: Bytes) -> bool;
-
-    /// The same, but the kernel may hold the message back for later ones.
-    fn send_soon(&self, message: Bytes, _may_wait: bool) -> bool {
-        self.send_now(message)
-    }
 }
 
 impl Link {

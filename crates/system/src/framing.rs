@@ -31,11 +31,7 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 }
 
 /// Carries messages over `stream` in a task of `host`, until either side closes it.
-pub(crate) fn link(
-    stream: impl AsyncRead + AsyncWrite + Send + 'static,
-    host: HostRef,
-    socket: std::os::fd::OwnedFd,
-) -> Link {
+pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static, host: HostRef) -> Link {
     let ((mut near, far), (reader, writer)) = (Link::pair(), tokio::io::split(stream));
     let sending = Arc::new(SharedSending(Mutex::new(Sending {
         writer: BufWriter::with_capacity(COALESCED_BYTES_MAX, Box::pin(writer)),
@@ -43,9 +39,6 @@ pub(crate) fn link(
         unwritten: VecDeque::new(),
         task: Waker::noop().clone(),
         failure: None,
-        socket,
-        is_corked: false,
-        may_cork: std::env::var_os("TARN_CORK").is_some(),
     })));
     near.outlet = Some(Arc::downgrade(&sending) as _);
     near.host = Some(host.clone());
@@ -75,18 +68,9 @@ struct Sending {
     /// Woken for whatever a caller has left unfinished.
     task: Waker,
     failure: Option<io::ErrorKind>,
-    socket: std::os::fd::OwnedFd,
-    is_corked: bool,
-    may_cork: bool,
 }
 
 impl Sending {
-    fn cork(&mut self, cork: bool) {
-        if self.may_cork && std::mem::replace(&mut self.is_corked, cork) != cork {
-            let _ = sockopt::set_tcp_cork(&self.socket, cork);
-        }
-    }
-
     fn push(&mut self, message: Bytes) {
         match checked(message.len()) {
             Ok(length) => {
@@ -115,10 +99,7 @@ impl Sending {
         self.task.clone_from(context.waker());
         let is_closed = loop {
             match self.queue.poll_recv(context) {
-                Poll::Ready(Some(message)) => {
-                    self.cork(false);
-                    self.push(message)
-                }
+                Poll::Ready(Some(message)) => self.push(message),
                 ending => break ending.is_ready(),
             }
         };
@@ -129,12 +110,7 @@ impl Sending {
 
 impl Outlet for SharedSending {
     fn send_now(&self, message: Bytes) -> bool {
-        self.send_soon(message, false)
-    }
-
-    fn send_soon(&self, message: Bytes, may_wait: bool) -> bool {
         let sending = &mut *self.0.lock();
-        sending.cork(may_wait && sending.queue.is_empty());
         while let Ok(earlier) = sending.queue.try_recv() {
             sending.push(earlier);
         }

@@ -76,7 +76,6 @@ async fn admit(
     annex: Arc<Annex>,
 ) -> io::Result<()> {
     framing::tune(&socket)?;
-    let duplicate = std::os::fd::AsFd::as_fd(&socket).try_clone_to_owned()?;
     let mut stream = timeout(HANDSHAKE_DEADLINE, acceptor.accept(Socket::new(socket))).await??;
     let asked = stream.get_ref().1.alpn_protocol();
     let index = CHANNELS.iter().position(|&channel| asked == Some(protocol(channel)));
@@ -85,6 +84,6 @@ async fn admit(
     desk.iter().for_each(|desk| stream.get_mut().0.seat_at(desk.clone()));
     let host = SystemHost::at(desk);
     arrivals[index]
-        .send(framing::link(stream, host, duplicate))
+        .send(framing::link(stream, host))
         .map_err(|_| io::ErrorKind::NotConnected.into())
 }

@@ -67,13 +67,8 @@ impl TlsNetwork {
         let connector = wait_for_identity(self.identity.subscribe()).await.connector;
         let socket = open_socket(address).await?;
         framing::tune(&socket)?;
-        let duplicate = std::os::fd::AsFd::as_fd(&socket).try_clone_to_owned()?;
         let connector = connector.with_alpn(vec![protocol(channel).to_vec()]);
-        Ok(framing::link(
-            connector.connect(server_name(), socket).await?,
-            SystemHost::current(),
-            duplicate,
-        ))
+        Ok(framing::link(connector.connect(server_name(), socket).await?, SystemHost::current()))
     }
 }
 

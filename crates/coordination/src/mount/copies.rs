@@ -118,8 +118,8 @@ impl State {
         }
         let keep = Keep { batches, receipt };
         let is_written = match session.hosts_steward {
-            true => link.send_soon(&ToMount::Keep(keep), receipt.is_none()),
-            false => link.send_soon(&ToSteward::Keep(keep), receipt.is_none()),
+            true => link.send_now(&ToMount::Keep(keep)),
+            false => link.send_now(&ToSteward::Keep(keep)),
         };
         is_written && copies.sent == last
     }
