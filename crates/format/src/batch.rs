@@ -73,16 +73,25 @@ impl LooseBatch {
 impl Batch {
     /// The keys in `range` that it changes.
     pub fn keys_in(&self, range: &KeyRange) -> impl Iterator<Item = &Key> {
-        let first = self.changes.partition_point(|(key, _)| *key < range.start);
-        self.changes[first..].iter().map(|(key, _)| key).take_while(|key| **key < range.end)
+        self.changes_in(range).map(|(key, _)| key)
+    }
+
+    /// Its changes in `range`.
+    pub fn changes_in(&self, range: &KeyRange) -> impl Iterator<Item = &Change> + use<'_> {
+        let rest = &self.changes[self.changes.partition_point(|(key, _)| *key < range.start)..];
+        rest[..rest.partition_point(|(key, _)| *key < range.end)].iter()
     }
 
     /// Roughly the bytes of its keys and values.
     pub fn metadata_size(&self) -> usize {
-        let size =
-            |(key, value): &Change| key.as_bytes().len() + value.as_ref().map_or(0, Bytes::len);
-        self.changes.iter().map(size).sum()
+        size_of_changes(&self.changes)
     }
+}
+
+/// Roughly the bytes of their keys and values.
+pub fn size_of_changes(changes: &[Change]) -> usize {
+    let size = |(key, value): &Change| key.as_bytes().len() + value.as_ref().map_or(0, Bytes::len);
+    changes.iter().map(size).sum()
 }
 
 impl DurableBatch {

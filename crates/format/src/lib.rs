@@ -22,7 +22,7 @@ mod stand_in;
 pub mod tagged;
 mod value;
 
-pub use batch::{Batch, Change, DurableBatch, InlineChunk, LooseBatch};
+pub use batch::{Batch, Change, DurableBatch, InlineChunk, LooseBatch, size_of_changes};
 pub use encryption::{Cipher, Encryption};
 pub use fast_log::FastLog;
 pub use frame::{Damaged, Identity};

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_format::{Batch, Entry, Ino, Kind};
-use tarn_fs::{EntryChange, EntryEvent, EntryTable, Feed, Link};
+use tarn_fs::{EntryChange, EntryEvent, EntryTable, Fed, Feed, Interest, Link};
 use tarn_host::blocking;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -45,6 +45,9 @@ const CHANGE_BYTES: usize = 80;
 struct Follower {
     replay: Arc<Replay>,
     feed: Feed,
+    is_feed_paused: bool,
+    /// Held while anything is watched.
+    interest: Option<Interest>,
     /// The batches that have arrived and are not yet in the table, each with whether this mount
     /// made it.
     batches: Recent<(Arc<Batch>, bool)>,
@@ -79,6 +82,8 @@ pub fn follow_changes(replay: Arc<Replay>, device: &str) -> impl Future<Output =
     Follower {
         replay,
         feed,
+        is_feed_paused: false,
+        interest: None,
         batches,
         table,
         watches,
@@ -100,11 +105,14 @@ impl Follower {
         loop {
             if self.raised.is_empty() && self.batches.is_empty() {
                 tokio::select! {
-                    batch = self.feed.next() => self.receive(batch, &mut lookout),
+                    fed = self.feed.receive() => self.receive(fed, &mut lookout),
                     () = lookout.await_suspects() => {}
                     () = await_close(&self.replay, &self.orphans) => {}
                     () = sleep(LINGER_INTERVAL), if !self.lingering.is_empty() => {}
                 }
+            }
+            if self.is_feed_paused {
+                lookout.note_change();
             }
             match self.table {
                 Some(_) => sleep(ROUND_INTERVAL).await,
@@ -116,10 +124,8 @@ impl Follower {
                     continue;
                 }
             }
-            while let Some(batch) = tokio::task::unconstrained(self.feed.next()).now_or_never() {
-                self.receive(batch, &mut lookout);
-            }
-            let arrived = Instant::now();
+            self.receive_all(&mut lookout);
+            let mut arrived = Instant::now();
             let mut discovered = Vec::new();
             if arrived >= lookout.rests_until() {
                 let discovery = lookout.look().await;
@@ -136,10 +142,16 @@ impl Follower {
             if self.watches.is_empty() {
                 // The table goes, and with it the changes that were spelled out from it.
                 self.batches.forget_before(lookout.told_until());
+                self.interest = None;
                 if self.table.take().is_some() {
                     self.stand_down(lookout.told_until());
                 }
                 continue;
+            }
+            if self.interest.is_none() {
+                self.interest = Some(self.replay.filesystem.changes.take_interest().await);
+                self.receive_all(&mut lookout);
+                arrived = Instant::now();
             }
             let changes = self.take_changes(applied_until, arrived).await;
             applied_until = arrived;
@@ -150,16 +162,33 @@ impl Follower {
         }
     }
 
-    fn receive(&mut self, batch: Option<Arc<Batch>>, lookout: &mut Lookout) {
-        if !batch.as_ref().is_some_and(|batch| self.feed.is_own(batch)) {
+    fn receive_all(&mut self, lookout: &mut Lookout) {
+        while let Some(fed) = tokio::task::unconstrained(self.feed.receive()).now_or_never() {
+            self.receive(fed, lookout);
+        }
+    }
+
+    fn receive(&mut self, fed: Option<Fed>, lookout: &mut Lookout) {
+        let is_own = matches!(&fed, Some(Fed::Batch(batch, _)) if self.feed.is_own(batch));
+        if !is_own {
             lookout.note_change();
         }
-        let Some(batch) = batch else {
-            self.feed = self.replay.filesystem.changes.feed();
-            return self.batches.note_gap(Instant::now());
-        };
-        let bytes = batch.metadata_size() + batch.changes.len() * CHANGE_BYTES;
-        self.batches.push(Instant::now(), bytes, (batch.clone(), self.feed.is_own(&batch)));
+        self.is_feed_paused = matches!(fed, Some(Fed::Pause));
+        // What was held back from a watch that is known must not pass for older than that watch.
+        let (now, is_watched) = (Instant::now(), self.table.is_some());
+        let ago = |age| now.checked_sub(age).filter(|_| !is_watched).unwrap_or(now);
+        match fed {
+            Some(Fed::Batch(batch, age)) => {
+                let bytes = batch.metadata_size() + batch.changes.len() * CHANGE_BYTES;
+                self.batches.push(ago(age), bytes, (batch, is_own));
+            }
+            Some(Fed::Resumption { gap: Some(age) }) => self.batches.note_gap(ago(age)),
+            Some(Fed::Pause | Fed::Resumption { gap: None }) => {}
+            None => {
+                self.feed = self.replay.filesystem.changes.feed();
+                self.batches.note_gap(now);
+            }
+        }
     }
 
     /// Forgets the changes so far. A watch that was added after `known_until` may have missed some.

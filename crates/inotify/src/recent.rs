@@ -34,7 +34,7 @@ impl<T> Recent<T> {
 
     /// Notes that some items have been missed.
     pub(crate) fn note_gap(&mut self, noticed: Instant) {
-        self.incomplete_until = Some(noticed);
+        self.incomplete_until = self.incomplete_until.max(Some(noticed));
     }
 
     pub(crate) fn forget_before(&mut self, moment: Instant) {

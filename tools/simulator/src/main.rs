@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 24] = [
+const COUNTED: [&str; 26] = [
     "links keep stalling or breaking",
     "answers another mount sooner",
     "as a ReadOnlyMount",
@@ -31,6 +31,8 @@ const COUNTED: [&str; 24] = [
     "could not say goodbye",
     "which lanes are used share=true",
     "postponing a grant",
+    "has become selective",
+    "has caught up with every batch",
     "granting a prefix",
     "sending a pack",
     "sending moved chunks",

@@ -19,6 +19,7 @@ mod orphans;
 mod polling;
 mod runs;
 mod seals;
+mod selection;
 mod slow_stores;
 mod stalls;
 mod standing_aside;

@@ -129,6 +129,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::ReleasesFinished { asker: WRITER, question: 5 },
         ToSteward::Held(vec![(INO, 4096)]),
         ToSteward::RaiseLevel(Level(2)),
+        ToSteward::WantsAll(true),
         ToSteward::Missing(WRITER),
         ToSteward::Open { opened: vec![INO], closed: vec![Ino(10)] },
     ]
@@ -181,6 +182,15 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::ReleasesFinished { question: 5 },
         ToMount::HeldElsewhere(vec![(INO, 4096)]),
         ToMount::UnknownReaders { first_new_writer: Some(WRITER) },
+        ToMount::Selective(Weight { metadata: 5, chunks: 6 }),
+        ToMount::Excerpts(vec![Excerpt {
+            batch: BATCH,
+            stamp: 5,
+            changes: vec![(keys(1).start, None)],
+            is_checkpointed: true,
+        }]),
+        ToMount::SwitchIndex,
+        ToMount::CaughtUp(Missed { batches: vec![(sent, durable().remove(0))], gap: Some(lease) }),
         ToMount::UnspokenLevel(Level(2)),
     ]
 }

@@ -1,7 +1,7 @@
 //! Following every mount's changes.
 //!
-//! The steward already tells every mount of every durable batch, once and in causal order. So a
-//! feed takes no lease, makes no request, and costs the other mounts nothing.
+//! The steward tells a mount of every durable batch, once and in causal order, so a feed takes no lease. Under load
+//! it does that only for a mount that has an [`Interest`], and the feeds of the others pause.
 
 use std::sync::Arc;
 
@@ -10,16 +10,18 @@ use tarn_format::{Batch, WriterId};
 use tarn_index::Merge;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use super::listeners::Tap;
+use super::listeners::{Fed, Interest, Tap};
 use super::shared::Mount;
 use super::state::State;
 use super::withheld::Mark;
+use crate::message::ToSteward;
 
 /// Durable batches, with none left out. It ends rather than skip one.
 pub struct Feed {
-    batches: mpsc::UnboundedReceiver<(Arc<Batch>, OwnedSemaphorePermit)>,
+    batches: mpsc::UnboundedReceiver<(Fed, OwnedSemaphorePermit)>,
     /// This mount's id, which cannot change while the feed lasts.
     writer: Option<WriterId>,
+    _interest: Option<Interest>,
 }
 
 impl Mount {
@@ -38,10 +40,12 @@ impl Mount {
         &self,
         find: fn(&State) -> Option<Mark>,
     ) -> Result<(Merge, Feed), ReadError> {
+        let interest = self.take_interest().await;
         let (mut feed, runs, changes, mark) = self.shared.with_state(|state| {
             let mark = find(state);
             (self.tap(state), state.view.index.runs(), state.view.uncheckpointed(), mark)
         });
+        feed._interest = Some(interest);
         if let Some(mark) = mark
             && self.await_mark(mark).await.is_err()
         {
@@ -51,7 +55,18 @@ impl Mount {
         Ok((Merge::open(&self.shared.reader, &runs, changes).await?, feed))
     }
 
-    /// The batches that become durable from now on.
+    /// Returns once no feed is paused, or the link is lost, after which they all end.
+    pub async fn take_interest(&self) -> Interest {
+        let interest = self.shared.state.read().interest.clone();
+        let has_all = |state: &mut State| {
+            state.say_if_all_is_wanted();
+            state.session.as_ref().is_none_or(|session| !session.is_selective).then_some(())
+        };
+        self.shared.until(has_all).await;
+        interest
+    }
+
+    /// The batches that become durable from now on. It pauses unless somebody has an interest.
     pub fn feed(&self) -> Feed {
         self.shared.with_state(|state| self.tap(state))
     }
@@ -59,16 +74,41 @@ impl Mount {
     fn tap(&self, state: &mut State) -> Feed {
         let (sender, batches) = mpsc::unbounded_channel();
         state.taps.retain(Tap::is_open);
-        state.taps.push(Tap::new(sender));
+        let tap = Tap::new(sender);
+        if state.session.as_ref().is_some_and(|session| session.is_selective) {
+            tap.tell(Fed::Pause);
+        }
+        state.taps.push(tap);
         self.shared.progress.notify_waiters();
-        Feed { batches, writer: state.writer_id() }
+        Feed { batches, writer: state.writer_id(), _interest: None }
+    }
+}
+
+impl State {
+    pub(super) fn say_if_all_is_wanted(&mut self) {
+        let is_wanted = Arc::strong_count(&self.interest.0) > 1;
+        if let Some(session) = self.session.as_mut().filter(|it| it.wants_all != is_wanted) {
+            session.wants_all = is_wanted;
+            session.sender.send(&ToSteward::WantsAll(is_wanted));
+        }
     }
 }
 
 impl Feed {
     /// The next batch; `None` if some were missed, through slowness or a change of link.
     pub async fn next(&mut self) -> Option<Arc<Batch>> {
-        self.batches.recv().await.map(|(batch, _)| batch)
+        loop {
+            match self.receive().await? {
+                Fed::Batch(batch, _) => return Some(batch),
+                Fed::Pause | Fed::Resumption { gap: None } => {}
+                Fed::Resumption { gap: Some(_) } => self.batches = mpsc::unbounded_channel().1,
+            }
+        }
+    }
+
+    /// The same for a reader that has no interest, and so must know of pauses.
+    pub async fn receive(&mut self) -> Option<Fed> {
+        self.batches.recv().await.map(|(fed, _)| fed)
     }
 
     /// Whether this mount made `batch`.

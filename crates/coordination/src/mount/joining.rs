@@ -165,6 +165,8 @@ impl Shared {
             sender,
             hosts_steward: joining.hosts_steward,
             has_asked_to_leave: false,
+            is_selective: false,
+            wants_all: false,
             copies: Copies::default(),
             holdings: std::mem::take(&mut writer.retained).resumed(state.now),
             requests: BTreeMap::new(),
@@ -178,6 +180,7 @@ impl Shared {
         state.dead.iter().for_each(|writer| state.send(&ToSteward::Died(*writer)));
         state.missing.iter().for_each(|writer| state.send(&ToSteward::Missing(*writer)));
         state.start_copying();
+        state.say_if_all_is_wanted();
         state.first_new_writer = None;
         if let Some(hint) = welcome.manifest.trusted_hint().filter(|_| state.is_mounting()) {
             self.reader.follow_hint(hint);
@@ -198,7 +201,7 @@ impl State {
         {
             applied.insert(writer, sequence - 1);
         }
-        Some(Progress { revision, applied })
+        (!self.view.is_partial).then_some(Progress { revision, applied })
     }
 }
 

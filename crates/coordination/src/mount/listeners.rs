@@ -1,9 +1,12 @@
 //! What a mount hands to those who listen for other mounts' changes (`alerts.rs` and `feed.rs`).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tarn_format::{Batch, DurableBatch, Ino};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::message::Missed;
 
 /// How far a feed's reader may fall behind.
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
@@ -23,14 +26,31 @@ pub struct Alert {
     pub(super) _heeded: oneshot::Sender<()>,
 }
 
+/// What comes out of a feed.
+pub enum Fed {
+    /// A batch, and how much later it comes than if the feed had not been paused.
+    Batch(Arc<Batch>, Duration),
+    /// The volume is busy, and nobody here has an [`Interest`]. Batches are held back from now on.
+    Pause,
+    /// The batches that were held back come next.
+    Resumption {
+        /// How long ago the last was that will never come, if there is one.
+        gap: Option<Duration>,
+    },
+}
+
+/// While this is held, its mount is sent every batch.
+#[derive(Clone, Default)]
+pub struct Interest(pub(super) Arc<()>);
+
 /// The mount's end of a feed.
 pub(super) struct Tap {
-    batches: mpsc::UnboundedSender<(Arc<Batch>, OwnedSemaphorePermit)>,
+    batches: mpsc::UnboundedSender<(Fed, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
 }
 
 impl Tap {
-    pub(super) fn new(batches: mpsc::UnboundedSender<(Arc<Batch>, OwnedSemaphorePermit)>) -> Self {
+    pub(super) fn new(batches: mpsc::UnboundedSender<(Fed, OwnedSemaphorePermit)>) -> Self {
         Self { batches, room: Arc::new(Semaphore::new(BACKLOG_BYTES_MAX)) }
     }
 
@@ -40,11 +60,20 @@ impl Tap {
 
     /// False if the feed is over.
     pub(super) fn pass(&self, batches: &[DurableBatch]) -> bool {
-        batches.iter().all(|DurableBatch { batch, .. }| {
-            let bytes = batch.metadata_size() + batch.changes.len() * CHANGE_BYTES;
-            let room =
-                self.room.clone().try_acquire_many_owned(bytes.min(BACKLOG_BYTES_MAX) as u32);
-            room.is_ok_and(|room| self.batches.send((batch.clone(), room)).is_ok())
-        })
+        batches.iter().all(|durable| self.tell(Fed::Batch(durable.batch.clone(), Duration::ZERO)))
+    }
+
+    pub(super) fn pass_missed(&self, Missed { batches, gap }: &Missed) -> bool {
+        self.tell(Fed::Resumption { gap: *gap })
+            && batches.iter().all(|(age, it)| self.tell(Fed::Batch(it.batch.clone(), *age)))
+    }
+
+    pub(super) fn tell(&self, fed: Fed) -> bool {
+        let bytes = match &fed {
+            Fed::Batch(batch, _) => batch.metadata_size() + batch.changes.len() * CHANGE_BYTES,
+            _ => CHANGE_BYTES,
+        };
+        let room = self.room.clone().try_acquire_many_owned(bytes.min(BACKLOG_BYTES_MAX) as u32);
+        room.is_ok_and(|room| self.batches.send((fed, room)).is_ok())
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::bursts::Bursts;
 use super::deputy::Kept;
 use super::holdings::Holdings;
-use super::listeners::{Alert, Tap};
+use super::listeners::{Alert, Interest, Tap};
 use super::liveness::Liveness;
 use super::outbox::Loss;
 use super::session::Session;
@@ -100,6 +100,8 @@ pub(super) struct State {
     /// Dropping a sender wakes whoever watches its key.
     pub(super) watches: BTreeMap<Key, Vec<oneshot::Sender<()>>>,
     pub(super) taps: Vec<Tap>,
+    /// Whoever needs every batch holds a clone.
+    pub(super) interest: Interest,
     pub(super) alerts: Option<mpsc::UnboundedSender<Alert>>,
     /// Dropping a sender ends the wait for another mount to finish its releases of locks.
     pub(super) release_questions: BTreeMap<u64, oneshot::Sender<()>>,
@@ -167,6 +169,7 @@ impl State {
             ticker_wakes_at: now,
             watches: BTreeMap::new(),
             taps: Vec::new(),
+            interest: Interest::default(),
             alerts: None,
             release_questions: BTreeMap::new(),
             collections: Vec::new(),

@@ -16,7 +16,8 @@ use tarn_host::Task;
 use tarn_index::{Index, Miss};
 
 use crate::Setup;
-use crate::message::Watermark;
+use crate::message::{Excerpt, Watermark};
+use crate::weight::Weight;
 
 /// Writers wait for a checkpoint while the uncheckpointed changes weigh this much. Every mount
 /// holds them in memory, and a newcomer is sent them in one message.
@@ -27,8 +28,6 @@ const BACKLOG_BYTES_MAX: usize = 64 << 20;
 /// A commit of less than this waits only at twice that backlog, so that a large copy does not hold
 /// up an editor.
 const SMALL_COMMIT_BYTES: usize = 64 << 10;
-/// What holding a change in memory costs, besides its key and value.
-const CHANGE_OVERHEAD_BYTES: usize = 96;
 
 /// Which index a lookup was made in. An object may be deleted once a later one has replaced it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,27 +43,16 @@ pub(super) struct View {
     /// What each of the overlay's batches weighs, overwritten changes included, and their sum.
     weights: BTreeMap<BatchId, Weight>,
     weight: Weight,
+    /// What all the volume's uncheckpointed batches weigh, if the steward has had to say.
+    pub(super) told_weight: Weight,
+    /// Whether it has been kept by excerpts, so that `applied` does not say what it has.
+    pub(super) is_partial: bool,
     /// The last batch of each writer that is in the view.
     pub(super) applied: BTreeMap<WriterId, u64>,
     /// The highest stamp that has been seen or used.
     pub(super) stamp: u64,
     /// The chunks of batches that are not yet durable.
     frames: BTreeMap<ChunkId, Bytes>,
-}
-
-/// In bytes.
-#[derive(Clone, Copy, Default)]
-struct Weight {
-    metadata: usize,
-    chunks: usize,
-}
-
-impl Add for Weight {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { metadata: self.metadata + other.metadata, chunks: self.chunks + other.chunks }
-    }
 }
 
 pub(super) struct NextIndex {
@@ -89,6 +77,8 @@ impl View {
             overlay,
             weights: BTreeMap::new(),
             weight: Weight::default(),
+            told_weight: Weight::default(),
+            is_partial: false,
             applied,
             stamp: 0,
             frames,
@@ -123,15 +113,16 @@ impl View {
 
     /// Whether writers should wait for a checkpoint.
     pub(super) fn is_full(&self) -> bool {
-        self.weight.metadata >= UNCHECKPOINTED_BYTES_MAX
+        self.weight.metadata.max(self.told_weight.metadata) >= UNCHECKPOINTED_BYTES_MAX
     }
 
     /// Whether a transaction that would add `bytes` of chunks to the lanes should wait for one.
     pub(super) fn is_backlogged_for(&self, bytes: usize) -> bool {
+        let backlog = self.weight.chunks.max(self.told_weight.chunks);
         match bytes {
             0 => false,
-            1..SMALL_COMMIT_BYTES => self.weight.chunks >= 2 * BACKLOG_BYTES_MAX,
-            _ => self.weight.chunks >= BACKLOG_BYTES_MAX,
+            1..SMALL_COMMIT_BYTES => backlog >= 2 * BACKLOG_BYTES_MAX,
+            _ => backlog >= BACKLOG_BYTES_MAX,
         }
     }
 
@@ -161,6 +152,15 @@ impl View {
         durable.batch.chunks.iter().for_each(|chunk| _ = self.frames.remove(&chunk.id));
     }
 
+    pub(super) fn apply_excerpt(&mut self, excerpt: Excerpt) {
+        let Excerpt { batch, stamp, changes, is_checkpointed } = excerpt;
+        if !is_checkpointed || self.next.is_some() {
+            self.write(batch, changes.into_iter());
+            self.weights.entry(batch).or_default();
+            self.stamp = self.stamp.max(stamp);
+        }
+    }
+
     fn apply(&mut self, batch: &Batch) -> bool {
         let is_new = !self.has_applied(batch.id);
         if is_new {
@@ -173,10 +173,7 @@ impl View {
     pub(super) fn note_applied(&mut self, batch: &Batch) {
         self.applied.insert(batch.id.writer, batch.id.sequence);
         self.stamp = self.stamp.max(batch.stamp);
-        let weight = Weight {
-            metadata: batch.metadata_size() + batch.changes.len() * CHANGE_OVERHEAD_BYTES,
-            chunks: batch.chunks.iter().map(|chunk| chunk.length as usize).sum(),
-        };
+        let weight = Weight::of(batch);
         self.weights.insert(batch.id, weight);
         self.weight = self.weight + weight;
     }

@@ -142,7 +142,8 @@ impl Steward {
         Ok(())
     }
 
-    pub(super) fn welcome(&mut self, writer: WriterId) {
+    /// Returns how many batches it has sent.
+    pub(super) fn welcome(&mut self, writer: WriterId) -> usize {
         // A mount keeps its view only if it has the present index. Batches that were checkpointed
         // after it last heard of the index can no longer be sent to it.
         let progress = self.peers[writer].progress.as_ref();
@@ -156,8 +157,9 @@ impl Steward {
         let tail: Vec<_> = self.ledger.tail().iter().filter(lacks).collect();
         if tail.iter().map(|it| it.batch.metadata_size()).sum::<usize>() > TAIL_BYTES_MAX {
             // Every writer is by now waiting for a checkpoint, so the tail will be short after that.
-            return;
+            return 0;
         }
+        let count = tail.len();
         let (keeps_view, tail) = (progress.is_some(), tail.into_iter().cloned().collect());
         self.peers[writer].progress = None;
         let head = self.renewal.head();
@@ -194,5 +196,6 @@ impl Steward {
         self.answer_heartbeat(writer);
         self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);
+        count
     }
 }

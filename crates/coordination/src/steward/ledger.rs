@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tarn_format::{BatchId, DurableBatch, Member, WriterId};
+use tarn_format::{BatchId, DurableBatch, Ino, Key, KeyRange, Member, Part, WriterId};
 
+use super::omissions::Omissions;
 use crate::message::{Stored, Watermark};
+use crate::weight::Weight;
 
 /// A decoded key costs several times its stored size.
 const METADATA_WEIGHT: usize = 8;
@@ -15,7 +17,16 @@ pub(super) struct Ledger {
     watermarks: BTreeMap<WriterId, Watermark>,
     /// The batches that have been published, each after all that it depends on.
     tail: Vec<DurableBatch>,
-    tail_weight: usize,
+    totals: Totals,
+    pub(super) omissions: Omissions,
+}
+
+/// Of the tail.
+#[derive(Debug, Default)]
+struct Totals {
+    weight: Weight,
+    metadata_size: usize,
+    changes_accounts: bool,
 }
 
 /// A batch or a slot came before its predecessor, so something has been lost.
@@ -62,13 +73,25 @@ impl Ledger {
 
     /// Roughly the bytes that the tail takes up, in lanes and in memory.
     pub(super) fn tail_weight(&self) -> usize {
-        self.tail_weight
+        self.totals.weight.chunks + self.totals.metadata_size * METADATA_WEIGHT
+    }
+
+    /// The same as a mount counts it, to decide whether its writers should wait.
+    pub(super) fn weight(&self) -> Weight {
+        self.totals.weight
+    }
+
+    pub(super) fn changes_accounts(&self) -> bool {
+        self.totals.changes_accounts
     }
 
     pub(super) fn take_checkpointed(&mut self, count: usize) -> Vec<DurableBatch> {
         let uncheckpointed = self.tail.split_off(count);
-        self.tail_weight = uncheckpointed.iter().map(weight).sum();
-        std::mem::replace(&mut self.tail, uncheckpointed)
+        self.totals = Totals::default();
+        uncheckpointed.iter().for_each(|durable| self.totals.add(durable));
+        let mut needless = self.omissions.note_checkpoint(uncheckpointed.len());
+        needless.extend(std::mem::replace(&mut self.tail, uncheckpointed));
+        needless
     }
 
     /// Notes slots of `writer`'s lane, and returns the batches of those that are news.
@@ -102,7 +125,7 @@ impl Ledger {
             } else if sequence > watermark.sequence {
                 tracing::trace!(writer = writer.0, sequence, "published a batch");
                 watermark.sequence = sequence;
-                self.tail_weight += weight(&durable);
+                self.totals.add(&durable);
                 self.tail.push(durable);
             } else {
                 tracing::trace!("ignoring a second copy of a batch");
@@ -118,7 +141,15 @@ impl Ledger {
     }
 }
 
-fn weight(durable: &DurableBatch) -> usize {
-    let chunk_bytes: usize = durable.batch.chunks.iter().map(|chunk| chunk.length as usize).sum();
-    chunk_bytes + durable.batch.metadata_size() * METADATA_WEIGHT
+impl Totals {
+    fn add(&mut self, DurableBatch { batch, .. }: &DurableBatch) {
+        self.weight = self.weight + Weight::of(batch);
+        self.metadata_size += batch.metadata_size();
+        self.changes_accounts |= batch.keys_in(&accounts()).next().is_some();
+    }
+}
+
+/// The keys that mounts read with no lease: the quota's, and the marks of what can be rebuilt.
+pub(super) fn accounts() -> KeyRange {
+    Key::first_of(Ino(0))..Key::family(Ino(0), Part::Entry(b"")).end
 }

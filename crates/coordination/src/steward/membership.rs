@@ -12,6 +12,9 @@ use crate::election::Succession;
 use crate::message::ToMount;
 use crate::timing;
 
+/// Further welcomes wait for the next review once so many batches have been sent, so that a crowd does not stall the steward.
+const WELCOMED_BATCHES_MAX: usize = 200_000;
+
 impl Steward {
     /// Every listed writer must now join, and say which leases it holds, or be sealed.
     pub(super) fn begin_recovery(&mut self) {
@@ -97,11 +100,15 @@ impl Steward {
         if std::mem::replace(&mut self.has_strays, has_strays) != has_strays {
             self.broadcast_roster();
         }
+        let mut batches = 0;
         for writer in self.peers.writers() {
             let peer = &self.peers[writer];
             let is_recorded = peer.recorded_in <= revision;
             match peer.standing {
-                Standing::Joined if is_recorded && self.recovery.is_none() => self.welcome(writer),
+                Standing::Joined if batches > WELCOMED_BATCHES_MAX => {}
+                Standing::Joined if is_recorded && self.recovery.is_none() => {
+                    batches += self.welcome(writer)
+                }
                 Standing::Sealed if is_recorded && self.now >= peer.valid_until => {
                     self.end_membership(writer, Standing::Suspended)
                 }

@@ -11,10 +11,10 @@
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, the [`strays`] of earlier terms, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
-//! | The log | the [`ledger`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
+//! | The log | the [`ledger`] with its [`omissions`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
 //!
-//! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, and
+//! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, [`selection`] decides who hears of it, and
 //! [`authority`] and [`retirement`] keep and end its term. [`membership`] moves each writer through
 //! [`admission`], [`eviction`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`].
 //! The members decide how far the volume's [`level`] can rise.
@@ -35,6 +35,7 @@ mod level;
 mod long_read_leases;
 mod membership;
 mod offers;
+mod omissions;
 mod outgoing;
 mod peer;
 mod peers;
@@ -46,6 +47,7 @@ mod resumption;
 mod retirement;
 mod rounds;
 mod seats;
+mod selection;
 mod status;
 mod strays;
 mod suspension;
@@ -271,6 +273,7 @@ impl Steward {
         self.reviewed_at = self.now;
         self.advance()?;
         self.appoint_deputy();
+        self.advance_selection();
         self.peers.flush_deferred(self.now);
         self.wakes_at = self.next_check();
         Ok(())

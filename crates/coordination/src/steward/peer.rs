@@ -8,13 +8,15 @@ use tarn_host::Moment;
 
 use super::job::{Applicant, Running};
 use super::offers::Dependencies;
+use super::omissions::Recipient;
 use super::outgoing::Outgoing;
 use crate::lane::Slots;
 use crate::message::{Heartbeat, Message, Progress, Stored, ToMount};
 use crate::timing;
+use crate::weight::Weight;
 
-/// A message of batches to carry ends once it has this much.
-const CARRY_BYTES: usize = 1 << 20;
+/// A message of batches or excerpts ends once it has this much.
+const PAGE_BYTES: usize = 1 << 20;
 
 pub(super) struct Peer {
     /// The writer's entry in the next head.
@@ -81,6 +83,12 @@ pub(super) struct Peer {
     pub(super) kept: VecDeque<(Moment, LooseBatch)>,
     pub(super) candidacy: Candidacy,
     pub(super) dependencies: Dependencies,
+    /// Whether it has asked for every batch.
+    pub(super) wants_all: bool,
+    /// Present while it is not sent every batch.
+    pub(super) selective: Option<Recipient>,
+    /// What it was then last told that the tail weighs, and under which revision's index.
+    pub(super) told_weight: Option<(u64, Weight)>,
     /// The job that is summoning the writer, or reading its lane.
     pub(super) job: Option<Running>,
     /// What the writer's lane held while the steward was still waiting for it to join. A join
@@ -185,6 +193,9 @@ impl Peer {
             kept: VecDeque::new(),
             candidacy: Candidacy::default(),
             dependencies: Dependencies::default(),
+            wants_all: false,
+            selective: None,
+            told_weight: None,
             job: None,
             survey: Survey::None,
         }
@@ -258,13 +269,17 @@ impl Peer {
         self.send_encoded(message.encode());
     }
 
-    pub(super) fn carry(&mut self, offers: Vec<&LooseBatch>) {
-        let mut offers = offers.into_iter().peekable();
-        while offers.peek().is_some() {
+    pub(super) fn send_in_pages<T>(
+        &mut self,
+        items: impl Iterator<Item = T>,
+        size: impl Fn(&T) -> usize,
+        message: impl Fn(Vec<T>) -> ToMount,
+    ) {
+        let mut items = items.peekable();
+        while items.peek().is_some() {
             let mut bytes = 0;
-            let has_room =
-                || offers.next_if(|_| bytes < CARRY_BYTES).inspect(|it| bytes += it.size());
-            self.send(&ToMount::Carry(std::iter::from_fn(has_room).cloned().collect()));
+            let has_room = || items.next_if(|_| bytes < PAGE_BYTES).inspect(|it| bytes += size(it));
+            self.send(&message(std::iter::from_fn(has_room).collect()));
         }
     }
 

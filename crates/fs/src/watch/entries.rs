@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::replace;
 
 use tarn_chunks::ReadError;
-use tarn_coordination::Feed;
+use tarn_coordination::{Feed, Interest};
 use tarn_format::{Attributes, Batch, Entry, Ino, Key, Kind, Part, Value};
 
 use super::{Changes, NameTable, is_name};
@@ -74,6 +74,11 @@ impl Changes {
     /// The batches that become durable from now on. It costs nothing but their queue.
     pub fn feed(&self) -> Feed {
         self.context.mount.feed()
+    }
+
+    /// Keeps every [`Feed`] from pausing. Those that have paused resume first.
+    pub async fn take_interest(&self) -> Interest {
+        self.context.mount.take_interest().await
     }
 
     /// What a name refers to, as far as this mount has heard. That is no older than any answer that it

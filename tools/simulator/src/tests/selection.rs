@@ -1,0 +1,97 @@
+//! Under load a mount is sent only what it needs, and nobody can tell from its answers.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use tarn_format::{Ino, Kind};
+use tarn_fs::{Fed, Feed};
+use tokio::time::sleep;
+
+use super::{assert_sound, make_file, mounts, root};
+use crate::client::{Client, Finish};
+use crate::history::{Call, Data, Edit};
+use crate::run::simulate;
+use crate::{Plan, workload};
+
+/// Commits for long enough to make the volume busy.
+async fn rush(clients: &[Client]) {
+    let programs = (0..16).map(async |program| {
+        let client = &clients[program % clients.len()];
+        let ino = make_file(client, &format!("rush{program}")).await;
+        for _ in 0..60 {
+            append(client, ino).await;
+        }
+    });
+    join_all(programs).await;
+}
+
+async fn append(client: &Client, ino: Ino) {
+    let edits = vec![Edit::Append(Data(vec![7; 10].into()))];
+    client.edit(ino, edits, async {}, Finish::Sync).await.unwrap();
+}
+
+fn drain(feed: &mut Feed) -> Vec<Fed> {
+    std::iter::from_fn(|| tokio::task::unconstrained(feed.receive()).now_or_never()?).collect()
+}
+
+#[test]
+fn a_bystander_is_sent_nothing_until_it_takes_an_interest_and_then_all_that_it_missed() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let clients = mounts(world, 8).await;
+        let bystander = &clients[7];
+        let [mut whole, mut paused] = [0, 7].map(|it| clients[it].filesystem.changes.feed());
+        rush(&clients[1..7]).await;
+        let mut received = drain(&mut paused);
+        assert!(matches!(received.last(), Some(Fed::Pause)));
+
+        let filesystem = bystander.filesystem.clone();
+        let interest = async move { filesystem.changes.take_interest().await };
+        let _interest = bystander.process.run(interest).await;
+        make_file(&clients[1], "later").await;
+        sleep(Duration::from_millis(500)).await;
+        received.extend(drain(&mut paused));
+        let ids = |all: Vec<Fed>| {
+            let id = |fed| if let Fed::Batch(batch, _) = fed { Some(batch.id) } else { None };
+            Vec::from_iter(all.into_iter().filter_map(id))
+        };
+        assert_eq!(ids(received), ids(drain(&mut whole)));
+        workload::survey(bystander).await.unwrap();
+    });
+    assert_sound(&outcome);
+}
+
+#[test]
+fn a_selective_mount_reads_every_change_whenever_it_looks_and_whoever_is_steward() {
+    for seed in 0..12 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let clients = mounts(world, 8).await;
+            rush(&clients[1..7]).await;
+            sleep(Duration::from_secs(seed / 2 * 3)).await;
+            if seed % 2 == 1 {
+                world.kill(&world.steward().await.unwrap());
+            }
+            workload::survey(&clients[7]).await.unwrap();
+        });
+        assert_sound(&outcome);
+        assert!(outcome.mentions("has become selective") >= 6);
+    }
+}
+
+#[test]
+fn two_hundred_and_sixty_mounts_write_in_one_directory() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let first = super::mount(world).await;
+        let clients = join_all((1..260).map(|_| super::mount(world))).await;
+        join_all(clients.iter().enumerate().map(async |(number, client)| {
+            let name = root(&format!("directory{number}"));
+            client.call(Call::Make(name, Kind::Directory)).await.unwrap();
+            append(client, make_file(client, &format!("file{number}")).await).await;
+        }))
+        .await;
+        workload::survey(&clients[258]).await.unwrap();
+        workload::survey(&first).await.unwrap();
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("is now the steward"), 1);
+}
