@@ -76,6 +76,9 @@ impl Handles {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
         let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
+        if writes {
+            self.context.mount.void_replica_of(ino);
+        }
         if mode.truncate {
             self.writes
                 .begin_rewrite(handle)
@@ -97,6 +100,7 @@ impl Handles {
         let latest = self.context.inspect(|transaction| self.context.stat_in(transaction, ino));
         let stat = latest.await.unwrap_or(stat);
         let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
+        self.context.mount.void_replica_of(ino);
         Ok((handle, stat))
     }
 

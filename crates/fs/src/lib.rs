@@ -60,13 +60,14 @@ use std::time::Duration;
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
     Alert, Alerts, Began, Call, CallerId, Executor, Feed, Learnt, Leases, Mark, MountError,
-    MountState, Mounted, Party, Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus,
+    MountState, Mounted, Party, Replica, Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus,
     execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_format::Totals;
 use tarn_host::Task;
 
 pub use attributes::Inodes;
+pub use attributes::at_hand::AtHand;
 pub use batches::{BatchKind, BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tarn_coordination::{Life, Stake, Tenure, Transaction};
-use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Usage};
+use tarn_format::{Attributes, Entry, Ino, Key, KeyRange, Kind, Part, Usage};
 
 use crate::commit::Commits;
 use crate::context::Context;
@@ -108,18 +108,7 @@ impl Names {
         if let Some(name) = after {
             range.start = Key::new(directory, Part::Entry(name)).successor();
         }
-        self.context
-            .inspect(|transaction| {
-                let mut listing = Vec::new();
-                for (key, bytes) in transaction.scan(&range, limit)? {
-                    let Entry { ino, kind } = transaction.decode(&key, &bytes)?;
-                    if let Some(Part::Entry(name)) = key.part() {
-                        listing.push(Listed { name: name.to_vec(), ino, kind });
-                    }
-                }
-                Ok(listing)
-            })
-            .await
+        self.context.inspect(|transaction| list_in(transaction, &range, limit)).await
     }
 
     /// Creates any kind of inode; EEXIST if the name is taken.
@@ -269,4 +258,20 @@ impl Names {
         self.quotas.charge_if_unlinked(removed.await?).await;
         Ok(())
     }
+}
+
+/// The first `limit` names in `range`.
+pub(crate) fn list_in(
+    transaction: &mut Transaction<'_>,
+    range: &KeyRange,
+    limit: usize,
+) -> Result<Vec<Listed>> {
+    let mut listing = Vec::new();
+    for (key, bytes) in transaction.scan(range, limit)? {
+        let Entry { ino, kind } = transaction.decode(&key, &bytes)?;
+        if let Some(Part::Entry(name)) = key.part() {
+            listing.push(Listed { name: name.to_vec(), ino, kind });
+        }
+    }
+    Ok(listing)
 }

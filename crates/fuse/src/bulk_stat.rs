@@ -3,8 +3,6 @@
 //! It goes through the mount itself, so any user can make it, also from a container. The buffer
 //! holds the paths on the way in, and what was found on the way out, both in postcard's encoding.
 
-mod covered;
-
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
@@ -14,8 +12,8 @@ use tarn_format::{Attributes, Ino, Time};
 use tarn_fs::{Errno, Filesystem, Stat};
 use tarn_linux::mount_table::MountEntry;
 
-use self::covered::covered;
 use crate::caller::Caller;
+use crate::covered::covered;
 
 /// The most that the number of an `ioctl` can describe on every architecture.
 const BUFFER_BYTES: usize = (1 << 13) - 1;

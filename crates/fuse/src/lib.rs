@@ -7,7 +7,7 @@
 //! | `mount` | Makes the one `Dispatcher`, which owns all of a mount's state. |
 //! | `dispatch` | Decodes each request, and gives it its caller and its deadline. |
 //! | `adapter` | Holds the parts, and does what needs several: closes, `ioctl`s and other mounts' alerts. |
-//! | `names`, `attributes`, `files`, `locks` | Carry requests out on a [`tarn_fs::Filesystem`]. None imports another. |
+//! | `names`, `attributes`, `files`, `locks`, `tables` | Carry requests out on a [`tarn_fs::Filesystem`]. None imports another. |
 //! | `namespace` | Looks names up. |
 //! | `programs` | Has every rule about SQLite, LMDB, git and ld. |
 //! | `kernel_cache`, `driver` | Connect the mirror to Linux and to this mount's commits. |
@@ -33,11 +33,13 @@ mod attributes;
 mod bulk_stat;
 mod bypass;
 mod caller;
+mod covered;
 mod detours;
 mod dispatch;
 mod driver;
 mod files;
 mod ioctls;
+mod kernel_attributes;
 mod kernel_cache;
 mod locks;
 mod mount;
@@ -46,6 +48,7 @@ mod namespace;
 mod open_files;
 mod permissions;
 mod programs;
+mod tables;
 mod timing;
 mod twins;
 mod write_calls;
@@ -59,3 +62,4 @@ pub use bulk_stat::{Stamp, bulk_stat};
 pub use dispatch::Timings;
 pub use ioctls::{Batch, Run, count_losses, set_rebuildable};
 pub use mount::{Mount, Serving};
+pub use tables::remove_abandoned_tables;

@@ -126,6 +126,7 @@ impl Serving {
             }
         }
         drop(self.attachment);
+        self.dispatcher.adapter.tables.remove_all();
         self.dispatcher.adapter.handles.stop_writes().await;
         self.dispatcher.adapter.handles.withdraw_pages().await;
     }

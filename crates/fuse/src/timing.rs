@@ -79,3 +79,8 @@ pub(crate) const WATCH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How long a run rests before it tries again to commit what an outage has held up.
 pub(crate) const OUTAGE_REST: Duration = Duration::from_millis(200);
+
+// Tables.
+
+/// A table goes once nobody has asked anything of it for this long, or up to twice that. Its readers then ask for another.
+pub(crate) const TABLE_LIFE: Duration = Duration::from_secs(60);

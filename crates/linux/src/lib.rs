@@ -9,6 +9,7 @@
 //! | [`notifier`], [`own_calls`] | Acting on the kernel: by notifications, and by system calls on our own mount. |
 //! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
 //! | [`sentinel`] | A process that drops the kernel's pages once the daemon has been stopped or killed. |
+//! | [`shared_memory`] | Memory that other users may read, and that shows whether its writer is alive. |
 
 pub mod channel;
 pub mod dentry;
@@ -25,4 +26,5 @@ pub mod request;
 pub mod scope;
 pub mod sentinel;
 pub mod sharded;
+pub mod shared_memory;
 pub mod threads;

@@ -323,11 +323,16 @@ impl Thread {
         capabilities(Some(Pid::from_raw(self.0 as i32)?)).ok()
     }
 
+    /// The name of its namespace of one `kind`.
+    pub fn namespace(self, kind: &str) -> Option<PathBuf> {
+        fs::read_link(self.path_of(&format!("ns/{kind}"))?).ok()
+    }
+
     /// Whether the thread is in the daemon's user namespace, or `None` if that cannot be seen.
     pub fn shares_user_namespace(self) -> Option<bool> {
         static OURS: LazyLock<Option<PathBuf>> =
             LazyLock::new(|| fs::read_link("/proc/self/ns/user").ok());
-        Some(fs::read_link(self.path_of("ns/user")?).ok()? == *OURS.as_ref()?)
+        Some(self.namespace("user")? == *OURS.as_ref()?)
     }
 
     /// Whether `descriptor` is seen to be closed, or to stand for another file than `ino`.

@@ -12,6 +12,7 @@ mod gc;
 mod level;
 mod mount;
 mod move_log;
+mod preload;
 mod quota;
 mod rebuildable;
 mod rejoin;
@@ -48,6 +49,8 @@ pub(crate) enum Command {
     Run(run::Args),
     /// Run a command whose closes do not wait for the store, and then wait for all that it wrote
     Batch(batch::Args),
+    /// Run a command whose stat calls are answered from shared memory, as they are in a run
+    Preload(preload::Args),
     /// Mark directories such as node_modules, so that closes below them do not wait for the store
     Rebuildable(rebuildable::Args),
     /// Show who has a volume mounted, and what it holds
@@ -92,6 +95,7 @@ impl Command {
             Self::Rejoin(args) => rejoin::run(args),
             Self::Run(args) => run::run(args),
             Self::Batch(args) => batch::run(args),
+            Self::Preload(args) => preload::run(args),
             Self::Rebuildable(args) => rebuildable::run(args),
             Self::Status(args) => status::run(args),
             Self::Top(args) => top::run(args),

@@ -13,6 +13,7 @@ mod observer;
 mod output;
 mod pid_file;
 mod ports;
+mod preloading;
 mod progress;
 mod runtime;
 mod unmounting;

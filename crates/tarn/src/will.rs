@@ -21,6 +21,7 @@ pub(crate) fn executor(file: File, url: String) -> Executor {
 }
 
 pub(crate) fn execute(mut file: File) {
+    tarn_fuse::remove_abandoned_tables();
     let mut bytes = Vec::new();
     let Some(end) = file.read_to_end(&mut bytes).ok().and(bytes.iter().position(|it| *it == 0))
     else {

@@ -19,7 +19,7 @@ const CANNOT_RUN: i32 = 126;
 const NOT_FOUND: i32 = 127;
 
 pub(crate) struct Wrapper {
-    /// "batch" or "run".
+    /// "batch", "run" or "preload".
     kind: &'static str,
     pub(crate) path: PathBuf,
     pub(crate) directory: File,

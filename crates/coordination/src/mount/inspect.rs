@@ -5,8 +5,11 @@
 
 use std::time::Duration;
 
-use super::shared::Mount;
+use super::session::Session;
+use super::shared::{Mount, Shared};
+use super::state::State;
 use super::transaction::{Effects, Transaction};
+use super::writer::Writer;
 use crate::Unavailable;
 
 /// Only a full transaction notes that the mount is in use, and notices that its process has been
@@ -35,24 +38,36 @@ impl Mount {
         if !may_answer || now >= session.valid_until || now - state.used_at > BOOKKEEPING_INTERVAL {
             return None;
         }
-        let mut transaction = Transaction {
-            view: &state.view,
-            holdings: &session.holdings,
-            writer,
-            roster: &state.roster,
-            in_use: &shared.in_use,
-            has_leases: true,
-            may_write: false,
-            may_be_slowed: false,
-            has_lapsed: state.lapse.is_some(),
-            life: state.life,
-            effects: Effects::default(),
-        };
+        let mut transaction = shared.reading(&state, writer, session);
         let outcome = operation(&mut transaction);
         let effects = transaction.effects;
         effects.is_plain_read().then(|| {
             session.holdings.note_reads(effects.leases.into_iter().map(|lease| lease.range.start));
             outcome
         })
+    }
+}
+
+impl Shared {
+    /// A transaction that may only read.
+    pub(super) fn reading<'a>(
+        &'a self,
+        state: &'a State,
+        writer: &'a Writer,
+        session: &'a Session,
+    ) -> Transaction<'a> {
+        Transaction {
+            view: &state.view,
+            holdings: &session.holdings,
+            writer,
+            roster: &state.roster,
+            in_use: &self.in_use,
+            has_leases: true,
+            may_write: false,
+            may_be_slowed: false,
+            has_lapsed: state.lapse.is_some(),
+            life: state.life,
+            effects: Effects::default(),
+        }
     }
 }

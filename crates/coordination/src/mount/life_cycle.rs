@@ -107,6 +107,7 @@ impl Mount {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {
             state.is_leaving = true;
+            state.view.tell_replica(|replica| replica.void_all());
             self.shared.liveness.lock().begin_leaving();
             self.shared.dispatch(state);
             match &state.session {

@@ -1,8 +1,9 @@
-//! What a mount hands to those who listen for other mounts' changes (`alerts.rs` and `feed.rs`).
+//! What a mount hands to those who listen for other mounts' changes (`alerts.rs`, `feed.rs` and `replica.rs`).
 
 use std::sync::Arc;
 
-use tarn_format::{Batch, DurableBatch, Ino};
+use tarn_format::{Batch, DurableBatch, Ino, Key, KeyRange};
+use tarn_host::Moment;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// How far a feed's reader may fall behind.
@@ -21,6 +22,22 @@ pub struct Alert {
     /// Whether writes that this mount has shown were thrown away, which no version tells of.
     pub is_loss: bool,
     pub(super) _heeded: oneshot::Sender<()>,
+}
+
+/// A copy of some keys, which is read without asking the mount. Each method is called with the mount locked, and
+/// must have taken effect when it returns.
+pub trait Replica: Send + Sync {
+    /// The value of `key` is changing.
+    fn void_key(&self, key: &Key);
+
+    /// The leases on `range` are being given up.
+    fn void_range(&self, range: &KeyRange);
+
+    /// Every lease is in doubt, the read lease too.
+    fn void_all(&self);
+
+    /// The read lease now ends at `deadline`.
+    fn believe_until(&self, deadline: Moment);
 }
 
 /// The mount's end of a feed.

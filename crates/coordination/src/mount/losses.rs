@@ -27,6 +27,7 @@ impl State {
 impl Shared {
     /// Gives up the link, or stops polling. What is not durable now goes to this mount's own lane.
     pub(super) fn disconnect(&self, state: &mut State) {
+        state.view.tell_replica(|replica| replica.void_all());
         state.link_number += 1;
         state.polling = None;
         self.liveness.lock().disconnect();

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Add;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tarn_chunks::Reader;
@@ -15,6 +16,7 @@ use tarn_format::{
 use tarn_host::Task;
 use tarn_index::{Index, Miss};
 
+use super::listeners::Replica;
 use crate::Setup;
 use crate::message::Watermark;
 use crate::previews::{Preview, Previews};
@@ -52,6 +54,7 @@ pub(super) struct View {
     /// The chunks of batches that are not yet durable.
     frames: BTreeMap<ChunkId, Bytes>,
     pub(super) previews: Previews,
+    pub(super) replica: Option<Arc<dyn Replica>>,
 }
 
 /// In bytes.
@@ -95,6 +98,7 @@ impl View {
             stamp: 0,
             frames,
             previews: Previews::default(),
+            replica: None,
         }
     }
 
@@ -105,7 +109,9 @@ impl View {
             manifest.totals,
             Generation(self.generation.0 + 1),
         );
-        *self = Self { stamp: self.stamp, applied: sequences(watermarks), ..fresh };
+        self.tell_replica(|replica| replica.void_all());
+        let replica = self.replica.take();
+        *self = Self { replica, stamp: self.stamp, applied: sequences(watermarks), ..fresh };
     }
 
     /// Moves to the newer index, if there is one, and lets go of what it holds.
@@ -186,7 +192,14 @@ impl View {
     }
 
     pub(super) fn write(&mut self, batch: BatchId, changes: impl Iterator<Item = Change>) {
-        self.overlay.extend(changes.map(|(key, value)| (key, (value, batch))));
+        for (key, value) in changes {
+            self.tell_replica(|replica| replica.void_key(&key));
+            self.overlay.insert(key, (value, batch));
+        }
+    }
+
+    pub(super) fn tell_replica(&self, tell: impl FnOnce(&dyn Replica)) {
+        self.replica.as_deref().map(tell);
     }
 
     pub(super) fn add_frame(&mut self, chunk: ChunkId, frame: Bytes) {
@@ -197,6 +210,7 @@ impl View {
         for preview in
             previews.into_iter().filter(|preview| !is_within(&self.applied, preview.batch))
         {
+            self.replica.iter().for_each(|replica| replica.void_key(&preview.key));
             self.previews.insert(preview);
         }
     }

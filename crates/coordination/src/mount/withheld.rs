@@ -68,6 +68,11 @@ impl Party {
         CALL.scope((self, Cell::default()), work)
     }
 
+    /// Does `work` for this party, and gives what that alone has learnt.
+    pub(super) fn learning<T>(self, work: impl FnOnce() -> T) -> (T, Learnt) {
+        CALL.sync_scope((self, Cell::default()), || (work(), Learnt::current()))
+    }
+
     /// For whom the running task is working.
     pub fn current() -> Self {
         CALL.try_with(|(party, _)| *party).unwrap_or(Self::Mount)

@@ -6,9 +6,9 @@ use tarn_fs::{
     AttributeChanges, Errno, LockRequest, NewNode, RenameMode, Result, SetTime, XattrMode,
 };
 
-use super::replies::{NANOSECONDS_PER_SECOND, type_bits};
 use crate::caller::Caller;
 use crate::files::Open;
+use crate::kernel_attributes::{NANOSECONDS_PER_SECOND, type_bits};
 
 /// `mode` includes the kind of inode. The kernel has already applied the umask.
 pub(super) fn new_node(caller: Caller, mode: u32) -> Result<NewNode> {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use fuse_abi::linux::*;
 use smallvec::SmallVec;
-use tarn_format::{FileLock, Kind, Quota, Time, Totals};
+use tarn_format::{FileLock, Quota, Totals};
 use tarn_fs::{Errno, Handle, Listed, Result, Space, Stat};
 use tarn_inotify::Shown;
 use tarn_linux::dentry::NodeId;
@@ -16,16 +16,14 @@ use tarn_mirror::{Unconditional, Unsent};
 use zerocopy::{FromZeros, Immutable, IntoBytes};
 
 use crate::files::Opened;
+use crate::kernel_attributes::{attr, type_bits};
 use crate::namespace::{Entry, Found};
 
 const BLOCK_BYTES: u32 = 4096;
-/// The size of write that programs are advised to make. Each one is a round trip.
-const BLOCK_BYTES_PREFERRED: u32 = 128 << 10;
 const NAME_BYTES_MAX: u32 = 255;
 /// A store has no size, but programs ask whether there is room. Old 32-bit programs refuse a total of 2^32 or more.
 const FREE_BLOCKS: u64 = 1 << 31;
 const FREE_INODES: u64 = 1 << 30;
-pub(super) const NANOSECONDS_PER_SECOND: Time = 1_000_000_000;
 
 /// What follows the header of a reply that reports success.
 pub(crate) struct Reply {
@@ -210,19 +208,6 @@ impl From<(Totals, Option<Space>)> for Reply {
     }
 }
 
-/// The bits of a mode that say what kind of inode it is.
-pub(super) fn type_bits(kind: Kind) -> u32 {
-    match kind {
-        Kind::File => libc::S_IFREG,
-        Kind::Directory => libc::S_IFDIR,
-        Kind::Symlink => libc::S_IFLNK,
-        Kind::Fifo => libc::S_IFIFO,
-        Kind::Socket => libc::S_IFSOCK,
-        Kind::CharacterDevice => libc::S_IFCHR,
-        Kind::BlockDevice => libc::S_IFBLK,
-    }
-}
-
 fn entry_out(NodeId(nodeid): NodeId, stat: &Stat) -> fuse_entry_out {
     fuse_entry_out { nodeid, attr: attr(stat), ..FromZeros::new_zeroed() }
 }
@@ -231,33 +216,4 @@ fn entry_out(NodeId(nodeid): NodeId, stat: &Stat) -> fuse_entry_out {
 fn open_out(file: &Opened) -> fuse_open_out {
     let open_flags = FOPEN_KEEP_CACHE | if file.is_direct { FOPEN_DIRECT_IO } else { 0 };
     fuse_open_out { fh: file.handle.0, open_flags, backing_id: 0 }
-}
-
-fn attr(Stat { ino, attributes }: &Stat) -> fuse_attr {
-    let [(atime, atimensec), (mtime, mtimensec), (ctime, ctimensec)] =
-        [attributes.accessed, attributes.modified, attributes.changed].map(seconds_and_nanoseconds);
-    fuse_attr {
-        ino: ino.0,
-        size: attributes.size,
-        blocks: attributes.allocated.div_ceil(512),
-        atime,
-        mtime,
-        ctime,
-        atimensec,
-        mtimensec,
-        ctimensec,
-        mode: type_bits(attributes.kind) | u32::from(attributes.mode),
-        nlink: attributes.links,
-        uid: attributes.uid,
-        gid: attributes.gid,
-        rdev: attributes.device,
-        blksize: BLOCK_BYTES_PREFERRED,
-        flags: 0,
-    }
-}
-
-/// The kernel reads the seconds as a signed number.
-fn seconds_and_nanoseconds(time: Time) -> (u64, u32) {
-    let seconds = time.div_euclid(NANOSECONDS_PER_SECOND).clamp(i64::MIN.into(), i64::MAX.into());
-    (seconds as u64, time.rem_euclid(NANOSECONDS_PER_SECOND) as u32)
 }

@@ -275,6 +275,11 @@ impl Exchange<'_> {
             FUSE_GETXATTR => {
                 let (fuse_getxattr_in { size, .. }, name) = (request.take()?, request.take_name()?);
                 let work = async move {
+                    if let Some(wish) = tarn_table::Request::decode(&name) {
+                        let answer =
+                            adapter.tables.answer(caller, adapter.cache.nodes.ino(node), wish);
+                        return Reply::of_xattr(answer.await?, size);
+                    }
                     adapter.namespace.note_xattr(caller, node, &name).await?;
                     Reply::of_xattr(adapter.xattrs.get_xattr(node, name).await?, size)
                 };

@@ -18,6 +18,7 @@ use tarn_gate::{Barrier, Failure as GateFailure, Plan, foreground};
 use self::login::Login;
 use crate::control::socket_folder;
 use crate::failure::Failure;
+use crate::preloading;
 use crate::wrapping::{Wrapper, fail, join_before_exec};
 
 /// Holds the device number of the run's mount. Believing it wrongly is safe: closes are then durable.
@@ -59,10 +60,13 @@ pub(crate) fn run(Args { dir, user, pass_fd, pass_socket, command: words }: Args
     let mount = statx(&wrapper.directory, "", flags, StatxFlags::empty())
         .unwrap_or_else(|error| wrapper.refuse(Failure::at(&wrapper.path, error.into())));
     let device = format!("{}:{}", mount.stx_dev_major, mount.stx_dev_minor);
+    // Without the library, programs are only slower.
+    let preloading = preloading::variables(&wrapper.path).unwrap_or_default();
     let prepared = || {
         let mut command = wrapper.command();
         command
             .envs(git_hook::variables())
+            .envs(preloading.clone())
             .envs(user.iter().flat_map(|user| user.variables.clone()));
         command
     };

@@ -16,15 +16,20 @@ const TABLE_BYTES_MAX: u64 = 1 << 20;
 const STEPS_MAX: usize = 4096;
 
 /// The places in the volume on which a caller has something mounted.
-pub(super) struct Covered {
-    pub(super) inodes: BTreeSet<Ino>,
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Covered {
+    pub(crate) inodes: BTreeSet<Ino>,
     /// Their own names. The caller may rename a directory above one, so that its path leads us to
     /// another inode, but cannot rename a mount point.
     names: BTreeSet<Vec<u8>>,
 }
 
 impl Covered {
-    pub(super) fn may_hide(&self, path: &[u8]) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    pub(crate) fn may_hide(&self, path: &[u8]) -> bool {
         path.split(|byte| *byte == b'/').any(|name| self.names.contains(name))
     }
 }
@@ -33,7 +38,7 @@ impl Covered {
 ///
 /// `None` if they cannot be told, for `directory` and all below it. A caller can choose a root from
 /// which its table shows only some mounts, so that table must show one that `directory` is in.
-pub(super) async fn covered(
+pub(crate) async fn covered(
     filesystem: &Filesystem,
     mount: &MountEntry,
     thread: Thread,

@@ -1,0 +1,78 @@
+//! Reading names and attributes for a [`Replica`], which is told before any of them changes.
+
+use std::sync::Arc;
+
+use tarn_coordination::{Party, Peek, Replica};
+use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Seat};
+use tarn_host::Moment;
+
+use super::Inodes;
+use crate::errno::require;
+use crate::names::list_in;
+use crate::open::OpenFiles;
+use crate::{Listed, Result, inode};
+
+/// What can be read without any wait. For anything else, its methods give `None`.
+pub struct AtHand<'a> {
+    peek: Peek<'a>,
+    open: &'a OpenFiles,
+}
+
+impl Inodes {
+    /// From now on `replica` is kept true. There is one at a time.
+    pub fn keep_replica(&self, replica: Arc<dyn Replica>) {
+        self.context.mount.keep_replica(replica);
+    }
+
+    /// Lets `fill` copy what `party` may know into the replica, whose other methods must wait for it.
+    pub fn fill_replica(&self, party: Party, fill: impl FnOnce(AtHand<'_>)) {
+        self.context.mount.peek(party, |peek| fill(AtHand { peek, open: &self.context.open }));
+    }
+}
+
+impl AtHand<'_> {
+    /// Until when the replica may be believed.
+    pub fn valid_until(&self) -> Moment {
+        self.peek.valid_until
+    }
+
+    /// Says that nobody has asked for what is read from now on, so its leases are not worth keeping from other mounts.
+    pub fn begin_guessing(&mut self) {
+        self.peek.is_use = false;
+    }
+
+    /// The attributes of a directory that has not been removed, but for its times and its link count.
+    pub fn directory(&mut self, ino: Ino) -> Option<Attributes> {
+        self.peek.read(|transaction| inode::load_directory(transaction, ino))
+    }
+
+    /// What `stat` shows of `ino`, unless it is an open file. Writes to one change no key, and a real `stat` of
+    /// one also brings the kernel's copy up to date.
+    pub fn stat(&mut self, ino: Ino) -> Option<Attributes> {
+        let mut attributes = self.peek.read(|transaction| inode::load(transaction, ino))?;
+        if attributes.kind != Kind::Directory {
+            return self.open.file(ino).is_none().then_some(attributes);
+        }
+        self.peek.read(|transaction| {
+            // A directory's times take no lease, but they travel in the same batches as its names.
+            transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
+            inode::apply_tallies(transaction, ino, &mut attributes)
+        })?;
+        (!self.peek.has_preview_in(Key::family(ino, Part::Tally(Seat(0))))).then_some(attributes)
+    }
+
+    /// What `name` refers to in `directory`, if anything.
+    pub fn entry(&mut self, directory: Ino, name: &[u8]) -> Option<Option<Entry>> {
+        let key = inode::entry_key(directory, name).ok()?;
+        self.peek.read(|transaction| transaction.get(&key))
+    }
+
+    /// The first `limit` names in `directory`.
+    pub fn list(&mut self, directory: Ino, limit: usize) -> Option<Vec<Listed>> {
+        let names = Key::family(directory, Part::Entry(b""));
+        self.peek.read(|transaction| -> Result<_> {
+            require(transaction.has_lease_on(&names), libc::EAGAIN)?;
+            list_in(transaction, &names, limit)
+        })
+    }
+}

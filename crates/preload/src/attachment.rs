@@ -1,0 +1,117 @@
+//! Getting the table that suits this process, and giving it up.
+//!
+//! The daemon chooses it, by the process's credentials and namespaces. A child may have others, so it asks again.
+//! A new table is mapped over the old one, so a thread that is still reading finds only that the generation has changed.
+
+use core::ffi::CStr;
+use core::sync::atomic::Ordering::{Relaxed, SeqCst};
+use core::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+
+use tarn_table::{FOLDER, Request, Table};
+
+use crate::kernel::{self, AT_FDCWD, Credentials};
+
+/// After a try that got no table, so many calls go by before the next.
+const CALLS_BETWEEN_TRIES: u32 = 256;
+
+const DETACHED: u64 = 0;
+/// Other threads, and signal handlers, make real calls meanwhile.
+const ATTACHING: u64 = 1;
+
+/// One of the constants above, or else the [`state_for`] the credentials that the table is for.
+#[repr(align(4096))]
+struct WipedOnFork(AtomicU64);
+
+static STATE: WipedOnFork = WipedOnFork(AtomicU64::new(DETACHED));
+static ADDRESS: AtomicUsize = AtomicUsize::new(0);
+static CALLS_TO_SKIP: AtomicU32 = AtomicU32::new(0);
+static IS_RETIRED: AtomicBool = AtomicBool::new(false);
+
+/// One call's use of the table.
+pub(crate) struct Reading {
+    pub(crate) table: Table<'static>,
+    generation: u64,
+    state: u64,
+}
+
+impl Reading {
+    /// Begins to read the table that this process has, if that is still kept.
+    pub(crate) fn begin() -> Option<Self> {
+        // SAFETY: it is null, or a table has been mapped there for good.
+        let table = Table(unsafe { (ADDRESS.load(SeqCst) as *const [_; _]).as_ref() }?);
+        let (generation, state) = (table.generation(), STATE.0.load(SeqCst));
+        (state > ATTACHING && table.is_kept()).then_some(Self { table, generation, state })
+    }
+
+    /// Whether all that has been read was true.
+    pub(crate) fn confirm(&self) -> bool {
+        self.table.confirm(self.generation, kernel::now)
+    }
+
+    /// The calling thread's credentials, if the table is for those.
+    pub(crate) fn check_credentials(&self) -> Option<Credentials> {
+        let same = kernel::credentials().filter(|present| state_for(present) == self.state);
+        if same.is_none() {
+            self.detach();
+        }
+        same
+    }
+
+    /// Asks the daemon of the mount at `root` to publish `name` in `directory`, which it may not be able to.
+    #[inline(never)]
+    pub(crate) fn ask_for(&self, root: &CStr, directory: u64, name: &[u8]) -> Option<()> {
+        let request = Request::Publish(self.table.identity().secret, directory, name);
+        let is_heard = kernel::get_attribute(root, request.encode(&mut [0; _])?, &mut []);
+        if !is_heard {
+            self.detach();
+        }
+        is_heard.then_some(())
+    }
+
+    fn detach(&self) {
+        _ = STATE.0.compare_exchange(self.state, DETACHED, SeqCst, SeqCst);
+    }
+}
+
+/// Tries to get a table, if the mount at `root` has this `device`.
+pub(crate) fn attach(root: &CStr, device: (u32, u32)) -> Option<Reading> {
+    if CALLS_TO_SKIP.fetch_update(Relaxed, Relaxed, |calls| calls.checked_sub(1)).is_ok()
+        || kernel::place(AT_FDCWD, root)?.device != device
+        // SAFETY: its alignment makes it a page, and zero is `DETACHED`.
+        || !unsafe { kernel::wipe_on_fork(&STATE) }
+        || STATE.0.swap(ATTACHING, SeqCst) == ATTACHING
+    {
+        return None;
+    }
+    let state = map(root).unwrap_or_else(|| {
+        CALLS_TO_SKIP.store(CALLS_BETWEEN_TRIES, Relaxed);
+        DETACHED
+    });
+    STATE.0.store(state, SeqCst);
+    Reading::begin()
+}
+
+#[inline(never)]
+fn map(root: &CStr) -> Option<u64> {
+    let (state, mut path) = (state_for(&kernel::credentials()?), [0; 128]);
+    kernel::get_attribute(root, Request::Attach.encode(&mut [0; _])?, &mut path).then_some(())?;
+    let path =
+        CStr::from_bytes_until_nul(&path).ok().filter(|_| path.starts_with(FOLDER.as_bytes()))?;
+    // SAFETY: only the thread that is attaching sets the address.
+    ADDRESS.store(unsafe { kernel::map_table(path, ADDRESS.load(SeqCst)) }?, SeqCst);
+    // Another thread's `setuid` changes this one's credentials too.
+    (state_for(&kernel::credentials()?) == state).then_some(state)
+}
+
+/// From now on this program and its forks make only real calls.
+pub(crate) fn retire() {
+    IS_RETIRED.store(true, SeqCst);
+}
+
+pub(crate) fn is_retired() -> bool {
+    IS_RETIRED.load(SeqCst)
+}
+
+fn state_for(credentials: &Credentials) -> u64 {
+    credentials.digest.max(ATTACHING + 1)
+}

@@ -1,0 +1,42 @@
+//! The functions of the C library that this one stands in for.
+
+/// Defines each of the functions, which have one signature.
+///
+/// - `first` is done before every call.
+/// - `answer` gives the result, or `None` for the real call.
+/// - `otherwise` is the system call to make if the C library is too old to have the function. A program may look for it by name.
+///
+/// A variadic function is declared with all the arguments that it can have, which this architecture passes in the same way.
+macro_rules! stand_in {
+    ([$($name:ident),+] $arguments:tt -> $result:ty, $body:tt) => {
+        $(stand_in!($name $arguments -> $result, $body);)+
+    };
+    ($name:ident ($($argument:ident: $type:ty),*) -> $result:ty, {
+        $(first: $first:expr,)? $(answer: $answer:expr,)? $(otherwise: ($($call:expr),+),)?
+    }) => {
+        #[unsafe(no_mangle)]
+        #[allow(unused_variables, unreachable_code, reason = "each part of the body is optional")]
+        unsafe extern "C" fn $name($($argument: $type),*) -> $result {
+            type Real = unsafe extern "C" fn($($type,)* ...) -> $result;
+            static NEXT: $crate::next::Next = $crate::next::Next::new();
+            let (real, is_plain) = NEXT.get(stringify!($name));
+            // SAFETY: the program has passed what the function of this name takes.
+            unsafe {
+                $($first;)?
+                $(if is_plain && let Some(result) = $answer {
+                    return result;
+                })?
+                if real == 0 {
+                    $(return $crate::calls::errno::result_of($crate::kernel::system_call!($($call),+));)?
+                    return $crate::calls::errno::fail($crate::calls::errno::ENOSYS) as $result;
+                }
+                core::mem::transmute::<usize, Real>(real)($($argument),*)
+            }
+        }
+    };
+}
+
+mod confinement;
+mod errno;
+mod names;
+mod stat;

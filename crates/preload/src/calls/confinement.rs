@@ -1,0 +1,40 @@
+//! The calls by which a program confines itself in a way that no cheap system call would show.
+//!
+//! A new namespace changes its ids or its clock, and a filter may kill it for our system calls. So it makes only real
+//! calls from then on. The next program that it executes starts afresh.
+
+use core::ffi::{c_char, c_int};
+
+use crate::attachment::retire;
+use crate::environment::stop_preloading;
+use crate::kernel::number::*;
+
+stand_in!([unshare, setfsuid, setfsgid](value: c_int) -> c_int, {
+    first: retire(),
+});
+stand_in!(setns(namespace: c_int, kind: c_int) -> c_int, {
+    first: retire(),
+});
+stand_in!(chroot(path: *const c_char) -> c_int, {
+    first: note(CHROOT, 0),
+});
+stand_in!(pivot_root(new: *const c_char, old: *const c_char) -> c_int, {
+    first: note(PIVOT_ROOT, 0),
+});
+stand_in!(prctl(option: usize, second: usize, third: usize, fourth: usize, fifth: usize) -> c_int, {
+    first: note(PRCTL, option),
+});
+stand_in!(syscall(number: usize, first: usize, second: usize, third: usize, fourth: usize, fifth: usize, sixth: usize) -> isize, {
+    first: note(number, first),
+});
+
+fn note(number: usize, first: usize) {
+    const PR_SET_SECCOMP: c_int = 22;
+    const PR_SET_NO_NEW_PRIVS: c_int = 38;
+    match (number, first as c_int) {
+        (UNSHARE | SETNS | SETFSUID | SETFSGID | SECCOMP, _)
+        | (PRCTL, PR_SET_SECCOMP | PR_SET_NO_NEW_PRIVS) => retire(),
+        (CHROOT | PIVOT_ROOT, _) => stop_preloading(),
+        _ => {}
+    }
+}

@@ -1,0 +1,221 @@
+//! System calls, made directly. So they leave `errno` alone, cannot be cancelled, and pass by any library that fakes the time or the user.
+
+use core::ffi::{CStr, c_int};
+
+use tarn_table::Table;
+
+pub(crate) const AT_FDCWD: c_int = -100;
+pub(crate) const AT_SYMLINK_NOFOLLOW: c_int = 0x100;
+pub(crate) const AT_NO_AUTOMOUNT: c_int = 0x800;
+pub(crate) const AT_EMPTY_PATH: c_int = 0x1000;
+pub(crate) const PAGE_BYTES: usize = 4096;
+
+pub(crate) mod number {
+    pub(super) const CLOSE: usize = 3;
+    pub(crate) const FSTAT: usize = 5;
+    pub(super) const MMAP: usize = 9;
+    pub(super) const MADVISE: usize = 28;
+    pub(super) const GETGROUPS: usize = 115;
+    pub(super) const GETRESUID: usize = 118;
+    pub(super) const GETRESGID: usize = 120;
+    pub(crate) const SETFSUID: usize = 122;
+    pub(crate) const SETFSGID: usize = 123;
+    pub(super) const CAPGET: usize = 125;
+    pub(crate) const PIVOT_ROOT: usize = 155;
+    pub(crate) const PRCTL: usize = 157;
+    pub(crate) const CHROOT: usize = 161;
+    pub(super) const GETXATTR: usize = 191;
+    pub(super) const CLOCK_GETTIME: usize = 228;
+    pub(super) const OPENAT: usize = 257;
+    pub(crate) const NEWFSTATAT: usize = 262;
+    pub(crate) const UNSHARE: usize = 272;
+    pub(crate) const SETNS: usize = 308;
+    pub(crate) const SECCOMP: usize = 317;
+    pub(crate) const STATX: usize = 332;
+    pub(crate) const STATMOUNT: usize = 457;
+    pub(crate) const LISTMOUNT: usize = 458;
+}
+
+/// Makes a system call, and gives its result or its negated error.
+macro_rules! system_call {
+    ($number:expr $(, $argument:expr)*) => {
+        $crate::kernel::call($number, &[$($argument as usize),*])
+    };
+}
+pub(crate) use system_call;
+
+/// # Safety
+///
+/// The arguments must be fit for that call.
+#[inline(always)]
+pub(crate) unsafe fn call(number: usize, arguments: &[usize]) -> isize {
+    let argument = |at: usize| arguments.get(at).copied().unwrap_or(0);
+    let result: isize;
+    // SAFETY: this is the kernel's convention, and the caller answers for the rest.
+    unsafe {
+        core::arch::asm!(
+            "syscall",
+            inlateout("rax") number => result,
+            in("rdi") argument(0), in("rsi") argument(1), in("rdx") argument(2),
+            in("r10") argument(3), in("r8") argument(4), in("r9") argument(5),
+            lateout("rcx") _, lateout("r11") _,
+            options(nostack),
+        );
+    }
+    result
+}
+
+/// `struct stat`.
+#[repr(C)]
+pub(crate) struct Stat {
+    pub(crate) device: u64,
+    pub(crate) ino: u64,
+    pub(crate) links: u64,
+    pub(crate) mode: u32,
+    pub(crate) uid: u32,
+    pub(crate) gid: u32,
+    pub(crate) padding: u32,
+    pub(crate) special_device: u64,
+    pub(crate) size: u64,
+    pub(crate) block_bytes: u64,
+    pub(crate) blocks: u64,
+    pub(crate) times: [[i64; 2]; 3],
+    pub(crate) unused: [u64; 3],
+}
+
+/// `struct statx`.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub(crate) struct Statx {
+    pub(crate) mask: u32,
+    pub(crate) block_bytes: u32,
+    pub(crate) attributes: u64,
+    pub(crate) links: u32,
+    pub(crate) uid: u32,
+    pub(crate) gid: u32,
+    pub(crate) mode: u32,
+    pub(crate) ino: u64,
+    pub(crate) size: u64,
+    pub(crate) blocks: u64,
+    pub(crate) attributes_mask: u64,
+    /// Of the last access, the birth, the last change and the last modification.
+    pub(crate) times: [[i64; 2]; 4],
+    pub(crate) special_device: [u32; 2],
+    pub(crate) device: [u32; 2],
+    pub(crate) mount: u64,
+    pub(crate) unused: [u64; 13],
+}
+
+/// Where a path or a descriptor leads.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    pub(crate) device: (u32, u32),
+    /// An id that no other mount ever has.
+    pub(crate) mount: u64,
+    pub(crate) ino: u64,
+    pub(crate) attributes: u64,
+    pub(crate) attributes_mask: u64,
+}
+
+/// Finds a place without a request to its filesystem. So nothing need follow `chdir`, `dup`, `close` or `chroot`.
+pub(crate) fn place(at: c_int, path: &CStr) -> Option<Place> {
+    const AT_STATX_DONT_SYNC: c_int = 0x4000;
+    const INO_AND_UNIQUE_MOUNT: u32 = 0x4100;
+    let (flags, mut found) =
+        (AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, Statx::default());
+    // SAFETY: it reads a string, and writes one whole structure.
+    unsafe {
+        system_call!(number::STATX, at, path.as_ptr(), flags, INO_AND_UNIQUE_MOUNT, &raw mut found)
+    };
+    let Statx { mask, device, mount, ino, attributes, attributes_mask, .. } = found;
+    let place = Place { device: device.into(), mount, ino, attributes, attributes_mask };
+    (mask & INO_AND_UNIQUE_MOUNT == INO_AND_UNIQUE_MOUNT).then_some(place)
+}
+
+/// Nanoseconds since boot, suspensions included.
+pub(crate) fn now() -> u64 {
+    const CLOCK_BOOTTIME: usize = 7;
+    let mut time = [0u64; 2];
+    // SAFETY: it writes two words.
+    match unsafe { system_call!(number::CLOCK_GETTIME, CLOCK_BOOTTIME, &raw mut time) } {
+        0 => time[0] * 1_000_000_000 + time[1],
+        _ => u64::MAX,
+    }
+}
+
+/// The calling thread's users, groups and capabilities.
+pub(crate) struct Credentials {
+    pub(crate) digest: u64,
+    /// Whether its real ids, by which `access` goes, are its effective ones.
+    pub(crate) are_real: bool,
+}
+
+#[inline(never)]
+pub(crate) fn credentials() -> Option<Credentials> {
+    const CAPABILITY_VERSION: u32 = 0x2008_0522;
+    let (mut users, mut groups, mut others) = ([0u32; 3], [0u32; 3], [0u32; 128]);
+    let (mut header, mut capabilities) = ([CAPABILITY_VERSION, 0], [0u32; 6]);
+    let (user, group) = (users.as_mut_ptr(), groups.as_mut_ptr());
+    // SAFETY: each writes no more than its arrays hold.
+    let results = unsafe {
+        [
+            system_call!(number::GETGROUPS, others.len(), &raw mut others),
+            system_call!(number::GETRESUID, user, user.add(1), user.add(2)),
+            system_call!(number::GETRESGID, group, group.add(1), group.add(2)),
+            system_call!(number::CAPGET, &raw mut header, &raw mut capabilities),
+        ]
+    };
+    let all = [&users[..], &groups, &capabilities, others.get(..results[0] as usize)?];
+    let mix = |hash: u64, id: &u32| {
+        (hash.rotate_left(26) ^ u64::from(*id)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    };
+    results.iter().all(|result| *result >= 0).then(|| Credentials {
+        digest: all.into_iter().flatten().fold(1, mix),
+        are_real: users[0] == users[1] && groups[0] == groups[1],
+    })
+}
+
+/// Reads an extended attribute into `value`, and returns whether it could.
+pub(crate) fn get_attribute(path: &CStr, name: &CStr, value: &mut [u8]) -> bool {
+    let (path, name) = (path.as_ptr(), name.as_ptr());
+    // SAFETY: it reads two strings, and keeps within `value`.
+    unsafe { system_call!(number::GETXATTR, path, name, value.as_mut_ptr(), value.len()) >= 0 }
+}
+
+/// Maps the table at `path`, and gives its address.
+///
+/// # Safety
+///
+/// `over` must be 0, or the address of a table, which is then replaced.
+pub(crate) unsafe fn map_table(path: &CStr, over: usize) -> Option<usize> {
+    const O_CLOEXEC: usize = 0o2000000;
+    const PROT_READ: usize = 1;
+    const MAP_SHARED: usize = 1;
+    const MAP_FIXED: usize = 0x10;
+    const MADV_DONTDUMP: usize = 16;
+    let flags = if over == 0 { MAP_SHARED } else { MAP_SHARED | MAP_FIXED };
+    // SAFETY: the descriptor is our own, and so is whatever the mapping replaces.
+    unsafe {
+        let file =
+            usize::try_from(system_call!(number::OPENAT, AT_FDCWD, path.as_ptr(), O_CLOEXEC))
+                .ok()?;
+        let address = system_call!(number::MMAP, over, Table::BYTES, PROT_READ, flags, file);
+        system_call!(number::CLOSE, file);
+        let address = usize::try_from(address).ok()?;
+        system_call!(number::MADVISE, address, Table::BYTES, MADV_DONTDUMP);
+        Some(address)
+    }
+}
+
+/// Has `page` be all zeros in every child, and returns whether it will be.
+///
+/// # Safety
+///
+/// It must be one whole page, for which zeros are a valid value.
+pub(crate) unsafe fn wipe_on_fork<T>(page: &T) -> bool {
+    const MADV_WIPEONFORK: usize = 18;
+    // SAFETY: see above.
+    unsafe {
+        system_call!(number::MADVISE, core::ptr::from_ref(page), PAGE_BYTES, MADV_WIPEONFORK) == 0
+    }
+}
