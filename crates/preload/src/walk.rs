@@ -137,10 +137,12 @@ impl<'a> Walk<'a> {
 
     /// What `look` finds in the present directory, for which it needs `name`.
     fn search<T>(&mut self, name: &[u8], look: impl Fn(&Inode) -> Option<T>) -> Option<T> {
-        let (mode, found) = self.or_ask_for((self.ino, name), || {
+        let found = self.or_ask_for((self.ino, name), || {
             let directory = self.inode(Inode::SEARCHABLE)?;
             Some((directory.stat.mode, look(&directory)?))
-        })?;
+        });
+        // The caller may have gained a right that this table's readers lack.
+        let (mode, found) = found.or_else(|| self.reading.check_credentials().and(None))?;
         self.is_private |= mode & 0o111 != 0o111;
         Some(found)
     }

@@ -92,6 +92,9 @@ pub(crate) struct Load {
     /// Adds a series of `tarn run` commands for each way out of one, with an observer outside.
     #[arg(skip)]
     pub telling: bool,
+    /// Starts the programs with `tarn preload`, so that they answer their own `stat` calls.
+    #[arg(skip)]
+    pub preloading: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,

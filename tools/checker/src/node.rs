@@ -71,8 +71,10 @@ impl Node {
         if defers && self.machine.node % 2 == 1 {
             session.mark_rebuildable(format!("area{}", self.machine.node));
         }
-        let mut client =
-            session.spawn_client(&[verb("work"), self.load.flags().collect()].concat())?;
+        let mut client = session.spawn_client(
+            &[verb("work"), self.load.flags().collect()].concat(),
+            self.load.preloading,
+        )?;
         let mut member = verb("work-briefly");
         member.extend(self.load.apart.then(|| "--apart".into()));
         let runs = || self.load.telling.then(|| session.start_runs(self.nodes, self.seed));

@@ -53,7 +53,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 18] = [
+pub(crate) const SHORT_SET: [&str; 19] = [
     "calm",
     "kills",
     "zombie",
@@ -72,6 +72,7 @@ pub(crate) const SHORT_SET: [&str; 18] = [
     "fast-log",
     "stalls",
     "runs",
+    "tables",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -95,6 +96,7 @@ const USUAL: Scenario = Scenario {
         apart: false,
         deferring: false,
         telling: false,
+        preloading: false,
         pace: 0,
     },
     writer_flags: &[""],
@@ -455,6 +457,23 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[RUN_LAPSES],
         calm_seconds: 20,
         ..RUNS
+    },
+    Scenario {
+        name: "tables",
+        mounts: 3,
+        readers: 2,
+        load: Load { preloading: true, stalking: true, ..USUAL.load },
+        tracks: &[SHORT_PAUSES, SHORT_CUTS],
+        calm_seconds: 8,
+        ..USUAL
+    },
+    Scenario {
+        name: "varied-tables",
+        readers: 1,
+        load: Load { preloading: true, stalking: true, ..VARIED.load },
+        tracks: &[ASSORTED, SHORT_HANDOVERS],
+        calm_seconds: 8,
+        ..VARIED
     },
     RACES,
     Scenario {

@@ -154,8 +154,11 @@ impl<'a> Session<'a> {
     }
 
     /// Starts this program's `verb` on the mount.
-    pub(crate) fn spawn_client(&self, verb: &[String]) -> Result<Child> {
-        let mut client = Command::new("/proc/self/exe");
+    pub(crate) fn spawn_client(&self, verb: &[String], preloads: bool) -> Result<Child> {
+        let mut client = match preloads {
+            true => self.machine.this_program_in("preload")?,
+            false => Command::new("/proc/self/exe"),
+        };
         client.args(verb).args(self.machine.client_arguments(self.number));
         Ok(client.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?)
     }

@@ -22,7 +22,7 @@ pub(crate) fn read_everything(machine: &Machine) -> Result<PathBuf> {
 
 /// Reads all that is mounted, and ends the session.
 pub(crate) fn walk(session: Session) -> Result<()> {
-    let mut client = session.spawn_client(&["walk".into()])?;
+    let mut client = session.spawn_client(&["walk".into()], false)?;
     if session.finish_client(&mut client, WALK_LIMIT) {
         session.unmount();
     } else {

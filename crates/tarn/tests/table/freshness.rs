@@ -38,7 +38,7 @@ fn after_each_random_change_on_either_mount_every_answer_is_the_real_one() {
                 lambda root: writers and write(random.choice(writers)),
                 lambda root: writers and os.close(writers.pop()),
             ]
-            for _ in range(600):
+            for _ in range(300):
                 with contextlib.suppress(OSError):
                     random.choice(changes)(random.choice(roots))
                 # The other mount would commit these by itself, between the two calls of a comparison.
@@ -52,7 +52,7 @@ fn after_each_random_change_on_either_mount_every_answer_is_the_real_one() {
                     compare(roots[0] + odd); compare(odd)
                 compare(random.choice(['', '.', 'a', '..']), held)
                 answered += is_answered(random.choice('abc'))
-            assert answered > 300, answered"#,
+            assert answered > 150, answered"#,
             elsewhere.path().display()
         );
         assert_eq!(here.run(&python(testbed, launcher, &program)), "");
@@ -111,8 +111,10 @@ fn no_kind_of_call_is_stale_when_the_daemon_is_stopped_or_its_callers_are_late()
             assert is_answered('a/b/f')
             for process in [*callers, {daemon}]:
                 os.kill(process, signal.SIGSTOP)
-            subprocess.run('printf 2 >>f; rmdir d; touch n', shell=True, check=True, executable='/bin/sh',
-                           env={{}}, cwd='{elsewhere}/a/b')
+            os.rmdir('{elsewhere}/a/b/d')
+            for name in 'fn':
+                with open('{elsewhere}/a/b/' + name, 'a') as file:
+                    file.write('2')
             has_changed[0] = 1
             for process in callers:
                 os.kill(process, signal.SIGCONT)

@@ -123,6 +123,8 @@ impl Observer {
         let (mut command, mount) = (Command::new("env"), &self.looks_on.1);
         if let Channel::Relayed(_) = self.errand.channel {
             command.arg(&self.tarn).arg("run").arg(mount).arg("--");
+        } else if self.errand.channel.sign().is_some() && self.errand.files.is_multiple_of(2) {
+            command.arg(&self.tarn).arg("preload").arg(mount).arg("--");
         }
         command.arg(std::env::current_exe()?).args(["look", &self.errand.to_string()]);
         command.arg(mount).arg(&self.tarn).stdin(Stdio::null());
