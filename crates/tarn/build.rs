@@ -11,7 +11,7 @@ fn main() {
     let out = variable("OUT_DIR");
     let library = Path::new(&out).join("libtarn_preload.so");
     println!("cargo::rerun-if-changed=../table/src");
-    println!("cargo::rerun-if-changed=../preload/src");
+    println!("cargo::rerun-if-changed=../preload");
     if variable("TARGET") != "x86_64-unknown-linux-gnu" {
         return std::fs::write(library, []).expect("the directory is ours");
     }
@@ -31,7 +31,7 @@ fn main() {
             "--extern=tarn_table",
             "-Clto",
             "-Cstrip=symbols",
-            "-Clink-arg=-nostartfiles",
+            "-Clink-args=-nostartfiles -Wl,-z,norelro,-T,../preload/library.ld",
         ],
     );
 }

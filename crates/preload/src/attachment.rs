@@ -4,8 +4,9 @@
 //! A new table is mapped over the old one, so a thread that is still reading finds only that the generation has changed.
 
 use core::ffi::CStr;
+use core::ptr::null_mut;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
-use core::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 
 use tarn_table::{FOLDER, Request, Table};
 
@@ -18,11 +19,8 @@ const DETACHED: u64 = 0;
 /// Other threads, and signal handlers, make real calls meanwhile.
 const ATTACHING: u64 = 1;
 
-/// One of the constants above, or else the [`state_for`] the credentials that the table is for.
-#[repr(align(4096))]
-struct WipedOnFork(AtomicU64);
-
-static STATE: WipedOnFork = WipedOnFork(AtomicU64::new(DETACHED));
+/// Leads to one of the constants above, or else the [`state_for`] the credentials that the table is for. A child finds `DETACHED`.
+static STATE: AtomicPtr<AtomicU64> = AtomicPtr::new(null_mut());
 static ADDRESS: AtomicUsize = AtomicUsize::new(0);
 static CALLS_TO_SKIP: AtomicU32 = AtomicU32::new(0);
 static IS_RETIRED: AtomicBool = AtomicBool::new(false);
@@ -39,7 +37,7 @@ impl Reading {
     pub(crate) fn begin() -> Option<Self> {
         // SAFETY: it is null, or a table has been mapped there for good.
         let table = Table(unsafe { (ADDRESS.load(SeqCst) as *const [_; _]).as_ref() }?);
-        let (generation, state) = (table.generation(), STATE.0.load(SeqCst));
+        let (generation, state) = (table.generation(), state()?.load(SeqCst));
         (state > ATTACHING && table.is_kept()).then_some(Self { table, generation, state })
     }
 
@@ -69,7 +67,7 @@ impl Reading {
     }
 
     fn detach(&self) {
-        _ = STATE.0.compare_exchange(self.state, DETACHED, SeqCst, SeqCst);
+        state().inspect(|it| _ = it.compare_exchange(self.state, DETACHED, SeqCst, SeqCst));
     }
 }
 
@@ -77,17 +75,21 @@ impl Reading {
 pub(crate) fn attach(root: &CStr, device: (u32, u32)) -> Option<Reading> {
     if CALLS_TO_SKIP.fetch_update(Relaxed, Relaxed, |calls| calls.checked_sub(1)).is_ok()
         || kernel::place(AT_FDCWD, root)?.device != device
-        // SAFETY: its alignment makes it a page, and zero is `DETACHED`.
-        || !unsafe { kernel::wipe_on_fork(&STATE) }
-        || STATE.0.swap(ATTACHING, SeqCst) == ATTACHING
     {
         return None;
     }
-    let state = map(root).unwrap_or_else(|| {
+    if state().is_none() {
+        // A thread that loses this race has wasted a page of addresses.
+        _ = STATE.compare_exchange(null_mut(), kernel::word_wiped_on_fork()?, SeqCst, SeqCst);
+    }
+    if state()?.swap(ATTACHING, SeqCst) == ATTACHING {
+        return None;
+    }
+    let outcome = map(root).unwrap_or_else(|| {
         CALLS_TO_SKIP.store(CALLS_BETWEEN_TRIES, Relaxed);
         DETACHED
     });
-    STATE.0.store(state, SeqCst);
+    state()?.store(outcome, SeqCst);
     Reading::begin()
 }
 
@@ -110,6 +112,11 @@ pub(crate) fn retire() {
 
 pub(crate) fn is_retired() -> bool {
     IS_RETIRED.load(SeqCst)
+}
+
+fn state() -> Option<&'static AtomicU64> {
+    // SAFETY: it is null, or has been mapped for good.
+    unsafe { STATE.load(SeqCst).as_ref() }
 }
 
 fn state_for(credentials: &Credentials) -> u64 {

@@ -1,6 +1,7 @@
 //! System calls, made directly. So they leave `errno` alone, cannot be cancelled, and pass by any library that fakes the time or the user.
 
 use core::ffi::{CStr, c_int};
+use core::sync::atomic::AtomicU64;
 
 use tarn_table::Table;
 
@@ -8,7 +9,7 @@ pub(crate) const AT_FDCWD: c_int = -100;
 pub(crate) const AT_SYMLINK_NOFOLLOW: c_int = 0x100;
 pub(crate) const AT_NO_AUTOMOUNT: c_int = 0x800;
 pub(crate) const AT_EMPTY_PATH: c_int = 0x1000;
-pub(crate) const PAGE_BYTES: usize = 4096;
+const PAGE_BYTES: usize = 4096;
 
 pub(crate) mod number {
     pub(super) const CLOSE: usize = 3;
@@ -207,15 +208,17 @@ pub(crate) unsafe fn map_table(path: &CStr, over: usize) -> Option<usize> {
     }
 }
 
-/// Has `page` be all zeros in every child, and returns whether it will be.
-///
-/// # Safety
-///
-/// It must be one whole page, for which zeros are a valid value.
-pub(crate) unsafe fn wipe_on_fork<T>(page: &T) -> bool {
+/// A new word, which is zero now and in every child.
+pub(crate) fn word_wiped_on_fork() -> Option<*mut AtomicU64> {
+    const READ_WRITE: usize = 3;
+    const PRIVATE_ANONYMOUS: usize = 0x22;
     const MADV_WIPEONFORK: usize = 18;
-    // SAFETY: see above.
+    // SAFETY: the page is new.
     unsafe {
-        system_call!(number::MADVISE, core::ptr::from_ref(page), PAGE_BYTES, MADV_WIPEONFORK) == 0
+        let page =
+            system_call!(number::MMAP, 0, PAGE_BYTES, READ_WRITE, PRIVATE_ANONYMOUS, -1isize);
+        let is_ready =
+            page > 0 && system_call!(number::MADVISE, page, PAGE_BYTES, MADV_WIPEONFORK) == 0;
+        is_ready.then_some(page as *mut _)
     }
 }

@@ -36,7 +36,7 @@ static void *keep_looking(void *nothing) {
 static void confine(void) {
     struct sock_filter filter[] = {
         BPF_STMT(BPF_LD | BPF_ABS, 0), ALLOW(SYS_newfstatat), ALLOW(SYS_stat), ALLOW(SYS_rt_sigreturn),
-        ALLOW(SYS_exit_group), BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),
+        ALLOW(SYS_exit_group), BPF_STMT(BPF_RET, SECCOMP_RET_KILL),
     };
     struct sock_fprog program = {sizeof filter / sizeof *filter, filter};
     if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program)) _exit(3);
