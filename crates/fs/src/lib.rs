@@ -103,6 +103,8 @@ pub struct Filesystem {
     context: Arc<Context>,
     handovers: Arc<Handovers>,
     _handing_over: Task,
+    /// Whether it is a snapshot, so that no answer can go out of date.
+    pub never_changes: bool,
     pub quotas: Arc<Quotas>,
     pub commits: Arc<Commits>,
     pub writes: Arc<Writes>,
@@ -123,6 +125,7 @@ impl Filesystem {
     /// Returns once the volume can be used.
     pub async fn mount(setup: Setup, options: Options) -> Result<Arc<Self>, MountError> {
         let (host, store) = (setup.host.clone(), setup.store.clone());
+        let never_changes = store.is_head_fixed();
         let mount = Mount::start(setup).await?;
         if options.rejoin {
             mount.allow_revival();
@@ -176,6 +179,7 @@ impl Filesystem {
         Ok(Arc::new(Self {
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
             handovers,
+            never_changes,
             outsiders: Outsiders::new(context.clone()),
             context,
             quotas,

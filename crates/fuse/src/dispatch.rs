@@ -3,6 +3,7 @@
 mod arguments;
 mod fifos;
 mod heading;
+mod lasting;
 mod lost_locks;
 mod meter;
 mod outsiders;
@@ -32,6 +33,7 @@ use tarn_linux::sharded::{Sharded, sharded};
 
 use self::fifos::Fifos;
 use self::heading::Heading;
+use self::lasting::make_lasting;
 use self::lost_locks::LostLocks;
 pub use self::meter::Timings;
 use self::meter::{Meter, Operation};
@@ -186,7 +188,12 @@ impl<'a> Exchange<'a> {
         let began =
             heading.is_part_of_call.then(|| dispatcher.queues.start_of(heading, arrival, nodes));
         let party = dispatcher.party_of(heading, self.caller);
-        let work = work.map_ok(T::into).then(move |outcome| dispatcher.hold(heading, outcome));
+        let is_lasting = filesystem.never_changes && !self.caller.is_own();
+        let work = work.map_ok(T::into).map(move |outcome| match is_lasting {
+            true => make_lasting(heading, outcome),
+            false => outcome,
+        });
+        let work = work.then(move |outcome| dispatcher.hold(heading, outcome));
         let work = CallerId(heading.thread.0).run(party.run(work));
         let mut work = Box::pin(match began {
             Some(began) => began.run(work).left_future(),

@@ -49,6 +49,10 @@ impl Reply {
         Self { body: Body::Structure(structure.as_bytes().into()), _unsent: None }
     }
 
+    pub(super) fn with_body(self, structure: &(impl IntoBytes + Immutable)) -> Self {
+        Self { body: Self::of(structure).body, ..self }
+    }
+
     /// The reply to a caller that has `room` bytes for an extended attribute. A `room` of zero asks
     /// for the attribute's size.
     pub(super) fn of_xattr(value: Bytes, room: u32) -> Result<Self> {

@@ -221,7 +221,8 @@ impl Handles {
         // Only a try shows whether a program can be inspected. Even root may be refused.
         let call = if open.writes() { open.caller.thread.waiting_call().await } else { None };
         let is_inspected = call.is_some_and(|call| call.opens_file());
-        let is_direct = open.writes_directly() || open.can_call_read();
+        let is_direct =
+            open.writes_directly() || open.can_call_read() && !self.filesystem.never_changes;
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
         let named_after = if access.writes { self.sqlite.database_of(ino).await } else { None };
         // The node counts as open before its attributes are read, so that another mount's commit is

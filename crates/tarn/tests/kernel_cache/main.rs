@@ -7,6 +7,7 @@ mod old_kernels;
 mod pages;
 mod pauses;
 mod sizes_in_replies;
+mod snapshots;
 mod starvation;
 mod thread_shortage;
 
