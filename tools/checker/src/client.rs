@@ -92,8 +92,8 @@ pub(crate) struct Load {
     /// Adds a series of `tarn run` commands for each way out of one, with an observer outside.
     #[arg(skip)]
     pub telling: bool,
-    /// Starts the programs with `tarn preload`, so that they answer their own `stat` calls.
-    #[arg(skip)]
+    /// Starts the programs with `tarn preload`, so that they answer their own `stat` calls. Some do nothing else.
+    #[arg(long)]
     pub preloading: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
@@ -113,6 +113,7 @@ impl Load {
             self.linking.then_some("--linking"),
             self.inotify.then_some("--inotify"),
             self.apart.then_some("--apart"),
+            self.preloading.then_some("--preloading"),
         ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
     }
@@ -318,6 +319,9 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
     }
     if load.stalking {
         steps.extend([Workload::stalking as fn(&mut Workload, &mut Caller); 2]);
+    }
+    if load.preloading {
+        steps.extend([Workload::staring as fn(&mut Workload, &mut Caller); 4]);
     }
     if load.stalking && is_writer {
         steps.push(Workload::fleeing);
