@@ -23,6 +23,8 @@ const ATTACHING: u64 = 1;
 static STATE: AtomicPtr<AtomicU64> = AtomicPtr::new(null_mut());
 static ADDRESS: AtomicUsize = AtomicUsize::new(0);
 static CALLS_TO_SKIP: AtomicU32 = AtomicU32::new(0);
+/// Most opens succeed, so a table would only cost a program that makes no more than these.
+static OPENS_TO_SKIP: AtomicU32 = AtomicU32::new(16);
 static IS_RETIRED: AtomicBool = AtomicBool::new(false);
 
 /// One call's use of the table.
@@ -72,8 +74,11 @@ impl Reading {
 }
 
 /// Tries to get a table, if the mount at `root` has this `device`.
-pub(crate) fn attach(root: &CStr, device: (u32, u32)) -> Option<Reading> {
-    if CALLS_TO_SKIP.fetch_update(Relaxed, Relaxed, |calls| calls.checked_sub(1)).is_ok()
+pub(crate) fn attach(root: &CStr, device: (u32, u32), is_for_open: bool) -> Option<Reading> {
+    let skips =
+        |left: &AtomicU32| left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+    if is_for_open && skips(&OPENS_TO_SKIP)
+        || skips(&CALLS_TO_SKIP)
         || kernel::place(AT_FDCWD, root)?.device != device
     {
         return None;

@@ -39,4 +39,5 @@ macro_rules! stand_in {
 mod confinement;
 mod errno;
 mod names;
+mod realpath;
 mod stat;

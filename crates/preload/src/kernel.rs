@@ -16,6 +16,7 @@ pub(crate) mod number {
     pub(crate) const FSTAT: usize = 5;
     pub(super) const MMAP: usize = 9;
     pub(super) const MADVISE: usize = 28;
+    pub(super) const GETCWD: usize = 79;
     pub(super) const GETGROUPS: usize = 115;
     pub(super) const GETRESUID: usize = 118;
     pub(super) const GETRESGID: usize = 120;
@@ -33,6 +34,7 @@ pub(crate) mod number {
     pub(crate) const SETNS: usize = 308;
     pub(crate) const SECCOMP: usize = 317;
     pub(crate) const STATX: usize = 332;
+    pub(super) const OPENAT2: usize = 437;
     pub(crate) const STATMOUNT: usize = 457;
     pub(crate) const LISTMOUNT: usize = 458;
 }
@@ -131,6 +133,30 @@ pub(crate) fn place(at: c_int, path: &CStr) -> Option<Place> {
     let Statx { mask, device, mount, ino, attributes, attributes_mask, .. } = found;
     let place = Place { device: device.into(), mount, ino, attributes, attributes_mask };
     (mask & INO_AND_UNIQUE_MOUNT == INO_AND_UNIQUE_MOUNT).then_some(place)
+}
+
+pub(crate) fn working_directory(buffer: &mut [u8]) -> Option<&[u8]> {
+    // SAFETY: it keeps within the buffer.
+    let with_zero = unsafe { system_call!(number::GETCWD, buffer.as_mut_ptr(), buffer.len()) };
+    buffer.get(..usize::try_from(with_zero - 1).ok()?)
+}
+
+/// Whether `path` leads somewhere without a symbolic link.
+pub(crate) fn has_no_link(path: &CStr) -> bool {
+    const PATH_AND_CLOEXEC: u64 = 0o12000000;
+    const RESOLVE_NO_SYMLINKS: u64 = 4;
+    let how = [PATH_AND_CLOEXEC, 0, RESOLVE_NO_SYMLINKS];
+    // SAFETY: it reads a string and that structure, and the descriptor is our own.
+    unsafe {
+        let file = system_call!(
+            number::OPENAT2,
+            AT_FDCWD,
+            path.as_ptr(),
+            &raw const how,
+            size_of_val(&how)
+        );
+        file >= 0 && system_call!(number::CLOSE, file) == 0
+    }
 }
 
 /// Nanoseconds since boot, suspensions included.

@@ -46,6 +46,11 @@ struct Walk<'a> {
     has_climbed: bool,
 }
 
+/// The path of the mount, unless this program may only make real calls.
+pub(crate) fn root_in_use() -> Option<&'static CStr> {
+    environment::root().filter(|_| !attachment::is_retired())
+}
+
 /// Where `path` leads from `at`. Of the `flags`, it heeds those that are imported above.
 ///
 /// # Safety
@@ -57,17 +62,19 @@ pub(crate) unsafe fn resolve(
     flags: c_int,
     need: Need,
 ) -> Option<Answer> {
-    let root = environment::root().filter(|_| !path.is_null())?;
+    let root = root_in_use().filter(|_| !path.is_null())?;
     // SAFETY: see above.
     let whole = unsafe { CStr::from_ptr(path) }.to_bytes();
-    if attachment::is_retired() || whole.len() > PATH_BYTES_MAX {
+    if whole.len() > PATH_BYTES_MAX {
         return None;
     }
     let (start, path) = match whole {
         [] if flags & AT_EMPTY_PATH != 0 && need == Need::Attributes => return describe(at),
         [] => return None,
         [b'/', ..] => {
-            let rest = whole.strip_prefix(root.to_bytes()).filter(|it| it.starts_with(b"/"))?;
+            let rest = whole.strip_prefix(root.to_bytes())?;
+            // Other calls on the root itself may send no request, and must not wait for a daemon that has stalled.
+            (rest.starts_with(b"/") || rest.is_empty() && need == Need::Attributes).then_some(())?;
             (kernel::place(AT_FDCWD, root)?, rest)
         }
         _ => (kernel::place(at, c"")?, whole),
@@ -76,7 +83,8 @@ pub(crate) unsafe fn resolve(
     if start.device.0 != 0 {
         return None;
     }
-    let reading = Reading::begin().or_else(|| attachment::attach(root, start.device))?;
+    let reading = Reading::begin()
+        .or_else(|| attachment::attach(root, start.device, need == Need::Absence))?;
     if reading.table.identity().device != start.device {
         return None;
     }
@@ -99,7 +107,7 @@ fn describe(descriptor: c_int) -> Option<Answer> {
     reading.confirm().then_some(Answer::Found(place, inode.stat))
 }
 
-fn names_in(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn names_in(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     path.split(|byte| *byte == b'/').filter(|name| !name.is_empty())
 }
 

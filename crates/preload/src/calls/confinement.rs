@@ -5,6 +5,7 @@
 
 use core::ffi::{c_char, c_int};
 
+use super::stat::answer_statx;
 use crate::attachment::retire;
 use crate::environment::stop_preloading;
 use crate::kernel::number::*;
@@ -26,6 +27,11 @@ stand_in!(prctl(option: usize, second: usize, third: usize, fourth: usize, fifth
 });
 stand_in!(syscall(number: usize, first: usize, second: usize, third: usize, fourth: usize, fifth: usize, sixth: usize) -> isize, {
     first: note(number, first),
+    // Node calls `statx` this way.
+    answer: (number == STATX)
+        .then(|| answer_statx(first as _, second as _, third as _, fourth as _, fifth as _))
+        .flatten()
+        .map(|result| result as isize),
 });
 
 fn note(number: usize, first: usize) {

@@ -30,9 +30,7 @@ stand_in!([fstatat, fstatat64](at: c_int, path: *const c_char, out: *mut Stat, f
     otherwise: (NEWFSTATAT, at, path, out, flags),
 });
 stand_in!(statx(at: c_int, path: *const c_char, flags: c_int, mask: u32, out: *mut Statx) -> c_int, {
-    answer: (mask & !(STATX_BASIC_STATS | STATX_BTIME) == 0)
-        .then(|| answer(at, path, flags, out, extended))
-        .flatten(),
+    answer: answer_statx(at, path, flags, mask, out),
     otherwise: (STATX, at, path, flags, mask, out),
 });
 
@@ -75,6 +73,21 @@ unsafe fn answer<T>(
         out.write_unaligned(convert(place, stat));
     }
     Some(0)
+}
+
+/// # Safety
+///
+/// The same.
+pub(super) unsafe fn answer_statx(
+    at: c_int,
+    path: *const c_char,
+    flags: c_int,
+    mask: u32,
+    out: *mut Statx,
+) -> Option<c_int> {
+    let is_basic = mask & !(STATX_BASIC_STATS | STATX_BTIME) == 0;
+    // SAFETY: see above.
+    is_basic.then(|| unsafe { answer(at, path, flags, out, extended) })?
 }
 
 /// # Safety

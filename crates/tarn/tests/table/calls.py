@@ -20,6 +20,10 @@ def outcomes(library, path, at=HERE):
         # The real `statx` adds the mount's id unasked.
         return name, result, ctypes.get_errno(), out.raw[4:144] if name == "statx" else out.raw
 
+    def resolved(out):
+        library.realpath.restype = ctypes.c_char_p
+        return library.realpath(path, out) or ctypes.get_errno()
+
     path = os.fsencode(path)
     return [
         *(outcome("fstatat", at, path, ..., flags) for flags in (0, NO_FOLLOW, EMPTY_PATH, 1)),
@@ -27,6 +31,7 @@ def outcomes(library, path, at=HERE):
         *(outcome("faccessat", at, path, mode, 0) for mode in (os.F_OK, os.R_OK, os.X_OK, 8)),
         *(outcome("openat", at, path, flags) for flags in (os.O_NONBLOCK, os.O_DIRECTORY)),
         outcome("readlinkat", at, path, ..., 200),
+        *(resolved(out) for out in (None, ctypes.create_string_buffer(4096))),
     ]
 
 
