@@ -23,6 +23,7 @@ mod environment;
 mod kernel;
 mod mounts;
 mod next;
+mod parents;
 mod walk;
 
 #[cfg(panic = "abort")]
