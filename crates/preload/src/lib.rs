@@ -23,7 +23,6 @@ mod environment;
 mod kernel;
 mod mounts;
 mod next;
-mod parents;
 mod walk;
 
 #[cfg(panic = "abort")]

@@ -2,16 +2,15 @@
 
 use core::ffi::{c_char, c_int};
 
-use super::errno::{EINVAL, ENOENT, fail, result_of};
+use super::errno::{EINVAL, ENOENT, fail};
 use crate::kernel::{AT_FDCWD, AT_SYMLINK_NOFOLLOW};
-use crate::parents;
 use crate::walk::{Answer, Need, resolve};
 
 stand_in!([open, open64](path: *const c_char, flags: c_int, mode: u32) -> c_int, {
-    answer: answer_open(AT_FDCWD, path, flags).or_else(|| parents::open(AT_FDCWD, path, flags, mode).map(result_of)),
+    answer: answer_open(AT_FDCWD, path, flags),
 });
 stand_in!([openat, openat64](at: c_int, path: *const c_char, flags: c_int, mode: u32) -> c_int, {
-    answer: answer_open(at, path, flags).or_else(|| parents::open(at, path, flags, mode).map(result_of)),
+    answer: answer_open(at, path, flags),
 });
 stand_in!(access(path: *const c_char, mode: c_int) -> c_int, {
     answer: answer_access(AT_FDCWD, path, mode, 0),
