@@ -463,7 +463,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         mounts: 3,
         readers: 2,
         load: Load { preloading: true, stalking: true, ..USUAL.load },
-        tracks: &[SHORT_PAUSES, SHORT_CUTS],
+        tracks: &[SHORT_PAUSES, SHORT_CUTS, &[Pause(Any, Daemon, 5); 4]],
         calm_seconds: 8,
         ..USUAL
     },

@@ -76,6 +76,16 @@ impl Workload {
         self.rest(10);
     }
 
+    /// For seconds on end, makes only calls that a table can answer. So it goes on while its daemon is paused.
+    pub(super) fn staring(&mut self, caller: &mut Caller) {
+        let (area, generation) = (self.skewed(self.nodes), now() / GENERATION);
+        let path = format!("area{area}/generation{generation}/names/File{}", self.random.u32(..4));
+        for _ in (0..500).take_while(|_| now() / GENERATION == generation) {
+            caller.call(&path, Action::STAT);
+            self.rest(20);
+        }
+    }
+
     /// A mount's threads at once in a directory that is theirs alone, so the kernel may cache it.
     pub(super) fn huddling(&mut self, caller: &mut Caller) {
         let directory = format!("area{}/generation{}/huddle", self.node, now() / GENERATION);

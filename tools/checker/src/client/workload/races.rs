@@ -75,22 +75,13 @@ impl Workload {
 
     /// Uses a directory's name so often that the kernel has nearly always cached it when it moves.
     pub(in crate::client) fn stalking(&mut self, caller: &mut Caller) {
-        let manner = self.pick(&[Manner::Located, Manner::Located, Manner::Plain]);
-        self.stalk(caller, Action::Stat(manner), 2);
-    }
-
-    /// For seconds on end, makes only calls that a table can answer. So it goes on when its daemon is paused or cut off.
-    pub(in crate::client) fn staring(&mut self, caller: &mut Caller) {
-        self.stalk(caller, Action::Stat(Manner::Plain), 30);
-    }
-
-    fn stalk(&mut self, caller: &mut Caller, look: Action, rest_ms: u64) {
         let Some((source, target)) = find_quarry(caller) else { return self.rest(20) };
+        let look = Action::Stat(self.pick(&[Manner::Located, Manner::Located, Manner::Plain]));
         for _ in 0..LOOKS_MAX {
             if matches!(caller.call(&source, look.clone()), Outcome::Absent | Outcome::Failed(_)) {
                 break;
             }
-            self.rest(rest_ms);
+            self.rest(2);
         }
         caller.call(&target, look.clone());
         caller.call(&source, look);
