@@ -4,6 +4,7 @@
 //! held, which is safe because chunks never change. A read that meets more than a page of fragments
 //! takes a transaction for each page, and begins again from a [`Layout`] if a commit falls between two.
 
+mod committed;
 mod holes;
 mod layout;
 
@@ -28,8 +29,8 @@ pub use self::layout::Layout;
 use crate::context::Context;
 use crate::errno::require;
 use crate::extents::{self, Located};
+use crate::held_locks::Held;
 use crate::limits::FRAGMENTS_PER_PAGE;
-use crate::locks::Held;
 use crate::open::OpenHandle;
 use crate::pieces::Piece;
 use crate::spilled::{Spilled, SpilledBytes};
