@@ -30,6 +30,8 @@ fn main() {
             "--crate-type=cdylib",
             "--extern=tarn_table",
             "-Clto",
+            // A thread that is cancelled unwinds through it.
+            "-Cforce-unwind-tables",
             "-Cstrip=symbols",
             "-Clink-args=-nostartfiles -Wl,-z,norelro,-T,../preload/library.ld",
         ],

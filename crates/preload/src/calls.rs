@@ -5,6 +5,7 @@
 /// - `first` is done before every call.
 /// - `answer` gives the result, or `None` for the real call.
 /// - `otherwise` is the system call to make if the C library is too old to have the function. A program may look for it by name.
+/// - `never_waits` says whether a call that has been interrupted is made again.
 ///
 /// A variadic function is declared with all the arguments that it can have, which this architecture passes in the same way.
 macro_rules! stand_in {
@@ -13,6 +14,7 @@ macro_rules! stand_in {
     };
     ($name:ident ($($argument:ident: $type:ty),*) -> $result:ty, {
         $(first: $first:expr,)? $(answer: $answer:expr,)? $(otherwise: ($($call:expr),+),)?
+        $(never_waits: $never_waits:expr,)?
     }) => {
         #[unsafe(no_mangle)]
         #[allow(unused_variables, unreachable_code, reason = "each part of the body is optional")]
@@ -30,7 +32,9 @@ macro_rules! stand_in {
                     $(return $crate::calls::errno::result_of($crate::kernel::system_call!($($call),+));)?
                     return $crate::calls::errno::fail($crate::calls::errno::ENOSYS) as $result;
                 }
-                core::mem::transmute::<usize, Real>(real)($($argument),*)
+                let call = || core::mem::transmute::<usize, Real>(real)($($argument),*);
+                $(return $crate::calls::errno::despite_signals(call, || $never_waits);)?
+                call()
             }
         }
     };
@@ -41,3 +45,4 @@ mod errno;
 mod names;
 mod realpath;
 mod stat;
+mod supervised;

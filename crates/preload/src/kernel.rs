@@ -1,5 +1,7 @@
 //! System calls, made directly. So they leave `errno` alone, cannot be cancelled, and pass by any library that fakes the time or the user.
 
+pub(crate) mod sockets;
+
 use core::ffi::{CStr, c_int};
 use core::sync::atomic::AtomicU64;
 

@@ -3,6 +3,7 @@
 use core::ffi::c_int;
 
 pub(super) const ENOENT: c_int = 2;
+const EINTR: c_int = 4;
 pub(super) const EINVAL: c_int = 22;
 pub(super) const ENOSYS: c_int = 38;
 
@@ -14,6 +15,22 @@ pub(super) fn fail(errno: c_int) -> c_int {
     // SAFETY: it is the calling thread's own.
     unsafe { *__errno_location() = errno };
     -1
+}
+
+/// Repeats `call` for as long as it is interrupted and `may_repeat`.
+pub(super) fn despite_signals<T: PartialEq + From<i8>>(
+    call: impl Fn() -> T,
+    may_repeat: impl Fn() -> bool,
+) -> T {
+    // SAFETY: it is the calling thread's own.
+    let errno = || unsafe { *__errno_location() };
+    let before = errno();
+    loop {
+        match call() {
+            result if result == T::from(-1) && errno() == EINTR && may_repeat() => _ = fail(before),
+            result => return result,
+        }
+    }
 }
 
 pub(super) fn result_of(system_call: isize) -> c_int {

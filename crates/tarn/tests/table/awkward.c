@@ -1,7 +1,8 @@
 // Calls `stat` where few functions may be called: before `main`, in signal handlers that interrupt it, in the children
-// of a program that has threads, and under a filter that kills for any other system call.
+// of a program that has threads, and under a filter that kills for any other system call. Last, it cancels a thread inside `open`.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
@@ -29,6 +30,16 @@ static void on_alarm(int number) { look(); }
 static void *keep_looking(void *nothing) {
     for (int call = 0; call < 5000; call++) look();
     return nothing;
+}
+
+static void note_cleanup(void *is_clean) { *(int *)is_clean = 1; }
+
+static void *be_cancelled(void *is_clean) {
+    pthread_cleanup_push(note_cleanup, is_clean);
+    pthread_cancel(pthread_self());
+    open("d/file", O_RDONLY);
+    pthread_cleanup_pop(0);
+    return 0;
 }
 
 #define ALLOW(call) BPF_JUMP(BPF_JMP | BPF_JEQ, call, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)
@@ -59,4 +70,8 @@ int main(void) {
         if (wait(&status) < 0 || status) abort();
     }
     for (int at = 0; at < 2; at++) pthread_join(threads[at], 0);
+    int is_clean = 0;
+    pthread_create(threads, 0, be_cancelled, &is_clean);
+    pthread_join(*threads, 0);
+    return !is_clean;
 }

@@ -9,7 +9,7 @@ fn plain_static_sanitized_and_set_uid_programs_work_and_print_nothing() {
     let script = format!(
         "mkdir d; echo 1 >d/file
          for flags in -static -fsanitize=address -O2; do
-             cc $flags -pthread {source} -o $local/program
+             cc $flags -pthread -fexceptions {source} -o $local/program
              tarn preload . -- $local/program
          done
          chmod 4755 $local/program
