@@ -109,7 +109,7 @@ No call that is stopped is safe from that `EINTR`, so we looked for ways to leav
 | Not stopping `bind` | It would succeed on ports that the host has taken and on other machines' addresses, and nothing would tell of a UDP server. `listen` never waits either, and would still be stopped. |
 | Not stopping `sendmsg` | A filter cannot see its address, and Linux 6.18 cannot confine paths of sockets. So Unix datagram sockets would have to be refused altogether. |
 | Tracing members, to restart the call | It is exact, but nobody outside could attach a debugger, and every fork and signal would stop. |
-| A preloaded library that repeats the call (tried) | An interrupted call has done nothing, so this is right. With `kill`, `bind` and `sendmsg` wrapped, both reproducers held 3 times of 3. It misses static programs, and those that lose `LD_PRELOAD`. |
+| **A preloaded library that repeats the call** (taken, since [a run has one](stat-table.md)) | An interrupted call has done nothing, so this is right. With `kill`, `bind` and `sendmsg` wrapped, both reproducers held 3 times of 3. It misses static programs, and those that lose `LD_PRELOAD`. |
 | `SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV` | This is the cure: the kernel restarts a call that has not been taken. It was queued for Linux in October 2026, and 7.3 rejects it, so we could not test it. |
 
 Nor would builds gain. Of about 73,000 system calls by `make`, `cc`, `tar` and `git commit`, a run would stop 8, all of them `connect`.

@@ -1,7 +1,8 @@
 //! A preloaded library that answers `stat`, and calls on absent names, from a mount's [table](tarn_table).
+//! It also repeats the calls that a run's supervision lets a signal interrupt.
 //!
 //! In any doubt it makes the real call. It runs inside every program, perhaps in a signal handler, after `fork` or before
-//! `main`. So it takes no lock, allocates nothing, keeps no descriptor, and does nothing until a path leads into the mount.
+//! `main`. So it takes no lock, allocates only what `realpath` returns, keeps no descriptor, and does nothing until a path leads into the mount.
 //! It asks for no version of any symbol, so that any glibc can load it.
 //!
 //! | module | its one idea |
