@@ -87,6 +87,7 @@ impl Mount {
         let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device)?);
         dispatcher.report_releases();
         tokio::spawn(dispatcher.adapter.keep_watch());
+        tokio::spawn(dispatcher.adapter.namespace.clone().bound_inodes());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
         if !is_read_only {
             tokio::spawn(tarn_inotify::follow_changes(

@@ -8,6 +8,7 @@ mod nameless;
 mod parents;
 mod rename_race;
 mod rivals;
+mod shedding;
 mod unseen_renames;
 
 use std::sync::Arc;
@@ -27,7 +28,6 @@ use self::rename_race::{Sightings, Verdict};
 use self::rivals::Restarts;
 use crate::caller::{Caller, Origin};
 use crate::kernel_cache::KernelCache;
-use crate::timing::FORGETTING_TIME;
 
 /// Fails a lookup, and yet leaves alone what the kernel has for that name.
 const UNANSWERED: Errno = Errno(libc::ENOMEM);
@@ -125,20 +125,6 @@ impl Namespace {
 
     pub(crate) fn forget(&self, node: NodeId, lookups: u64) {
         self.nodes.forget(node, lookups);
-    }
-
-    /// Has the kernel forget the inodes that are not in use, and gives the number that are left.
-    pub(crate) async fn shed_inodes(self: Arc<Self>) -> usize {
-        let mut left = usize::MAX;
-        // A directory can go only after all that is in it, which may take another pass.
-        loop {
-            self.notifier.prune(&self.nodes.all()).await;
-            tokio::time::sleep(FORGETTING_TIME).await;
-            let before = std::mem::replace(&mut left, self.nodes.shrink());
-            if left >= before {
-                return left;
-            }
-        }
     }
 
     pub(crate) async fn look_up_name(

@@ -24,6 +24,8 @@ pub(crate) const LOST_LOCKS_PATIENCE: Duration = Duration::from_secs(10);
 
 // Names.
 
+/// How often the kernel's inodes are counted.
+pub(crate) const CROWDING_INTERVAL: Duration = Duration::from_secs(2);
 /// How long to wait for the FORGET requests that follow an eviction.
 pub(crate) const FORGETTING_TIME: Duration = Duration::from_millis(200);
 /// How long a lookup waits for other calls' locks, before it makes do with a stand-in.

@@ -130,6 +130,11 @@ impl Nodes {
         self.nodes.iter().filter(|node| inodes.contains(&node.ino)).map(|it| *it.key()).collect()
     }
 
+    /// How many nodes the kernel holds.
+    pub fn count(&self) -> usize {
+        self.nodes.len()
+    }
+
     /// Frees the memory of forgotten nodes, and returns how many nodes are left.
     pub fn shrink(&self) -> usize {
         self.directories.lock().by_dentry.shrink_to_fit();
