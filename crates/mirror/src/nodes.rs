@@ -30,7 +30,8 @@ use crate::order::{Order, ReplyMark};
 
 /// The record of them all.
 pub struct Nodes {
-    nodes: Sharded<NodeId, Node>,
+    /// Boxed, since a table has up to twice as many places as nodes.
+    nodes: Sharded<NodeId, Box<Node>>,
     /// Lock this before changing a directory's dentry or removing its node.
     directories: Mutex<Directories>,
     /// In the order in which they were opened.
@@ -109,7 +110,9 @@ impl Nodes {
             node.lookups = node.lookups.saturating_sub(lookups);
             node.lookups == 0
         });
-        if let Some((_, Node { ino, place, kind: Some(Kind::Directory), .. })) = forgotten {
+        if let Some(Node { ino, place, kind: Some(Kind::Directory), .. }) =
+            forgotten.map(|(_, node)| *node)
+        {
             place.dentry.map(|dentry| directories.by_dentry.remove(&dentry));
             if directories.main.get(&ino) == Some(&id) {
                 directories.main.remove(&ino);
@@ -228,8 +231,8 @@ impl Nodes {
         self.nodes.get_mut(&id.into()).map(|mut node| action(&mut node)).unwrap_or_default()
     }
 
-    fn entry(&self, id: NodeId, ino: Ino) -> RefMut<'_, NodeId, Node> {
-        self.nodes.entry(id).or_insert_with(|| Node { ino, ..Node::default() })
+    fn entry(&self, id: NodeId, ino: Ino) -> RefMut<'_, NodeId, Box<Node>> {
+        self.nodes.entry(id).or_insert_with(|| Box::new(Node { ino, ..Node::default() }))
     }
 }
 

@@ -35,7 +35,7 @@ impl Namespace {
             // Shedding visits those in use too, so it waits until they have been matched.
             if count > in_use + UNUSED_INODES_MAX.max(in_use) {
                 in_use = self.clone().shed_inodes().await;
-                tracing::debug!(count, left = in_use, "has had the kernel forget inodes");
+                tracing::info!(count, left = in_use, "has had the kernel forget inodes");
             }
         }
     }
