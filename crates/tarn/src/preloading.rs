@@ -55,7 +55,7 @@ fn install() -> io::Result<PathBuf> {
     let home = home()?;
     let mut hasher = DefaultHasher::new();
     hasher.write(BYTES);
-    let folder = home.join(format!("preload-{:016x}", hasher.finish()));
+    let folder = home.join(format!("{:016x}", hasher.finish()));
     if folder.exists() {
         return Ok(folder);
     }
@@ -77,7 +77,7 @@ fn home() -> io::Result<PathBuf> {
     let cache =
         cache.or_else(|| Some(env::home_dir()?.join(".cache"))).filter(|it| it.is_absolute());
     let parent = if geteuid().is_root() { Some("/var/lib".into()) } else { cache };
-    let home = parent.ok_or(io::ErrorKind::NotFound)?.join("tarn");
+    let home = parent.ok_or(io::ErrorKind::NotFound)?.join("tarn-preload");
     let unfit = |why| Err(io::Error::other(format!("{} {why}", home.display())));
     let existing = home.ancestors().find(|path| path.exists()).unwrap_or(&home);
     if home.as_os_str().as_bytes().iter().any(|byte| b" :$".contains(byte)) {

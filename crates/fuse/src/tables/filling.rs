@@ -35,6 +35,8 @@ pub(super) fn publish(
     if name.is_empty() || !filling.table.inode(directory).is(Inode::SEARCHABLE) {
         filling.add_inode(Entry { ino: directory, kind: Kind::Directory })?;
     }
+    // Names are voided by way of their directory's record.
+    filling.table.inode(directory).is(Inode::SEARCHABLE).then_some(())?;
     let entry = filling.at_hand.entry(directory, name)?;
     filling.add_name(name, entry)?;
     filling.table.inode(directory).is(Inode::READABLE).then(|| filling.add_listing())?
