@@ -65,8 +65,8 @@ without "close waits for alerts" a_close_waits \
     coordination 's/(is_durable && is_shown)/(is_durable \&\& is_shown | true)/'
 without "a mount tells of its open files" a_close_waits \
     coordination 's/session.sender.send(&open);//'
-without "a request that waits for a silent mount is parked" keeps_no_reader_waiting \
-    coordination 's/it.may_be_parked/false \&\& &/'
+without "a request that waits for a silent mount can be passed" keeps_no_reader_waiting \
+    coordination 's/ && !may_pass()//'
 without "the long silent are no rivals" outnumber \
     coordination 's/peer.heard_at > timing::LINGER/peer.heard_at > timing::TURN/'
 without "a starved mount's link is not judged" mounts_are_starved \

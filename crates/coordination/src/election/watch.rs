@@ -257,10 +257,11 @@ impl Watch {
     /// For a read-only mount that has been served before: whether the steward has taken its call, but is too slow
     /// with the store to welcome it.
     pub(super) fn welcome_is_overdue(&self, facts: &Facts) -> bool {
-        let is_overdue = |since| facts.now - since > 2 * (READ_LEASE + FLUSH);
+        // Each renewal ends its polling, and it then does not wait for as long again.
         !facts.is_mounting
             && facts.heard_at.is_none()
-            && self.connected_at.is_some_and(|at| is_overdue(at.max(facts.answered_at)))
+            && facts.now - facts.answered_at > 2 * (READ_LEASE + FLUSH)
+            && self.connected_at.is_some_and(|at| facts.now - at > READ_LEASE + FLUSH)
     }
 
     fn has_reached_successor(&self, facts: &Facts) -> bool {

@@ -32,8 +32,6 @@ pub(super) struct LeaseTable {
     active: Vec<Request>,
     /// The requests whose turn has not come, in order of arrival.
     queued: Vec<Request>,
-    /// The requests that wait for a silent mount, and meanwhile hold up no other.
-    parked: Vec<Request>,
     /// The seats of the silent mounts.
     silent: u128,
     /// Whether any of the queued may have had its turn come.
@@ -74,8 +72,7 @@ struct Request {
     /// How many later requests that conflict with it have been granted first.
     overtaken: u32,
     patience: Patience,
-    /// Only once, or mounts that kept passing it and then falling silent could starve it.
-    may_be_parked: bool,
+    arrived_at: Moment,
 }
 
 /// Whether a request's grant may be postponed (see [`LeaseTable::decide`]).
@@ -126,7 +123,7 @@ impl LeaseTable {
             recalled: 0,
             overtaken: 0,
             patience,
-            may_be_parked: turn != Turn::Continuing,
+            arrived_at: now,
         };
         if request.writes() {
             for reader in &mut self.active {
@@ -212,13 +209,7 @@ impl LeaseTable {
     pub(super) fn count(&self, seat: Seat) -> Leases {
         let held = self.holders.iter().filter(|(_, holders)| holders.seats & bit(seat) != 0);
         let (exclusive, shared): (Vec<_>, Vec<_>) = held.partition(|(_, it)| it.exclusive);
-        let awaited = self
-            .active
-            .iter()
-            .chain(&self.queued)
-            .chain(&self.parked)
-            .filter(|it| it.seat == seat)
-            .count();
+        let awaited = self.active.iter().chain(&self.queued).filter(|it| it.seat == seat).count();
         Leases { shared: shared.len(), exclusive: exclusive.len(), awaited }
     }
 
@@ -234,7 +225,6 @@ impl LeaseTable {
     pub(super) fn cancel_requests(&mut self, seat: Seat) {
         self.active.retain(|request| request.seat != seat);
         self.queued.retain(|request| request.seat != seat);
-        self.parked.retain(|request| request.seat != seat);
         self.must_review = true;
     }
 
@@ -254,17 +244,11 @@ impl LeaseTable {
         }
     }
 
-    /// Sets aside the requests that wait for the `silent` seats, and puts those that no longer do first in the queue.
-    /// Otherwise a writer that waited for a dead reader would keep every other reader waiting too.
-    pub(super) fn park_behind(&mut self, silent: impl Iterator<Item = Seat>) {
+    /// Says which seats are not answering. Others may pass a request that waits for one of those, or a writer that waited
+    /// for a dead reader would keep every other reader waiting too.
+    pub(super) fn note_silent(&mut self, silent: impl Iterator<Item = Seat>) {
         let silent = silent.fold(0, |seats, seat| seats | bit(seat));
         self.must_review |= std::mem::replace(&mut self.silent, silent) != silent;
-        let is_stuck = |it: &mut Request| it.recalled & silent != 0 && it.may_be_parked;
-        let before = (self.active.len(), self.queued.len());
-        self.parked.extend(self.active.extract_if(.., is_stuck));
-        let free = self.parked.extract_if(.., |it| it.recalled & silent == 0);
-        self.queued.splice(..0, free.map(|it| Request { recalled: 0, may_be_parked: false, ..it }));
-        self.must_review |= before != (self.active.len(), self.queued.len());
     }
 
     /// Some batches have become durable, so the grants that were postponed may now be cheap.
@@ -308,10 +292,17 @@ impl LeaseTable {
                     self.must_review = true;
                 }
             }
-            if !(self.must_review && self.promote(may_write)) {
-                return decisions;
+            if !(self.must_review && self.promote(now, may_write)) {
+                break;
             }
         }
+        // Whoever has passed keeps its lease for one operation, and so is unlikely to take it to its own grave.
+        for position in 0..self.active.len() {
+            if self.active[position].recalled & self.silent != 0 {
+                self.recall_for(position, &mut decisions);
+            }
+        }
+        decisions
     }
 
     /// Postpones the active request at `position`, which could be granted. False if it should be.
@@ -342,13 +333,20 @@ impl LeaseTable {
     /// Activates the queued requests whose turn has come. False if there are none.
     ///
     /// Writers take turns in order. All the readers of a key go together between two of them.
-    fn promote(&mut self, may_write: bool) -> bool {
+    fn promote(&mut self, now: Moment, may_write: bool) -> bool {
         let before = self.active.len();
         for request in std::mem::take(&mut self.queued) {
             let conflicts =
                 |others: &[Request]| others.iter().any(|other| other.conflicts_with(&request));
-            let must_wait = conflicts(&self.active)
-                || (conflicts(&self.parked) && self.needs_a_silent_seat(&request))
+            // Not for long, or mounts that kept passing it and then falling silent could starve it.
+            let lets_pass = |it: &Request| {
+                it.recalled & self.silent != 0 && now - it.arrived_at < timing::GRACE
+            };
+            let may_pass = || {
+                self.active.iter().all(|it| lets_pass(it) || !it.conflicts_with(&request))
+                    && request.claims.iter().all(|claim| self.blockers(request.seat, claim) == 0)
+            };
+            let must_wait = (conflicts(&self.active) && !may_pass())
                 || self.queued.iter().any(|it| it.is_overdue() && it.conflicts_with(&request))
                 || (request.writes() && (!may_write || conflicts(&self.queued)));
             if must_wait { self.queued.push(request) } else { self.active.push(request) }
@@ -357,24 +355,19 @@ impl LeaseTable {
         self.active.len() > before
     }
 
-    fn needs_a_silent_seat(&self, request: &Request) -> bool {
-        request.claims.iter().any(|claim| {
-            let mut stretches = self.holders.overlapping(&claim.needed);
-            stretches.any(|(_, it)| it.blocking(request.seat, claim.mode) & self.silent != 0)
-        })
+    fn blockers(&self, seat: Seat, claim: &Claim) -> u128 {
+        let stretches = self.holders.overlapping(&claim.needed);
+        stretches.fold(0, |seats, (_, holders)| seats | holders.blocking(seat, claim.mode))
     }
 
     /// Recalls whatever blocks the active request at `position`. False if nothing does.
     fn recall_for(&mut self, position: usize, decisions: &mut Vec<Decision>) -> bool {
+        let Request { seat, claims, .. } = &self.active[position];
+        let blocked = Vec::from_iter(claims.iter().map(|claim| self.blockers(*seat, claim)));
         let request = &mut self.active[position];
-        let blockers = |claim: &Claim| {
-            let stretches = self.holders.overlapping(&claim.needed);
-            stretches
-                .fold(0, |seats, (_, holders)| seats | holders.blocking(request.seat, claim.mode))
-        };
-        let blocked: Vec<u128> = request.claims.iter().map(blockers).collect();
-        request.recalled = blocked.iter().fold(0, |all, seats| all | seats);
-        for seat in seats_in(request.recalled) {
+        let unasked = blocked.iter().fold(0, |all, seats| all | seats) & !request.recalled;
+        request.recalled |= unasked;
+        for seat in seats_in(unasked) {
             let claims =
                 request.claims.iter().zip(&blocked).filter(|(_, seats)| *seats & bit(seat) != 0);
             let claims = claims.map(|(claim, _)| claim.clone()).collect();

@@ -152,12 +152,20 @@ fn a_seal_is_never_deleted() {
 
 #[test]
 fn a_slow_sealer_ends_no_lane() {
-    Scenario::new()
-        .with(|plan| plan.mounts = 4)
-        .doing(&[Append, Rewrite, Read, Collect])
-        .strike(1000, Member, Cut(CutKind::Both), 5000)
-        .strike(1000, Logging("suspending a mount"), Pause, 16_000)
-        .reaches(&["suspending a mount", "sending deletions", DEPOSED]);
+    let paused = || {
+        Scenario::new()
+            .with(|plan| plan.mounts = 4)
+            .doing(&[Append, Rewrite, Read, Collect])
+            .strike(1000, Member, Cut(CutKind::Both), 5000)
+            .strike(1000, Logging("suspending a mount"), Pause, 16_000)
+    };
+    paused().reaches(&["suspending a mount", "sending deletions", "its successor has called"]);
+    // This one carries on for longer once it has woken.
+    paused().strike(1000, Logging("suspending a mount"), Cut(CutKind::Both), 18_000).reaches(&[
+        "suspending a mount",
+        "sending deletions",
+        DEPOSED,
+    ]);
 }
 
 #[test]
