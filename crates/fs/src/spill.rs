@@ -13,9 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tarn_chunks::Reader;
 use tarn_coordination::{Began, ChunkSource, Timing};
-use tarn_format::{Identity, ObjectId, PackBuilder, Place, frame};
+use tarn_format::{Identity, ObjectId, PackBuilder, Place, VolumeId, frame};
 use tarn_host::Moment;
 use tarn_store::{Created, Store, Urgency};
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -243,7 +242,9 @@ impl Spiller {
             if done.is_closed() {
                 return discard();
             }
-            let Ok((body, places)) = encode(&reader, pack, &chunks) else { return };
+            let (volume, content) = (reader.volume(), chunks.clone());
+            let encoded = host.compute(move || encode(volume, pack, &content));
+            let Ok((body, places)) = encoded.await else { return };
             let name = pack.to_string();
             let send = || store.create(&name, body.clone(), Urgency::Foreground);
             let created = loop {
@@ -298,10 +299,14 @@ impl Spiller {
 }
 
 /// Builds the pack, and has its chunks share its memory instead of keeping their own.
-fn encode(reader: &Reader, pack: ObjectId, chunks: &[Arc<Spilled>]) -> Result<(Bytes, Vec<Place>)> {
+fn encode(
+    volume: VolumeId,
+    pack: ObjectId,
+    chunks: &[Arc<Spilled>],
+) -> Result<(Bytes, Vec<Place>)> {
     let mut builder = PackBuilder::new(pack);
     let push = |chunk: &Arc<Spilled>| {
-        Ok(builder.push(&frame::encode(Identity::Chunk(reader.volume(), chunk.id), &chunk.raw()?)))
+        Ok(builder.push(&frame::encode(Identity::Chunk(volume, chunk.id), &chunk.raw()?)))
     };
     let places = chunks.iter().map(push).collect::<Result<Vec<_>>>()?;
     let (_, body) = builder.finish();
