@@ -257,11 +257,13 @@ impl Watch {
     /// For a read-only mount that has been served before: whether the steward has taken its call, but is too slow
     /// with the store to welcome it.
     pub(super) fn welcome_is_overdue(&self, facts: &Facts) -> bool {
-        // Each renewal ends its polling, and it then does not wait for as long again.
+        let patience = 2 * (READ_LEASE + FLUSH);
+        // Each renewal during a long recovery ends its polling, and it then does not wait for as long again.
+        let of_link = if self.has_reached_successor(facts) { patience / 2 } else { patience };
         !facts.is_mounting
             && facts.heard_at.is_none()
-            && facts.now - facts.answered_at > 2 * (READ_LEASE + FLUSH)
-            && self.connected_at.is_some_and(|at| facts.now - at > READ_LEASE + FLUSH)
+            && facts.now - facts.answered_at > patience
+            && self.connected_at.is_some_and(|at| facts.now - at > of_link)
     }
 
     fn has_reached_successor(&self, facts: &Facts) -> bool {
