@@ -26,6 +26,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How does a takeover fit into four seconds?](quicker-takeovers.md) | The waits stay, and the work around them shrinks. |
 | [Must a mount store everything before it joins a new steward?](joining-without-the-store.md) | No: it brings its batches along. |
 | [When is a steward that still gets through replaced?](fitness.md) | When most of its links keep stalling, or the store is quick for another mount. |
+| [Whom does a dead mount hold up?](deaths.md) | Only the calls that need its leases or its open files, and hardly those if its death is certain. |
 | [What may a new mount conclude, and what must it put right?](newcomers.md) | Nothing from a closed port, and what earlier crashes have left undone. |
 | [How does a steward leave without a stall?](handover.md) | As in a takeover, but the mounts keep their leases. |
 

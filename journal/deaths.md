@@ -14,6 +14,7 @@ if the death is not certain, for the 1.6 s of the read lease too.
 | A sentinel's word freed locks, but not the rounds that had begun, and did not hasten an election. | It ends every wait for that mount. The three oldest mounts replace a dead steward at once, and a dead mount is no stray. |
 | Readers queued behind a writer that waited for a dead reader. | They pass it (below). |
 | Vanished mounts that nobody needed counted in the quorum for 30 s, and each got a fresh grace when it was first needed. | After 3 s of silence, while the rest are heard, one no longer counts. After a whole grace of silence it gets 0.3 s. |
+| Each new steward counted a suspended mount's 30 s afresh, so a vanished machine's locks lasted for as long as stewards kept dying. | The head passes on how much is used up. |
 
 To tell the steward of each `open` would cost a message each time, and to take every past holder for a watcher would include everybody, since leases are wide. Neither was built.
 A new mode or owner still goes to every mount, since the kernel opens a FIFO without asking. One that does not have the inode open is given 0.3 s, once.
@@ -40,7 +41,3 @@ A newcomer that cannot reach the steward must tell a crash from its own firewall
 
 **The miss.** If the steward was idle, the wait is still what is left of 7.6 s. The roofline is the idle steward's interval at the store, whatever the design. Renewing every 1.2 s would cost five times the
 idle PUTs, and having it poll for a newcomer's note a GET as often. To take over on suspicion lets one misplaced newcomer lapse a healthy volume, as [it once did](newcomers.md). We built none of these, since an idle volume should make fewer requests and not more.
-
-## Figures
-
-FIGURES

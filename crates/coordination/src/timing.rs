@@ -141,7 +141,7 @@ pub(crate) const FLUSH: Duration = RESPITE;
 pub(crate) const ROUND: Duration = scaled(TRIP, 1, 3);
 /// The shortest interval between rounds, for each mount that a round must reach.
 pub(crate) const ROUND_PER_MOUNT: Duration = scaled(ROUND, 1, 64);
-/// How often a mount is sent the batches and previews that it is not waiting for.
+/// How often a mount is sent the batches that it is not waiting for.
 pub(crate) const DEFERRAL: Duration = scaled(TRIP, 3, 1);
 /// How long a mount holds a file that has no name before it tells the others. Most are let go at once.
 pub(crate) const HOLDING_DELAY: Duration = scaled(TRIP, 2, 1);

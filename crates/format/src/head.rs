@@ -120,6 +120,8 @@ pub struct Testimony {
     #[n(2)] pub taken: Vec<(WriterId, Vec<KeyRange>)>,
     /// Those whose processes are thought to have ended.
     #[n(3)] pub crashed: Vec<WriterId>,
+    /// How many milliseconds of its write lease each has used up.
+    #[n(4)] pub silent_ms: Vec<(WriterId, u32)>,
 }
 
 /// How a lane ended.

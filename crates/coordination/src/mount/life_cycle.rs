@@ -242,7 +242,7 @@ impl Mount {
 async fn give_up_mounting(shared: &Shared) -> MountError {
     let setup = &shared.setup;
     sleep(MOUNT_DEADLINE).await;
-    // A steward that has no seat waits out the leases of those who have. The next would begin again.
+    // A steward that has no seat waits out the leases of those who have.
     // A mount that polls may be waiting one out too.
     if shared.with_state(|state| state.took_office_unseated || state.polling.is_some()) {
         sleep(LEASE).await;

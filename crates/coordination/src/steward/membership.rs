@@ -127,8 +127,8 @@ impl Steward {
 
     /// Whether a suspended writer that is in the way can be given up before this steward has waited out its lease.
     ///
-    /// A closed port may be a firewall's, and is never enough by itself. But each steward counts the lease afresh, so
-    /// if all are short-lived, the dead would keep every seat and every orphan for ever.
+    /// A closed port may be a firewall's, and is never enough by itself. But a lease runs only under a steward, so
+    /// if all are short-lived, the dead would keep every seat and every orphan for very long.
     pub(super) fn may_give_up_early(&self, peer: &Peer) -> bool {
         let has_deserted = self.succession.is_by_a_newcomer() && peer.last_join == 0;
         let is_at_a_limit = !self.lobby.is_empty() || self.chores.is_overdue(self.now, &self.peers);

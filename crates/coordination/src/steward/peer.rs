@@ -1,6 +1,7 @@
 //! What the steward knows about one listed writer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_format::{BatchId, Ino, LooseBatch, Member};
@@ -34,6 +35,8 @@ pub(super) struct Peer {
     /// Its latest heartbeat, and when that arrived.
     pub(super) heartbeat: Option<(Heartbeat, Moment)>,
     pub(super) heard_at: Moment,
+    /// For how long earlier stewards have waited for it to resume.
+    pub(super) earlier_silence: Duration,
     /// The inodes of which it wants alerts, once it has said.
     pub(super) open: Option<BTreeSet<Ino>>,
     /// Until when it may answer from cache.
@@ -162,6 +165,7 @@ impl Peer {
             link: None,
             heartbeat: None,
             heard_at: now,
+            earlier_silence: Duration::ZERO,
             open: None,
             valid_until: Moment::default(),
             demands: BTreeMap::new(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tarn_format::{BatchId, Garbage, WriterId};
 
 use super::job::Applicant;
-use super::peer::Standing;
+use super::peer::{Peer, Standing};
 use super::{End, Steward};
 use crate::lane::{RESUMPTION_GAP, slots_beyond_seal};
 use crate::message::ToMount;
@@ -73,8 +73,8 @@ impl Steward {
             self.chores.is_urgent() || self.retirement.is_some() || !self.lobby.is_empty();
         // A mount cannot ask to resume while the store is down, which only a swap's absence shows.
         let lease_left = if peer.is_long_silent { Duration::ZERO } else { timing::LEASE };
-        let is_overdue = self.renewal.waited(self.now, peer.heard_at) > lease_left + timing::GRACE
-            && self.renewal.is_recent(self.now);
+        let is_overdue =
+            self.silence_of(peer) > lease_left + timing::GRACE && self.renewal.is_recent(self.now);
         if is_overdue || (self.may_give_up_early(peer) && is_in_the_way) {
             tracing::debug!(%writer, "a suspended mount has not come back");
             self.give_up(writer);
@@ -82,6 +82,11 @@ impl Steward {
             self.summon(writer, Duration::ZERO);
         }
         Ok(())
+    }
+
+    /// How much of its write lease a suspended writer has used up. A vanished machine's locks must end, though stewards keep dying.
+    pub(super) fn silence_of(&self, peer: &Peer) -> Duration {
+        peer.earlier_silence + self.renewal.waited(self.now, peer.heard_at)
     }
 
     fn give_up(&mut self, writer: WriterId) {

@@ -1,10 +1,13 @@
 //! What the head tells the next steward about the suspended writers.
 
+use std::time::Duration;
+
 use tarn_format::Testimony;
 
 use super::Steward;
 use super::peer::Standing;
 use super::vacated::Vacated;
+use crate::timing;
 
 /// Longer lists of grants are left out of the head, which every mount reads before anything else.
 const TAKEN_RANGES_MAX: usize = 1024;
@@ -18,14 +21,22 @@ impl Steward {
             let taken = self.table.vacated.get(&peer.record.seat)?.taken();
             (taken.len() <= TAKEN_RANGES_MAX).then_some((peer.record.writer, taken))
         });
+        let silent = self
+            .peers
+            .iter()
+            .filter(|it| it.standing == Standing::Suspended && it.resumption.is_none());
         let testimony = Testimony {
             epoch: self.renewal.head().epoch,
             cutoffs: cut_off.map(|peer| (peer.record.writer, peer.cutoffs.clone())).collect(),
             taken: taken.collect(),
             crashed: self.peers.crashed(),
+            silent_ms: silent
+                .map(|it| (it.record.writer, self.silence_of(it).as_millis() as u32))
+                .collect(),
         };
-        let Testimony { cutoffs, taken, crashed, .. } = &testimony;
-        let is_empty = cutoffs.is_empty() && taken.is_empty() && crashed.is_empty();
+        let Testimony { cutoffs, taken, crashed, silent_ms, .. } = &testimony;
+        let is_empty =
+            cutoffs.is_empty() && taken.is_empty() && crashed.is_empty() && silent_ms.is_empty();
         (!is_empty).then(|| Box::new(testimony))
     }
 
@@ -36,6 +47,11 @@ impl Steward {
         for (writer, cutoffs) in testimony.cutoffs {
             if let Some(peer) = self.peers.get_mut(writer) {
                 peer.cutoffs = cutoffs;
+            }
+        }
+        for (writer, silent_ms) in testimony.silent_ms {
+            if let Some(peer) = self.peers.get_mut(writer) {
+                peer.earlier_silence = Duration::from_millis(silent_ms.into()).min(timing::LEASE);
             }
         }
         // A steward in between may have granted more, and died before it replaced the head again.

@@ -72,6 +72,7 @@ pub(crate) fn full_head() -> Head {
         cutoffs: vec![(WriterId(3), vec![BatchId { writer: WriterId(2), sequence: 8 }])],
         taken: vec![(WriterId(3), vec![Key::all_of(INO)])],
         crashed: vec![WriterId(3)],
+        silent_ms: vec![(WriterId(3), 12_000)],
     };
     let cipher = |key: &str| {
         let (method, kms_key) = ("aws:kms".to_owned(), Some(key.to_owned()));

@@ -178,3 +178,24 @@ fn a_newcomer_still_waits_for_a_lone_steward_that_is_only_stopped() {
         join(wake, async { mount(world).await.call(Call::Stat(ino)).await.unwrap() }).await;
     });
 }
+
+#[test]
+fn a_vanished_machines_lock_ends_though_stewards_keep_dying() {
+    play(async |world| {
+        let clients = mounts(world, 16).await;
+        let [.., holder, taker] = &clients[..] else { unreachable!() };
+        let ino = make_file(holder, "file").await;
+        holder.call(Call::Lock(ino, 1)).await.unwrap();
+        workload::sync(holder).await.unwrap();
+        vanish(world, holder);
+        let deaths = async {
+            for _ in 0..5 {
+                sleep(Duration::from_secs(10)).await;
+                kill(world, &world.steward().await.unwrap().client().unwrap());
+            }
+        };
+        let lock = async { taker.call(Call::Lock(ino, 2)).await.unwrap() };
+        let (waited, ()) = join(timed(lock), deaths).await;
+        assert!((30..40).contains(&waited.as_secs()), "{waited:?}");
+    });
+}
