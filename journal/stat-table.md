@@ -19,7 +19,7 @@ FUSE counts a cache time from when the caller takes the reply, so a late caller 
 
 | Question | Choice | What lost |
 | --- | --- | --- |
-| What keeps a record true? | Leases. It is voided where the view is written, a lease is given up, or a link ends. | Alerts and previews, which cover only closes. |
+| What keeps a record true? | Leases. It is voided where the view is written, a lease is given up, or a link ends. | Alerts, which cover only closes. |
 | Staged writes? | An open file is not published, and an open for writing voids it. | A store at each write, in many places. |
 | What does a miss do? | One request publishes the name and its directory, from what is in memory and leased. Otherwise the real call brings that. | Waiting for leases, which would recall a whole directory from its writers, and wait twice in an outage. |
 | A directory that keeps changing? | One name is voided at a time. Misses pay for each new listing, at 16 names each. | Listing it again at each miss, which is quadratic. |

@@ -79,6 +79,9 @@ pub struct Steward {
     #[n(0)] pub address: String,
     /// Its own entry among the members.
     #[n(1)] pub writer: WriterId,
+    /// Whether it will replace this head within a second. An idle steward takes several.
+    #[serde(skip)]
+    #[n(2)] pub is_brisk: bool,
 }
 
 /// A registered mount.
@@ -117,6 +120,8 @@ pub struct Testimony {
     #[n(2)] pub taken: Vec<(WriterId, Vec<KeyRange>)>,
     /// Those whose processes are thought to have ended.
     #[n(3)] pub crashed: Vec<WriterId>,
+    /// How many milliseconds of its write lease each has used up.
+    #[n(4)] pub silent_ms: Vec<(WriterId, u32)>,
 }
 
 /// How a lane ended.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tarn_format::{Ino, Key, KeyRange};
+use tarn_format::{Ino, Key};
 use tarn_host::Moment;
 
 use super::listeners::Replica;
@@ -65,10 +65,5 @@ impl Peek<'_> {
             self.transaction.holdings.note_reads(keys);
         }
         outcome.ok()
-    }
-
-    /// Whether any key in `range` shows a preview, which may be dropped without notice.
-    pub fn has_preview_in(&self, range: KeyRange) -> bool {
-        self.transaction.view.previews.range(range).next().is_some()
     }
 }

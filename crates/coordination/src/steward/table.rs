@@ -32,6 +32,8 @@ pub(super) struct LeaseTable {
     active: Vec<Request>,
     /// The requests whose turn has not come, in order of arrival.
     queued: Vec<Request>,
+    /// The seats of the silent mounts.
+    silent: u128,
     /// Whether any of the queued may have had its turn come.
     must_review: bool,
     grants: BTreeMap<Seat, GrantLog>,
@@ -70,6 +72,7 @@ struct Request {
     /// How many later requests that conflict with it have been granted first.
     overtaken: u32,
     patience: Patience,
+    arrived_at: Moment,
 }
 
 /// Whether a request's grant may be postponed (see [`LeaseTable::decide`]).
@@ -111,8 +114,17 @@ impl LeaseTable {
         self.tickets_issued += 1;
         let (ticket, asked) = (self.tickets_issued, claims.len());
         let patience = Patience::None;
-        let mut request =
-            Request { seat, id, ticket, claims, asked, recalled: 0, overtaken: 0, patience };
+        let mut request = Request {
+            seat,
+            id,
+            ticket,
+            claims,
+            asked,
+            recalled: 0,
+            overtaken: 0,
+            patience,
+            arrived_at: now,
+        };
         if request.writes() {
             for reader in &mut self.active {
                 if matches!(reader.patience, Patience::Postponed(_))
@@ -189,16 +201,6 @@ impl LeaseTable {
         }
     }
 
-    /// Whether a seat holds any of `keys`, or has a grant of one on its way.
-    pub(super) fn holders_of<K: Iterator<Item = Key>>(
-        &self,
-        keys: K,
-    ) -> impl Fn(Seat) -> bool + use<K> {
-        let holders = keys.filter_map(|key| self.holders.get(&key));
-        let seats = holders.fold(0, |seats, holders| seats | holders.seats);
-        move |seat| seats & bit(seat) != 0
-    }
-
     pub(super) fn exclusive_keys_of(&self, seat: Seat) -> Vec<KeyRange> {
         let held = self.holders.iter().filter(|(_, it)| it.exclusive && it.seats == bit(seat));
         held.map(|(range, _)| range.clone()).collect()
@@ -207,8 +209,7 @@ impl LeaseTable {
     pub(super) fn count(&self, seat: Seat) -> Leases {
         let held = self.holders.iter().filter(|(_, holders)| holders.seats & bit(seat) != 0);
         let (exclusive, shared): (Vec<_>, Vec<_>) = held.partition(|(_, it)| it.exclusive);
-        let awaited =
-            self.active.iter().chain(&self.queued).filter(|request| request.seat == seat).count();
+        let awaited = self.active.iter().chain(&self.queued).filter(|it| it.seat == seat).count();
         Leases { shared: shared.len(), exclusive: exclusive.len(), awaited }
     }
 
@@ -241,6 +242,13 @@ impl LeaseTable {
         for Lease { range, mode } in leases {
             self.update(range, |holders| holders.raised(seat, *mode));
         }
+    }
+
+    /// Says which seats are not answering. Others may pass a request that waits for one of those, or a writer that waited
+    /// for a dead reader would keep every other reader waiting too.
+    pub(super) fn note_silent(&mut self, silent: impl Iterator<Item = Seat>) {
+        let silent = silent.fold(0, |seats, seat| seats | bit(seat));
+        self.must_review |= std::mem::replace(&mut self.silent, silent) != silent;
     }
 
     /// Some batches have become durable, so the grants that were postponed may now be cheap.
@@ -284,10 +292,17 @@ impl LeaseTable {
                     self.must_review = true;
                 }
             }
-            if !(self.must_review && self.promote(may_write)) {
-                return decisions;
+            if !(self.must_review && self.promote(now, may_write)) {
+                break;
             }
         }
+        // Whoever has passed keeps its lease for one operation, and so is unlikely to take it to its own grave.
+        for position in 0..self.active.len() {
+            if self.active[position].recalled & self.silent != 0 {
+                self.recall_for(position, &mut decisions);
+            }
+        }
+        decisions
     }
 
     /// Postpones the active request at `position`, which could be granted. False if it should be.
@@ -318,12 +333,20 @@ impl LeaseTable {
     /// Activates the queued requests whose turn has come. False if there are none.
     ///
     /// Writers take turns in order. All the readers of a key go together between two of them.
-    fn promote(&mut self, may_write: bool) -> bool {
+    fn promote(&mut self, now: Moment, may_write: bool) -> bool {
         let before = self.active.len();
         for request in std::mem::take(&mut self.queued) {
             let conflicts =
                 |others: &[Request]| others.iter().any(|other| other.conflicts_with(&request));
-            let must_wait = conflicts(&self.active)
+            // Not for long, or mounts that kept passing it and then falling silent could starve it.
+            let lets_pass = |it: &Request| {
+                it.recalled & self.silent != 0 && now - it.arrived_at < timing::GRACE
+            };
+            let may_pass = || {
+                self.active.iter().all(|it| lets_pass(it) || !it.conflicts_with(&request))
+                    && request.claims.iter().all(|claim| self.blockers(request.seat, claim) == 0)
+            };
+            let must_wait = (conflicts(&self.active) && !may_pass())
                 || self.queued.iter().any(|it| it.is_overdue() && it.conflicts_with(&request))
                 || (request.writes() && (!may_write || conflicts(&self.queued)));
             if must_wait { self.queued.push(request) } else { self.active.push(request) }
@@ -332,17 +355,19 @@ impl LeaseTable {
         self.active.len() > before
     }
 
+    fn blockers(&self, seat: Seat, claim: &Claim) -> u128 {
+        let stretches = self.holders.overlapping(&claim.needed);
+        stretches.fold(0, |seats, (_, holders)| seats | holders.blocking(seat, claim.mode))
+    }
+
     /// Recalls whatever blocks the active request at `position`. False if nothing does.
     fn recall_for(&mut self, position: usize, decisions: &mut Vec<Decision>) -> bool {
+        let Request { seat, claims, .. } = &self.active[position];
+        let blocked = Vec::from_iter(claims.iter().map(|claim| self.blockers(*seat, claim)));
         let request = &mut self.active[position];
-        let blockers = |claim: &Claim| {
-            let stretches = self.holders.overlapping(&claim.needed);
-            stretches
-                .fold(0, |seats, (_, holders)| seats | holders.blocking(request.seat, claim.mode))
-        };
-        let blocked: Vec<u128> = request.claims.iter().map(blockers).collect();
-        request.recalled = blocked.iter().fold(0, |all, seats| all | seats);
-        for seat in seats_in(request.recalled) {
+        let unasked = blocked.iter().fold(0, |all, seats| all | seats) & !request.recalled;
+        request.recalled |= unasked;
+        for seat in seats_in(unasked) {
             let claims =
                 request.claims.iter().zip(&blocked).filter(|(_, seats)| *seats & bit(seat) != 0);
             let claims = claims.map(|(claim, _)| claim.clone()).collect();

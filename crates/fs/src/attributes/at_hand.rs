@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tarn_coordination::{Party, Peek, Replica};
-use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Seat};
+use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part};
 use tarn_host::Moment;
 
 use super::Inodes;
@@ -58,7 +58,7 @@ impl AtHand<'_> {
             transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
             inode::apply_tallies(transaction, ino, &mut attributes)
         })?;
-        (!self.peek.has_preview_in(Key::family(ino, Part::Tally(Seat(0))))).then_some(attributes)
+        Some(attributes)
     }
 
     /// What `name` refers to in `directory`, if anything.
