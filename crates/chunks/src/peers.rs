@@ -91,6 +91,7 @@ impl Roster {
             ObjectId::Segment { writer, .. } | ObjectId::Pack { writer, .. } => Some(writer),
             ObjectId::Repack { epoch, .. } => (self.epoch == Some(epoch)).then_some(self.steward),
             ObjectId::Run { .. } | ObjectId::Hint { .. } => Some(self.steward),
+            ObjectId::Archive { .. } => None,
         };
         author.filter(|writer| self.addresses.contains_key(writer))
     }

@@ -167,6 +167,7 @@ pub(crate) async fn swap(
     next.kinship.get_or_insert_default().has_pins = true;
     // A volume that names no encryption comes to name the first that it is mounted with.
     next.encryption = next.encryption.or(store.chosen_encryption());
+    tarn_upkeep::begin_history(&mut next, host);
     let body = next.encode();
     if let Err(error) = Head::decode(&body) {
         return Swap::Refused(format!("the new head was not sent, since {error}"));

@@ -11,8 +11,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Damaged, Encryption, Epoch, FastLog, ForkId, Identity, KeyRange, Kinship, Level,
-    Levels, Manifest, ObjectId, Phase, Seat, StandIn, VolumeId, WriterId, frame, tagged,
+    BatchId, Damaged, Encryption, Epoch, FastLog, ForkId, History, Identity, KeyRange, Kinship,
+    Level, Levels, Manifest, ObjectId, Phase, Seat, StandIn, VolumeId, WriterId, frame, tagged,
 };
 
 /// The format of the heads that this build writes. It reads every earlier one too.
@@ -69,6 +69,10 @@ pub struct Head {
     #[n(18)] pub encryption: Encryption,
     /// In a retired head, the endpoint at which its fast log was emptied, and so where its anchor is.
     #[n(19)] pub log_endpoint: Option<String>,
+    /// What the volume was before. Only a head that has just been converted from formats 1 to 8 has none.
+    #[n(20)] pub history: Option<Box<History>>,
+    /// The epoch that its last rollback began. If this has changed, nothing that a process knew of the tree holds.
+    #[n(21)] pub rolled_back_in: Option<Epoch>,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -199,6 +203,8 @@ impl Head {
             long_read_lease_ms: 0,
             encryption: Encryption::default(),
             log_endpoint: None,
+            history: None,
+            rolled_back_in: None,
         }
     }
 
@@ -301,11 +307,6 @@ impl Head {
         let head: Self = tagged::decode(content).ok_or(UNDECODABLE)?;
         // The decoder passes over unknown fields, at any depth. Only writing the head again shows them.
         if tagged::encode(&head) == content { Ok(head) } else { Err(HeadError::BeyondLevel(level)) }
-    }
-
-    /// The kinship in a stored head.
-    pub fn kinship_in(bytes: &Bytes) -> Option<Kinship> {
-        Some(*Self::decode_in_any_phase(bytes).ok()?.kinship.unwrap_or_default())
     }
 }
 

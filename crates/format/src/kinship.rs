@@ -55,7 +55,7 @@ impl Kinship {
     /// The position of the ancestor that holds `object`, unless it is the volume's own.
     pub fn holder_of(&self, object: ObjectId) -> Option<usize> {
         self.ancestors.iter().position(|ancestor| match object {
-            ObjectId::Segment { .. } => false,
+            ObjectId::Segment { .. } | ObjectId::Archive { .. } => false,
             ObjectId::Pack { writer, .. } => writer < ancestor.next_writer,
             ObjectId::Repack { epoch, .. }
             | ObjectId::Run { epoch, .. }
@@ -129,5 +129,26 @@ impl PinKey {
 impl std::fmt::Display for PinKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "pin/{:016x}-{:016x}", self.digest, self.fork.0)
+    }
+}
+
+/// An empty object that a rollback leaves among the pins, since it may bring back what earlier heads listed as garbage.
+///
+/// Whoever lists it deletes nothing for a head whose `next_writer` is below this one. It sorts after every pin, so
+/// a listing of several pages that misses a pin which was removed after the rollback still shows the fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fence(pub WriterId);
+
+impl Fence {
+    /// The inverse of `Display`; `None` for any key that is not a fence's.
+    pub fn parse(key: &str) -> Option<Self> {
+        let writer = u32::from_str_radix(key.strip_prefix("pin/rollback-")?, 16).ok()?;
+        Some(Self(WriterId(writer))).filter(|fence| fence.to_string() == key)
+    }
+}
+
+impl std::fmt::Display for Fence {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "pin/rollback-{:08x}", self.0.0)
     }
 }

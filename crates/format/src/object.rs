@@ -28,6 +28,8 @@ pub enum ObjectId {
     #[n(3)] Run { #[n(0)] epoch: Epoch, #[n(1)] number: u64 },
     /// What earlier resumes read. Only ever a hint.
     #[n(4)] Hint { #[n(0)] epoch: Epoch, #[n(1)] number: u64 },
+    /// The older part of the volume's history.
+    #[n(5)] Archive { #[n(0)] epoch: Epoch, #[n(1)] number: u64 },
 }
 
 impl ObjectId {
@@ -62,6 +64,7 @@ impl ObjectId {
             "repack" => Self::Repack { epoch, number },
             "index" => Self::Run { epoch, number },
             "hint" => Self::Hint { epoch, number },
+            "history" => Self::Archive { epoch, number },
             _ => return None,
         };
         (object.to_string() == key).then_some(object)
@@ -76,6 +79,7 @@ impl fmt::Display for ObjectId {
             Self::Repack { epoch, number } => ("repack", epoch.0, number),
             Self::Run { epoch, number } => ("index", epoch.0, number),
             Self::Hint { epoch, number } => ("hint", epoch.0, number),
+            Self::Archive { epoch, number } => ("history", epoch.0, number),
         };
         write!(formatter, "{directory}/{owner:08x}/{number:016x}")
     }

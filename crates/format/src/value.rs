@@ -68,7 +68,8 @@ pub struct Attributes {
     pub changed: Time,
     /// A device's number. For a regular file, two counts of its commits, which readers ignore.
     pub device: u32,
-    /// A directory's parent (the root is its own); otherwise inode 0.
+    /// A directory's parent (the root is its own). For any other inode it is only a hint: where it was made or last
+    /// moved to, or inode 0.
     pub parent: Ino,
     /// Differs whenever a file's bytes do, and its upper half counts truncations. For a directory,
     /// it differs whenever its times were set.

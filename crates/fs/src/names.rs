@@ -181,7 +181,7 @@ impl Names {
                     modified: now,
                     changed: now,
                     device: node.device,
-                    parent: if is_directory { parent } else { Ino(0) },
+                    parent,
                     version: 0,
                 };
                 inode::store(transaction, ino, &attributes);

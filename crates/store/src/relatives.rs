@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tarn_format::{Head, Kinship, ObjectId, Phase, VolumeId};
+use tarn_format::{Epoch, Head, Kinship, ObjectId, Phase, VolumeId};
 
 use crate::{
     Backend, Condition, Listing, Object, Page, Progress, RequestError, StoreError, Version,
@@ -26,12 +26,13 @@ pub(crate) struct Relatives {
     lineage: OnceLock<Lineage>,
     /// Set if the first head is to be given for every later one.
     fixed_head: OnceLock<OnceLock<Object>>,
-    /// Whether the head that was last read is another volume's.
+    /// Whether the head that was last read is another volume's, or has been rolled back.
     is_replaced: AtomicBool,
 }
 
 struct Lineage {
     kinship: Kinship,
+    rolled_back_in: Option<Epoch>,
     /// One for each ancestor, made when it is first needed.
     backends: Vec<OnceLock<Result<Arc<dyn Backend>, String>>>,
 }
@@ -77,28 +78,33 @@ impl Relatives {
     }
 
     fn holder_of(&self, key: &str) -> Option<&Result<Arc<dyn Backend>, String>> {
-        let Lineage { kinship, backends } =
+        let Lineage { kinship, backends, .. } =
             self.lineage.get().filter(|lineage| !lineage.backends.is_empty())?;
         let holder = kinship.holder_of(ObjectId::parse(key)?)?;
         Some(backends[holder].get_or_init(|| self.connect(&kinship.ancestors[holder].url)))
     }
 
     /// Relatives have one volume id, so only this keeps a mount that has slept through a `destroy`
-    /// from joining the next fork under its prefix.
-    fn note_head(&self, head: &Object) -> Result<(), RequestError> {
-        let Some(kinship) = Head::kinship_in(&head.bytes).filter(|it| it.phase != Phase::Forking)
+    /// from joining the next fork under its prefix. One that has slept through a rollback is kept out likewise.
+    pub(crate) fn note_head(&self, head: &Object) -> Result<(), RequestError> {
+        let decoded = Head::decode_in_any_phase(&head.bytes).ok();
+        let Some(Head { kinship, rolled_back_in, .. }) =
+            decoded.filter(|it| it.phase() != Phase::Forking)
         else {
             return Ok(());
         };
+        let kinship = *kinship.unwrap_or_default();
         let id = kinship.id;
         let lineage = self.lineage.get_or_init(|| {
             let backends = kinship.ancestors.iter().map(|_| OnceLock::new()).collect();
-            Lineage { kinship, backends }
+            Lineage { kinship, rolled_back_in, backends }
         });
-        self.is_replaced.store(lineage.kinship.id != id, Ordering::Relaxed);
-        if lineage.kinship.id != id {
-            let why = "the volume has been replaced since this process first read its head";
-            return Err(RequestError::Refused(why.to_owned()));
+        let is_replaced = (lineage.kinship.id, lineage.rolled_back_in) != (id, rolled_back_in);
+        self.is_replaced.store(is_replaced, Ordering::Relaxed);
+        if is_replaced {
+            let fate = if lineage.kinship.id == id { "rolled back" } else { "replaced" };
+            let why = format!("the volume has been {fate} since this process first read its head");
+            return Err(RequestError::Refused(why));
         }
         if let Some(fixed) = self.fixed_head.get() {
             fixed.get_or_init(|| head.clone());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join};
-use tarn_format::{Encryption, FastLog, ObjectId, VolumeId};
+use tarn_format::{Encryption, FastLog, Head, ObjectId, VolumeId};
 use tarn_host::HostRef;
 
 use crate::bucket::{self, Bucket};
@@ -203,7 +203,7 @@ impl Store {
     }
 
     /// Whether the head that was last read shows that this process can never use the volume again:
-    /// it has been destroyed or replaced, or its log has been moved. Waiting does not help then.
+    /// it has been destroyed, replaced or rolled back, or its log has been moved. Waiting does not help then.
     pub fn is_superseded(&self) -> bool {
         self.log.is_superseded() || self.relatives.is_replaced()
     }
@@ -363,7 +363,18 @@ impl Store {
         self.relatives.fix_head();
     }
 
-    /// Whether [`Self::fix_head`] has been called.
+    /// Another way to the same objects, on which every read of the head gives `head`: for a point of the history.
+    pub fn showing(&self, head: &Head) -> Result<Self, StoreError> {
+        let store = self.relative(self.url()?)?;
+        store.fix_head();
+        store.anticipate_encryption(head.encryption.clone());
+        let object =
+            Object { bytes: head.encode(), version: Version("never-stored".into()), age: None };
+        store.relatives.note_head(&object).expect("it is that store's first head");
+        Ok(store)
+    }
+
+    /// Whether [`Self::fix_head`] has been called, or it came from [`Self::showing`].
     pub fn is_head_fixed(&self) -> bool {
         self.relatives.is_head_fixed()
     }

@@ -5,11 +5,13 @@ mod batch;
 mod completions;
 mod create;
 mod destroy;
+mod diff;
 mod export;
 mod fork;
 mod fsck;
 mod fsmonitor;
 mod gc;
+mod history;
 mod level;
 mod list;
 mod mount;
@@ -18,6 +20,8 @@ mod quota;
 mod rebuildable;
 mod rejoin;
 mod rekey;
+mod restore;
+mod rollback;
 mod run;
 mod snapshot;
 mod status;
@@ -38,6 +42,14 @@ pub(crate) enum Command {
     Fork(fork::Args),
     /// Keep a volume's present state under a name, or list or delete such snapshots
     Snapshot(snapshot::Args),
+    /// List the earlier points that a volume keeps, or change or purge what it keeps
+    History(history::Args),
+    /// List the paths that differ between two points or snapshots
+    Diff(diff::Args),
+    /// Bring a file or a directory back into a mount, as it was earlier
+    Restore(restore::Args),
+    /// Put a paused volume back as it was earlier
+    Rollback(rollback::Args),
     /// Show or change the most that a volume may hold
     Quota(quota::Args),
     /// Mount a volume, leaving its daemon in the background
@@ -92,6 +104,10 @@ impl Command {
             Self::Create(args) => create::run(args),
             Self::Fork(args) => fork::run(args),
             Self::Snapshot(args) => snapshot::run(args),
+            Self::History(args) => history::run(args),
+            Self::Diff(args) => diff::run(args),
+            Self::Restore(args) => restore::run(args),
+            Self::Rollback(args) => rollback::run(args),
             Self::Quota(args) => quota::run(args),
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),

@@ -158,8 +158,10 @@ impl From<VolumeError> for Failure {
     fn from(error: VolumeError) -> Self {
         use VolumeError::*;
         let kind = match error {
-            Missing | NoSnapshot(_) => Kind::Absent,
-            Exists | Taken(_) | Remains(_) | NameInUse(_) | NotEmpty(_) => Kind::Exists,
+            Missing | NoSnapshot(_) | NoPoint | PointDropped | NoPath(_) => Kind::Absent,
+            Exists | Taken(_) | Remains(_) | NameInUse(_) | NotEmpty(_) | PathExists(_) => {
+                Kind::Exists
+            }
             OverQuota { .. } | Unpinned(_) | Uncheckpointed => Kind::Refused,
             Mounted(_) | HasSnapshots(_) | Busy | Overtaken | Destroyed | SourceChanged(_) => {
                 Kind::Busy
@@ -171,6 +173,11 @@ impl From<VolumeError> for Failure {
             VolumeError::Head(error) => return error.into(),
             VolumeError::Taken(error) => return Self(Error { kind, ..Self::from(error).0 }),
             VolumeError::Local(path, error) => return Self::at(&path, error),
+            VolumeError::Mount(error) => return error.into(),
+            VolumeError::NoPoint | VolumeError::PointDropped => "`tarn history URL` lists its points.",
+            VolumeError::FutureTime => "Check its time zone: Z is UTC, and a time with no offset is this machine's.",
+            VolumeError::NoPath(_) => "`tarn diff URL TIME` lists what has changed since that time.",
+            VolumeError::PathExists(_) => "Move it aside, or pass --replace.",
             VolumeError::Missing => "Check the URL.",
             VolumeError::Exists => "Mount it, or choose another name.",
             VolumeError::Destroyed => "Try again once that has finished.",

@@ -2,8 +2,10 @@
 
 mod agent;
 mod commands;
+mod consent;
 mod control;
 mod daemon;
+mod earlier;
 mod failure;
 mod idle;
 mod logging;
@@ -18,6 +20,7 @@ mod progress;
 mod runtime;
 mod unmounting;
 mod volume;
+mod when;
 mod will;
 mod wrapping;
 

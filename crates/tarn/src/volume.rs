@@ -13,6 +13,7 @@ use tarn_s3::{PrefixUrl, S3Backend, S3Config, VolumeUrl};
 use tarn_store::{Backend, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
 
+use crate::earlier::Earlier;
 use crate::failure::Failure;
 use crate::ports::Ports;
 
@@ -58,7 +59,9 @@ fn parse_advertised(text: &str) -> Result<String, &'static str> {
 pub(crate) struct Volume {
     pub(crate) host: HostRef,
     pub(crate) store: Store,
+    /// A point counts as one.
     pub(crate) is_snapshot: bool,
+    /// A point's has that point's exact time.
     pub(crate) url: String,
     endpoint: String,
 }
@@ -82,7 +85,7 @@ impl Volume {
         Ok(Self { host, store, is_snapshot: false, url: url.to_string(), endpoint })
     }
 
-    /// The same, where `url` may also be a snapshot's, as in `s3://BUCKET/VOLUME@NAME`.
+    /// The same, where `url` may also be a snapshot's or a point's, as in `s3://BUCKET/VOLUME@NAME` or `@TIME`.
     ///
     /// A volume's own name may hold an `@` too. If there is such a volume, it is the one meant.
     pub(crate) async fn or_snapshot_at(url: &VolumeUrl) -> Result<Self, Failure> {
@@ -113,14 +116,13 @@ impl Volume {
     ) -> Result<(Self, T), Failure> {
         let (literal, text) = (Self::at(url)?, url.to_string());
         let parts = text.rsplit_once('@');
-        let Some((parent, name)) = parts.and_then(|it| it.0.parse().ok().zip(it.1.parse().ok()))
-        else {
+        let Some((parent, name)) = parts.and_then(|it| it.0.parse().ok().zip(Some(it.1))) else {
             return Ok((literal, T::default()));
         };
         let parent = Self::at(&parent)?;
         let (head, snapshot, answer) = tokio::join!(
             tarn_volume::read_first(&literal.store, Head::KEY),
-            tarn_volume::open_snapshot(&parent.store, &name),
+            Earlier::open(&parent.store, name),
             ask(&parent.store)
         );
         match head.map(|stored| stored.map(|it| Head::decode(&it.bytes))) {
@@ -128,7 +130,9 @@ impl Volume {
             Ok(Some(Err(error))) if error.needs_another_build() => Err(error.into()),
             // Keys that are confined to the parent may not look there.
             Ok(_) | Err(StoreError::Refused(_)) => {
-                Ok((Self { store: snapshot?, is_snapshot: true, ..literal }, answer?))
+                let Earlier { store, name } = snapshot?;
+                let url = format!("{}@{name}", parent.url);
+                Ok((Self { store, url, is_snapshot: true, ..literal }, answer?))
             }
             Err(error) => Err(error.into()),
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::future::{join_all, try_join};
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Head, Ino, Kinship, ObjectId, Part};
+use tarn_format::{Head, Ino, Kinship, Manifest, ObjectId, Part};
 use tarn_index::Merge;
 use tarn_store::{Store, StoreError, Urgency};
 
@@ -39,7 +39,8 @@ pub async fn check_ancestors(
     let runs = by_holder(kinship, head.manifest.runs.iter().map(|run| run.contents.object));
     let of_packs = async {
         // An index that cannot be read is for the other half to explain.
-        let mut packs = by_holder(kinship, pack_table(reader, head).await.unwrap_or_default());
+        let mut packs =
+            by_holder(kinship, pack_table(reader, &head.manifest).await.unwrap_or_default());
         packs.retain(|holder, _| !runs.contains_key(holder));
         sample(store, kinship, &packs).await
     };
@@ -58,8 +59,9 @@ fn by_holder(kinship: &Kinship, objects: impl IntoIterator<Item = ObjectId>) -> 
     samples
 }
 
-async fn pack_table(reader: &Reader, head: &Head) -> Result<Vec<ObjectId>, ReadError> {
-    let mut merge = Merge::open(reader, &head.manifest.runs, Changes::new()).await?;
+/// The packs that an index lists. It reads only the first few blocks.
+pub async fn pack_table(reader: &Reader, manifest: &Manifest) -> Result<Vec<ObjectId>, ReadError> {
+    let mut merge = Merge::open(reader, &manifest.runs, Changes::new()).await?;
     let mut packs = Vec::new();
     while let Some((key, _)) = merge.next_live().await?.filter(|(key, _)| key.ino() == Ino(0)) {
         if let Some(Part::Pack(object)) = key.part() {

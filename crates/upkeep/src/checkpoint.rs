@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tarn_format::{DurableBatch, Key, Manifest, ObjectId, Totals};
-use tarn_index::Merge;
+use tarn_index::{Merge, stored_bytes};
 use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 
 use crate::chunk::LiveChunk;
+use crate::history::wall_clock;
 use crate::liveness::{Fact, Liveness};
 use crate::moving::{self, Changes};
 use crate::policy::{self, REREAD_PAUSES, UPLOADS_MAX};
-use crate::{Output, Revision, Upkeep, UpkeepError};
+use crate::{Changed, Output, Revision, Upkeep, UpkeepError};
 
 impl Upkeep {
     /// Adds `batches`, in order, to the index, and moves their chunks out of their segments.
@@ -23,7 +24,7 @@ impl Upkeep {
         batches: &[DurableBatch],
         frozen_runs: usize,
     ) -> Result<Revision, UpkeepError> {
-        let mut manifest = manifest.clone();
+        let (mut manifest, began) = (manifest.clone(), wall_clock(&self.destination.host));
         let mut changes = Changes::new();
         for durable in batches {
             changes.extend(durable.changes());
@@ -36,12 +37,17 @@ impl Upkeep {
             return Ok(Revision::keeping(manifest));
         }
 
+        let changed = Changed::by(&changes, began);
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
         let inline = sift(&mut changes, &mut manifest.totals)?;
         let stranded = self.move_inline(inline, &mut output, &mut changes).await?;
         // This makes a compaction due, which tries them again.
         manifest.totals.postponed_packs += stranded.len() as u64;
-        Ok(Revision { stranded, ..self.add_run(manifest, changes, output, frozen_runs).await? })
+        Ok(Revision {
+            stranded,
+            changed,
+            ..self.add_run(manifest, changes, output, frozen_runs).await?
+        })
     }
 
     /// Puts `changes`, and the packs of `output`, on top of the index.
@@ -56,6 +62,7 @@ impl Upkeep {
         manifest.totals.new_packs += packs.len() as u64;
         manifest.totals.stored_bytes += output.packed_bytes();
         changes.extend(packs);
+        let new_packs = moving::packs_in(&changes);
 
         let size = |(key, value): (&Key, &Option<Bytes>)| {
             (key.as_bytes().len() + value.as_ref().map_or(0, Bytes::len)) as u64
@@ -70,8 +77,8 @@ impl Upkeep {
         }
         manifest.runs.extend(output.flush().await?);
         output.keep();
-        let garbage = merged.iter().map(|run| run.contents.object).collect();
-        Ok(Revision { garbage, ..Revision::keeping(manifest) })
+        let garbage = merged.iter().map(|run| (run.contents.object, stored_bytes(run))).collect();
+        Ok(Revision { garbage, new_packs, ..Revision::keeping(manifest) })
     }
 
     /// Moves `chunks` into packs, and returns the segments of any that cannot be read.

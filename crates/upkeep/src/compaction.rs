@@ -3,11 +3,11 @@
 //! Nothing that a mount may hold a lease on changes its meaning. Dead keys go, and live chunks
 //! get new places.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{FileLock, Head, Ino, Key, Manifest, ObjectId, Part, Run, Totals};
-use tarn_index::Merge;
+use tarn_format::{FileLock, Head, Ino, Key, Manifest, ObjectId, Part, Purge, Run, Totals};
+use tarn_index::{Merge, stored_bytes};
 
 use crate::chunk::LiveChunk;
 use crate::liveness::{Fact, Liveness, decode};
@@ -20,7 +20,9 @@ pub struct Compacted {
     surveyed: Manifest,
     runs: Vec<Run>,
     totals: Totals,
-    garbage: Vec<ObjectId>,
+    garbage: BTreeMap<ObjectId, u64>,
+    new_packs: BTreeSet<ObjectId>,
+    scrubbed_for: Option<u64>,
     cleared: BTreeSet<ObjectId>,
     output: Output,
 }
@@ -33,7 +35,12 @@ impl Upkeep {
         condemned: &BTreeSet<Ino>,
     ) -> Result<Compacted, UpkeepError> {
         let condemned = survey.condemn(condemned);
-        let (emptied, postponed_packs) = policy::packs_to_empty(self.movable_packs(&survey));
+        let purging = survey.head.history.as_ref().filter(|it| it.purge == Some(Purge::Scrubbing));
+        let scrubbed_for = purging.map(|history| history.purges);
+        let (emptied, postponed_packs) = match scrubbed_for {
+            Some(_) => (policy::packs_to_scrub(self.movable_packs(&survey)), 0),
+            None => policy::packs_to_empty(self.movable_packs(&survey)),
+        };
         let emptied = BTreeSet::from_iter(emptied);
         let (mut kept, mut dropped): (Vec<_>, Vec<_>) = (survey.packs.iter())
             .partition(|(pack, _)| survey.occupancy.contains_key(pack) && !emptied.contains(pack));
@@ -58,6 +65,7 @@ impl Upkeep {
         }
         let cleared = self.rescue(&survey, &condemned, &mut output, &mut changes).await?;
         changes.extend(output.close_packs().await?);
+        let new_packs = moving::packs_in(&changes);
         let inodes = self.rewrite(&survey.head, changes, &condemned, &mut output).await?;
         let runs = output.flush().await?;
 
@@ -72,10 +80,22 @@ impl Upkeep {
             postponed_packs,
             ..Totals::default()
         };
-        let replaced = survey.head.manifest.runs.iter().map(|run| run.contents.object);
-        let garbage =
-            replaced.chain(dropped.iter().map(|(pack, _)| **pack)).chain(survey.leaks).collect();
-        Ok(Compacted { surveyed: survey.head.manifest, runs, totals, garbage, cleared, output })
+        let replaced =
+            survey.head.manifest.runs.iter().map(|run| (run.contents.object, stored_bytes(run)));
+        let garbage = replaced
+            .chain(dropped.iter().map(|(pack, size)| (**pack, **size)))
+            .chain(survey.leaks)
+            .collect();
+        Ok(Compacted {
+            surveyed: survey.head.manifest,
+            runs,
+            totals,
+            garbage,
+            new_packs,
+            scrubbed_for,
+            cleared,
+            output,
+        })
     }
 
     fn movable_packs(&self, survey: &Survey) -> Vec<LivePack> {
@@ -167,11 +187,18 @@ impl Compacted {
         };
         // A hint that holds more bytes than the volume is mostly copies of deleted files.
         let mut hint = current.hint;
-        let outgrown = hint.take_if(|table| table.offset > totals.live_bytes);
-        let garbage = self.garbage.into_iter().chain(outgrown.map(|table| table.object)).collect();
+        let outgrown =
+            hint.take_if(|table| table.offset > totals.live_bytes || self.scrubbed_for.is_some());
+        let garbage = self
+            .garbage
+            .into_iter()
+            .chain(outgrown.map(|table| (table.object, table.range().end)))
+            .collect();
         self.output.keep();
         Revision {
             garbage,
+            new_packs: self.new_packs,
+            scrubbed_for: self.scrubbed_for,
             cleared: self.cleared,
             ..Revision::keeping(Manifest { runs, totals, hint })
         }

@@ -20,26 +20,29 @@ fn is_beyond_commit(head: &Head, object: ObjectId, size: u64) -> bool {
         // An earlier steward's swaps all fail. Epoch 0's only write is the first head.
         ObjectId::Repack { epoch, .. }
         | ObjectId::Run { epoch, .. }
+        | ObjectId::Archive { epoch, .. }
         | ObjectId::Hint { epoch, .. } => epoch < head.epoch.max(Epoch(1)),
     }
 }
 
-/// The listed objects that `head` does not use and that nothing ever will, given which objects
-/// its index keeps chunks in, and which ones its own steward has `abandoned`.
+/// The listed objects that `head` does not use and that nothing ever will, with their sizes, given which objects
+/// its index keeps chunks in or its history retains, and which ones its own steward has `abandoned`.
 pub fn find_leaks(
     head: &Head,
     listing: &[Listed],
-    holds_chunks: impl Fn(&ObjectId) -> bool,
+    is_kept: impl Fn(&ObjectId) -> bool,
     abandoned: &BTreeSet<ObjectId>,
-) -> Vec<ObjectId> {
+) -> Vec<(ObjectId, u64)> {
     let manifest = &head.manifest;
     let frames = manifest.runs.iter().map(|run| run.contents).chain(manifest.hint);
-    let known: BTreeSet<_> = frames.map(|place| place.object).chain(head.garbage.iter()).collect();
+    let archive = head.history.as_ref().and_then(|history| history.archive);
+    let known: BTreeSet<_> =
+        frames.map(|place| place.object).chain(archive).chain(head.garbage.iter()).collect();
     let leak = |listed: &Listed| {
         let object = ObjectId::parse(&listed.key)?;
-        let unused = !known.contains(&object) && !holds_chunks(&object);
+        let unused = !known.contains(&object) && !is_kept(&object);
         let hopeless = abandoned.contains(&object) || is_beyond_commit(head, object, listed.size);
-        (unused && hopeless).then_some(object)
+        (unused && hopeless).then_some((object, listed.size))
     };
     listing.iter().filter_map(leak).collect()
 }

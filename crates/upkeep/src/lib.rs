@@ -8,21 +8,24 @@
 //! orphans. Those who cannot checkpoint read the *tails* of the lanes instead.
 
 mod ancestors;
+mod changed;
 mod checkpoint;
 mod chunk;
 mod compaction;
 mod error;
+mod history;
 mod leaks;
 mod liveness;
 mod moving;
 mod output;
 mod pins;
 mod policy;
+mod rollback;
 mod stranded;
 mod survey;
 mod tails;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -31,10 +34,16 @@ use tarn_format::{Epoch, Head, Manifest, ObjectId};
 use tarn_host::HostRef;
 use tarn_store::Store;
 
-pub use ancestors::{LostAncestor, check_ancestors};
+pub use ancestors::{LostAncestor, check_ancestors, pack_table};
+pub use changed::Changed;
 pub use compaction::Compacted;
 pub use error::UpkeepError;
+pub use history::{
+    Holders, Thinned, begin_history, history_bytes_max, history_of, read_timeline, record,
+    thinning_is_due, wall_clock,
+};
 pub use leaks::find_leaks;
+pub use moving::packs_in;
 pub use output::{Destination, Output};
 pub use pins::{Pins, list_pins};
 pub use survey::Survey;
@@ -45,8 +54,14 @@ pub use tails::{Flaw, Tails};
 pub struct Revision {
     /// The new top.
     pub manifest: Manifest,
-    /// What only the old one used. A checkpoint's segments are not included.
-    pub garbage: Vec<ObjectId>,
+    /// What only the old one used, with each object's size. A checkpoint's segments are not included.
+    pub garbage: BTreeMap<ObjectId, u64>,
+    /// These include every pack that the new one uses and the old one did not. History relies on that.
+    pub new_packs: BTreeSet<ObjectId>,
+    /// Set if it shows another tree than the old one.
+    pub changed: Option<Changed>,
+    /// The purge for which it has been rid of every dead chunk.
+    pub scrubbed_for: Option<u64>,
     /// The checkpointed segments that the new one still refers to, since some of their chunks could
     /// not be read. They are not garbage.
     pub stranded: BTreeSet<ObjectId>,
@@ -57,7 +72,8 @@ pub struct Revision {
 impl Revision {
     /// A revision that changes no run.
     pub fn keeping(manifest: Manifest) -> Self {
-        Self { manifest, garbage: Vec::new(), stranded: BTreeSet::new(), cleared: BTreeSet::new() }
+        let (garbage, new_packs, changed, scrubbed_for, stranded, cleared) = Default::default();
+        Self { manifest, garbage, new_packs, changed, scrubbed_for, stranded, cleared }
     }
 }
 

@@ -1,12 +1,12 @@
 //! Moving chunks into new packs, a pack's worth at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Key, Part, Value};
+use tarn_format::{Key, ObjectId, Part, Place, Value};
 use tarn_store::Urgency;
 use tokio::task::coop::consume_budget;
 
@@ -19,6 +19,18 @@ const SALVAGES_MAX: usize = 32;
 
 /// Changes to the index, in key order.
 pub(crate) type Changes = BTreeMap<Key, Option<Bytes>>;
+
+/// The objects that `changes` enter in the pack table, or place a chunk in.
+pub fn packs_in<'a>(
+    changes: impl IntoIterator<Item = (&'a Key, &'a Option<Bytes>)>,
+) -> BTreeSet<ObjectId> {
+    let pack = |(key, value): (&Key, &Option<Bytes>)| match (key.part()?, value.as_ref()?) {
+        (Part::Chunk(_), value) => Some(Place::decode(value).ok()?.object),
+        (Part::Pack(object), _) => Some(object),
+        _ => None,
+    };
+    changes.into_iter().filter_map(pack).collect()
+}
 
 /// Splits `chunks` into loads that fit in memory.
 pub(crate) fn loads(chunks: &[LiveChunk]) -> impl Iterator<Item = &[LiveChunk]> {

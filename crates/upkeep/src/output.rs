@@ -24,7 +24,7 @@ const RUN_NUMBERS_PER_PASS: u64 = 1 << 16;
 
 /// Where one epoch's objects go.
 pub struct Destination {
-    host: HostRef,
+    pub(crate) host: HostRef,
     pub(crate) store: Store,
     volume: VolumeId,
     pub(crate) epoch: Epoch,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Base, Head, ObjectId, Pin, PinKey};
+use tarn_format::{Base, Fence, Head, ObjectId, Phase, Pin, PinKey};
 use tarn_index::Merge;
 use tarn_store::{Store, StoreError};
 use tokio::sync::OnceCell;
@@ -38,7 +38,7 @@ struct Known {
 enum Hold {
     Nothing,
     Base(Arc<Known>),
-    /// They are damaged or cannot be read, so nothing is known to be safe to delete.
+    /// They are damaged or cannot be read, or there has been a rollback, so nothing is known to be safe to delete.
     Everything,
 }
 
@@ -67,7 +67,7 @@ impl Pins {
         if !head.has_pins() || objects.iter().all(is_segment) {
             return Ok(objects);
         }
-        for hold in self.holds().await? {
+        for hold in self.holds(head).await? {
             let known = match hold {
                 Hold::Base(known) if known.base.owner == (head.volume, head.fork_id()) => known,
                 Hold::Base(_) | Hold::Nothing => continue,
@@ -95,9 +95,15 @@ impl Pins {
         Ok(objects)
     }
 
-    async fn holds(&self) -> Result<Vec<Hold>, StoreError> {
+    async fn holds(&self, head: &Head) -> Result<Vec<Hold>, StoreError> {
+        let listing = self.store.list(PinKey::DIRECTORY, None).await?;
+        let fence = listing.iter().filter_map(|listed| Fence::parse(&listed.key)).max();
+        // No rollback can follow a retired head.
+        if fence > Some(Fence(head.next_writer)) && head.phase() != Phase::Retired {
+            return Ok(vec![Hold::Everything]);
+        }
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for key in list_pins(&self.store).await? {
+        for key in listing.iter().filter_map(|listed| PinKey::parse(&listed.key)) {
             groups.entry(key.digest).or_default().push(key);
         }
         self.bases.lock().retain(|digest, _| groups.contains_key(digest));

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryFutureExt;
-use futures::future::try_join3;
+use futures::future::try_join4;
+use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Accounts, Change, Head, Ino, ObjectId, QuotaKey, Usage, Value};
 use tarn_index::Merge;
 
 use crate::chunk::LiveChunk;
+use crate::history::history_of;
 use crate::liveness::{Fact, Liveness};
 use crate::moving::Changes;
 use crate::policy::{ORPHANS_MAX, Occupancy};
@@ -24,7 +26,7 @@ pub struct Survey {
     pub(crate) orphans: BTreeMap<Ino, Vec<(ObjectId, Occupancy)>>,
     /// Whether there are more orphans than one compaction deals with. The others count as linked.
     pub(crate) has_more_orphans: bool,
-    pub(crate) leaks: Vec<ObjectId>,
+    pub(crate) leaks: Vec<(ObjectId, u64)>,
     accounts: Accounts,
     usage: Usage,
 }
@@ -35,44 +37,65 @@ impl Upkeep {
         let store = &self.destination.store;
         // What has leaked into a fast log that is down can wait for the next compaction.
         let lanes = async { Ok(store.list_log().await.unwrap_or_default()) };
-        let (mut survey, mut listing, lanes) =
-            try_join3(self.read_index(head), store.list("", None).err_into(), lanes).await?;
-        listing.extend(lanes);
-        let holds_chunks = |object: &ObjectId| {
-            survey.packs.contains_key(object) || survey.occupancy.contains_key(object)
+        let history = history_of(head);
+        let timeline = async {
+            match self.timeline(&history).await {
+                // What the archive keeps is then found as leaks, which are retained again.
+                Err(ReadError::Missing(_) | ReadError::Damaged(..)) => Ok(history.recent.clone()),
+                outcome => Ok(outcome?),
+            }
         };
-        let leaks = find_leaks(head, &listing, holds_chunks, &self.destination.abandoned.lock());
-        survey.leaks = self.pins.unpinned(head, leaks).await?;
+        let (mut survey, mut listing, lanes, timeline) = try_join4(
+            read_index(&self.reader, head),
+            store.list("", None).err_into(),
+            lanes,
+            timeline,
+        )
+        .await?;
+        listing.extend(lanes);
+        let retained: BTreeSet<_> = timeline.retained.iter().map(|it| it.object).collect();
+        let is_kept = |object: &ObjectId| {
+            survey.packs.contains_key(object)
+                || survey.occupancy.contains_key(object)
+                || retained.contains(object)
+        };
+        let leaks = BTreeMap::from_iter(find_leaks(
+            head,
+            &listing,
+            is_kept,
+            &self.destination.abandoned.lock(),
+        ));
+        let unpinned = self.pins.unpinned(head, leaks.keys().copied().collect()).await?;
+        survey.leaks = unpinned.into_iter().map(|object| (object, leaks[&object])).collect();
         Ok(survey)
     }
+}
 
-    async fn read_index(&self, head: &Head) -> Result<Survey, UpkeepError> {
-        let (packs, occupancy, orphans, has_more_orphans, leaks, accounts, usage) =
-            Default::default();
-        let head = head.clone();
-        let mut merge = Merge::open(&self.reader, &head.manifest.runs, Changes::new()).await?;
-        let mut survey =
-            Survey { head, packs, occupancy, orphans, has_more_orphans, leaks, accounts, usage };
-        let mut liveness = Liveness::default();
-        while let Some((key, value)) = merge.next_live().await? {
-            let fact = liveness.read(&key, &value)?;
-            if liveness.in_orphan() {
-                survey.note_orphan(key.ino());
-            }
-            match fact {
-                Fact::Pack(object, size) => {
-                    survey.packs.insert(object, size);
-                }
-                Fact::LiveChunk(chunk) => survey.note_chunk(&chunk),
-                Fact::Inode(usage) => survey.usage += usage,
-                Fact::Other => {
-                    survey.accounts.read(&key, &value).map_err(|_| UpkeepError::Value(key))?;
-                }
-                Fact::Dead => {}
-            }
+pub(crate) async fn read_index(reader: &Reader, head: &Head) -> Result<Survey, UpkeepError> {
+    let (packs, occupancy, orphans, has_more_orphans, leaks, accounts, usage) = Default::default();
+    let head = head.clone();
+    let mut merge = Merge::open(reader, &head.manifest.runs, Changes::new()).await?;
+    let mut survey =
+        Survey { head, packs, occupancy, orphans, has_more_orphans, leaks, accounts, usage };
+    let mut liveness = Liveness::default();
+    while let Some((key, value)) = merge.next_live().await? {
+        let fact = liveness.read(&key, &value)?;
+        if liveness.in_orphan() {
+            survey.note_orphan(key.ino());
         }
-        Ok(survey)
+        match fact {
+            Fact::Pack(object, size) => {
+                survey.packs.insert(object, size);
+            }
+            Fact::LiveChunk(chunk) => survey.note_chunk(&chunk),
+            Fact::Inode(usage) => survey.usage += usage,
+            Fact::Other => {
+                survey.accounts.read(&key, &value).map_err(|_| UpkeepError::Value(key))?;
+            }
+            Fact::Dead => {}
+        }
     }
+    Ok(survey)
 }
 
 impl Survey {
@@ -84,11 +107,15 @@ impl Survey {
     /// The change that makes a quota's accounts agree with what was found. It is needed when a quota is
     /// new, and after a build that knows nothing of quotas has changed the volume.
     pub(crate) fn recount(&self) -> Option<Change> {
-        let base = self.usage - self.accounts.tallied;
         if let Some(counted) = self.accounts.usage().filter(|counted| *counted != self.usage) {
             tracing::info!(?counted, found = ?self.usage, "correcting the quota's count");
         }
-        self.accounts.quota.map(|_| (QuotaKey::Base.key(), Some(base.encode())))
+        self.accounts.quota.map(|_| self.count())
+    }
+
+    /// The same, whether or not there is a quota yet.
+    pub(crate) fn count(&self) -> Change {
+        (QuotaKey::Base.key(), Some((self.usage - self.accounts.tallied).encode()))
     }
 
     /// Stops counting the `condemned` orphans as live, and returns them. Any other inode among

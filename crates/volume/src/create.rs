@@ -5,12 +5,15 @@
 //! finish wins.
 
 use std::path::Path;
+use std::time::Duration;
 
 use futures::future::try_join3;
-use tarn_format::{Epoch, Head, HeadError, Quota, Stage, StandIn, Usage, VolumeId, WriterId};
+use tarn_format::{
+    Epoch, Head, HeadError, History, Horizon, Quota, Stage, StandIn, Usage, VolumeId, WriterId,
+};
 use tarn_host::HostRef;
 use tarn_store::{Object, Store, Version};
-use tarn_upkeep::Destination;
+use tarn_upkeep::{Destination, wall_clock};
 
 use crate::head::{read_head, swap_head, writer_of};
 use crate::import::import;
@@ -24,6 +27,8 @@ pub struct Settings<'a> {
     pub log_url: Option<&'a str>,
     /// The most that it may hold.
     pub quota: Option<Quota>,
+    /// The window of its history, or zero for none.
+    pub keep: Duration,
 }
 
 /// Creates a volume that holds a copy of the tree at `source`, or nothing but a root directory.
@@ -34,7 +39,7 @@ pub async fn create(
     store: Store,
     source: Option<&Path>,
     owner: Owner,
-    Settings { log_url, quota }: Settings<'_>,
+    Settings { log_url, quota, keep }: Settings<'_>,
     progress: OnProgress<'_>,
 ) -> Result<Head, VolumeError> {
     let read_source = async {
@@ -61,7 +66,10 @@ pub async fn create(
     let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
     let manifest = import(&source, quota, volume, &destination, progress).await?;
     let encryption = store.encryption();
-    let head = Head { next_writer, log, encryption, ..Head::new(volume, secret, manifest) };
+    let horizon = Horizon::before(Epoch(1), next_writer);
+    let history = Some(Box::new(History::new(keep, wall_clock(store.host()), horizon)));
+    let head =
+        Head { next_writer, log, history, encryption, ..Head::new(volume, secret, manifest) };
     match store.replace(Head::KEY, &claim, head.encode()).await?.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.
         Some(Ok(found)) if found.volume == volume => Ok(head),

@@ -1,6 +1,6 @@
 //! Finding and deleting the objects of a volume that is being destroyed or has been retired.
 
-use tarn_format::{FastLog, ObjectId, WriterId};
+use tarn_format::{FastLog, Fence, ObjectId, WriterId};
 use tarn_store::{Listed, Store, StoreError};
 
 /// What was deleted.
@@ -30,7 +30,11 @@ impl Destroyed {
 /// the same shape.
 pub(crate) async fn list_doomed(store: &Store) -> Result<Vec<Listed>, StoreError> {
     let mut listing = store.list("", None).await?;
-    listing.retain(|listed| ObjectId::parse(&listed.key).is_some() || Store::is_probe(&listed.key));
+    listing.retain(|listed| {
+        ObjectId::parse(&listed.key).is_some()
+            || Fence::parse(&listed.key).is_some()
+            || Store::is_probe(&listed.key)
+    });
     Ok(listing)
 }
 

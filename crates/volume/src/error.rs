@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use tarn_chunks::ReadError;
+use tarn_coordination::MountError;
 use tarn_format::{HeadError, ObjectId};
 use tarn_store::{ProbeError, StoreError};
 use tarn_upkeep::{LostAncestor, UpkeepError};
@@ -38,6 +39,24 @@ pub enum VolumeError {
     /// It has no snapshot of this name.
     #[error("there is no snapshot named {0}")]
     NoSnapshot(SnapshotName),
+    /// Its oldest point is later.
+    #[error("its history does not go back to that time")]
+    NoPoint,
+    /// The time that was asked for has yet to come.
+    #[error("that time is in the future")]
+    FutureTime,
+    /// A point was thinned, or purged, before it could be pinned.
+    #[error("that point has just been dropped from its history")]
+    PointDropped,
+    /// The point or snapshot has nothing at this path.
+    #[error("the volume had no {0} then")]
+    NoPath(PathBuf),
+    /// A restore would replace this.
+    #[error("{0} exists")]
+    PathExists(PathBuf),
+    /// Its dead mounts' lanes could not be taken over.
+    #[error(transparent)]
+    Mount(#[from] MountError),
     /// The object that holds this name leads to no snapshot.
     #[error("the name of the snapshot {0} is damaged")]
     DamagedName(SnapshotName),

@@ -101,6 +101,24 @@ pub async fn export(
     }
 }
 
+/// Copies the tree of `inodes`, which a view that never changes has, into `target`. Reports have `shown` in place of that.
+pub(crate) async fn export_inodes(
+    host: &HostRef,
+    view: &StoredView,
+    inodes: &BTreeMap<Ino, Inode>,
+    target: &Path,
+    shown: &Path,
+    on_progress: OnProgress<'_>,
+) -> Result<Exported, VolumeError> {
+    let mut staging = Staging::create(target, host.random()).at(shown)?;
+    let mut exported = Exported::default();
+    let tree = Tree::of(inodes, &[], shown, &mut exported);
+    staging.make_directories(&tree);
+    bytes::fill(view, &tree, &mut staging, &mut exported, on_progress).await?;
+    staging.publish(&tree, &mut exported).at(shown)?;
+    Ok(exported)
+}
+
 /// Leaves out those that may have had keys in a damaged block, and fails if the root is one.
 async fn linked_inodes(
     view: &StoredView,

@@ -13,23 +13,23 @@
 //!    fork's own first runs and packs.
 //! 5. Replace the claim with the fork's head.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::{join, try_join};
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
-    Ancestor, Base, Damaged, DurableBatch, Epoch, ForkId, Head, Kinship, Level, Manifest, ObjectId,
-    Part, Phase, Pin, PinKey, Place, Value, WriterId,
+    Ancestor, Base, Damaged, DurableBatch, Epoch, ForkId, Head, History, Horizon, Kinship, Level,
+    Manifest, ObjectId, Phase, Pin, PinKey, WriterId,
 };
 use tarn_host::Network;
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
-use tarn_upkeep::{Revision, Tails, Upkeep};
+use tarn_upkeep::{Revision, Tails, Upkeep, packs_in, wall_clock};
 
 use crate::abandonment::check_gone;
 use crate::create::check_vacant;
 use crate::head::{check_same_volume, read_head, swap_head};
+use crate::history::{reopen, volume_of};
 use crate::pins::lacks_pin;
 use crate::{Problem, VolumeError, retire};
 
@@ -104,13 +104,26 @@ impl Source {
 
     /// Reads the head again, and returns the one before.
     async fn refresh(&mut self) -> Result<Head, VolumeError> {
-        let later = Self::read(self.store.clone()).await?;
+        let store = if self.store.is_head_fixed() {
+            reopen(&self.store).await?
+        } else {
+            self.store.clone()
+        };
+        let later = Self::read(store).await?;
         check_same_volume(&self.head, &later.head)?;
         Ok(std::mem::replace(self, later).head)
     }
 
+    /// Sees to it that whoever deletes the volume's objects looks for pins.
+    pub(crate) async fn mark(&mut self) -> Result<(), VolumeError> {
+        if self.store.is_head_fixed() && !self.head.has_pins() {
+            return Self::read(volume_of(&self.store)?).await?.mark_head().await;
+        }
+        self.mark_head().await
+    }
+
     /// Every steward's head has the mark, so this can race only with a first mount, which then sets it.
-    async fn mark(&mut self) -> Result<(), VolumeError> {
+    async fn mark_head(&mut self) -> Result<(), VolumeError> {
         for _ in 0..ATTEMPTS_MAX {
             if self.head.has_pins() {
                 return Ok(());
@@ -207,12 +220,8 @@ fn uncheckpointed<'a>(head: &'a Head, tails: &'a Tails) -> impl Iterator<Item = 
 
 pub(crate) fn base(head: &Head, tails: &Tails) -> Base {
     let changes = uncheckpointed(head, tails).flat_map(|durable| &durable.batch.changes);
-    let packs = changes.filter_map(|(key, value)| match key.part()? {
-        Part::Chunk(_) => Some(Place::decode(value.as_ref()?).ok()?.object),
-        Part::Pack(object) => Some(object),
-        _ => None,
-    });
-    let others: BTreeSet<_> = packs.chain(head.manifest.hint.map(|place| place.object)).collect();
+    let mut others = packs_in(changes.map(|(key, value)| (key, value)));
+    others.extend(head.manifest.hint.map(|place| place.object));
     Base {
         owner: (head.volume, head.fork_id()),
         runs: head.manifest.runs.clone(),
@@ -292,10 +301,14 @@ impl Claim {
             ancestors: ancestors(source.store.url()?, &moment.head),
             pin: Some(moment.digest),
         };
+        let next_writer = self.draft.next_writer.max(moment.head.next_writer);
+        let horizon = Horizon::before(Epoch(epoch.0 + 1), next_writer);
+        let history = History::new(History::DEFAULT_WINDOW, wall_clock(self.store.host()), horizon);
         let head = Head {
             level: moment.head.written_level(),
             epoch,
-            next_writer: self.draft.next_writer.max(moment.head.next_writer),
+            next_writer,
+            history: Some(Box::new(history)),
             manifest: self.checkpoint(&source.store, &moment, epoch).await?,
             kinship: Some(Box::new(kinship)),
             ..self.draft.clone()

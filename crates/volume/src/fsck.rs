@@ -1,20 +1,24 @@
 //! Checking a volume from the store alone. It changes nothing, and the volume may be mounted.
 
 mod content;
+mod history;
 mod kinship;
 mod objects;
 mod tree;
 
 use tarn_chunks::ReadError;
-use tarn_format::{Accounts, Ino, Key, Kind, ObjectId, Part, Usage};
+use tarn_format::{Accounts, Damaged, Ino, Key, Kind, ObjectId, Part, Usage};
 use tarn_host::HostRef;
 use tarn_store::Store;
 use tarn_upkeep::check_ancestors;
 
 use self::objects::References;
 use self::tree::Tree;
+use crate::history::reopen;
 use crate::stored_view::{Attempts, StoredView};
 use crate::{Problem, VolumeError};
+
+const WRONG_SIZE: Damaged = Damaged("it is not as long as it was");
 
 /// How much to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,8 +32,10 @@ pub enum Depth {
 /// What a check found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
-    /// What is wrong. The volume is sound if there is nothing here.
+    /// What is wrong with the volume as it is now.
     pub problems: Vec<Problem>,
+    /// What is wrong with its earlier points. No file that it has now depends on those.
+    pub history_problems: Vec<Problem>,
     /// Objects that nothing will ever use, with their sizes. A compaction deletes them.
     pub leaks: Vec<(ObjectId, u64)>,
     /// Directories, the root included.
@@ -51,6 +57,8 @@ pub struct Report {
     pub stored_bytes: u64,
     /// The size of those that only forks and snapshots need.
     pub pinned_bytes: u64,
+    /// The size of those that are kept for its history.
+    pub history_bytes: u64,
     /// The volume that it was forked from.
     pub parent: Option<String>,
     /// Batches that are only in lanes so far.
@@ -61,8 +69,15 @@ pub struct Report {
     pub lost_hint: Option<ObjectId>,
 }
 
+impl Report {
+    /// Whether nothing is wrong with the volume, or with its history.
+    pub fn is_sound(&self) -> bool {
+        self.problems.is_empty() && self.history_problems.is_empty()
+    }
+}
+
 /// Checks that every reference resolves, the tree is a tree, counts are right and checksums hold.
-pub async fn fsck(host: HostRef, store: Store, depth: Depth) -> Result<Report, VolumeError> {
+pub async fn fsck(host: HostRef, mut store: Store, depth: Depth) -> Result<Report, VolumeError> {
     let mut attempts = Attempts::default();
     loop {
         let view = StoredView::take(&host, &store).await?;
@@ -75,13 +90,18 @@ pub async fn fsck(host: HostRef, store: Store, depth: Depth) -> Result<Report, V
         report.problems.extend(lost.map(Problem::Ancestor));
         match check_index(&view, &mut report).await {
             Ok(references) => {
-                let unused = references.check(&store, &view.head, depth, &mut report).await?;
+                let unused = references.check(&store, &view, depth, &mut report).await?;
                 kinship::check(&store, &view, unused, &mut report).await?;
             }
             // With part of the index unread, anything else that could be said would mislead.
             Err(error) => report.problems.push(Problem::of(error)?),
         }
-        if !attempts.should_repeat(&store, &view, &report.problems).await? {
+        let problems = [&report.problems[..], &report.history_problems].concat();
+        // A point is not pinned for this, since a check writes nothing.
+        if store.is_head_fixed() && !problems.is_empty() {
+            store = reopen(&store).await?;
+        }
+        if !attempts.should_repeat(&store, &view, &problems).await? {
             return Ok(report);
         }
     }

@@ -1,18 +1,21 @@
-//! Keeping a snapshot's objects for as long as it is mounted.
+//! Keeping the objects of a snapshot, or of a point of the history, for as long as it is being read.
 //!
 //! A mount pins its snapshot as a fork would, so deleting the snapshot frees its name at once and its
 //! space when the last mount has gone. A fork's head shows whether its pin is still needed. A mount has
 //! no head, so its pin names the snapshot itself, and counts only while the mount keeps rewriting it.
+//! The pin of a point lies on its volume, and names that.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{Head, Pin, PinKey};
+use tarn_format::{Pin, PinKey};
+use tarn_host::Task;
 use tarn_store::{Store, StoreError, Urgency};
 use tarn_upkeep::Tails;
 
-use crate::fork::{base, new_id};
-use crate::head::read_head;
+use crate::fork::{Source, base, new_id};
+use crate::history::{reopen, volume_of};
+use crate::stored_view::current_head;
 use crate::{VolumeError, retire};
 
 /// A third of the age at which a pin is taken for a dead mount's.
@@ -20,7 +23,10 @@ const RENEWAL: Duration = Duration::from_secs(20);
 /// A refusal comes at once, unlike a failure to answer, so asking again needs a pause.
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
-/// One mount's pin on its snapshot.
+const ATTEMPTS_MAX: usize = 20;
+
+/// One reader's pin on its snapshot or point.
+#[derive(Clone)]
 pub struct Hold {
     store: Store,
     key: String,
@@ -28,18 +34,54 @@ pub struct Hold {
 }
 
 impl Hold {
-    /// Pins `snapshot`. It gives `None` if these keys may not write there.
-    pub async fn take(snapshot: &Store) -> Result<Option<Self>, VolumeError> {
-        // The mount's own store may never read the head again.
-        let store = snapshot.relative(snapshot.url()?)?;
-        let head = live_head(&store).await?;
+    /// Pins the snapshot or point `view`. It gives `None` if these keys may not write there.
+    ///
+    /// If a compaction gives the latest point other runs meanwhile, `view` comes to show those.
+    pub async fn take(view: &mut Store) -> Result<Option<Self>, VolumeError> {
+        for _ in 0..ATTEMPTS_MAX {
+            match Self::try_to_take(view).await {
+                Err(VolumeError::Store(StoreError::Refused(_))) => return Ok(None),
+                Err(VolumeError::PointDropped) => *view = reopen(view).await?,
+                outcome => return outcome.map(Some),
+            }
+        }
+        Err(VolumeError::Busy)
+    }
+
+    async fn try_to_take(view: &Store) -> Result<Self, VolumeError> {
+        // The store of a snapshot's mount may never read the head again.
+        let store = if view.is_head_fixed() { view.clone() } else { volume_of(view)? };
+        let head = current_head(&store).await?;
+        if !head.has_pins() {
+            Source::read(store.clone()).await?.mark().await?;
+        }
         let pin = Pin { fork: store.url()?.to_owned(), base: base(&head, &Tails::of(&head)) };
         let key = PinKey { digest: pin.base.digest(), fork: new_id(&store) }.to_string();
         let hold = Self { store, key, pin: pin.encode() };
-        match hold.pin().await {
-            Err(VolumeError::Store(StoreError::Refused(_))) => Ok(None),
-            outcome => outcome.map(|()| Some(hold)),
+        hold.pin().await.map(|()| hold)
+    }
+
+    pub(crate) fn key(&self) -> &str {
+        &self.key
+    }
+
+    /// Keeps the pin for as long as `work` takes, and then tries to remove it.
+    pub async fn during<T>(
+        &self,
+        work: impl Future<Output = Result<T, VolumeError>>,
+    ) -> Result<T, VolumeError> {
+        // A task of its own, since work on local files may not yield for minutes.
+        let hold = self.clone();
+        let keeping = Task::spawn(self.store.host(), async move {
+            let why = hold.keep().await;
+            tracing::error!("what is being read is no longer kept: {why}");
+        });
+        let outcome = work.await;
+        drop(keeping);
+        if let Err(error) = self.release().await {
+            tracing::warn!("object {} stays until `tarn gc`: {error}", self.key);
         }
+        outcome
     }
 
     /// Keeps the pin fresh, and ends only if the snapshot has been deleted in spite of it.
@@ -59,17 +101,28 @@ impl Hold {
     /// Removes the pin, and finishes deleting the snapshot if only this was holding that up.
     pub async fn release(&self) -> Result<(), VolumeError> {
         self.store.delete(std::slice::from_ref(&self.key)).await?;
-        retire::reclaim_with_ancestors(&self.store).await.map(drop)
+        retire::reclaim_with_ancestors(&volume_of(&self.store)?).await.map(drop)
     }
 
-    /// Whoever deletes the snapshot retires its head and then lists the pins, so one sees the other.
+    /// Whoever deletes the snapshot retires its head and then lists the pins, so one sees the other. So it is with
+    /// a steward that drops the point.
     async fn pin(&self) -> Result<(), VolumeError> {
         let _ = self.store.create(&self.key, self.pin.clone(), Urgency::Foreground).await?;
-        match live_head(&self.store).await {
-            Ok(_) => Ok(()),
+        match self.check().await {
+            Ok(()) => Ok(()),
             Err(error @ VolumeError::Store(_)) => Err(error),
             Err(error) => self.release().await.and(Err(error)),
         }
+    }
+
+    async fn check(&self) -> Result<(), VolumeError> {
+        let runs = current_head(&self.store).await?.manifest.runs;
+        if self.store.is_head_fixed()
+            && current_head(&reopen(&self.store).await?).await?.manifest.runs != runs
+        {
+            return Err(VolumeError::PointDropped);
+        }
+        Ok(())
     }
 
     async fn renew(&self) -> Result<(), VolumeError> {
@@ -78,8 +131,4 @@ impl Hold {
         };
         Ok(self.store.replace(&self.key, &stored.version, self.pin.clone()).await.map(drop)?)
     }
-}
-
-async fn live_head(store: &Store) -> Result<Head, VolumeError> {
-    Ok(Head::decode(&read_head(store).await?.ok_or(VolumeError::Missing)?.bytes)?)
 }

@@ -28,6 +28,10 @@ pub(crate) struct Inode {
 }
 
 impl Inode {
+    pub(crate) fn new(ino: Ino) -> Self {
+        Self { ino, ..Self::default() }
+    }
+
     /// Its attributes, unless it is an orphan.
     pub(crate) fn linked(&self) -> Option<&Attributes> {
         self.attributes.as_ref().filter(|attributes| attributes.links > 0)
@@ -37,7 +41,7 @@ impl Inode {
         self.linked().is_some_and(|attributes| attributes.kind == Kind::File)
     }
 
-    fn add(&mut self, key: &Key, value: Bytes) -> Result<(), Damaged> {
+    pub(crate) fn add(&mut self, key: &Key, value: Bytes) -> Result<(), Damaged> {
         match key.part().ok_or(Damaged("the key is of no known kind"))? {
             Part::Attributes => self.attributes = Some(Value::decode(&value)?),
             Part::Tally(_) => self.tallies.push(Value::decode(&value)?),
@@ -83,7 +87,7 @@ impl Inodes {
 
     pub(crate) async fn next(&mut self) -> Result<Option<Inode>, ReadError> {
         let Some((first, _)) = &self.ahead else { return Ok(None) };
-        let mut inode = Inode { ino: first.ino(), ..Inode::default() };
+        let mut inode = Inode::new(first.ino());
         while let Some((key, value)) = self.ahead.take_if(|(key, _)| key.ino() == inode.ino) {
             if inode.add(&key, value).is_err() {
                 inode.undecodable.push(key);

@@ -1,4 +1,4 @@
-//! Jobs on a whole volume that need no mount: create, fork, check, export, destroy and move its log.
+//! Jobs on a whole volume that need no mount: create, fork, check, export, roll back, destroy and move its log.
 
 mod abandonment;
 mod access_list;
@@ -7,6 +7,7 @@ mod create;
 mod deletion;
 mod descriptor;
 mod destroy;
+mod diff;
 mod error;
 mod export;
 mod first_contact;
@@ -14,14 +15,18 @@ mod fork;
 mod fsck;
 pub mod guarded_path;
 mod head;
+mod history;
 mod hold;
 mod import;
 mod inode;
+mod lookup;
 mod move_log;
 mod pins;
 mod problem;
 mod rekey;
+mod restore;
 mod retire;
+mod rollback;
 mod sizes;
 mod snapshot_name;
 mod snapshots;
@@ -32,20 +37,25 @@ pub use catalogue::{ListedVolume, VolumeState, list_forks, list_volumes};
 pub use create::{Settings, create};
 pub use deletion::Destroyed;
 pub use destroy::{delete_snapshot, destroy};
+pub use diff::{Change, Difference, diff};
 pub use error::VolumeError;
 pub use export::{Exported, export};
 pub use first_contact::{first_contact, read_first};
 pub use fork::fork;
 pub use fsck::{Depth, Report, fsck};
+pub use history::{Points, open_point};
 pub use hold::Hold;
 pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
 pub use rekey::rekey;
+pub use restore::{Existing, restore};
 pub use retire::release_stale_pins;
+pub use rollback::rollback;
 pub use sizes::{Sizes, count_sizes, count_stored_bytes};
 pub use snapshot_name::SnapshotName;
 pub use snapshots::{ListedSnapshot, SnapshotState, list_snapshots, open_snapshot, take_snapshot};
 pub use source::Owner;
+pub use tarn_upkeep::list_pins;
 
 /// How far a copy into or out of a volume has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -41,6 +41,7 @@ pub(crate) async fn retire(
     head.has_unemptied_log = head.log.is_some();
     // No fork depends on a segment.
     head.stranded.clear();
+    head.history = None;
     head.kinship.get_or_insert_default().phase = Phase::Retired;
     // A copy's retired head then differs from its original's, though rivals still agree on it.
     head.nonce ^= BuildHasherDefault::<DefaultHasher>::new().hash_one(store.url().ok());

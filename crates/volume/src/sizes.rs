@@ -33,6 +33,9 @@ pub struct Sizes {
     pub inherited_bytes: u64,
     /// The size of the objects under its own prefix, with its snapshots' and without its fast log.
     pub stored_bytes: u64,
+    /// The part of those that is kept for its history.
+    #[serde(default)]
+    pub history_bytes: u64,
 }
 
 /// Reads the index and lists the prefix. It writes nothing, and the volume may be mounted.
@@ -56,7 +59,8 @@ pub async fn count_sizes(store: &Store) -> Result<Sizes, VolumeError> {
         Err(VolumeError::Busy)
     };
     let (sizes, stored_bytes) = try_join(of_index, count_stored_bytes(store)).await?;
-    Ok(Sizes { stored_bytes, ..sizes })
+    let history_bytes = head.history.map_or(0, |history| history.bytes());
+    Ok(Sizes { stored_bytes, history_bytes, ..sizes })
 }
 
 /// [`Sizes::stored_bytes`] alone, which even a destroyed volume has while its forks live.

@@ -192,8 +192,9 @@ impl Walk {
         let (ino, mut node) = (Ino(self.nodes.len() as u64 + 1), Node::read(inode, &metadata)?);
         self.without_list.extend(node.drop_access_lists().then_some(ino));
         let kind = node.attributes.kind;
+        node.attributes.parent = parent;
         if kind == Kind::Directory {
-            (node.attributes.links, node.attributes.parent) = (2, parent);
+            node.attributes.links = 2;
             self.pending.extend(children(inode)?.into_iter().rev().map(|name| (ino, name)));
         } else if metadata.nlink() > 1 {
             self.shared.insert(identity(&metadata), ino);

@@ -70,7 +70,7 @@ impl StoredView {
         Inodes::new(Merge::salvage(&self.reader, runs, self.changes(), gaps).await?).await
     }
 
-    fn changes(&self) -> BTreeMap<Key, Option<Bytes>> {
+    pub(crate) fn changes(&self) -> BTreeMap<Key, Option<Bytes>> {
         let mut changes = BTreeMap::new();
         for durable in self.tails.batches() {
             changes.extend(durable.changes());

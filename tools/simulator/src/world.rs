@@ -68,7 +68,8 @@ impl World {
         let (process, store) = world.tool();
         let owner = tarn_volume::Owner { uid: 0, gid: 0 };
         let log = world.plan.fast_log.map(|_| "s3://fast/log");
-        let settings = tarn_volume::Settings { log_url: log, quota: world.plan.quota };
+        let settings =
+            tarn_volume::Settings { log_url: log, quota: world.plan.quota, ..Default::default() };
         tarn_volume::create(process, store, None, owner, settings, &|_| {})
             .await
             .expect("nothing fails yet");

@@ -47,14 +47,19 @@ impl Testbed {
     /// `TARN_TEST_ENDPOINT` names another S3 server, that is the store instead. If
     /// `TARN_TEST_FAST_LOG` is set, the volume has one.
     pub fn with_volume(tarn: &str) -> Self {
+        Self::with_volume_made_with(tarn, &[])
+    }
+
+    /// The same, with `flags` for `tarn create`.
+    pub fn with_volume_made_with(tarn: &str, flags: &[&str]) -> Self {
         if env::var_os("TARN_TEST_FAST_LOG").is_some() {
-            return Self::with_fast_log(tarn);
+            return Self::with_fast_log_made_with(tarn, flags);
         }
         let testbed = match env::var("TARN_TEST_ENDPOINT") {
             Ok(endpoint) => Self::outside(tarn, endpoint),
             Err(_) => Self::new(tarn, &["--latency-ms", "0-2"]),
         };
-        succeed(testbed.tarn().args(["create", VOLUME]));
+        succeed(testbed.tarn().args(["create", VOLUME]).args(flags));
         testbed
     }
 

@@ -131,6 +131,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Held(vec![(INO, 4096)]),
         ToSteward::RaiseLevel(Level(2)),
         ToSteward::Missing(WRITER),
+        ToSteward::Retain(Retention { keep_seconds: 3600, bytes_max: Some(5000), purges: 2 }),
     ]
 }
 

@@ -44,6 +44,7 @@ impl Steward {
             manifest: self.chores.manifest().clone(),
             garbage: self.chores.garbage.all(),
             stranded: self.chores.stranded.clone(),
+            history: Some(Box::new(self.chores.thinning.history.clone())),
             testimony: self.testimony(),
             long_read_lease_ms: self.renewal.long_read_lease_ms(self.now),
             ..self.renewal.head().clone()

@@ -10,12 +10,13 @@ mod context;
 mod garbage;
 mod neglect;
 mod requests;
+mod thinning;
 
 use std::collections::BTreeSet;
 
-use tarn_format::{BatchId, Garbage, Head, Manifest, Member, ObjectId, Place};
+use tarn_format::{BatchId, Garbage, Head, Manifest, Member, ObjectId, Place, Purge};
 use tarn_host::Moment;
-use tarn_upkeep::{Revision, Upkeep, UpkeepError};
+use tarn_upkeep::{Revision, Upkeep, UpkeepError, record};
 
 use self::checkpointing::Checkpointing;
 use self::collection::{Collections, Pass};
@@ -24,6 +25,7 @@ pub(super) use self::context::Context;
 use self::garbage::{GarbageList, slots_except};
 use self::neglect::Neglect;
 use self::requests::Requests;
+use self::thinning::Thinning;
 use super::job::{Action, Finished};
 use super::ledger::Ledger;
 use super::offers::Offers;
@@ -50,6 +52,7 @@ pub(super) struct Chores {
     pub(super) collections: Collections,
     pub(super) requests: Requests,
     pub(super) garbage: GarbageList,
+    pub(super) thinning: Thinning,
     /// Whether a pass has failed since this was last cleared.
     pub(super) has_failed: bool,
 }
@@ -77,6 +80,7 @@ impl Chores {
             collections: Collections::default(),
             requests: Requests::default(),
             garbage: GarbageList::inherited(head, claim),
+            thinning: Thinning::new(head),
             has_failed: false,
         }
     }
@@ -101,7 +105,9 @@ impl Chores {
     }
 
     pub(super) fn is_working(&self) -> bool {
-        self.checkpointing.is_running() || self.compaction.is_running()
+        self.checkpointing.is_running()
+            || self.compaction.is_running()
+            || self.thinning.is_running()
     }
 
     /// Whether a compaction is wanted now, so that the dead should not be waited for.
@@ -127,7 +133,8 @@ impl Chores {
     /// No compaction starts while it would have to spare every orphan, since it would leave the
     /// next one due at once.
     pub(super) fn compaction_is_due(&self, peers: &Peers) -> bool {
-        Upkeep::compaction_is_due(&self.manifest) && !must_spare_orphans(peers)
+        let is_purging = self.thinning.history.purge == Some(Purge::Scrubbing);
+        (is_purging || Upkeep::compaction_is_due(&self.manifest)) && !must_spare_orphans(peers)
     }
 
     /// Whether all the batches of a writer whose lane has ended are in the index. This is false
@@ -148,11 +155,13 @@ impl Chores {
         let now = context.now;
         self.compaction.finish_asking(context);
         self.dismiss_checkpointed_members(context);
+        self.thinning.start_if_due(&self.manifest, context.actions);
         if !self.index_is_settled() {
             return;
         }
         if let Some(compacted) = self.compaction.take_result(now) {
             self.neglect = None;
+            self.thinning.is_wanted = true;
             self.garbage.retry_pinned(context.renewal.head().revision);
             return self.stage(compacted.apply(&self.manifest), 0, Vec::new(), context);
         }
@@ -160,7 +169,7 @@ impl Chores {
         self.collections.begin();
         if !self.is_working() {
             match self.collections.advance(
-                &self.manifest,
+                (&self.manifest, &self.thinning.history),
                 &self.garbage,
                 compaction_is_due,
                 context,
@@ -200,7 +209,7 @@ impl Chores {
         match finished {
             Finished::Checkpoint { revision: Ok(revision), batches, watermarks } => {
                 self.checkpointing.succeeded();
-                self.stage(revision, batches, watermarks, context);
+                self.stage(*revision, batches, watermarks, context);
             }
             Finished::Checkpoint { revision: Err(error), .. } => {
                 self.checkpointing.failed(context.now);
@@ -211,6 +220,15 @@ impl Chores {
             Finished::Survey(Err(error)) | Finished::Compaction(Err(error)) => {
                 (self.compaction, self.neglect) = (Compaction::idle(context.now), None);
                 self.abandon("compaction", &error, context.peers);
+            }
+            Finished::Thinning(Ok(thinned)) => {
+                let garbage =
+                    Garbage { slots: Vec::new(), objects: self.thinning.succeeded(*thinned) };
+                self.garbage.add(context.renewal.record_in_time(), garbage);
+            }
+            Finished::Thinning(Err(error)) => {
+                self.thinning.failed();
+                tracing::error!("a thinning of the history failed: {error}");
             }
         }
     }
@@ -232,12 +250,15 @@ impl Chores {
 
     fn stage(
         &mut self,
-        Revision { manifest, garbage: objects, stranded, cleared }: Revision,
+        mut revision: Revision,
         batches: usize,
         watermarks: Vec<Watermark>,
         context: &mut Context,
     ) {
-        let mut slots = Vec::new();
+        let replaced = (&self.manifest, &self.stranded);
+        record(&mut self.thinning.history, context.renewal.head(), replaced, &mut revision);
+        let Revision { manifest, garbage, stranded, cleared, .. } = revision;
+        let (mut slots, objects) = (Vec::new(), garbage.into_keys().collect());
         for watermark in &watermarks {
             let record = &mut context.peers[watermark.writer].record;
             let checkpointed = record.checkpointed_slot + 1..watermark.slot + 1;
@@ -254,6 +275,8 @@ impl Chores {
         };
         self.garbage.add(revision, Garbage { slots, objects });
         self.staged = Some(PendingRevision { revision, batches, watermarks });
+        self.thinning.has_failed = false;
+        self.thinning.start_if_due(&self.manifest, context.actions);
     }
 
     /// Tells the mounts of a new index once the head names it.

@@ -165,7 +165,11 @@ impl Driver {
                     true => Ok(Revision::keeping(manifest)),
                     false => upkeep.checkpoint(&manifest, &tail, frozen_runs).await,
                 };
-                Event::Chore(Finished::Checkpoint { revision, batches: tail.len(), watermarks })
+                Event::Chore(Finished::Checkpoint {
+                    revision: revision.map(Box::new),
+                    batches: tail.len(),
+                    watermarks,
+                })
             }
             Job::SurveyIndex(head) => {
                 Event::Chore(Finished::Survey(upkeep.survey(&head).await.map(Box::new)))
@@ -174,6 +178,9 @@ impl Driver {
                 let compacted = upkeep.compact(*survey, &condemned).await;
                 Event::Chore(Finished::Compaction(compacted.map(Box::new)))
             }
+            Job::Thin { history, manifest } => Event::Chore(Finished::Thinning(
+                upkeep.thin(*history, &manifest).await.map(Box::new),
+            )),
             Job::Delete { head, objects } => {
                 let deleted = upkeep.delete(&head, objects).await;
                 let complain = |error: &_| tracing::warn!("cannot delete garbage: {error}");

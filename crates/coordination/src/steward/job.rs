@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_chunks::ReadError;
-use tarn_format::{DurableBatch, Epoch, Head, Ino, LaneEnd, Manifest, ObjectId, Place, WriterId};
+use tarn_format::{
+    DurableBatch, Epoch, Head, History, Ino, LaneEnd, Manifest, ObjectId, Place, WriterId,
+};
 use tarn_store::Version;
-use tarn_upkeep::{Compacted, Revision, Survey, UpkeepError};
+use tarn_upkeep::{Compacted, Revision, Survey, Thinned, UpkeepError};
 
 use crate::head::Swap;
 use crate::lane::Slots;
@@ -72,12 +74,13 @@ pub(crate) enum Summoned {
 /// What came of a pass over the index.
 pub(crate) enum Finished {
     Checkpoint {
-        revision: Result<Revision, UpkeepError>,
+        revision: Result<Box<Revision>, UpkeepError>,
         batches: usize,
         watermarks: Vec<Watermark>,
     },
     Survey(Result<Box<Survey>, UpkeepError>),
     Compaction(Result<Box<Compacted>, UpkeepError>),
+    Thinning(Result<Box<Thinned>, UpkeepError>),
 }
 
 /// Work that needs the network or the store, and reports back with an [`Event`].
@@ -126,6 +129,10 @@ pub(super) enum Job {
     Compact {
         survey: Box<Survey>,
         condemned: BTreeSet<Ino>,
+    },
+    Thin {
+        history: Box<History>,
+        manifest: Manifest,
     },
     Delete {
         head: Box<Head>,

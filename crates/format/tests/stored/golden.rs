@@ -108,6 +108,15 @@ fn a_head_with_every_field_of_level_1() {
 }
 
 #[test]
+fn an_archive() {
+    let timeline = samples::history().recent;
+    assert_eq!(ObjectId::parse("history/00000011/0000000000000abc"), Some(samples::ARCHIVE));
+    for archive in golden("archive", timeline.encode(VOLUME, samples::ARCHIVE)) {
+        assert_eq!(Timeline::decode(VOLUME, samples::ARCHIVE, &archive).unwrap(), timeline);
+    }
+}
+
+#[test]
 fn a_head_with_no_optional_field() {
     let head = Head { level: Level(1), ..Head::new(VOLUME, [0x5e; 32], Manifest::default()) };
     let [stored, current] = golden("bare-head-at-level-1", head.encode());

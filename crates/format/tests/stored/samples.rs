@@ -81,7 +81,46 @@ pub(crate) fn full_head() -> Head {
         long_read_lease_ms: 5100,
         encryption: Encryption { objects: cipher("main"), log: cipher("log") },
         log_endpoint: Some("https://192.0.2.9".into()),
+        history: Some(Box::new(history())),
+        rolled_back_in: Some(Epoch(15)),
         ..head()
+    }
+}
+
+pub(crate) const ARCHIVE: ObjectId = ObjectId::Archive { epoch: Epoch(17), number: 0xabc };
+
+pub(crate) fn history() -> History {
+    let horizon = Horizon {
+        next_repack: (Epoch(16), 51),
+        next_writer: WriterId(4),
+        next_packs: [(WriterId(3), 27)].into(),
+    };
+    let point = Point {
+        number: 52,
+        time: 53,
+        until: 54,
+        manifest: head().manifest,
+        stranded: [SEGMENT].into(),
+        horizon: horizon.clone(),
+        next: Some((55, [INO].into_iter().collect())),
+        is_before_rollback: true,
+    };
+    History {
+        keep_seconds: 56,
+        bytes_max: Some(57),
+        number: 58,
+        time: 59,
+        horizon,
+        recent: Timeline {
+            points: vec![point],
+            retained: vec![Retained { object: PACK, bytes: 60, unused_from: 61 }],
+        },
+        archive: Some(ARCHIVE),
+        archived_bytes: 62,
+        thinned_at: 63,
+        crowded_at: Some(64),
+        purges: 65,
+        purge: Some(Purge::Dropping),
     }
 }
 

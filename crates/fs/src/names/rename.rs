@@ -119,8 +119,8 @@ fn relocate(transaction: &mut Transaction<'_>, entry: Entry, parent: Ino, now: T
     let mut attributes = inode::load(transaction, entry.ino)?;
     if entry.kind == Kind::Directory && attributes.parent != parent {
         require_outside(transaction, parent, entry.ino)?;
-        attributes.parent = parent;
     }
+    attributes.parent = parent;
     attributes.changed = now;
     inode::store(transaction, entry.ino, &attributes);
     Ok(())

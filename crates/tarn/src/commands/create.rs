@@ -1,19 +1,20 @@
 //! `tarn create`
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanCount};
 use rustix::process::{getegid, geteuid};
 use serde_json::json;
-use tarn_format::Quota;
+use tarn_format::{History, Quota};
 use tarn_s3::VolumeUrl;
 use tarn_volume::{Owner, Settings};
 
 use crate::failure::Failure;
 use crate::output::Format;
 use crate::volume::Volume;
-use crate::{progress, runtime};
+use crate::{progress, runtime, when};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -44,6 +45,9 @@ pub(crate) struct Args {
     /// The most files, directories and other inodes that it may have
     #[arg(long, value_name = "COUNT")]
     quota_inodes: Option<u64>,
+    /// Keep its history for this long, as in 12h or 7d, or `off` [default: 1d]
+    #[arg(long, value_name = "WINDOW", value_parser = when::parse_window)]
+    keep: Option<Duration>,
     #[command(flatten)]
     format: Format,
 }
@@ -54,14 +58,16 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 async fn create(
-    Args { url, from, log, quota, quota_inodes, format }: &Args,
+    Args { url, from, log, quota, quota_inodes, keep, format }: &Args,
 ) -> Result<(), Failure> {
     let Volume { host, store, .. } = Volume::at(url)?;
     let owner = Owner { uid: geteuid().as_raw(), gid: getegid().as_raw() };
     let (bar, show) = progress::bar();
     let log = log.as_ref().map(VolumeUrl::to_string);
     let quota = Quota { bytes: quota.map(|size| size.0), inodes: *quota_inodes };
-    let settings = Settings { log_url: log.as_deref(), quota: quota.has_limit().then_some(quota) };
+    let keep = keep.unwrap_or(History::DEFAULT_WINDOW);
+    let settings =
+        Settings { log_url: log.as_deref(), quota: quota.has_limit().then_some(quota), keep };
     let created = tarn_volume::create(host, store, from.as_deref(), owner, settings, &show).await;
     bar.finish_and_clear();
     let (inodes, bytes) = (created?.manifest.totals.inodes, bar.position());

@@ -1,7 +1,5 @@
 //! `tarn destroy`
 
-use std::io::{self, IsTerminal};
-
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
 use tarn_s3::VolumeUrl;
@@ -9,8 +7,8 @@ use tarn_volume::Destroyed;
 
 use crate::failure::Failure;
 use crate::output::Format;
-use crate::runtime;
 use crate::volume::Volume;
+use crate::{consent, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -28,25 +26,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { url, yes, format }: Args) -> Result<(), Failure> {
-    let confirmed = if yes { Ok(()) } else { confirm(&url) };
+    let confirmed = if yes {
+        Ok(())
+    } else {
+        consent::ask(&format!("Delete {url} and all its files, for good?"))
+    };
     confirmed
         .and_then(|()| runtime::on_few_cores(destroy(&url, format)))
         .map_err(|failure| failure.during(format!("cannot destroy {url}")))
-}
-
-fn confirm(url: &VolumeUrl) -> Result<(), Failure> {
-    if !io::stdin().is_terminal() {
-        return Err(
-            Failure::new("there is no terminal to ask on").hint("Pass --yes if you mean it.")
-        );
-    }
-    eprint!("Delete {url} and all its files, for good? [y/N] ");
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    match answer.trim().to_lowercase().as_str() {
-        "y" | "yes" => Ok(()),
-        _ => Err(Failure::new("you did not say yes")),
-    }
 }
 
 async fn destroy(url: &VolumeUrl, format: Format) -> Result<(), Failure> {

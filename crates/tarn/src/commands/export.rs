@@ -7,6 +7,7 @@ use serde_json::json;
 use tarn_s3::VolumeUrl;
 use tarn_volume::Exported;
 
+use crate::earlier::holding;
 use crate::failure::Failure;
 use crate::output::Format;
 use crate::volume::Volume;
@@ -17,7 +18,7 @@ use crate::{progress, runtime};
 Examples:
   tarn export s3://workspaces/ws-42 ~/rescued")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME, or a snapshot, as s3://BUCKET/VOLUME@NAME
+    /// The volume, as s3://BUCKET/VOLUME, or as it was, as s3://BUCKET/VOLUME@NAME or @TIME
     url: VolumeUrl,
     /// Where to put its files: an empty directory, or a new one
     dir: PathBuf,
@@ -36,7 +37,8 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 async fn export(Args { url, dir, format }: &Args) -> Result<(), Failure> {
     let Volume { host, store, .. } = Volume::or_snapshot_at(url).await?;
     let (bar, show) = progress::bar();
-    let exported = tarn_volume::export(host, store, dir, &show).await;
+    let exported =
+        holding(store, async |store| tarn_volume::export(host, store, dir, &show).await).await;
     bar.finish_and_clear();
     let Exported { progress, mut problems, lost, refused, unfinished } = exported?;
     problems.dedup();

@@ -18,7 +18,7 @@ Examples:
   tarn fork s3://workspaces/template@v7 s3://workspaces/ws-42
   tarn fork s3://workspaces/ws-42 s3://workspaces/ws-43")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME, or a snapshot, as s3://BUCKET/VOLUME@NAME
+    /// The volume, as s3://BUCKET/VOLUME, or as it was, as s3://BUCKET/VOLUME@NAME or @TIME
     url: VolumeUrl,
     /// The new volume
     new_url: VolumeUrl,

@@ -17,7 +17,7 @@ Examples:
   tarn fsck s3://workspaces/ws-42
   tarn fsck s3://workspaces/ws-42 --data")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME, or a snapshot, as s3://BUCKET/VOLUME@NAME
+    /// The volume, as s3://BUCKET/VOLUME, or as it was, as s3://BUCKET/VOLUME@NAME or @TIME
     url: VolumeUrl,
     // Finds damaged bytes before a program reads them; its cost was not measured. It is off because
     // it downloads every file. Turn it on after a restore, or when `tarn_damaged_reads_total`
@@ -40,6 +40,11 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         return Err(Failure::new(format!("{} is damaged", args.url))
             .hint("`tarn export` rescues the files that can still be read."));
     }
+    if !report.history_problems.is_empty() {
+        return Err(Failure::new(format!("the history of {} is damaged", args.url)).hint(
+            "Its present files are sound. `tarn history URL --purge` drops the earlier points.",
+        ));
+    }
     Ok(())
 }
 
@@ -48,8 +53,9 @@ fn to_json(url: &VolumeUrl, report: &Report) -> serde_json::Value {
         report.leaks.iter().map(|(id, size)| json!({ "object": id.to_string(), "bytes": size }));
     json!({
         "url": url.to_string(),
-        "sound": report.problems.is_empty(),
+        "sound": report.is_sound(),
         "problems": Vec::from_iter(report.problems.iter().map(ToString::to_string)),
+        "history_problems": Vec::from_iter(report.history_problems.iter().map(ToString::to_string)),
         "leaks": Vec::from_iter(leaks),
         "log_trouble": report.log_trouble,
         "lost_hint": report.lost_hint.map(|hint| hint.to_string()),
@@ -63,6 +69,7 @@ fn to_json(url: &VolumeUrl, report: &Report) -> serde_json::Value {
         "live_bytes": report.live_bytes,
         "stored_bytes": report.stored_bytes,
         "pinned_bytes": report.pinned_bytes,
+        "history_bytes": report.history_bytes,
         "uncheckpointed_batches": report.uncheckpointed_batches,
     })
 }
@@ -87,10 +94,17 @@ fn show(url: &VolumeUrl, report: &Report) -> Result<(), Failure> {
         format!("Warning: the quota's count is off by {bytes} bytes and {inodes} inodes, until `tarn gc`")
     }))?;
     output::print(report.problems.iter().map(|problem| format!("Problem: {problem}")))?;
+    output::print(
+        report.history_problems.iter().map(|problem| format!("Problem in its history: {problem}")),
+    )?;
     output::print(report.parent.iter().map(|parent| format!("Forked from: {parent}")))?;
     output::print(
         (report.pinned_bytes > 0)
             .then(|| format!("Kept for snapshots and forks: {}", HumanBytes(report.pinned_bytes))),
+    )?;
+    output::print(
+        (report.history_bytes > 0)
+            .then(|| format!("Kept for its history: {}", HumanBytes(report.history_bytes))),
     )?;
     let [files, directories, orphans, objects, uncheckpointed] = [
         report.files,
@@ -108,5 +122,5 @@ fn show(url: &VolumeUrl, report: &Report) -> Result<(), Failure> {
             "Store: {objects} objects ({stored}), {live} live, {uncheckpointed} batches not yet checkpointed"
         ),
     ])?;
-    output::print(report.problems.is_empty().then(|| format!("{url} is sound.")))
+    output::print(report.is_sound().then(|| format!("{url} is sound.")))
 }

@@ -39,11 +39,19 @@ async fn collect(Args { url, network, format }: &Args) -> Result<(), Failure> {
         Failure::new("the pass did not finish")
             .hint("Nothing that is needed was deleted. RUST_LOG=info shows what went wrong.")
     })?;
-    let [live, stored] = [totals.live_bytes, totals.stored_bytes].map(HumanBytes);
+    let history_bytes = Volume::at(url)?.head().await?.history.map_or(0, |history| history.bytes());
+    let [live, stored, kept] =
+        [totals.live_bytes, totals.stored_bytes, history_bytes].map(HumanBytes);
     let json = json!({
         "url": url.to_string(),
         "live_bytes": totals.live_bytes,
         "packed_bytes": totals.stored_bytes,
+        "history_bytes": history_bytes,
     });
-    format.confirm(json, [format!("Cleaned up {url}: {live} in use, {stored} in packs.")])
+    format.confirm(
+        json,
+        [format!(
+            "Cleaned up {url}: {live} in use, {stored} in packs, and {kept} kept for its history."
+        )],
+    )
 }

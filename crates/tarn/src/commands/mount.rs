@@ -44,7 +44,7 @@ Examples:
   tarn mount s3://workspaces/ws-42 /mnt/ws-42 --listen 0.0.0.0:7400 --advertise worker-7
   tarn mount s3://workspaces/ws-42 /mnt/ws-42 --foreground --metrics-listen 127.0.0.1:9400")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME, or a snapshot to read, as s3://BUCKET/VOLUME@NAME
+    /// The volume, as s3://BUCKET/VOLUME, or to read it as it was, s3://BUCKET/VOLUME@NAME or @TIME
     url: VolumeUrl,
     /// Where to mount it
     dir: PathBuf,
@@ -293,7 +293,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     // A daemon should keep no directory busy.
     env::set_current_dir("/")?;
 
-    let options = MountOptions { source: args.url.to_string(), read_only, is_snapshot };
+    let options = MountOptions { source: volume.url.clone(), read_only, is_snapshot };
     let mount = Mount::attach(&directory, options, twins).map_err(|error| {
         Failure::at(&directory, error).hint(
             "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",
@@ -306,7 +306,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     setup.is_errand = false;
     let mut hold = None;
     if is_snapshot {
-        hold = Hold::take(&setup.store).await?;
+        hold = Hold::take(&mut setup.store).await?;
         // It never changes, so its mounts need neither a steward nor each other.
         setup.store.fix_head();
         setup.may_store = false;

@@ -11,7 +11,8 @@ use crate::volume::Volume;
 #[derive(clap::Args)]
 #[command(after_help = "\
 The volume must not be mounted. The variables give the new encryption, as for `tarn create`.
-The objects that the volume has already keep theirs, so the old key must stay readable.
+The objects that the volume has already keep theirs, so the old key must stay readable. That goes
+for the objects that only its history needs too, until their points expire or are purged.
 
 Examples:
   AWS_SSE_KMS_KEY_ID=alias/tenant-7 tarn rekey s3://workspaces/ws-42

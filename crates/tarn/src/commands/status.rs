@@ -149,7 +149,7 @@ impl Status {
     }
 }
 
-fn describe_sizes(sizes: &Sizes) -> [(&'static str, String); 2] {
+fn describe_sizes(sizes: &Sizes) -> [(&'static str, String); 3] {
     let [in_files, live, inherited, stored] =
         [sizes.file_bytes, sizes.live_bytes, sizes.inherited_bytes, sizes.stored_bytes]
             .map(HumanBytes);
@@ -160,7 +160,11 @@ fn describe_sizes(sizes: &Sizes) -> [(&'static str, String); 2] {
         0 => format!("{stored} under its prefix"),
         _ => format!("{stored} under its prefix; it also uses {inherited} of its ancestors'"),
     };
-    [("Files", files), ("Stored", stored)]
+    [
+        ("Files", files),
+        ("Stored", stored),
+        ("History", format!("{} of that", HumanBytes(sizes.history_bytes))),
+    ]
 }
 
 pub(super) fn describe_mount(vitals: &Vitals) -> String {

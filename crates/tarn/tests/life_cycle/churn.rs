@@ -6,9 +6,9 @@ use std::sync::Mutex;
 
 use fastrand::Rng;
 
-use tarn_testbed::{Mount, side_by_side, wait_until};
+use tarn_testbed::{Mount, Testbed, VOLUME, side_by_side, succeed, wait_until};
 
-use crate::{MIB, noise, testbed};
+use crate::{MIB, TARN, noise, testbed};
 
 const SMALL_FILES: usize = 100;
 const SMALL_BYTES: u64 = 40_000;
@@ -67,7 +67,16 @@ impl Files {
 
 #[test]
 fn stored_bytes_and_objects_settle_by_themselves() {
-    let testbed = testbed();
+    settle(&testbed(), 0, OBJECTS_MAX);
+}
+
+#[test]
+fn a_history_adds_no_more_than_its_limit() {
+    settle(&Testbed::with_volume(TARN), 50 * MIB, 2 * OBJECTS_MAX);
+}
+
+fn settle(testbed: &Testbed, history_bytes: u64, objects_max: u64) {
+    succeed(testbed.tarn().args(["history", VOLUME, "--limit", &history_bytes.to_string()]));
     let mounts = testbed.mounts::<2>();
     let files = side_by_side(&mounts, |owner, mount| Mutex::new(Files::create(owner, mount)));
     for era in 0..3 {
@@ -77,7 +86,8 @@ fn stored_bytes_and_objects_settle_by_themselves() {
         });
         wait_until("the store has shrunk to twice what is live", || {
             let stored = testbed.stored();
-            stored.bytes <= 2 * LIVE_BYTES + CONSTANT_BYTES && stored.objects <= OBJECTS_MAX
+            stored.bytes <= 2 * LIVE_BYTES + CONSTANT_BYTES + history_bytes
+                && stored.objects <= objects_max
         });
         println!("after era {era}: {:?} for {LIVE_BYTES} live bytes", testbed.stored());
         files.iter().for_each(|files| files.lock().unwrap().check(&mounts[era % 2]));

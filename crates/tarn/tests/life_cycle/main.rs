@@ -9,14 +9,16 @@ mod history;
 mod import;
 mod orphans;
 mod quotas;
+mod undo;
 
 use tarn_testbed::Testbed;
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 const MIB: u64 = 1 << 20;
 
+/// With no history, so that nothing but what a test is about keeps an object.
 fn testbed() -> Testbed {
-    Testbed::with_volume(TARN)
+    Testbed::with_volume_made_with(TARN, &["--keep", "off"])
 }
 
 /// Bytes that do not compress.

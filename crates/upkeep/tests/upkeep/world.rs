@@ -144,7 +144,9 @@ impl World {
         let batches = mem::take(&mut self.uncheckpointed);
         let mut revision = self.upkeep.checkpoint(&self.head.manifest, &batches, 0).await.unwrap();
         let segments = batches.iter().map(|durable| durable.segment);
-        revision.garbage.extend(segments.filter(|segment| !revision.stranded.contains(segment)));
+        revision.garbage.extend(
+            segments.filter(|segment| !revision.stranded.contains(segment)).map(|it| (it, 0)),
+        );
         self.accept(revision).await;
     }
 
@@ -153,7 +155,7 @@ impl World {
         let checkpointed =
             self.upkeep.checkpoint(&self.head.manifest, &batches, self.frozen_runs).await;
         let mut revision = checkpointed?;
-        revision.garbage.extend(batches.iter().map(|durable| durable.segment));
+        revision.garbage.extend(batches.iter().map(|durable| (durable.segment, 0)));
         self.accept(revision).await;
         Ok(())
     }
@@ -185,7 +187,7 @@ impl World {
 
     async fn accept(&mut self, Revision { manifest, garbage, .. }: Revision) {
         self.head.manifest = manifest;
-        let keys: Vec<_> = garbage.iter().map(ToString::to_string).collect();
+        let keys: Vec<_> = garbage.keys().map(ToString::to_string).collect();
         self.store.delete(&keys).await.unwrap();
     }
 

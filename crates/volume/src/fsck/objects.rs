@@ -5,17 +5,16 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tarn_format::{ChunkId, Damaged, Epoch, Head, Ino, Member, ObjectId, Place, VolumeId};
+use tarn_format::{ChunkId, Epoch, Head, Ino, Member, ObjectId, Place, VolumeId};
 use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::find_leaks;
 
-use super::{Depth, Report};
+use super::{Depth, Report, WRONG_SIZE, history};
 use crate::Problem;
 use crate::inode::Inode;
-use crate::stored_view::chunk_in;
+use crate::stored_view::{StoredView, chunk_in};
 
 const READS_MAX: usize = 12;
-const WRONG_SIZE: Damaged = Damaged("it is not as long as it was");
 
 /// The objects that the index refers to.
 #[derive(Default)]
@@ -54,11 +53,11 @@ impl References {
     pub(super) async fn check(
         &self,
         store: &Store,
-        head: &Head,
+        view: &StoredView,
         depth: Depth,
         report: &mut Report,
     ) -> Result<Vec<(ObjectId, u64)>, StoreError> {
-        let mut listing = store.list("", None).await?;
+        let (head, mut listing) = (&view.head, store.list("", None).await?);
         let lanes = match store.list_log().await {
             Ok(lanes) => Some(lanes),
             // A volume that is all checkpointed is whole without its fast log.
@@ -112,10 +111,17 @@ impl References {
 
         // With no steward, the last one's epoch is over as well.
         let epoch = Epoch(head.epoch.0.saturating_add(head.steward.is_none().into()));
-        let in_use =
-            |object: &_| self.packs.contains_key(object) || self.chunks.contains_key(object);
-        let leaks = find_leaks(&Head { epoch, ..head.clone() }, &listing, in_use, &BTreeSet::new());
-        report.leaks = leaks.into_iter().map(|object| (object, sizes[&object])).collect();
+        let retained = history::check(store, view, &sizes, report).await?;
+        let in_use = |object: &_| {
+            self.packs.contains_key(object)
+                || self.chunks.contains_key(object)
+                || retained.contains(object)
+        };
+        // A point does not know what the rest of its volume uses.
+        if !store.is_head_fixed() {
+            report.leaks =
+                find_leaks(&Head { epoch, ..head.clone() }, &listing, in_use, &BTreeSet::new());
+        }
 
         if depth == Depth::Data {
             self.check_data(store, head.volume, readable, &mut report.problems).await?;

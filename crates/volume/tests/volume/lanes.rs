@@ -80,7 +80,7 @@ async fn after_upkeep(fixture: &Fixture, batches: &[DurableBatch]) -> BTreeMap<S
         .edit_head(|stored| (stored.manifest, stored.members) = (compacted.manifest, head.members));
 
     let mut after = fixture.backend.memory.snapshot();
-    for object in compacted.garbage.iter().chain([&batches[0].segment]) {
+    for object in compacted.garbage.keys().chain([&batches[0].segment]) {
         after.remove(&object.to_string()).unwrap();
     }
     fixture.backend.reset(&before).await;

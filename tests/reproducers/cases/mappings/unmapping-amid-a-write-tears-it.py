@@ -27,7 +27,7 @@ os.close(fd)
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--keep", "off", latency="5")
     b, a = rig.mount("b"), rig.mount("a")
     rig.tarn("create", "s3://b/slow", check=True)
     page, data = rig.mount("slow", url="s3://b/slow") / "page", rig.home / "data"

@@ -22,7 +22,7 @@ ssize_t write(int file, const void *bytes, size_t length) {
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--keep", "off", latency="5")
     other, bound, cover = rig.mount("other"), rig.home / "bound", rig.home / "cover"
     untouched = rig.home / "untouched"
     untouched.touch()

@@ -21,7 +21,7 @@ except OSError as error:
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--keep", "off", latency="5")
     steward, a = rig.mount("steward"), rig.mount("a")
     holder = subprocess.Popen([sys.executable, "-c", HOLDER], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     holder.stdout.readline()

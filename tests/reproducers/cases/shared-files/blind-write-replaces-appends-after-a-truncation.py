@@ -24,7 +24,7 @@ def run(rig):
             job.stdin.write(b"\n")
         return [job.stdout.readline() for job in jobs]
 
-    rig.start(latency="5")
+    rig.start("--keep", "off", latency="5")
     b = rig.mount("b")
     for name in "before", "truncated", "between", "control", "after":
         rig.fragment(b / name, FRAGMENTS)

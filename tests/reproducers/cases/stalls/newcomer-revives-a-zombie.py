@@ -24,7 +24,7 @@ def stored_bytes(rig):
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--keep", "off", latency="5")
     rig.tarn("create", "s3://b/vanished", check=True)
     zombie, vanished = rig.mount("zombie"), rig.mount("vanished", url="s3://b/vanished")
     (vanished / "large").write_bytes(os.urandom(20 << 20))

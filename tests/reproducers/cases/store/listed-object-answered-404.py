@@ -22,7 +22,7 @@ def exported(rig, url, env=None):
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--keep", "off", latency="5")
     content = os.urandom(1 << 20)
     (rig.mount("a") / "file").write_bytes(content)
     rig.kill("a")

@@ -11,7 +11,7 @@ def run(rig):
             body = body.replace(b"</ListBucketResult>", f"{lines}</ListBucketResult>".encode())
         return status, headers, body
 
-    rig.start(latency="1")
+    rig.start("--keep", "off", latency="1")
     (rig.mount("a") / "file").write_text("text")
     rig.umount("a")
     for command in ["fsck"], ["gc"], ["destroy", "--yes"]:

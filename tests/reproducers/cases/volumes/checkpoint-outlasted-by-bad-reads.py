@@ -7,7 +7,7 @@ import time
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--keep", "off", latency="5")
     faults, content = [], os.urandom(10_000)
 
     def hook(method, path, headers, forward):

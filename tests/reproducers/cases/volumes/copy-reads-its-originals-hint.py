@@ -21,7 +21,7 @@ def run(rig):
         time.sleep(0.5)
         rig.umount("reader")
 
-    rig.start(latency="2")
+    rig.start("--keep", "off", latency="2")
     files, expected = {f"file-{number}": os.urandom(32 * PAGE) for number in range(20)}, {}
     mount = rig.mount("a")
     for name, content in files.items():

@@ -9,7 +9,7 @@ import signal
 def run(rig):
     (tree := rig.home / "tree").mkdir()
     (tree / "file").write_bytes(os.urandom(1 << 20))
-    rig.start("--from", tree, latency="1")
+    rig.start("--keep", "off", "--from", tree, latency="1")
     rig.tarn("snapshot", rig.url, "v1", check=True)
     for name in "new", "compacted", "weaned":
         rig.tarn("fork", f"{rig.url}@v1", f"s3://b/{name}", check=True)

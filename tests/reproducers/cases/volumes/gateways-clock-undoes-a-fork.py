@@ -21,7 +21,7 @@ def run(rig):
         return forward()
 
     has_pinned = threading.Event()
-    rig.start(latency="2")
+    rig.start("--keep", "off", latency="2")
     with ThreadPoolExecutor() as pool:
         fork = pool.submit(rig.tarn, "fork", rig.url, "s3://b/fork", env=rig.proxy(hold_up))
         assert has_pinned.wait(30)

@@ -7,7 +7,7 @@ SIZE = 24 << 20
 
 
 def run(rig):
-    rig.start(latency="2")
+    rig.start("--keep", "off", latency="2")
     rig.mount("steward")
     file = rig.mount("writer") / "file"
     file.write_bytes(os.urandom(SIZE))

@@ -8,7 +8,7 @@ import shutil
 
 def run(rig):
     log = rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log-store", "--latency-ms", "2")
-    rig.start("--log", "s3://fast/log", latency="5")
+    rig.start("--keep", "off", "--log", "s3://fast/log", latency="5")
     content = os.urandom(10_000)
 
     def hook(method, path, headers, forward):

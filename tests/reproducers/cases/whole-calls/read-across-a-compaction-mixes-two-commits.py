@@ -20,7 +20,7 @@ print(first[:3].decode(), rest[-3:].decode())
 
 
 def run(rig):
-    rig.start(latency="0")
+    rig.start("--keep", "off", latency="0")
     rig.tarn("create", "s3://b/stalled", check=True)
     (page := rig.mount("stalled", url="s3://b/stalled") / "page").write_bytes(bytes(4096))
     b, a = rig.mount("b", "--cache-size", "0"), rig.mount("a", "--cache-size", "0")

@@ -1,6 +1,6 @@
 //! `tarn gc`: checkpointing, compaction and deleting on demand, with an answer at the end.
 
-use tarn_format::{Manifest, WriterId};
+use tarn_format::{History, Manifest, WriterId};
 
 use super::context::Context;
 use super::garbage::GarbageList;
@@ -53,7 +53,7 @@ impl Collections {
     /// Takes the collection one step on: checkpoint, compact, delete. No pass may be in progress.
     pub(super) fn advance(
         &mut self,
-        manifest: &Manifest,
+        (manifest, history): (&Manifest, &History),
         garbage: &GarbageList,
         compaction_is_due: bool,
         context: &mut Context,
@@ -68,7 +68,10 @@ impl Collections {
             None
         } else if !std::mem::replace(&mut collection.has_checkpointed, true) {
             Some(Pass::Checkpoint)
-        } else if *manifest != head.manifest || context.peers.len() != head.members.len() {
+        } else if *manifest != head.manifest
+            || Some(history) != head.history.as_deref()
+            || context.peers.len() != head.members.len()
+        {
             // A compaction finds a dead writer's leaks only once the head no longer lists it.
             if !context.renewal.is_in_flight() {
                 context.renewal.record_promptly();

@@ -1,0 +1,153 @@
+//! `tarn history`
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use indicatif::{HumanBytes, HumanDuration};
+use jiff::SignedDuration;
+use serde_json::json;
+use tarn_coordination::{Mount, Retention};
+use tarn_format::{History, Point};
+use tarn_s3::VolumeUrl;
+use tarn_volume::Points;
+
+use crate::failure::Failure;
+use crate::output::Format;
+use crate::volume::{NetworkArgs, Volume};
+use crate::{consent, runtime, when};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A volume keeps a point for about every ten seconds in which it changed, and thins them with age.
+A point can be mounted, exported and forked as s3://BUCKET/VOLUME@TIME. See also `tarn diff`,
+`tarn restore` and `tarn rollback`. This works whether or not the volume is mounted.
+
+Examples:
+  tarn history s3://workspaces/ws-42
+  tarn history s3://workspaces/ws-42 --keep 7d --limit 100GB
+  tarn history s3://workspaces/ws-42 --purge")]
+pub(crate) struct Args {
+    /// The volume, as s3://BUCKET/VOLUME
+    url: VolumeUrl,
+    /// Keep points for this long, as in 12h or 7d, or `off`
+    #[arg(long, value_name = "WINDOW", value_parser = when::parse_window)]
+    keep: Option<Duration>,
+    /// The most that they may keep, as in 50GB, or `default`: twice the volume's largest size among them, plus 1 GB
+    #[arg(long, value_name = "SIZE", value_parser = parse_limit)]
+    limit: Option<Limit>,
+    /// Drop every earlier point, and rid the store of deleted files' bytes
+    #[arg(long)]
+    purge: bool,
+    /// Do not ask before purging
+    #[arg(long, requires = "purge")]
+    yes: bool,
+    #[command(flatten)]
+    network: NetworkArgs,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Clone, Copy)]
+struct Limit(Option<u64>);
+
+fn parse_limit(text: &str) -> Result<Limit, String> {
+    (text != "default").then(|| text.parse().map(|ByteSize(bytes)| bytes)).transpose().map(Limit)
+}
+
+pub(crate) fn run(args: Args) -> Result<(), Failure> {
+    let is_change = args.keep.is_some() || args.limit.is_some() || args.purge;
+    let visit = async {
+        if args.purge && !args.yes {
+            consent::ask(&format!("Delete all that {} was before now, for good?", args.url))?;
+        }
+        let pins = if is_change { change(&args).await? } else { None };
+        let store = Volume::at(&args.url)?.store;
+        let points = Points::read(&store).await?;
+        if args.purge && points.history.purge.is_some() {
+            return Err(unfinished());
+        }
+        show(&args, &points, pins, (store.host().wall_clock_ns() / 1_000_000) as u64)
+    };
+    let verb = if is_change { "change" } else { "read" };
+    runtime::on_few_cores(visit)
+        .map_err(|failure| failure.during(format!("cannot {verb} the history of {}", args.url)))
+}
+
+/// Joins the volume as one more mount, so it is safe beside any others. After a purge, it gives the number of pins.
+async fn change(args: &Args) -> Result<Option<usize>, Failure> {
+    let volume = Volume::at(&args.url)?;
+    let old = volume.head().await?.history.unwrap_or_default();
+    let retention = Retention {
+        keep_seconds: args.keep.map_or(old.keep_seconds, |keep| keep.as_secs()),
+        bytes_max: args.limit.map_or(old.bytes_max, |Limit(bytes)| bytes),
+        purges: old.purges + u64::from(args.purge),
+    };
+    let setup = volume.setup(&args.network, None).await?;
+    let store = setup.store.clone();
+    if args.purge {
+        tarn_volume::release_stale_pins(&store).await?;
+    }
+    let mount = Mount::start(setup).await?;
+    let collect = async || {
+        if args.purge { mount.collect_garbage().await.map_err(|_| unfinished()) } else { Ok(()) }
+    };
+    let changed = async {
+        // The first collection puts the latest deletions in the index, so that the purge finds their bytes dead.
+        collect().await?;
+        mount.retain(retention).await?;
+        collect().await
+    };
+    changed.await.and(mount.leave().await.map_err(|_| unfinished()))?;
+    Ok(if args.purge { Some(tarn_volume::list_pins(&store).await?.len()) } else { None })
+}
+
+fn unfinished() -> Failure {
+    Failure::new("the store or the other mounts did not answer")
+        .hint("It is safe to try again. RUST_LOG=info shows what went wrong.")
+}
+
+fn show(args: &Args, points: &Points, pins: Option<usize>, now: u64) -> Result<(), Failure> {
+    let History { keep_seconds, crowded_at, number: latest, .. } = points.history;
+    let (bytes, bytes_max) = (points.history.bytes(), points.bytes_max());
+    let describe = |point: Point| json!({ "time": when::show(point.time), "before_rollback": point.is_before_rollback });
+    let json = json!({
+        "url": args.url.to_string(),
+        "keep_seconds": keep_seconds,
+        "bytes": bytes,
+        "bytes_limit": bytes_max,
+        "thinned_for_room_at": crowded_at.map(when::show),
+        "pins_left_by_purge": pins,
+        "points": Vec::from_iter(points.iter().map(describe)),
+    });
+    let line = |point: Point| {
+        let remark = match point {
+            Point { is_before_rollback: true, .. } => "\tbefore a rollback",
+            Point { number, .. } if number == latest => "\tlatest",
+            _ => "",
+        };
+        let age = HumanDuration(Duration::from_millis(now.saturating_sub(point.time)));
+        format!("{}\t{age} ago{remark}", when::show(point.time))
+    };
+    let mut text: Vec<_> = points.iter().map(line).collect();
+    let window = match keep_seconds {
+        0 => "History is off".to_owned(),
+        seconds => format!("Points are kept for {:#}", SignedDuration::from_secs(seconds as i64)),
+    };
+    text.push(format!(
+        "{window}. Earlier points take {}, of at most {}.",
+        HumanBytes(bytes),
+        HumanBytes(bytes_max)
+    ));
+    text.extend(crowded_at.map(|at| {
+        format!(
+            "Points were thinned to stay within that, last at {}. --limit raises it.",
+            when::show(at)
+        )
+    }));
+    text.extend(pins.filter(|count| *count > 0).map(|count| {
+        format!(
+            "The purge has left what snapshots, forks and mounts of points need. There are {count}."
+        )
+    }));
+    args.format.report(json, text)
+}

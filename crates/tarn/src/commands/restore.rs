@@ -1,0 +1,104 @@
+//! `tarn restore`
+
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{self, Component, Path, PathBuf};
+
+use indicatif::HumanBytes;
+use serde_json::json;
+use tarn_format::Ino;
+use tarn_fuse::Batch;
+use tarn_s3::VolumeUrl;
+use tarn_volume::{Existing, Exported};
+
+use crate::earlier::{Earlier, holding};
+use crate::failure::Failure;
+use crate::output::Format;
+use crate::volume::Volume;
+use crate::{mount_point, progress, runtime};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+It copies the file or the tree through the mount, and gives it its name once it is whole. It needs keys
+to the store. For the mount's own directory, it brings back each name that was there, and leaves newer ones.
+
+Examples:
+  tarn restore /mnt/ws-42/src --from '10 minutes ago'
+  tarn restore notes.md --from 2027-01-08T19:30:00Z --replace")]
+pub(crate) struct Args {
+    /// A path in a mount, which need not exist any more
+    path: PathBuf,
+    /// A time, or a snapshot's name
+    #[arg(long, value_name = "TIME|NAME", allow_hyphen_values = true)]
+    from: String,
+    /// If the path exists, replace it, with all that is below it
+    #[arg(long)]
+    replace: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub(crate) fn run(args: Args) -> Result<(), Failure> {
+    runtime::on_few_cores(restore(&args))
+        .map_err(|failure| failure.during(format!("cannot restore {}", args.path.display())))
+}
+
+async fn restore(Args { path, from, replace, format }: &Args) -> Result<(), Failure> {
+    let (directory, path) = resolve(path)?;
+    let mount = mount_point::find_around(&directory)?;
+    let root = mount.directory.metadata()?;
+    if (root.ino(), root.dev()) != (Ino::ROOT.0, directory.metadata()?.dev()) {
+        return Err(Failure::new("it is not in a mount of a whole volume")
+            .hint("Give its path under the directory that `tarn mount` was given."));
+    }
+    let inner = path.strip_prefix(&mount.directory).map_err(Failure::new)?;
+    let url: VolumeUrl = mount.source.parse().map_err(Failure::new)?;
+    let Earlier { store, name } = Earlier::open(&Volume::at(&url)?.store, from).await?;
+    let existing = if *replace { Existing::Replace } else { Existing::Refuse };
+    // No file need wait for the store, since the restore ends with an fsync. Without a batch it is only slower.
+    let batch = Batch::begin(mount_point::open_directory(&mount.directory)?)
+        .inspect(|batch| batch.joiner()());
+    let (bar, show) = progress::bar();
+    let work =
+        async |store| tarn_volume::restore(&store, inner, &mount.directory, existing, &show).await;
+    let restored = holding(store, work).await;
+    bar.finish_and_clear();
+    let Exported { progress, problems, refused, unfinished, .. } = restored?;
+    if let Some(problem) = problems.first() {
+        return Err(Failure::new(problem)
+            .hint("Nothing has changed. `tarn export` rescues what can be read."));
+    }
+    if let Some((path, error)) = refused.into_iter().next() {
+        return Err(Failure::at(&path, error).hint("Nothing has changed."));
+    }
+    batch.map_or(Ok(()), Batch::end)?;
+    let lacking: Vec<_> =
+        unfinished.iter().map(|(path, error)| format!("{}: {error}", path.display())).collect();
+    let (path, bytes) = (path.to_string_lossy(), progress.bytes_done);
+    let json = json!({ "path": path, "from": name, "bytes": bytes, "lacking_attributes": lacking });
+    let warnings = lacking.iter().map(|it| format!("Lacks some attributes: {it}"));
+    format.confirm(
+        json,
+        warnings.chain([format!("Restored {path} from {name}: {}.", HumanBytes(bytes))]),
+    )
+}
+
+/// Gives the nearest directory on the way to `path` that exists, and `path` with no link in it but perhaps its last name.
+fn resolve(path: &Path) -> Result<(PathBuf, PathBuf), Failure> {
+    let path = path::absolute(path)?;
+    let is_directory = path.symlink_metadata().is_ok_and(|it| it.is_dir());
+    for ancestor in path.ancestors().skip(usize::from(!is_directory)) {
+        let rest = path.strip_prefix(ancestor).expect("it is an ancestor");
+        if rest.components().any(|it| it == Component::ParentDir) {
+            break;
+        }
+        match ancestor.canonicalize() {
+            Ok(directory) => {
+                return Ok((directory.clone(), directory.iter().chain(rest).collect()));
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(Failure::at(ancestor, error)),
+        }
+    }
+    Err(Failure::new("it has `..` after a directory that does not exist"))
+}

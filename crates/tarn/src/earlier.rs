@@ -1,0 +1,64 @@
+//! From what follows the `@` in a URL to a snapshot, or to a point of the volume's history.
+
+use jiff::ZonedDateTime;
+use tarn_api::Kind;
+use tarn_store::Store;
+use tarn_volume::{Hold, Points, SnapshotName, VolumeError, open_point, open_snapshot};
+
+use crate::failure::Failure;
+use crate::when;
+
+/// A volume as it was.
+pub(crate) struct Earlier {
+    pub(crate) store: Store,
+    /// The snapshot's name, or the point's own time.
+    pub(crate) name: String,
+}
+
+impl Earlier {
+    /// Some times would also do as a snapshot's name. If there is such a snapshot, it is the one meant.
+    pub(crate) async fn open(volume: &Store, text: &str) -> Result<Self, Failure> {
+        let time = when::parse(text, &ZonedDateTime::now());
+        if let Ok(name) = text.parse::<SnapshotName>() {
+            match open_snapshot(volume, &name).await {
+                Err(VolumeError::NoSnapshot(_)) if time.is_ok() => {}
+                Err(error @ VolumeError::NoSnapshot(_)) => {
+                    return Err(Failure::from(error).hint(when::FORMS));
+                }
+                store => return Ok(Self { store: store?, name: text.to_owned() }),
+            }
+        }
+        let time = time.map_err(|why| {
+            Failure::new(format!("{text:?} is neither a snapshot's name nor a time: {why}"))
+                .hint(when::FORMS)
+        })?;
+        match open_point(volume, time).await {
+            Ok((store, time)) => Ok(Self { store, name: when::show(time) }),
+            Err(VolumeError::NoPoint) => {
+                let oldest = Points::read(volume).await?.iter().map(|point| point.time).min();
+                let (time, oldest) = (when::show(time), when::show(oldest.unwrap_or_default()));
+                Err(Failure::of(
+                    Kind::Absent,
+                    format!("its history goes back to {oldest}, and not to {time}"),
+                )
+                .hint("`tarn history URL` lists its points, and says what it keeps."))
+            }
+            Err(error @ VolumeError::FutureTime) => {
+                Err(Failure::from(error).during(when::show(time)))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+/// Does `work` on `store`. If that shows a point, the point's objects are kept meanwhile, provided that these keys may write.
+pub(crate) async fn holding<T>(
+    mut store: Store,
+    work: impl AsyncFnOnce(Store) -> Result<T, VolumeError>,
+) -> Result<T, VolumeError> {
+    let hold = if store.is_head_fixed() { Hold::take(&mut store).await? } else { None };
+    match hold {
+        Some(hold) => hold.during(work(store)).await,
+        None => work(store).await,
+    }
+}

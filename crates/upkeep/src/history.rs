@@ -1,0 +1,140 @@
+//! Keeping earlier indexes, and the objects that they need.
+//!
+//! What a pass replaces is *retained* in the head, and not listed as garbage. That costs no request. Now and then a
+//! *thinning* moves the recent points into the archive, drops some points, and makes garbage of what only those needed.
+//! So no head has ever listed as garbage what a point needs, and whoever deletes need know nothing of history.
+//!
+//! It is always safe to forget a retained object. A compaction then finds it as a leak, and it is retained again.
+
+mod holders;
+mod recording;
+mod thinning;
+
+use std::collections::BTreeSet;
+
+use tarn_chunks::ReadError;
+use tarn_format::{Head, History, Manifest, Millis, ObjectId, Purge, Timeline, VolumeId};
+use tarn_host::HostRef;
+use tarn_store::{Created, Store, Urgency};
+
+pub use self::holders::Holders;
+pub use self::recording::{history_of, record, thinning_is_due};
+pub use self::thinning::history_bytes_max;
+use crate::{Upkeep, UpkeepError};
+
+/// An archive that still cannot be read when the head has this many points is given up, lest the head grow for ever.
+const UNARCHIVED_POINTS_MAX: usize = 256;
+
+/// The time by `host`'s clock, as a history records it.
+pub fn wall_clock(host: &HostRef) -> Millis {
+    Millis::try_from(host.wall_clock_ns() / 1_000_000).unwrap_or(0)
+}
+
+/// Gives a history to a head of formats 1 to 8. Nobody knows when such a volume last changed, so its point is of now.
+pub fn begin_history(head: &mut Head, host: &HostRef) {
+    if head.history.is_none() {
+        head.history = Some(Box::new(History { time: wall_clock(host), ..history_of(head) }));
+    }
+}
+
+/// All the earlier points of `history`.
+pub async fn read_timeline(
+    store: &Store,
+    volume: VolumeId,
+    history: &History,
+) -> Result<Timeline, ReadError> {
+    let mut timeline = Timeline::default();
+    if let Some(object) = history.archive {
+        let stored = store.read_if_present(&object.to_string()).await.map_err(ReadError::Store)?;
+        let bytes = stored.ok_or(ReadError::Missing(object))?.bytes;
+        timeline = Timeline::decode(volume, object, &bytes)
+            .map_err(|why| ReadError::Damaged(object, why))?;
+    }
+    timeline.points.extend_from_slice(&history.recent.points);
+    timeline.retained.extend_from_slice(&history.recent.retained);
+    Ok(timeline)
+}
+
+/// What a thinning wrote.
+pub struct Thinned {
+    /// The history that it started from.
+    before: History,
+    archive: Option<ObjectId>,
+    archived_bytes: u64,
+    at: Millis,
+    was_crowded: bool,
+    garbage: Vec<ObjectId>,
+}
+
+impl Upkeep {
+    /// Thins the points of a volume whose index is `manifest`, and archives those that remain.
+    pub async fn thin(
+        &self,
+        history: History,
+        manifest: &Manifest,
+    ) -> Result<Thinned, UpkeepError> {
+        let can_do_without = history.purge.is_some()
+            || history.keep_seconds == 0
+            || history.recent.points.len() >= UNARCHIVED_POINTS_MAX;
+        let mut timeline = match self.timeline(&history).await {
+            Err(error @ (ReadError::Missing(_) | ReadError::Damaged(..))) if can_do_without => {
+                tracing::error!("the older points of the history are lost: {error}");
+                history.recent.clone()
+            }
+            outcome => outcome?,
+        };
+        let at = wall_clock(&self.destination.host);
+        let was_crowded = thinning::thin(&mut timeline, &history, manifest, at).await;
+        let holders = Holders::of(&timeline.points);
+        let unneeded = timeline.retained.extract_if(.., |it| holders.needing(it).is_empty());
+        let garbage: BTreeSet<_> = unneeded.map(|it| it.object).chain(history.archive).collect();
+        // An object may have been retained twice, and is needed if either entry says so.
+        let needed = timeline.retained.iter().map(|it| it.object).collect();
+        let garbage = garbage.difference(&needed).copied().collect();
+        let (archive, archived_bytes) = self.archive(&timeline).await?;
+        Ok(Thinned { before: history, archive, archived_bytes, at, was_crowded, garbage })
+    }
+
+    pub(crate) async fn timeline(&self, history: &History) -> Result<Timeline, ReadError> {
+        read_timeline(&self.destination.store, self.reader.volume(), history).await
+    }
+
+    /// Stores `timeline` unless it is empty. Gives its name, and its size together with what it keeps.
+    pub(crate) async fn archive(
+        &self,
+        timeline: &Timeline,
+    ) -> Result<(Option<ObjectId>, u64), UpkeepError> {
+        if timeline.points.is_empty() {
+            return Ok((None, 0));
+        }
+        let (destination, volume) = (&self.destination, self.reader.volume());
+        let object =
+            ObjectId::Archive { epoch: destination.epoch, number: destination.host.random() };
+        let body = timeline.encode(volume, object);
+        Timeline::decode(volume, object, &body)
+            .map_err(|why| UpkeepError::Unreadable(object, why))?;
+        let bytes = body.len() as u64 + timeline.retained.iter().map(|it| it.bytes).sum::<u64>();
+        match destination.store.create(&object.to_string(), body, Urgency::Background).await? {
+            Created::Won => Ok((Some(object), bytes)),
+            Created::Taken(_) => Err(UpkeepError::NameTaken(object)),
+        }
+    }
+}
+
+impl Thinned {
+    /// Puts the result under what has been recorded in `history` since, and gives what then becomes garbage.
+    pub fn apply(self, history: &mut History) -> Vec<ObjectId> {
+        history.recent.points.drain(..self.before.recent.points.len());
+        history.recent.retained.drain(..self.before.recent.retained.len());
+        (history.archive, history.archived_bytes) = (self.archive, self.archived_bytes);
+        // The last point's time may be by a clock that is ahead, and must not leave a thinning due.
+        history.thinned_at = self.at.max(self.before.time);
+        let is_in_window = |at: &Millis| self.at.abs_diff(*at) / 1000 < history.keep_seconds;
+        history.crowded_at =
+            self.was_crowded.then_some(self.at).or(history.crowded_at.filter(is_in_window));
+        if (self.before.purges, self.before.purge) == (history.purges, Some(Purge::Dropping)) {
+            (history.purge, history.crowded_at) = (None, None);
+        }
+        self.garbage
+    }
+}

@@ -1,0 +1,154 @@
+//! Bringing one path of a point or a snapshot back into a mount.
+//!
+//! It is exported into a private directory beside its place, and renamed once it is whole. So it goes through the
+//! mount like any program's work, under the caller's rights and the quota, and gets new inodes.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rustix::fs::{Mode, OFlags, RenameFlags, fsync, mkdirat, openat, renameat_with};
+use rustix::io::Errno;
+use rustix::process::{getegid, geteuid};
+use tarn_format::{Attributes, Ino, Kind};
+use tarn_store::Store;
+
+use crate::error::At;
+use crate::export::export_inodes;
+use crate::inode::Inode;
+use crate::lookup::{LOOKUPS_AT_ONCE, Lookup};
+use crate::stored_view::StoredView;
+use crate::{Exported, OnProgress, VolumeError, guarded_path};
+
+/// What to do if the path exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Existing {
+    /// Fail, and change nothing.
+    Refuse,
+    /// Exchange it for the earlier one in one step, and then remove it.
+    Replace,
+}
+
+/// Copies `path`, which starts from the volume's root, from `source` into the mount at `root`. The directories above
+/// it that have gone come back too. An empty path stands for each name in the root.
+///
+/// Nothing is put in place unless all of it could be copied, though perhaps without some attributes.
+pub async fn restore(
+    source: &Store,
+    path: &Path,
+    root: &Path,
+    existing: Existing,
+    on_progress: OnProgress<'_>,
+) -> Result<Exported, VolumeError> {
+    let view = StoredView::take(source.host(), source).await?;
+    let lookup = Lookup::of(&view);
+    let mut chain = chain_to(&lookup, path).await?;
+
+    // No link is followed, since whoever owns the tree could lead root out of it.
+    let (mut parent, mut parent_path) = (File::open(root).at(root)?, root.to_owned());
+    for name in path.parent().unwrap_or(path) {
+        match open_directory(&parent, name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+            opened => parent = opened.at(&parent_path.join(name))?,
+        }
+        parent_path.push(name);
+        chain.remove(0);
+    }
+    let names: Vec<_> =
+        chain[0].entries.iter().map(|(name, _)| OsStr::from_bytes(name).to_owned()).collect();
+    let is_taken = |name: &&_| guarded_path::path_of(&parent).join(name).symlink_metadata().is_ok();
+    if let Some(name) = names.iter().find(is_taken).filter(|_| existing == Existing::Refuse) {
+        return Err(VolumeError::PathExists(parent_path.join(name)));
+    }
+    // A directory above the path that somebody makes meanwhile is not ours to replace.
+    let existing = if chain.len() > 2 { Existing::Refuse } else { existing };
+    let inodes = with_descendants(&lookup, chain).await?;
+
+    let scratch_name = format!(".tarn-restore-{:016x}", source.host().random());
+    mkdirat(&parent, &scratch_name, Mode::RWXU).at(&parent_path)?;
+    let outcome = async {
+        let scratch = open_directory(&parent, scratch_name.as_ref()).at(&parent_path)?;
+        let exported = export_inodes(
+            source.host(),
+            &view,
+            &inodes,
+            &guarded_path::path_of(&scratch),
+            &parent_path,
+            on_progress,
+        )
+        .await?;
+        if exported.problems.is_empty() && exported.refused.is_empty() {
+            for name in &names {
+                let rename = |flags| renameat_with(&scratch, name, &parent, name, flags);
+                match rename(RenameFlags::NOREPLACE) {
+                    Err(Errno::EXIST) if existing == Existing::Replace => {
+                        rename(RenameFlags::EXCHANGE)
+                    }
+                    outcome => outcome,
+                }
+                .at(&parent_path.join(name))?;
+            }
+        }
+        Ok::<_, VolumeError>(exported)
+    };
+    let outcome = outcome.await;
+    let removed = fs::remove_dir_all(guarded_path::path_of(&parent).join(&scratch_name));
+    let exported = outcome?;
+    fsync(&parent).at(&parent_path)?;
+    removed.at(&parent_path.join(scratch_name)).map(|()| exported)
+}
+
+fn open_directory(parent: &File, name: &OsStr) -> io::Result<File> {
+    Ok(openat(parent, name, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?
+        .into())
+}
+
+/// The inodes from the root to `path`. Each but the last has only the entry that leads on.
+async fn chain_to(lookup: &Lookup, path: &Path) -> Result<Vec<Inode>, VolumeError> {
+    let (mut chain, mut inode) = (Vec::new(), lookup.inode(Ino::ROOT).await?);
+    for wanted in path {
+        inode.entries.retain(|(name, _)| name == wanted.as_bytes());
+        let (_, entry) =
+            inode.entries.first().ok_or_else(|| VolumeError::NoPath(path.to_owned()))?;
+        let child = lookup.inode(entry.ino).await?;
+        chain.push(std::mem::replace(&mut inode, child));
+    }
+    chain.push(inode);
+    Ok(chain)
+}
+
+/// `chain` and all that is below it, as a tree whose root is private and has the entries of the first.
+async fn with_descendants(
+    lookup: &Lookup,
+    mut chain: Vec<Inode>,
+) -> Result<BTreeMap<Ino, Inode>, VolumeError> {
+    let (top, uid, gid) = (&mut chain[0], geteuid().as_raw(), getegid().as_raw());
+    top.ino = Ino::ROOT;
+    top.xattrs.clear();
+    top.attributes = top.attributes.take().map(|it| Attributes {
+        kind: Kind::Directory,
+        mode: 0o700,
+        uid,
+        gid,
+        ..it
+    });
+    let (mut inodes, mut found) = (BTreeMap::new(), chain);
+    while !found.is_empty() {
+        let mut children: Vec<_> =
+            found.iter().flat_map(|inode| &inode.entries).map(|(_, entry)| entry.ino).collect();
+        inodes.extend(found.into_iter().map(|inode| (inode.ino, inode)));
+        children.retain(|ino| !inodes.contains_key(ino));
+        children.sort();
+        children.dedup();
+        found = stream::iter(children)
+            .map(|ino| lookup.inode(ino))
+            .buffered(LOOKUPS_AT_ONCE)
+            .try_collect()
+            .await?;
+    }
+    Ok(inodes)
+}
