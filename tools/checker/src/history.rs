@@ -175,6 +175,8 @@ pub(crate) enum Subject {
     Import,
     /// A fork stayed as it was made.
     Fork,
+    /// A point stayed as it was made, or a rollback brought it back.
+    Point,
     /// A quota left exactly the room that it should.
     Quota,
 }

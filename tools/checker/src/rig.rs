@@ -9,6 +9,7 @@ mod forks;
 mod imports;
 mod nemesis;
 mod network;
+mod points;
 mod quota;
 mod store;
 
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 
 use crate::history::{Recorder, SURVEYOR};
 use crate::node::Node;
-use crate::scenario::{Finale, Scenario, Side};
+use crate::scenario::{Finale, Scenario, Side, Strike};
 use crate::session::{Machine, READING_KEY};
 use crate::survey::survey;
 use crate::volume::Volume;
@@ -74,12 +75,21 @@ pub(crate) fn play(
     let mut stores = vec![Store::start(Side::Main, options, scratch, evidence)?];
     let volume = Volume { tarn: options.tarn.clone(), url: store::volume_url() };
     let has_quota = matches!(scenario.finale, Some(Finale::Quota));
-    let quota: &[&str] = if has_quota { &quota::AMPLE } else { &[] };
+    let settings: &[&str] = match scenario.finale {
+        Some(Finale::Quota) => &quota::AMPLE,
+        Some(Finale::History) => &points::SHORT_WINDOW,
+        // A history would keep what these expect cleanup to delete, and take most of the damage.
+        Some(Finale::Forks | Finale::Damage) => &points::NO_HISTORY,
+        _ if scenario.tracks.concat().iter().any(|it| matches!(it, Strike::Cleanup)) => {
+            &points::NO_HISTORY
+        }
+        _ => &[],
+    };
     if options.fast_log || scenario.fast_log {
         stores.push(Store::start(Side::Log, options, scratch, evidence)?);
-        volume.run("create", &[&["--log", &store::log_url()], quota].concat())?;
+        volume.run("create", &[&["--log", &store::log_url()], settings].concat())?;
     } else {
-        volume.run("create", quota)?;
+        volume.run("create", settings)?;
     }
     let surveyor = Machine {
         volume,
@@ -123,8 +133,13 @@ pub(crate) fn play(
     let recorder = Recorder::for_notes(&evidence.join("faults.jsonl"))?;
     let forks = thread::scope(|scope| {
         let (parent, notes, (go_on, stop)) = (&surveyor, &recorder, mpsc::channel());
-        let forking = matches!(scenario.finale, Some(Finale::Forks))
-            .then(|| scope.spawn(move || forks::make(parent, &stop, notes, options.seed)));
+        let forking = match scenario.finale {
+            Some(Finale::Forks) => {
+                Some(scope.spawn(move || forks::make(parent, &stop, notes, options.seed)))
+            }
+            Some(Finale::History) => Some(scope.spawn(move || points::watch(parent, &stop, notes))),
+            _ => None,
+        };
         let (mut victims, mut running) = (Vec::new(), Vec::new());
         for node in &nodes {
             let (orders, received) = mpsc::channel();
@@ -154,6 +169,10 @@ pub(crate) fn play(
         }
         Some(Finale::Imports) => imports::interrupt(&surveyor, &recorder, &mut random),
         Some(Finale::Forks) => forks::orphan(&surveyor, &forks, &recorder),
+        Some(Finale::History) => {
+            points::roll_back_and_forth(&surveyor, &recorder)?;
+            forks::orphan(&surveyor, &forks, &recorder)
+        }
         Some(Finale::Quota) => quota::fill(&surveyor, &recorder),
         None => Ok(()),
     }

@@ -19,6 +19,8 @@ pub(crate) enum Finale {
     Imports,
     /// The volume has been forked throughout, and is now destroyed.
     Forks,
+    /// The volume's points have been read throughout, and it is now rolled back and forth.
+    History,
     /// The volume has had a quota throughout, and is now filled.
     Quota,
 }
@@ -53,13 +55,14 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 18] = [
+pub(crate) const SHORT_SET: [&str; 19] = [
     "calm",
     "kills",
     "zombie",
     "pauses",
     "cuts",
     "store",
+    "history",
     "damage",
     "readers",
     "variety",
@@ -278,6 +281,22 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[KILLS, &[Cleanup, Pause(Steward, Everything, 5), Cleanup]],
         finale: Some(Finale::Forks),
         must_test: &[Promise::Forks, Promise::Durable, Promise::Intact, Promise::Sound],
+        ..USUAL
+    },
+    Scenario {
+        name: "history",
+        tracks: &[
+            KILLS,
+            &[
+                Cleanup,
+                Pause(Steward, Everything, 5),
+                Cleanup,
+                Pause(Steward, Everything, 40),
+                Cleanup,
+            ],
+        ],
+        finale: Some(Finale::History),
+        must_test: &[Promise::History, Promise::Forks, Promise::Durable, Promise::Sound],
         ..USUAL
     },
     Scenario {

@@ -8,6 +8,7 @@ mod fitness;
 mod forks;
 mod freezes;
 mod handovers;
+mod history;
 mod holders;
 mod joins;
 mod limits;

@@ -41,6 +41,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Subject::Process => Promise::Undisturbed,
             Subject::Damage => Promise::DamageReported,
             Subject::Fork => Promise::Forks,
+            Subject::Point => Promise::History,
             Subject::Quota => Promise::Quotas,
             Subject::Import => Promise::Imports,
         };

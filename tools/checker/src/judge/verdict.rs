@@ -30,6 +30,7 @@ pub(crate) enum Promise {
     RunsDeliver,
     Imports,
     Forks,
+    History,
     Quotas,
     Watched,
     Undisturbed,
@@ -37,7 +38,7 @@ pub(crate) enum Promise {
     DamageReported,
 }
 
-const PROMISES: [(Promise, &str); 23] = [
+const PROMISES: [(Promise, &str); 24] = [
     (Promise::Durable, "1. What fsync or close confirmed survives crashes"),
     (Promise::Visible, "2. Confirmed changes are seen; renames are atomic"),
     (Promise::Intact, "3. No missing, foreign or torn bytes"),
@@ -56,6 +57,7 @@ const PROMISES: [(Promise, &str); 23] = [
     (Promise::RunsDeliver, "A sound run delivers all, in order, and its status"),
     (Promise::Imports, "An import is whole or absent"),
     (Promise::Forks, "A fork has all that was confirmed, and stays whole"),
+    (Promise::History, "A point stays whole while it is kept"),
     (Promise::Quotas, "A quota counts exactly what survived"),
     (Promise::Watched, "tarn watch reports every confirmed change"),
     (Promise::Undisturbed, "Unaffected mounts see no errors; nothing hangs"),

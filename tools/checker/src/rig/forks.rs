@@ -34,7 +34,7 @@ pub(super) struct Fork {
 }
 
 /// A fork or a snapshot that is mounted, and has yet to be read.
-struct Mounted<'a> {
+pub(super) struct Mounted<'a> {
     machine: &'a Machine,
     session: Session<'a>,
     number: u32,
@@ -76,7 +76,7 @@ pub(super) fn make(
             }),
         };
         if made.is_ok() {
-            forks.push(Fork { made: (began, now()), tree: tree_of(&volume).ok(), volume });
+            forks.push(Fork::new(volume, began));
         }
         if forks.len() > KEPT_MAX {
             let fork = forks.remove(random.usize(..KEPT_MAX));
@@ -118,7 +118,7 @@ pub(super) fn orphan(surveyor: &Machine, forks: &[Fork], recorder: &Recorder) ->
 }
 
 impl<'a> Mounted<'a> {
-    fn new(machine: &'a Machine, made: (Time, Time)) -> Result<Self> {
+    pub(super) fn new(machine: &'a Machine, made: (Time, Time)) -> Result<Self> {
         fs::remove_dir_all(machine.cache()).ok();
         let number = machine.next_session();
         let session = Session::mount(machine)?;
@@ -126,12 +126,17 @@ impl<'a> Mounted<'a> {
         Ok(Self { machine, session, number, made })
     }
 
+    /// For a volume that was chosen only as it was mounted.
+    pub(super) fn made_until(self, ended: Time) -> Self {
+        Self { made: (self.made.0, ended), ..self }
+    }
+
     /// Reads everything, and moves each call in the history to the time of the volume's making.
-    fn survey(self, recorder: &Recorder) -> Result<()> {
+    pub(super) fn survey(self, recorder: &Recorder) -> Result<()> {
         walk(self.session)?;
         let (path, (began, ended)) = (self.machine.evidence_file(self.number, "jsonl"), self.made);
         let mut moved = String::new();
-        for line in fs::read_to_string(&path)?.lines() {
+        for line in fs::read_to_string(&path)?.lines().filter(|line| !line.is_empty()) {
             let mut event = serde_json::from_str(line)?;
             match &mut event {
                 Event::Began { at, .. } => *at = began,
@@ -153,6 +158,11 @@ impl<'a> Mounted<'a> {
 }
 
 impl Fork {
+    /// One whose command has just ended.
+    pub(super) fn new(volume: Volume, began: Time) -> Self {
+        Self { made: (began, now()), tree: tree_of(&volume).ok(), volume }
+    }
+
     fn check(&self) -> Result<()> {
         let now = tree_of(&self.volume)?;
         let first = self.tree.as_ref().unwrap_or(&now);
@@ -161,7 +171,7 @@ impl Fork {
     }
 }
 
-fn tree_of(volume: &Volume) -> Result<String> {
+pub(super) fn tree_of(volume: &Volume) -> Result<String> {
     let report = volume.run("fsck", &["--data"])?;
     Ok(report.lines().find(|line| line.starts_with("Tree:")).context("fsck showed no tree")?.into())
 }

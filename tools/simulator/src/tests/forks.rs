@@ -23,15 +23,15 @@ use crate::run::{end_mounts, simulate_for, work_under_faults};
 use crate::world::World;
 use crate::{Plan, chronicle};
 
-const ROOT: &str = "s3://bucket/root";
+pub(super) const ROOT: &str = "s3://bucket/root";
 const SEEDS: u64 = 120;
 const COMMANDS: u64 = 16;
 
 /// A tree's directories, files and bytes.
-type Outline = (u64, u64, u64);
+pub(super) type Outline = (u64, u64, u64);
 
 /// The volumes, each in a bucket of its own.
-struct Family {
+pub(super) struct Family {
     world: Arc<World>,
     buckets: Mutex<BTreeMap<String, Arc<Bucket>>>,
     /// The forks that were made and that nobody has begun to destroy, as they were when first read.
@@ -39,7 +39,7 @@ struct Family {
 }
 
 impl Family {
-    fn new(world: &Arc<World>) -> Arc<Self> {
+    pub(super) fn new(world: &Arc<World>) -> Arc<Self> {
         let buckets = Mutex::new([(ROOT.to_owned(), world.bucket.clone())].into());
         Arc::new(Self { world: world.clone(), buckets, living: Mutex::default() })
     }
@@ -58,7 +58,7 @@ impl Family {
         store.reaching_logs(Box::new(move |_| Ok(wire(log.clone()))))
     }
 
-    fn calm_store(self: &Arc<Self>, url: &str) -> Store {
+    pub(super) fn calm_store(self: &Arc<Self>, url: &str) -> Store {
         self.store(&self.world.tool().0, url)
     }
 
