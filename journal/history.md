@@ -32,7 +32,8 @@ History saves the listings of pins that deleting each replaced run took. No call
 - **The limit would have eaten the undo.** The plan was twice the live bytes plus 1 GB. After `rm -rf` of 30 GB nothing is live, so the next compaction would have dropped the very points
   that were wanted. The limit follows the most that was live at any kept point instead, which a quota still bounds. `--limit` gives a fixed one.
 - **A point's age must count from when it was replaced.** Otherwise a workspace that has been paused for a week loses its only good point with its first change.
-  For the same reason a point is thinned only if the gap that this leaves is short, and not for being close to one neighbour.
+  For the same reason a point is thinned only if the gap that this leaves is short, and not for being close to one neighbour. At first that applied at any age, and a test
+  that listed a point and rolled back to it 15 s later got the one before. Now none goes for its age within five minutes.
 - **A rollback to a snapshot brings back garbage.** Earlier heads listed those objects, and only the snapshot's pin saved them. A steward that stalls before it lists the pins, and wakes when the
   snapshot has been deleted, would delete live data. Reading the head again would cost every deletion a GET. A fence among the pins costs none, and the model loses an object without it.
 - **A stalled mount that has lost nothing comes back as a new writer**, with a kernel full of inodes from the undone tree. So a process refuses any head with a rollback that its first did not have.

@@ -9,6 +9,8 @@ use crate::changed::RANGES_MAX;
 
 /// A point is dropped if the points on either side of it are closer together than this fraction of their age.
 const GAPS_PER_AGE: u64 = 30;
+/// None is before this age, so that whoever has just picked a point from the list gets that very one.
+const AGE_MIN: Millis = 300_000;
 /// Thinning by age leaves under half as many of a day. This is for long windows, and clocks that have jumped.
 const POINTS_MAX: usize = 1000;
 const SPARE_BYTES: u64 = 1_000_000_000;
@@ -43,8 +45,9 @@ pub(super) async fn thin(
             window = window.max(History::DEFAULT_WINDOW.as_secs());
         }
         let next = later.map_or(point.until, |later| later.time);
+        let age = now.saturating_sub(next);
         let is_close =
-            |earlier: &Point| next.abs_diff(earlier.time) < now.saturating_sub(next) / GAPS_PER_AGE;
+            |earlier: &Point| age >= AGE_MIN && next.abs_diff(earlier.time) < age / GAPS_PER_AGE;
         history.purge.is_some()
             || now.saturating_sub(point.until) / 1000 >= window
             || !point.is_before_rollback && earlier.is_some_and(is_close)
