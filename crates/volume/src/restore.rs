@@ -75,7 +75,7 @@ pub async fn restore(
         let exported = export_inodes(
             source.host(),
             &view,
-            &inodes,
+            inodes.into_values(),
             &guarded_path::path_of(&scratch),
             &parent_path,
             on_progress,
