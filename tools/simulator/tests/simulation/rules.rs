@@ -63,12 +63,12 @@ fn fresh_inode_numbers_are_an_ordinary_grant() {
 }
 
 #[test]
-fn a_close_waits_until_every_mount_shows_the_directory_time_or_has_expired() {
+fn no_mount_shows_an_old_directory_time_though_one_is_cut_off() {
     Scenario::new()
         .doing(&[Create, Stat, Stat])
         .with(|plan| plan.workload.rest_max_ms = 150)
         .strike(1500, Member, Cut(CutKind::Mute), 5000)
-        .reaches(&["previews have waited out"]);
+        .reaches(&["suspending a mount"]);
 }
 
 #[test]
@@ -152,12 +152,20 @@ fn a_seal_is_never_deleted() {
 
 #[test]
 fn a_slow_sealer_ends_no_lane() {
-    Scenario::new()
-        .with(|plan| plan.mounts = 4)
-        .doing(&[Append, Rewrite, Read, Collect])
-        .strike(1000, Member, Cut(CutKind::Both), 5000)
-        .strike(1000, Logging("suspending a mount"), Pause, 16_000)
-        .reaches(&["suspending a mount", "sending deletions", DEPOSED]);
+    let paused = || {
+        Scenario::new()
+            .with(|plan| plan.mounts = 4)
+            .doing(&[Append, Rewrite, Read, Collect])
+            .strike(1000, Member, Cut(CutKind::Both), 5000)
+            .strike(1000, Logging("suspending a mount"), Pause, 16_000)
+    };
+    paused().reaches(&["suspending a mount", "sending deletions", "its successor has called"]);
+    // This one carries on for longer once it has woken.
+    paused().strike(1000, Logging("suspending a mount"), Cut(CutKind::Both), 18_000).reaches(&[
+        "suspending a mount",
+        "sending deletions",
+        DEPOSED,
+    ]);
 }
 
 #[test]
