@@ -55,7 +55,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 19] = [
+pub(crate) const SHORT_SET: [&str; 20] = [
     "calm",
     "kills",
     "zombie",
