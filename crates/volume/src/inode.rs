@@ -30,6 +30,10 @@ pub(crate) struct Inode {
 }
 
 impl Inode {
+    pub(crate) fn new(ino: Ino) -> Self {
+        Self { ino, ..Self::default() }
+    }
+
     /// Its attributes, unless it is an orphan.
     pub(crate) fn linked(&self) -> Option<&Attributes> {
         self.attributes.as_ref().filter(|attributes| attributes.links > 0)
@@ -48,7 +52,7 @@ impl Inode {
         self.extents.iter().map(|(_, extent)| u64::from(extent.length)).sum()
     }
 
-    fn add(&mut self, key: &Key, value: Bytes) -> Result<(), Damaged> {
+    pub(crate) fn add(&mut self, key: &Key, value: Bytes) -> Result<(), Damaged> {
         match key.part().ok_or(Damaged("the key is of no known kind"))? {
             Part::Attributes => self.attributes = Some(Value::decode(&value)?),
             Part::Tally(_) => self.tallies.push(Value::decode(&value)?),
@@ -94,7 +98,7 @@ impl Inodes {
 
     pub(crate) async fn next(&mut self) -> Result<Option<Inode>, ReadError> {
         let Some((first, _)) = &self.ahead else { return Ok(None) };
-        let mut inode = Inode { ino: first.ino(), ..Inode::default() };
+        let mut inode = Inode::new(first.ino());
         while let Some((key, value)) = self.ahead.take_if(|(key, _)| key.ino() == inode.ino) {
             if inode.add(&key, value).is_err() {
                 inode.undecodable.push(key);

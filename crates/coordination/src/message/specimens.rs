@@ -132,6 +132,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::WantsAll(true),
         ToSteward::Missing(WRITER),
         ToSteward::Open { opened: vec![INO], closed: vec![Ino(10)] },
+        ToSteward::Retain(Retention { keep_seconds: 3600, bytes_max: Some(5000), purges: 2 }),
     ]
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tarn_format::{BatchId, DurableBatch, Ino, Key, KeyRange, Member, Part, WriterId};
+use tarn_format::{BatchId, DurableBatch, Member, QuotaKey, WriterId};
 
 use super::omissions::Omissions;
 use crate::message::{Stored, Watermark};
@@ -145,11 +145,6 @@ impl Totals {
     fn add(&mut self, DurableBatch { batch, .. }: &DurableBatch) {
         self.weight = self.weight + Weight::of(batch);
         self.metadata_size += batch.metadata_size();
-        self.changes_accounts |= batch.keys_in(&accounts()).next().is_some();
+        self.changes_accounts |= batch.keys_in(&QuotaKey::all()).next().is_some();
     }
-}
-
-/// The keys that mounts read with no lease: the quota's, and the marks of what can be rebuilt.
-pub(super) fn accounts() -> KeyRange {
-    Key::first_of(Ino(0))..Key::family(Ino(0), Part::Entry(b"")).end
 }

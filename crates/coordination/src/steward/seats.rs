@@ -1,6 +1,6 @@
 //! A set of seats that needs no allocation, since the lease table has one for each stretch of keys.
 
-use std::ops::{BitAnd, BitOr};
+use std::ops::{BitAnd, BitOr, Not};
 
 use tarn_format::Seat;
 
@@ -50,6 +50,14 @@ impl BitAnd for Seats {
 
     fn bitand(self, other: Self) -> Self {
         Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
+    }
+}
+
+impl Not for Seats {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(self.0.map(Not::not))
     }
 }
 

@@ -4,11 +4,10 @@
 //! pay for all the others' work. So mounts then become *selective*: each is sent its own batches and those that it carries, and
 //! ahead of a grant or of a batch to carry, *excerpts* of what it has [missed](super::omissions) there (`journal/fan-out.md`).
 
-use tarn_format::{DurableBatch, Key, KeyRange, LooseBatch, Part, Seat, WriterId};
+use tarn_format::{DurableBatch, Key, KeyRange, LooseBatch, Part, QuotaKey, Seat, WriterId};
 
 use super::Steward;
 use super::job::Action;
-use super::ledger::accounts;
 use super::omissions::{Omissions, Recipient, subjects_of};
 use super::peer::{Peer, Standing};
 use crate::lease::Lease;
@@ -113,7 +112,7 @@ impl Peer {
                     omissions.excerpt(recipient, range, &mut excerpts);
                 }
             }
-            omissions.excerpt(recipient, accounts(), &mut excerpts);
+            omissions.excerpt(recipient, QuotaKey::all(), &mut excerpts);
             for subject in offers.iter().flat_map(|loose| subjects_of(&loose.batch)) {
                 omissions.excerpt(recipient, &subject..=&subject, &mut excerpts);
             }

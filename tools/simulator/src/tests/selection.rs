@@ -16,11 +16,12 @@ use crate::{Plan, workload};
 
 /// Commits for long enough to make the volume busy.
 async fn rush(clients: &[Client]) {
-    let programs = (0..16).map(async |program| {
+    let programs = (0..24).map(async |program| {
         let client = &clients[program % clients.len()];
         let ino = make_file(client, &format!("rush{program}")).await;
-        for _ in 0..60 {
+        for _ in 0..120 {
             append(client, ino).await;
+            sleep(Duration::from_millis(program as u64)).await;
         }
     });
     join_all(programs).await;
