@@ -132,11 +132,13 @@ impl<'a> Replay<'a> {
                 false
             }
             (
-                Ok(Answer::Stat { mode, links, size, .. }),
+                Ok(Answer::Stat { mode, links, size, modified }),
                 Ok(Answer::Stat { mode: m, links: l, size: s, .. }),
             ) => {
-                // A directory's link count is fresh only as of each writer's last close.
-                let counts_links = self.is_calm || !tree.is_directory(call.inodes()[0]) || l == 0;
+                // A directory's link count is fresh only as of each writer's last close. A lookup's, like its time, reaches no program.
+                let counts_links = (self.is_calm && modified.is_some())
+                    || !tree.is_directory(call.inodes()[0])
+                    || l == 0;
                 *mode == m && (*links == l || !counts_links) && (size.is_none() || *size == s)
             }
             (answer, expected) => *answer == expected,
