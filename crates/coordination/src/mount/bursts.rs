@@ -5,6 +5,9 @@
 //!
 //! A wait for the store empties it, so a thread that saves file after file waits for every name and lock. But `tar` then
 //! gives each new file its bytes, times, owner and mode, and those count as a burst if the thread has made no pause of its own.
+//!
+//! The kernel makes threads take turns at changing one directory's names, and at renaming between directories. Their waits
+//! then add up as one thread's do, so each such *queue* has a bucket too, which the waits themselves fill.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,12 +16,19 @@ use tarn_format::{Ino, Part};
 use tarn_host::Moment;
 
 use crate::lease::{Lease, Mode};
-use crate::timing::BURST_GAP;
+use crate::timing::{BURST_GAP, BURST_LEAD};
 
 /// So many changes in a row always wait. That covers the few steps in which programs replace a file or a link.
 const CHANGES_BEFORE_BURST: u32 = 4;
 /// The threads that have stopped are forgotten once this many are known.
 const CALLERS_MAX: usize = 256;
+
+/// A queue spends at most one part in so many of its time waiting for the keeper.
+const QUEUE_PARTS: u32 = 8;
+/// A longer wait is a stall, which must not make the changes after it a burst.
+const ROUND_TRIP_MAX: Duration = BURST_LEAD.checked_div(4).unwrap();
+/// So the first eight changes in a queue always wait.
+const QUEUE_CAPACITY: Duration = ROUND_TRIP_MAX.saturating_mul(8 * QUEUE_PARTS);
 
 tokio::task_local! {
     static CALLER: CallerId;
@@ -45,8 +55,21 @@ pub(super) enum Subject {
     Other,
 }
 
+/// The kernel's lock under which a change of names is made.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Queue {
+    Directory(Ino),
+    Renames,
+}
+
 #[derive(Default)]
-pub(super) struct Bursts(BTreeMap<CallerId, Caller>);
+pub(super) struct Bursts {
+    callers: BTreeMap<CallerId, Caller>,
+    /// When each one's bucket will be empty.
+    queues: BTreeMap<Queue, Moment>,
+    /// The last wait for the keeper.
+    round_trip: Duration,
+}
 
 #[derive(Default)]
 struct Caller {
@@ -79,14 +102,38 @@ impl Subject {
     }
 }
 
+impl Queue {
+    pub(super) fn of(leases: &[Lease]) -> Option<Self> {
+        let written = leases.iter().filter(|lease| lease.mode == Mode::Exclusive);
+        let names = written.filter(|it| matches!(it.range.start.part(), Some(Part::Entry(_))));
+        let mut directories = names.map(|lease| lease.range.start.ino());
+        let first = directories.next()?;
+        Some(if directories.all(|it| it == first) { Self::Directory(first) } else { Self::Renames })
+    }
+}
+
 impl Bursts {
+    /// Whether `queue` has waited for all the time that it may. If not, this counts one more wait.
+    pub(super) fn is_crowded(&mut self, now: Moment, queue: Option<Queue>) -> bool {
+        let Some(queue) = queue.filter(|_| self.present().is_some()) else { return false };
+        if self.queues.len() >= CALLERS_MAX {
+            self.queues.retain(|_, empty_at| *empty_at > now);
+        }
+        let empty_at = self.queues.entry(queue).or_default();
+        let level = *empty_at - now + self.round_trip * QUEUE_PARTS;
+        if level <= QUEUE_CAPACITY {
+            *empty_at = now + level;
+        }
+        level > QUEUE_CAPACITY
+    }
+
     /// Counts a change by the present caller, and returns whether it is one of a burst.
     pub(super) fn count(&mut self, now: Moment, subject: Subject) -> bool {
         let Ok(caller) = CALLER.try_with(|caller| *caller) else { return false };
-        if self.0.len() >= CALLERS_MAX {
-            self.0.retain(|_, caller| caller.bucket_between_closes.empty_at > now);
+        if self.callers.len() >= CALLERS_MAX {
+            self.callers.retain(|_, caller| caller.bucket_between_closes.empty_at > now);
         }
-        let caller = self.0.entry(caller).or_default();
+        let caller = self.callers.entry(caller).or_default();
         let (is_burst, is_series) =
             (caller.bucket.fill(now), caller.bucket_between_closes.fill(now));
         match subject {
@@ -99,6 +146,7 @@ impl Bursts {
 
     /// The present caller's wait for its keeper is no pause of its own.
     pub(super) fn excuse_keeper(&mut self, began: Moment, now: Moment) {
+        self.round_trip = (now - began).min(ROUND_TRIP_MAX);
         if let Some(caller) = self.present() {
             caller.bucket.excuse(began, now);
             caller.bucket_between_closes.excuse(began, now);
@@ -114,7 +162,7 @@ impl Bursts {
     }
 
     fn present(&mut self) -> Option<&mut Caller> {
-        self.0.get_mut(&CALLER.try_with(|caller| *caller).ok()?)
+        self.callers.get_mut(&CALLER.try_with(|caller| *caller).ok()?)
     }
 }
 
@@ -151,6 +199,24 @@ mod tests {
         assert!(!count(2, 600), "another thread's burst does not count");
         assert!(!count(1, 2600), "it has paused");
         assert!((0..100).all(|step| !count(3, step * 2000)));
+    }
+
+    #[test]
+    fn threads_that_queue_for_one_lock_wait_for_a_bounded_part_of_the_time() {
+        let waits_of_1000 = |gap_ms, queue: fn(u64) -> Queue| {
+            let mut bursts = Bursts { round_trip: Duration::from_millis(1), ..Bursts::default() };
+            let waits = |turn: &u64| {
+                let now = Moment(Duration::from_millis(turn * gap_ms));
+                CALLER.sync_scope(CallerId(*turn as u32), || {
+                    !bursts.count(now, Subject::Other)
+                        && !bursts.is_crowded(now, Some(queue(*turn)))
+                })
+            };
+            (0..1000).filter(waits).count()
+        };
+        assert_eq!(waits_of_1000(8, |_| Queue::Renames), 1000);
+        assert_eq!(waits_of_1000(2, |turn| Queue::Directory(Ino(turn % 4))), 1000);
+        assert!((250..300).contains(&waits_of_1000(2, |_| Queue::Renames)));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tarn_format::BatchId;
 
-use super::bursts::Subject;
+use super::bursts::{Queue, Subject};
 use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
 use super::session::Copies;
@@ -49,7 +49,9 @@ impl State {
     ) -> Option<Flight> {
         self.close_open_batch();
         let is_answered = self.session.as_ref()?.copies.lag(self.now) < BURST_LEAD;
-        if self.bursts.count(self.now, subject) && is_answered && self.send_copies(Urge::Routine) {
+        let is_burst = self.bursts.count(self.now, subject)
+            || self.bursts.is_crowded(self.now, Queue::of(&leases));
+        if is_burst && is_answered && self.send_copies(Urge::Routine) {
             return None;
         }
         let writer = self.writer.as_mut()?;
