@@ -65,8 +65,8 @@ pub(super) enum Queue {
 #[derive(Default)]
 pub(super) struct Bursts {
     callers: BTreeMap<CallerId, Caller>,
-    /// When each one's bucket will be empty.
-    queues: BTreeMap<Queue, Moment>,
+    /// When each one's bucket will be empty, and whose turn it last was.
+    queues: BTreeMap<Queue, (Moment, CallerId)>,
     /// The last wait for the keeper.
     round_trip: Duration,
 }
@@ -115,11 +115,14 @@ impl Queue {
 impl Bursts {
     /// Whether `queue` has waited for all the time that it may. If not, this counts one more wait.
     pub(super) fn is_crowded(&mut self, now: Moment, queue: Option<Queue>) -> bool {
-        let Some(queue) = queue.filter(|_| self.present().is_some()) else { return false };
+        let Some((queue, caller)) = queue.zip(CALLER.try_with(|it| *it).ok()) else { return false };
         if self.queues.len() >= CALLERS_MAX {
-            self.queues.retain(|_, empty_at| *empty_at > now);
+            self.queues.retain(|_, (empty_at, _)| *empty_at > now);
         }
-        let empty_at = self.queues.entry(queue).or_default();
+        let (empty_at, last) = self.queues.entry(queue).or_insert((now, caller));
+        if std::mem::replace(last, caller) == caller {
+            return false;
+        }
         let level = *empty_at - now + self.round_trip * QUEUE_PARTS;
         if level <= QUEUE_CAPACITY {
             *empty_at = now + level;

@@ -88,11 +88,10 @@ pub(crate) struct Args {
     /// Never race copies of a commit: fewer PUTs, and a longer wait when closing many files in a row
     #[arg(long)]
     frugal: bool,
-    // With 4 a volume kept up with eight times its usual load in two runs of three, and with 2 in
-    // none. The default is 2 because an idle mount would keep the extra threads too. Raise it on
-    // every mount of a volume that makes over about 10,000 changes a second, since any may become
-    // the steward. See `journal/many-mounts.md`.
-    /// Threads for everything but the kernel's requests; the steward of a very busy volume can use 4
+    // More let checkpoints and a mount's waiting calls run side by side, a gain that has not been measured
+    // since a busy steward has had threads of its own. The default is 2 because an idle mount would keep
+    // the extra threads too. Raise it if a daemon keeps both busy. See `journal/fan-out.md`.
+    /// Threads for everything but the kernel's requests and a busy steward
     #[arg(long, value_name = "COUNT", default_value_t = runtime::FEW_THREADS)]
     #[arg(value_parser = clap::value_parser!(u8).range(2..=64))]
     threads: u8,

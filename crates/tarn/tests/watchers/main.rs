@@ -2,6 +2,7 @@
 
 mod bystanders;
 mod events;
+mod load;
 mod programs;
 
 use std::fs::File;

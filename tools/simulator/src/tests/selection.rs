@@ -37,26 +37,29 @@ fn drain(feed: &mut Feed) -> Vec<Fed> {
 }
 
 #[test]
-fn a_bystander_is_sent_nothing_until_it_takes_an_interest_and_then_all_that_it_missed() {
+fn a_bystander_is_sent_nothing_until_it_takes_an_interest_and_then_the_last_that_it_missed() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let clients = mounts(world, 8).await;
         let bystander = &clients[7];
         let [mut whole, mut paused] = [0, 7].map(|it| clients[it].filesystem.changes.feed());
         rush(&clients[1..7]).await;
-        let mut received = drain(&mut paused);
-        assert!(matches!(received.last(), Some(Fed::Pause)));
+        let before = drain(&mut paused);
+        assert!(matches!(before.last(), Some(Fed::Pause)));
 
         let filesystem = bystander.filesystem.clone();
         let interest = async move { filesystem.changes.take_interest().await };
         let _interest = bystander.process.run(interest).await;
         make_file(&clients[1], "later").await;
         sleep(Duration::from_millis(500)).await;
-        received.extend(drain(&mut paused));
+        let after = drain(&mut paused);
+        let Fed::Resumption { gap } = after[0] else { panic!("it has not resumed") };
         let ids = |all: Vec<Fed>| {
             let id = |fed| if let Fed::Batch(batch, _) = fed { Some(batch.id) } else { None };
             Vec::from_iter(all.into_iter().filter_map(id))
         };
-        assert_eq!(ids(received), ids(drain(&mut whole)));
+        let [before, after, all] = [before, after, drain(&mut whole)].map(ids);
+        assert!(all.starts_with(&before) && all.ends_with(&after) && after.len() > 100);
+        assert_eq!(gap.is_some(), before.len() + after.len() < all.len());
         workload::survey(bystander).await.unwrap();
     });
     assert_sound(&outcome);
