@@ -58,6 +58,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Must 25 mounts fetch the same bytes?](fetching-through-peers.md) | No: each stripe has an owner. |
 | [How do mounts share a disk cache?](disk-cache.md) | In one file, with no index and no locks. |
 | [How are large files made quicker?](large-files.md) | A small read takes one span, and compression has threads of its own. |
+| [What bounds memory on millions of files?](large-volumes.md) | The kernel forgets inodes, and an export keeps its notes on disk. |
 | [How does space come back?](sweeping.md) | By working out what is live, not by counting references. |
 
 ## The kernel

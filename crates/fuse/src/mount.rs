@@ -87,7 +87,6 @@ impl Mount {
         let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device)?);
         dispatcher.report_releases();
         tokio::spawn(dispatcher.adapter.keep_watch());
-        tokio::spawn(dispatcher.adapter.namespace.clone().bound_inodes());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
         if !is_read_only {
             tokio::spawn(tarn_inotify::follow_changes(
@@ -111,6 +110,11 @@ impl Serving {
     pub fn shedder(&self) -> impl Fn() -> BoxFuture<'static, usize> + use<> {
         let namespace = self.dispatcher.adapter.namespace.clone();
         move || namespace.clone().shed_inodes().boxed()
+    }
+
+    /// Does so whenever there are too many, and then calls `after`. It never ends.
+    pub fn bound_inodes(&self, after: fn()) -> impl Future<Output = ()> + use<> {
+        self.dispatcher.adapter.namespace.clone().bound_inodes(after)
     }
 
     /// Serves until somebody unmounts, or until `stop` ends, which unmounts even a busy mount.

@@ -47,7 +47,7 @@ fn work_done(Sample { vitals, timings, .. }: &Sample) -> u64 {
 /// Glibc returns those in the middle of a heap when it is asked to, but those at the end of a
 /// thread's heap only as something there is freed, and only beyond a threshold.
 #[cfg(target_env = "gnu")]
-fn return_freed_pages(free: impl FnOnce()) {
+pub(crate) fn return_freed_pages(free: impl FnOnce()) {
     // SAFETY: these take no pointer, and lock what they change.
     unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, 0) };
     free();
@@ -76,6 +76,6 @@ fn map_large_buffers_apart() {
 fn map_large_buffers_apart() {}
 
 #[cfg(not(target_env = "gnu"))]
-fn return_freed_pages(free: impl FnOnce()) {
+pub(crate) fn return_freed_pages(free: impl FnOnce()) {
     free();
 }

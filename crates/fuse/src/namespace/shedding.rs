@@ -25,8 +25,8 @@ impl Namespace {
         }
     }
 
-    /// Sheds them whenever a walk of a large tree has brought too many.
-    pub(crate) async fn bound_inodes(self: Arc<Self>) {
+    /// Sheds them whenever a walk of a large tree has brought too many, and then calls `after`.
+    pub(crate) async fn bound_inodes(self: Arc<Self>, after: fn()) {
         let mut in_use = 0;
         loop {
             sleep(CROWDING_INTERVAL).await;
@@ -35,6 +35,7 @@ impl Namespace {
             // Shedding visits those in use too, so it waits until they have been matched.
             if count > in_use + UNUSED_INODES_MAX.max(in_use) {
                 in_use = self.clone().shed_inodes().await;
+                after();
                 tracing::info!(count, left = in_use, "has had the kernel forget inodes");
             }
         }

@@ -175,6 +175,8 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
         let serving = mount.serve(filesystem.clone())?;
         let observer = Observer::new(filesystem.clone(), store.clone(), serving.timings());
         control.open_to(observer.clone());
+        // Each thread's heap would otherwise keep as much as it has ever held.
+        tokio::spawn(serving.bound_inodes(|| idle::return_freed_pages(|| {})));
         tokio::spawn(idle::give_back_memory(
             filesystem.clone(),
             observer.clone(),
