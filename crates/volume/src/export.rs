@@ -25,6 +25,7 @@ use self::staging::Staging;
 use self::tree::{Node, Survey, Tree};
 use crate::error::At;
 use crate::head::check_same_volume;
+use crate::inode::Inode;
 use crate::stored_view::{Attempts, StoredView};
 use crate::{OnProgress, Problem, Progress, VolumeError};
 
@@ -112,6 +113,31 @@ pub async fn export(
     }
 }
 
+/// Copies the tree of `inodes`, from a view that never changes, into `target`. Reports have `shown` in place of that.
+pub(crate) async fn export_inodes(
+    host: &HostRef,
+    view: &StoredView,
+    mut inodes: impl Iterator<Item = Inode>,
+    target: &Path,
+    shown: &Path,
+    on_progress: OnProgress<'_>,
+) -> Result<Exported, VolumeError> {
+    let (mut staging, mut exported) =
+        (Staging::create(target, host.random()).at(shown)?, Exported::default());
+    let copy = async {
+        let mut survey = Survey::begin(&staging.path())?;
+        inodes.try_for_each(|inode| survey.add(&inode))?;
+        let tree = survey.finish(&[], shown, &mut exported)?;
+        fill(view, tree, &mut staging, &mut exported, on_progress).await?;
+        Ok(staging.publish(&mut exported)?)
+    };
+    match copy.await {
+        Ok(()) => Ok(exported),
+        Err(Halt::Local(error)) => Err(error).at(shown),
+        Err(Halt::Read(error)) => Err(error.into()),
+    }
+}
+
 /// Makes one attempt. It leaves out the inodes that may have had keys in a damaged block, and fails if the root is one.
 async fn stage(
     view: &StoredView,
@@ -137,7 +163,16 @@ async fn stage(
     for gap in &gaps {
         exported.problems.push(problem(gap.error.clone())?);
     }
-    let tree = survey.finish(&gaps, target, exported)?;
+    fill(view, survey.finish(&gaps, target, exported)?, staging, exported, on_progress).await
+}
+
+async fn fill(
+    view: &StoredView,
+    tree: Tree,
+    staging: &mut Staging,
+    exported: &mut Exported,
+    on_progress: OnProgress<'_>,
+) -> Result<(), Halt> {
     staging.prepare(&tree)?;
     let unfilled = bytes::fill(view, &tree, staging, exported, on_progress).await?;
     staging.note_filled(tree, unfilled);

@@ -2,12 +2,14 @@
 
 mod commits;
 mod copies;
+mod deaths;
 mod double_faults;
 mod fast_log;
 mod fitness;
 mod forks;
 mod freezes;
 mod handovers;
+mod history;
 mod holders;
 mod joins;
 mod limits;
