@@ -17,7 +17,7 @@ if the death is not certain, for the 1.6 s of the read lease too.
 | Each new steward counted a suspended mount's 30 s afresh, so a vanished machine's locks lasted for as long as stewards kept dying. | The head passes on how much is used up. |
 
 To tell the steward of each `open` would cost a message each time, and to take every past holder for a watcher would include everybody, since leases are wide. Neither was built.
-A new mode or owner still goes to every mount, since the kernel opens a FIFO without asking. One that does not have the inode open is given 0.3 s, once.
+A new mode or owner still goes to every mount ([but not a regular file's](fan-out.md)), since the kernel opens a FIFO without asking. One that does not have the inode open is given 0.3 s, once.
 
 ## Passing a request that waits for the dead
 

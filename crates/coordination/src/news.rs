@@ -13,6 +13,8 @@ pub(crate) struct News {
     #[n(0)] pub(crate) files: Vec<Ino>,
     /// The same for the inodes that have a new owner, group or mode.
     #[n(1)] pub(crate) given_away: Vec<Ino>,
+    /// Whether any of those is not a regular file. The kernel opens a FIFO without asking, so any mount may have one open.
+    #[n(2)] pub(crate) is_for_all: bool,
 }
 
 impl News {

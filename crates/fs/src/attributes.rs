@@ -88,7 +88,7 @@ impl Inodes {
             }
             inode::store(transaction, ino, &new);
             if (new.uid, new.gid, new.mode) != (old.uid, old.gid, old.mode) {
-                transaction.change_protection(ino);
+                transaction.change_protection(ino, new.kind);
             }
             Ok(new)
         };

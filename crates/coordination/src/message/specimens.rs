@@ -53,7 +53,7 @@ fn durable() -> Vec<DurableBatch> {
 }
 
 fn news() -> News {
-    News { files: vec![INO], given_away: vec![Ino(10)] }
+    News { files: vec![INO], given_away: vec![Ino(10)], is_for_all: true }
 }
 
 fn whereabouts() -> Whereabouts {

@@ -392,6 +392,7 @@ impl State {
         let news = News {
             files: std::mem::take(&mut writer.changed_files),
             given_away: std::mem::take(&mut writer.given_away),
+            is_for_all: std::mem::take(&mut writer.has_news_for_all),
         };
         if !news.is_empty() {
             writer.unannounced.push_back((sequence, news.clone()));

@@ -376,6 +376,7 @@ impl Shared {
         writer.inodes_created += effects.inodes_created;
         writer.changed_files.extend(effects.changed_file);
         writer.given_away.extend(effects.given_away);
+        writer.has_news_for_all |= effects.has_news_for_all;
         writer.outbox.append(state.now, record);
         let flight = if is_lone { None } else { state.copy_change(batch, subject, effects.leases) };
         let outbox = &mut state.writer.as_mut()?.outbox;

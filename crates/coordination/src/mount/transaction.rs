@@ -8,7 +8,7 @@ mod tests;
 
 use bytes::Bytes;
 use tarn_format::{
-    ChunkId, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value, WriterId,
+    ChunkId, InlineChunk, Ino, Key, KeyRange, Kind, Part, Place, Seat, Tally, Value, WriterId,
 };
 use tarn_index::Miss;
 use tokio::sync::oneshot;
@@ -69,6 +69,7 @@ pub(super) struct Effects {
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
     pub(super) given_away: Option<Ino>,
+    pub(super) has_news_for_all: bool,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
     pub(super) last_scan: Option<ShortScan>,
 }
@@ -239,8 +240,9 @@ impl Transaction<'_> {
     }
 
     /// Notes that this changes the owner, the group or the mode of `ino`, of which other mounts are alerted.
-    pub fn change_protection(&mut self, ino: Ino) {
+    pub fn change_protection(&mut self, ino: Ino, kind: Kind) {
         self.effects.given_away = Some(ino).filter(|_| !self.holdings.is_unshared(ino));
+        self.effects.has_news_for_all = self.effects.given_away.is_some() && kind != Kind::File;
     }
 
     /// Tells upkeep that about `bytes` of stored data have become useless.

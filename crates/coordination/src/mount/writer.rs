@@ -27,6 +27,7 @@ pub(super) struct Writer {
     pub(super) changed_files: Vec<Ino>,
     /// The inodes whose owners or modes they change, and that other mounts may have open.
     pub(super) given_away: Vec<Ino>,
+    pub(super) has_news_for_all: bool,
     /// The news that not every mount has had, each with the first batch that it is about.
     pub(super) unannounced: VecDeque<(u64, News)>,
     /// The last batch whose call had returned when it was last suspended. Every join must say the same of that.
@@ -53,6 +54,7 @@ impl Writer {
             retained: Holdings::default(),
             changed_files: Vec::new(),
             given_away: Vec::new(),
+            has_news_for_all: false,
             unannounced: VecDeque::new(),
             promised_by_suspension: 0,
             is_suspended: false,

@@ -162,11 +162,10 @@ impl Rounds {
 }
 
 impl Announcement {
-    /// The kernel opens a FIFO without asking, so a new owner concerns every mount.
     fn concerns(&self, peer: &Peer) -> bool {
         peer.record.writer != self.writer
             && !peer.holds_nothing()
-            && (!self.news.given_away.is_empty() || self.is_open_on(peer))
+            && (self.news.is_for_all || self.is_open_on(peer))
     }
 
     fn is_open_on(&self, peer: &Peer) -> bool {
