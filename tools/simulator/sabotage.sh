@@ -74,7 +74,7 @@ without "a starved mount's link is not judged" mounts_are_starved \
 without "slots are acknowledged in order" sealing_the_shared_lane \
     coordination 's/for stored in lane.land(/batches.iter().filter(|it| outbox.remove(it.batch.id)).for_each(|it| state.view.apply_durable(it)); &/'
 without "a grant follows the offers that wrote its keys" an_offered_batch \
-    coordination 's/peer.supply(&leases, offers,/peer.supply(\&leases, Vec::new(),/'
+    coordination 's/peer.supply(granted, offers,/peer.supply(granted, Vec::new(),/'
 without "a carried batch is stored" a_carried_batch \
     coordination 's/writer.outbox.carry(now, loose);//'
 without "a release spares the grants that it crossed" random_plans \

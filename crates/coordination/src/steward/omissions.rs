@@ -15,7 +15,7 @@ use crate::message::{Excerpt, Missed};
 use crate::weight::Weight;
 
 /// A grant grows over so many changed subjects each way, which bounds its cost.
-const GROWTH_SUBJECTS_MAX: usize = 64;
+const GROWTH_SUBJECTS_MAX: usize = 32;
 /// A feed has room for this much (`mount/listeners.rs`), and for what comes next.
 const MISSED_BYTES_MAX: usize = 7 << 19;
 

@@ -10,6 +10,7 @@ use super::Steward;
 use super::job::Action;
 use super::omissions::{Omissions, Recipient, subjects_of};
 use super::peer::{Peer, Standing};
+use super::table::LeaseTable;
 use crate::lease::Lease;
 use crate::message::{Excerpt, Message, ToMount};
 
@@ -98,19 +99,17 @@ impl Steward {
 }
 
 impl Peer {
-    /// Sends `offers` to carry, after all that the mount lacks of what they change and of `leases`.
+    /// Sends `offers` to carry, after all that the mount lacks of what they change and of what it is being `granted`.
     pub(super) fn supply(
         &mut self,
-        leases: &[Lease],
+        granted: impl IntoIterator<Item = KeyRange>,
         offers: Vec<&LooseBatch>,
         omissions: &mut Omissions,
     ) {
         if let Some(recipient) = self.selective {
             let mut excerpts = Vec::new();
-            for Lease { range, .. } in leases {
-                for range in [range.clone()].into_iter().chain(tallies_before(range)) {
-                    omissions.excerpt(recipient, range, &mut excerpts);
-                }
+            for range in granted {
+                omissions.excerpt(recipient, range, &mut excerpts);
             }
             omissions.excerpt(recipient, QuotaKey::all(), &mut excerpts);
             for subject in offers.iter().flat_map(|loose| subjects_of(&loose.batch)) {
@@ -127,8 +126,17 @@ impl Peer {
     }
 }
 
-/// A lease on a directory's names brings its tallies, which come before those.
-fn tallies_before(range: &KeyRange) -> Option<KeyRange> {
-    let directory = range.start.ino();
-    (range.start > Key::first_of(directory)).then(|| Key::family(directory, Part::Tally(Seat(0))))
+/// What `seat` may read under its new `leases`. That includes a directory's tallies once it holds all the names.
+pub(super) fn readable(
+    table: &LeaseTable,
+    seat: Seat,
+    leases: &[Lease],
+) -> impl Iterator<Item = KeyRange> {
+    leases.iter().flat_map(move |Lease { range, .. }| {
+        let directory = range.start.ino();
+        let has_names = table.is_held_by(seat, &Key::family(directory, Part::Entry(b"")));
+        [range.clone()]
+            .into_iter()
+            .chain(has_names.then(|| Key::family(directory, Part::Tally(seat))))
+    })
 }

@@ -202,6 +202,11 @@ impl LeaseTable {
         }
     }
 
+    pub(super) fn is_held_by(&self, seat: Seat, range: &KeyRange) -> bool {
+        self.holders.gaps(range).next().is_none()
+            && self.holders.overlapping(range).all(|(_, holders)| holders.seats.has(seat))
+    }
+
     pub(super) fn exclusive_keys_of(&self, seat: Seat) -> Vec<KeyRange> {
         let held = self.holders.iter().filter(|(_, it)| it.exclusive && it.seats.has(seat));
         held.map(|(range, _)| range.clone()).collect()
