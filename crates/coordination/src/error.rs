@@ -40,6 +40,9 @@ pub enum MountError {
     /// The volume's level cannot rise, because of the members at these addresses.
     #[error("the mounts at {} do not speak that level", .0.join(", "))]
     MembersBehind(Vec<String>),
+    /// This process was to carry on from another, and cannot.
+    #[error(transparent)]
+    Estate(#[from] tarn_estate::Unreadable),
     /// A lane that a crashed mount left cannot be read, or no seat came free.
     #[error("{0}")]
     Stuck(String),

@@ -342,7 +342,7 @@ impl Shared {
                 commits += usize::from(pending.ends_commit);
                 batches.push(pending.loose.clone());
             }
-            self.append_segment(now, writer, batches, commits, role);
+            self.append_segment((now, &state.estate), writer, batches, commits, role);
         }
         None
     }
@@ -380,6 +380,7 @@ impl State {
         if writer.outbox.pending_mark().is_none() {
             Preview::all_in(&batch).into_iter().for_each(|it| writer.previews.insert(it));
         }
+        self.record_outbox();
     }
 
     /// Announces the gathered changes, and has them leave for the store at `due_at`.

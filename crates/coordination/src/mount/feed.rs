@@ -6,18 +6,20 @@
 use std::sync::Arc;
 
 use tarn_chunks::ReadError;
-use tarn_format::{Batch, WriterId};
+use tarn_estate::Section;
+use tarn_format::{Batch, BatchId, WriterId};
 use tarn_index::Merge;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
-use super::listeners::Tap;
+use super::listeners::{Batches, FeedPosition, Tap};
 use super::shared::Mount;
 use super::state::State;
 use super::withheld::Mark;
+use crate::message::Welcome;
 
 /// Durable batches, with none left out. It ends rather than skip one.
 pub struct Feed {
-    batches: mpsc::UnboundedReceiver<(Arc<Batch>, OwnedSemaphorePermit)>,
+    batches: Batches,
     /// This mount's id, which cannot change while the feed lasts.
     writer: Option<WriterId>,
 }
@@ -51,9 +53,26 @@ impl Mount {
         Ok((Merge::open(&self.shared.reader, &runs, changes).await?, feed))
     }
 
-    /// The batches that become durable from now on.
+    /// The batches that become durable from now on. An heir's first begins where its predecessor last
+    /// [said that it was](Self::note_followed).
     pub fn feed(&self) -> Feed {
-        self.shared.with_state(|state| self.tap(state))
+        self.shared.with_state(|state| match state.inherited_feed.take() {
+            Some(batches) => Feed { batches, writer: state.writer_id() },
+            None => self.tap(state),
+        })
+    }
+
+    /// Where a feed is once it has given all that it has now.
+    pub fn feed_position(&self) -> FeedPosition {
+        self.shared.state.read().published.clone()
+    }
+
+    /// Notes how far the reader of [`Self::feed`] has acted on it, if that matters to anybody.
+    pub fn note_followed(&self, position: Option<FeedPosition>) {
+        self.shared.with_state(|state| {
+            state.followed = position;
+            state.record_followed();
+        });
     }
 
     fn tap(&self, state: &mut State) -> Feed {
@@ -62,6 +81,39 @@ impl Mount {
         state.taps.push(Tap::new(sender));
         self.shared.progress.notify_waiters();
         Feed { batches, writer: state.writer_id() }
+    }
+}
+
+impl State {
+    pub(super) fn record_followed(&self) {
+        match &self.followed {
+            Some(position) => self.estate.put(Section::Followed, (), || position),
+            None => self.estate.remove(Section::Followed, ()),
+        }
+    }
+
+    /// Ends the feeds at a welcome, since what has become durable without a link is never published to this mount.
+    pub(super) fn restart_feeds(&mut self, welcome: &Welcome) {
+        let checkpointed = welcome.watermarks.iter();
+        let checkpointed = checkpointed.map(|it| BatchId { writer: it.writer, sequence: it.sequence });
+        self.taps.clear();
+        if !welcome.keeps_view {
+            self.published = FeedPosition::default();
+            self.published.pass(checkpointed.clone());
+        }
+        self.published.pass(welcome.tail.iter().map(|durable| durable.batch.id));
+        if self.generation == 0 || !self.is_mounting() {
+            return;
+        }
+        let followed = self.followed.as_ref().unwrap_or(&self.published);
+        let missed = welcome.tail.iter().filter(|durable| !followed.has_passed(durable.batch.id));
+        let mut of_others = checkpointed.filter(|batch| batch.writer != welcome.writer);
+        let (sender, batches) = mpsc::unbounded_channel();
+        let tap = Tap::new(sender);
+        if tap.pass(&Vec::from_iter(missed.cloned())) && of_others.all(|it| followed.has_passed(it)) {
+            self.taps.push(tap);
+        }
+        self.inherited_feed = Some(batches);
     }
 }
 

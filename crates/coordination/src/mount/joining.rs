@@ -126,8 +126,7 @@ impl Shared {
             state.note_earlier_losses(dropped);
         }
         state.read_lease_max = Some((welcome.epoch, welcome.read_lease_max));
-        // What became durable since the last link broke will never be published to this mount.
-        state.taps.clear();
+        state.restart_feeds(&welcome);
         // The steward now has these on offer.
         state.kept = Kept::default();
         state.alert(None, Vec::new());
@@ -140,10 +139,16 @@ impl Shared {
             writer.id, welcome.writer,
             "a steward welcomes a writer under its own id, or not at all"
         );
+        let estate = state.estate.clone();
+        let resumption = estate.together();
         let is_whole = !writer.is_suspended || writer.resume(&welcome);
+        state.record_writer();
+        state.record_standing();
+        drop(resumption);
         if !is_whole {
             return self.lapse(state, "a change was lost after its call had given up waiting");
         }
+        let writer = state.writer.as_mut().expect("just seen");
         writer.catch_up(&mut state.view, &welcome, joining.settled_slot);
         state.view.add_previews(welcome.previews);
         writer.note_checkpointed(&welcome.watermarks, &self.setup);

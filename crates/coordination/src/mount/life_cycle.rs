@@ -8,6 +8,7 @@ use futures::TryFutureExt;
 use futures::future::try_join;
 use parking_lot::RwLock;
 use tarn_chunks::Reader;
+use tarn_estate::Estate;
 use tarn_format::{ChunkId, Ino, ObjectId, Totals, WriterId};
 use tarn_host::Task;
 use tarn_upkeep::check_ancestors;
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
 use super::state::State;
+use super::succession::GENERATION_SHIFT;
 use super::ticker;
 use super::{callers, conversion, supervisor};
 use crate::message::ToSteward;
@@ -28,6 +30,16 @@ use crate::{MountError, Setup, Unavailable};
 impl Mount {
     /// Joins the volume's steward, or becomes it, and returns once operations can run.
     pub async fn start(setup: Setup) -> Result<Self, MountError> {
+        Self::start_with(setup, Estate::default(), false).await
+    }
+
+    /// The same for a mount that may have an heir, or be one. It `had_stakes` if its predecessor's programs had a lock, or
+    /// a file open for writing. An heir must go on to call [`Self::finish_inheriting`].
+    pub async fn start_with(
+        setup: Setup,
+        estate: Estate,
+        had_stakes: bool,
+    ) -> Result<Self, MountError> {
         let sighting = conversion::read_usable_head(&setup).await?;
         let head = &sighting.0.head.clone();
         if setup.may_store || !head.is_all_checkpointed() {
@@ -46,7 +58,7 @@ impl Mount {
             setup.cache.clone(),
         );
         let (signals, inbox) = mpsc::unbounded_channel();
-        let state = State::new(reader.clone(), head, host.now());
+        let state = State::new(reader.clone(), head, host.now(), estate);
         let shared = Arc::new(Shared {
             liveness: state.liveness.clone(),
             state: RwLock::new(state),
@@ -65,6 +77,9 @@ impl Mount {
             finish_releases: Default::default(),
             next_name: AtomicU64::new(host.random() >> 32),
         });
+        shared.inherit(had_stakes)?;
+        let generation = shared.state.read().generation;
+        shared.next_name.fetch_add(generation << GENERATION_SHIFT, Ordering::Relaxed);
         let tasks = [
             Task::spawn(&host, supervisor::supervise(shared.clone(), sighting, inbox)),
             Task::spawn(&host, callers::answer_callers(shared.clone())),

@@ -1,8 +1,10 @@
 //! What a mount hands to those who listen for other mounts' changes (`alerts.rs` and `feed.rs`).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tarn_format::{Batch, DurableBatch, Ino};
+use minicbor::{Decode, Encode};
+use tarn_format::{Batch, BatchId, DurableBatch, Ino, WriterId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// How far a feed's reader may fall behind.
@@ -23,10 +25,28 @@ pub struct Alert {
     pub(super) _heeded: oneshot::Sender<()>,
 }
 
+/// A place among the durable batches: the last of each writer.
+#[derive(Clone, Default, Encode, Decode)]
+#[cbor(transparent)]
+pub struct FeedPosition(#[n(0)] BTreeMap<WriterId, u64>);
+
+/// The reader's end of a feed.
+pub(super) type Batches = mpsc::UnboundedReceiver<(Arc<Batch>, OwnedSemaphorePermit)>;
+
 /// The mount's end of a feed.
 pub(super) struct Tap {
     batches: mpsc::UnboundedSender<(Arc<Batch>, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
+}
+
+impl FeedPosition {
+    pub(super) fn pass(&mut self, batches: impl Iterator<Item = BatchId>) {
+        self.0.extend(batches.map(|batch| (batch.writer, batch.sequence)));
+    }
+
+    pub(super) fn has_passed(&self, batch: BatchId) -> bool {
+        batch.sequence <= self.0.get(&batch.writer).copied().unwrap_or(0)
+    }
 }
 
 impl Tap {

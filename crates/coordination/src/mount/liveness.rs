@@ -20,6 +20,8 @@ pub(super) struct Liveness {
     in_use_since: Moment,
     operations_waiting: usize,
     is_leaving: bool,
+    /// Whether this process carries on as the writer that another was, and so is no newcomer even while it starts.
+    is_heir: bool,
     /// Present from when a steward welcomes this mount until that link is given up.
     contact: Option<Contact>,
     /// When the last swap of the head that this mount has been told of was sent, at the latest.
@@ -79,6 +81,7 @@ impl Liveness {
             in_use_since: now,
             operations_waiting: 0,
             is_leaving: false,
+            is_heir: false,
             contact: None,
             renewed_at: None,
             answered_at: now,
@@ -279,6 +282,19 @@ impl Liveness {
         self.renewed_at.is_none()
     }
 
+    pub(super) fn is_newcomer(&self) -> bool {
+        self.is_mounting() && !self.is_heir
+    }
+
+    /// Carries on from a predecessor that had [`Self::answered_at`].
+    pub(super) fn inherit(&mut self, answered_at: Moment) {
+        (self.is_heir, self.answered_at) = (true, answered_at);
+    }
+
+    pub(super) fn answered_at(&self) -> Moment {
+        self.answered_at
+    }
+
     pub(super) fn note_look_term(&mut self, end: Moment) {
         self.look_term_end = self.look_term_end.max(end);
     }
@@ -310,7 +326,7 @@ impl Liveness {
         Facts {
             now,
             revision: self.revision,
-            is_mounting: self.is_mounting(),
+            is_mounting: self.is_newcomer(),
             is_leaving: self.is_leaving,
             is_stuck: self.contact.as_ref().is_some_and(|contact| contact.is_stuck(now)),
             in_use_since: self.is_in_use(now).then_some(self.in_use_since),

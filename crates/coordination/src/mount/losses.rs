@@ -59,11 +59,14 @@ impl Shared {
         self.close_batch(state);
         // The steward that has sealed this mount may have voided them, and their numbers will be used again.
         state.kept = Kept::default();
+        let estate = state.estate.clone();
+        let _whole = estate.together();
         let writer = state.writer.as_mut().expect("just seen");
         writer.promised_by_suspension = writer.outbox.promised;
         writer.lane = OwnLane::after(writer.lane.settled_slot());
         writer.retained = Default::default();
         (writer.is_suspended, writer.suspensions) = (true, writer.suspensions + 1);
+        state.record_writer();
         self.tell_election(Event::Restart);
     }
 
@@ -124,8 +127,13 @@ impl Shared {
     }
 
     fn start_afresh(&self, state: &mut State) {
-        state.send(&ToSteward::Forfeit);
+        let estate = state.estate.clone();
+        let forfeit = estate.together();
         state.dead.extend(state.writer.take().map(|writer| writer.id));
+        state.record_writer();
+        state.record_standing();
+        drop(forfeit);
+        state.send(&ToSteward::Forfeit);
         state.kept = Kept::default();
         self.disconnect(state);
         self.tell_election(Event::Restart);

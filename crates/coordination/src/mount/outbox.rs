@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use tarn_format::{Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value};
 use tarn_host::Moment;
 
@@ -25,13 +26,15 @@ use crate::timing::UNSYNCED;
 pub(super) const OFFER_BYTES_MAX: usize = 256 << 10;
 
 /// What kind of change to an inode a lapse has taken, from the slightest to the gravest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
 pub(super) enum Loss {
     /// One to its locks, which leaves the inode as it was.
-    Lock,
+    #[n(0)] Lock,
     /// Another mount's, which that mount has most likely stored.
-    Carried,
-    Own,
+    #[n(1)] Carried,
+    #[n(2)] Own,
 }
 
 /// Changes are gathered up to this size, so that a segment or a message stays modest.
@@ -85,6 +88,7 @@ pub(super) struct Pending {
     pub(super) in_lane: bool,
     /// Whether the batch has been offered to the steward.
     pub(super) offered: bool,
+    pub(super) entry: tarn_estate::Entry,
     changes_paths: bool,
     /// How many changes are durable once the batches before it are.
     after: u64,
@@ -227,6 +231,24 @@ impl Outbox {
         self.push(now, loose, after);
     }
 
+    /// Takes in a batch from a predecessor's outbox, where it had `ticket`.
+    pub(super) fn inherit(&mut self, now: Moment, ticket: u64, loose: LooseBatch) -> &mut Pending {
+        let Batch { id, changes, .. } = &*loose.batch;
+        if id.writer == self.open_id.writer {
+            self.last_own_ticket = ticket;
+            if changes.iter().any(|(key, _)| is_besides_locks(key)) {
+                self.last_besides_locks = id.sequence;
+            }
+        }
+        self.tickets_issued = ticket - 1;
+        self.carry(now, loose);
+        self.closed.back_mut().expect("just pushed")
+    }
+
+    pub(super) fn gathered_from(&self) -> u64 {
+        self.gathered_from
+    }
+
     fn push(&mut self, now: Moment, loose: LooseBatch, after: u64) -> &mut Pending {
         self.tickets_issued += 1;
         let (bytes, offered) = (loose.size(), loose.batch.id.writer != self.open_id.writer);
@@ -246,6 +268,7 @@ impl Outbox {
             ends_commit: false,
             in_lane: false,
             offered,
+            entry: Default::default(),
             after,
         });
         self.closed.back_mut().expect("just pushed")
@@ -291,7 +314,7 @@ impl Outbox {
         self.closed.iter()
     }
 
-    pub(super) fn closed_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
+    pub(super) fn closed_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut Pending> {
         self.closed.iter_mut()
     }
 

@@ -1,8 +1,11 @@
 //! This mount's lane: several PUTs in flight, acknowledged strictly in order.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use tarn_format::DurableBatch;
+use minicbor::{Decode, Encode};
+use tarn_estate::{Entry, Estate, Section};
+use tarn_format::{DurableBatch, LooseBatch};
 use tarn_host::{Moment, Task};
 
 use super::pacing::{Pacing, Role};
@@ -23,10 +26,22 @@ pub(super) struct OwnLane {
     pub(super) pacing: Pacing,
     /// Settled slots that are not known to be checkpointed, for the next steward.
     uncheckpointed: VecDeque<Stored>,
+    /// The estate's entry for each of those.
+    entries: VecDeque<Entry>,
+}
+
+/// What a segment is made from.
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+pub(super) struct Contents {
+    #[n(0)] pub(super) settled_slot: u64,
+    #[n(1)] pub(super) batches: Vec<LooseBatch>,
 }
 
 struct Flight {
     _put: Task,
+    contents: Arc<Contents>,
+    entry: Entry,
     sent: Moment,
     commits: usize,
     /// The segment's batches, once its PUT has landed.
@@ -73,8 +88,32 @@ impl OwnLane {
         self.settled_slot + self.in_flight.len() as u64 + 1
     }
 
-    pub(super) fn send(&mut self, now: Moment, commits: usize, put: Task) {
-        self.in_flight.push_back(Flight { _put: put, sent: now, commits, batches: None });
+    pub(super) fn send(
+        &mut self,
+        sent: Moment,
+        commits: usize,
+        (contents, entry): (Arc<Contents>, Entry),
+        put: Task,
+    ) {
+        self.in_flight.push_back(Flight { _put: put, contents, entry, sent, commits, batches: None });
+    }
+
+    /// Records the slots that `estate` lacks.
+    pub(super) fn record(&mut self, estate: &Estate) {
+        let settled = self.uncheckpointed.iter().zip(&mut self.entries).rev();
+        for (stored, entry) in settled.take_while(|(_, entry)| !entry.is_kept()) {
+            *entry = estate.hold(Section::Stored, stored.slot, || stored);
+        }
+        let flights = self.in_flight.iter_mut().zip(self.settled_slot + 1..);
+        for (flight, slot) in flights.filter(|(flight, _)| !flight.entry.is_kept()) {
+            flight.entry = estate.hold(Section::Segment, slot, || &*flight.contents);
+        }
+    }
+
+    /// Takes in one of a predecessor's settled slots.
+    pub(super) fn inherit(&mut self, stored: Stored, entry: Entry) {
+        self.uncheckpointed.push_back(stored);
+        self.entries.push_back(entry);
     }
 
     /// Notes that `slot` has landed, and returns the slots that are settled by that.
@@ -98,6 +137,7 @@ impl OwnLane {
             settled.push(Stored { slot: self.settled_slot, batches });
         }
         self.uncheckpointed.extend(settled.iter().cloned());
+        self.entries.resize_with(self.uncheckpointed.len(), Entry::default);
         settled
     }
 
@@ -109,6 +149,7 @@ impl OwnLane {
         let later = self
             .uncheckpointed
             .split_off(self.uncheckpointed.partition_point(|it| it.slot <= slot));
+        self.entries.drain(..self.uncheckpointed.len());
         std::mem::replace(&mut self.uncheckpointed, later)
             .into_iter()
             .flat_map(|stored| stored.batches)

@@ -52,6 +52,7 @@ impl Writer {
         );
         self.outbox.resume_after(last);
         self.in_flight.void_after(last);
+        self.recorded_news.retain(|(sequence, _)| *sequence <= last);
         self.unannounced.retain(|(first, _)| *first <= last);
         self.unannounced.iter_mut().for_each(|(_, news)| news.previews.clear());
         self.announce_afresh();

@@ -94,6 +94,7 @@ impl State {
                 self.revivals = Revivals::Never;
                 self.send(&ToSteward::Revived);
             }
+            self.record_standing();
         }
     }
 

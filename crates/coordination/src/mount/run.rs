@@ -23,6 +23,7 @@ use crate::Unavailable;
 use crate::keeper::Keeper;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::ToSteward;
+use crate::previews::News;
 use crate::timing::{CHECKPOINTING, COMPLAINT, MOMENT, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
@@ -377,6 +378,15 @@ impl Shared {
         writer.changed_files.extend(effects.changed_file);
         writer.given_away.extend(effects.given_away);
         writer.outbox.append(state.now, record);
+        if state.estate.is_kept() {
+            let (files, given_away) =
+                (Vec::from_iter(effects.changed_file), Vec::from_iter(effects.given_away));
+            let news = News { files, given_away, ..News::default() };
+            let estate = state.estate.clone();
+            let _whole = estate.together();
+            writer.record_news(&estate, batch.sequence, news);
+            state.close_open_batch();
+        }
         let flight = if is_lone { None } else { state.copy_change(batch, subject, effects.leases) };
         let outbox = &mut state.writer.as_mut()?.outbox;
         if flight.is_none() {

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use tarn_estate::{Estate, Section};
 use tarn_format::{DurableBatch, LooseBatch, ObjectId, WriterId, segment};
 use tarn_host::{Moment, Task};
 use tarn_store::Created;
 
+use super::own_lane::Contents;
 use super::pacing::Role;
 use super::shared::Shared;
 use super::state::State;
@@ -16,7 +18,7 @@ use crate::timing::RESPITE;
 impl Shared {
     pub(super) fn append_segment(
         self: &Arc<Self>,
-        now: Moment,
+        (now, estate): (Moment, &Estate),
         writer: &mut Writer,
         batches: Vec<LooseBatch>,
         commits: usize,
@@ -24,21 +26,32 @@ impl Shared {
     ) {
         let lane = &mut writer.lane;
         let copies = lane.pacing.send(now, role, lane.is_sending(), commits);
-        let (slot, settled_slot) = (lane.next_slot(), lane.settled_slot());
-        let put = self.clone().put_segment(writer.id, slot, settled_slot, batches, copies);
-        lane.send(now, commits, Task::spawn(&self.setup.host, put));
+        let contents = Contents { settled_slot: lane.settled_slot(), batches };
+        self.send_segment((now, estate), writer, contents, (commits, copies));
+    }
+
+    pub(super) fn send_segment(
+        self: &Arc<Self>,
+        (now, estate): (Moment, &Estate),
+        writer: &mut Writer,
+        contents: Contents,
+        (commits, copies): (usize, u32),
+    ) {
+        let (slot, contents) = (writer.lane.next_slot(), Arc::new(contents));
+        let entry = estate.hold(Section::Segment, slot, || &*contents);
+        let put = self.clone().put_segment(writer.id, slot, contents.clone(), copies);
+        writer.lane.send(now, commits, (contents, entry), Task::spawn(&self.setup.host, put));
     }
 
     async fn put_segment(
         self: Arc<Self>,
         writer: WriterId,
         slot: u64,
-        settled_slot: u64,
-        batches: Vec<LooseBatch>,
+        contents: Arc<Contents>,
         copies: u32,
     ) {
         let object = ObjectId::Segment { writer, slot };
-        let (body, batches) = segment::encode(self.reader.volume(), object, settled_slot, &batches);
+        let (body, batches) = segment::encode(self.reader.volume(), object, contents.settled_slot, &contents.batches);
         if let Err(why) = segment::decode(self.reader.volume(), object, &body) {
             // A segment that cannot be decoded must not reach the lane, where it would stop every
             // later mount from recovering the volume.
@@ -78,10 +91,17 @@ impl Shared {
         batches: Vec<DurableBatch>,
     ) {
         let is_awaited = |writer: &&mut Writer| writer.id == id && writer.lane.is_in_flight(slot);
-        let Some(Writer { lane, outbox, .. }) = state.writer.as_mut().filter(is_awaited) else {
+        let Some(Writer { lane, .. }) = state.writer.as_mut().filter(is_awaited) else {
             return;
         };
-        for stored in lane.land(state.now, slot, batches) {
+        let estate = state.estate.clone();
+        let landing = estate.together();
+        let settled = lane.land(state.now, slot, batches);
+        lane.record(&estate);
+        state.record_writer();
+        drop(landing);
+        let outbox = &mut state.writer.as_mut().expect("just seen").outbox;
+        for stored in settled {
             // A batch that is no longer in the outbox was stored first by another lane. It may have
             // been checkpointed by now, so it is not applied again.
             for durable in stored.batches.iter().filter(|durable| outbox.remove(durable.batch.id)) {

@@ -65,6 +65,7 @@ impl Drop for Mount {
     fn drop(&mut self) {
         // These fields own tasks that refer back to the state, so they would keep it alive.
         let mut state = self.shared.state.write();
+        state.estate.stop();
         self.shared.liveness.lock().disconnect();
         (state.writer, state.session, state.polling, state.view.next) = (None, None, None, None);
     }

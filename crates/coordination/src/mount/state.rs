@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
+use tarn_estate::Estate;
 use tarn_chunks::Reader;
 use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
 use tarn_host::{Moment, Task};
@@ -13,7 +15,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::bursts::Bursts;
 use super::deputy::Kept;
 use super::holdings::Holdings;
-use super::listeners::{Alert, Tap};
+use super::in_use::Stake;
+use super::listeners::{Alert, Batches, FeedPosition, Tap};
 use super::liveness::Liveness;
 use super::outbox::Loss;
 use super::session::Session;
@@ -25,17 +28,21 @@ use crate::message::{Roster, ToSteward};
 use crate::timing::drift_over;
 
 /// How often a lapse may end.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
 pub(super) enum Revivals {
-    Never,
-    Once,
-    Always,
+    #[n(0)] Never,
+    #[n(1)] Once,
+    #[n(2)] Always,
 }
 
 /// The last life in which an inode lost changes.
+#[derive(Clone, Encode, Decode)]
+#[rustfmt::skip]
 pub(super) struct EarlierLoss {
-    pub(super) life: Life,
-    pub(super) is_reported: bool,
+    #[n(0)] pub(super) life: Life,
+    #[n(1)] pub(super) is_reported: bool,
 }
 
 pub(super) struct State {
@@ -102,6 +109,17 @@ pub(super) struct State {
     /// Dropping a sender ends the wait for another mount to finish its releases of locks.
     pub(super) release_questions: BTreeMap<u64, oneshot::Sender<()>>,
     pub(super) collections: Vec<oneshot::Sender<bool>>,
+
+    pub(super) estate: Estate,
+    /// How many processes have been this mount before this one.
+    pub(super) generation: u64,
+    /// Stands in for a predecessor's stakes, until its programs' files have been taken over.
+    pub(super) inherited_stake: Option<Stake>,
+    /// How far the taps have got, and how far the reader that an heir must stand in for has.
+    pub(super) published: FeedPosition,
+    pub(super) followed: Option<FeedPosition>,
+    /// The batches since a predecessor's reader stopped.
+    pub(super) inherited_feed: Option<Batches>,
 }
 
 /// The number of a look, counted as they begin.
@@ -126,7 +144,7 @@ pub(super) struct Polling {
 }
 
 impl State {
-    pub(super) fn new(reader: Reader, head: &Head, now: Moment) -> Self {
+    pub(super) fn new(reader: Reader, head: &Head, now: Moment, estate: Estate) -> Self {
         Self {
             now,
             view: View::new(reader, &head.manifest),
@@ -167,6 +185,12 @@ impl State {
             alerts: None,
             release_questions: BTreeMap::new(),
             collections: Vec::new(),
+            estate,
+            generation: 0,
+            inherited_stake: None,
+            published: FeedPosition::default(),
+            followed: None,
+            inherited_feed: None,
         }
     }
 

@@ -43,9 +43,10 @@ pub(super) async fn supervise(
 ) {
     let (setup, host) = (&shared.setup, shared.setup.host.clone());
     let election = Election::new(setup.network.address(), setup.may_store, host.now());
+    let identity = shared.with_state(|state| state.writer.as_ref().map(|writer| writer.identity()));
     let (request, link, steward, log_probe, early) = Default::default();
     let mut supervisor = Supervisor { shared, election, request, link, steward, log_probe, early };
-    supervisor.answered(Answer::Head { current: Box::new(first.0), age: first.1, identity: None });
+    supervisor.answered(Answer::Head { current: Box::new(first.0), age: first.1, identity });
     loop {
         supervisor.handle(Event::Tick);
         let now = host.now();
@@ -255,6 +256,6 @@ impl Supervisor {
     }
 
     fn precedence(&self) -> Precedence {
-        if self.shared.liveness.lock().is_mounting() { Precedence::Last } else { Precedence::First }
+        if self.shared.liveness.lock().is_newcomer() { Precedence::Last } else { Precedence::First }
     }
 }

@@ -35,8 +35,9 @@ pub enum Party {
 }
 
 /// The time until a mount next lapses, or gives up changes that it has shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Spell(pub(super) u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+#[cbor(transparent)]
+pub struct Spell(#[n(0)] pub(super) u64);
 
 /// The first so many changes that a writer has made or carried, other than those of locks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use minicbor::{Decode, Encode};
+use tarn_estate::Entry;
 use tarn_format::{BatchId, Ino, Key, KeyRange, Seat, WriterId};
 
 use super::flights::InFlight;
@@ -31,6 +33,8 @@ pub(super) struct Writer {
     pub(super) given_away: Vec<Ino>,
     /// The news that not every mount has had, each with the first batch that it is about.
     pub(super) unannounced: VecDeque<(u64, News)>,
+    /// The estate's entries for that news and for the gathered changes', each with its batch.
+    pub(super) recorded_news: VecDeque<(u64, Entry)>,
     /// The last batch whose call had returned when it was last suspended. Every join must say the same of that.
     pub(super) promised_by_suspension: u64,
     /// Whether the mount knows that its lane is sealed, and has yet to be welcomed back.
@@ -40,8 +44,9 @@ pub(super) struct Writer {
 }
 
 /// The time from a mount's start, or from a revival, until its next revival.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Life(pub(super) u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Life(#[n(0)] pub(super) u64);
 
 impl Writer {
     pub(super) fn new(id: WriterId, seat: Seat) -> Self {
@@ -57,6 +62,7 @@ impl Writer {
             changed_files: Vec::new(),
             given_away: Vec::new(),
             unannounced: VecDeque::new(),
+            recorded_news: VecDeque::new(),
             promised_by_suspension: 0,
             is_suspended: false,
             suspensions: 0,

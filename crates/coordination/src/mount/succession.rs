@@ -1,0 +1,233 @@
+//! Carrying on as the same writer in another process, the *heir*.
+//!
+//! The [estate](tarn_estate) has the outbox, and every segment from before it is sent. So the heir sends the same segments to the
+//! same slots, and joins as if the link had broken. It claims no lease, and therefore offers all that is not durable. If the
+//! writer has been suspended meanwhile, it resumes or lapses like any other. No steward can tell it from its predecessor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+use tarn_estate::{Estate, Id, Section, Unreadable};
+use tarn_format::{BatchId, Ino, LooseBatch, Seat, WriterId};
+use tarn_host::Moment;
+
+use super::in_use::Stake;
+use super::outbox::{Loss, Outbox};
+use super::own_lane::{Contents, OwnLane};
+use super::shared::{Mount, Shared};
+use super::state::{EarlierLoss, Revivals, State};
+use super::writer::{Life, Writer};
+use crate::message::Stored;
+use crate::previews::News;
+
+/// Each heir counts its links and names its objects from a higher multiple of two to this power.
+pub(super) const GENERATION_SHIFT: u32 = 40;
+
+/// What outlasts a writer id.
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+struct Standing {
+    #[n(0)] generation: u64,
+    #[n(1)] lapse: Option<String>,
+    #[n(2)] lost: BTreeMap<Ino, Loss>,
+    #[n(3)] revivals: Revivals,
+    #[n(4)] life: Life,
+    #[n(5)] spells: u64,
+    #[n(6)] lost_earlier: BTreeMap<Ino, EarlierLoss>,
+    #[n(7)] dropped: BTreeSet<Ino>,
+    #[n(8)] dead: BTreeSet<WriterId>,
+}
+
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+struct WriterRecord {
+    #[n(0)] open_id: BatchId,
+    #[n(1)] seat: Seat,
+    #[n(2)] inodes_created: u32,
+    #[n(3)] stamp: u64,
+    #[n(4)] settled_slot: u64,
+    /// If it is suspended, its last batch whose call had returned by then.
+    #[n(5)] promised_by_suspension: Option<u64>,
+    #[n(6)] first_new_writer: Option<WriterId>,
+    #[n(7)] running_at: Duration,
+    #[n(8)] changed_at: Option<Duration>,
+    #[n(9)] answered_at: Duration,
+}
+
+impl Mount {
+    /// Records all that an heir needs, in an estate that may only just have begun to be kept.
+    pub fn bequeath(&self) {
+        self.shared.with_state(|state| {
+            state.record_standing();
+            state.record_followed();
+            state.close_open_batch();
+            state.record_outbox();
+            let Some(writer) = &mut state.writer else { return };
+            writer.lane.record(&state.estate);
+            let mut news = BTreeMap::from_iter(writer.unannounced.clone());
+            let gathered = news.entry(writer.outbox.gathered_from()).or_default();
+            gathered.files.extend(&writer.changed_files);
+            gathered.given_away.extend(&writer.given_away);
+            let _whole = state.estate.together();
+            writer.recorded_news.clear();
+            news.into_iter().for_each(|(first, news)| writer.record_news(&state.estate, first, news));
+        });
+    }
+
+    /// The stake of a file that a predecessor had open for writing, or `locked`, in `life`.
+    pub fn inherit_stake(&self, life: Life, locked: Option<Ino>) -> Stake {
+        self.shared.with_state(|state| match state.lapse.is_none() && state.life == life {
+            true => self.shared.in_use.stake(locked),
+            false => self.shared.in_use.forfeited_stake(locked),
+        })
+    }
+
+    /// Says that this mount now knows of all that its programs hold. Until then an heir lets no orphan go.
+    pub fn finish_inheriting(&self) {
+        self.shared.in_use.finish_inheriting();
+        self.shared.with_state(|state| {
+            (state.inherited_stake, state.inherited_feed) = (None, None);
+            state.alert(None, Vec::new());
+        });
+    }
+}
+
+impl Shared {
+    /// Takes over what a predecessor has left. Its programs had a lock or a file open for writing if it `had_stakes`.
+    pub(super) fn inherit(self: &Arc<Self>, had_stakes: bool) -> Result<(), Unreadable> {
+        let state = &mut *self.state.write();
+        let Some(standing) = state.estate.take_one::<Standing>(Section::Standing)? else {
+            return Ok(());
+        };
+        let spells;
+        Standing {
+            generation: state.generation,
+            lapse: state.lapse,
+            lost: state.lost,
+            revivals: state.revivals,
+            life: state.life,
+            spells,
+            lost_earlier: state.lost_earlier,
+            dropped: state.dropped,
+            dead: state.dead,
+        } = standing;
+        state.spells.send_replace(spells);
+        state.generation += 1;
+        state.link_number = state.generation << GENERATION_SHIFT;
+        state.record_standing();
+        state.followed = state.estate.take_one(Section::Followed)?;
+        state.inherited_stake = had_stakes.then(|| self.in_use.stake(None));
+        self.in_use.begin_inheriting();
+        match state.estate.take_one(Section::Writer)? {
+            Some(record) => self.inherit_writer(state, record),
+            None => Ok(()),
+        }
+    }
+
+    fn inherit_writer(
+        self: &Arc<Self>,
+        state: &mut State,
+        record: WriterRecord,
+    ) -> Result<(), Unreadable> {
+        let (estate, now) = (&state.estate, state.now);
+        // All is decoded first, since a failure must remove no entry.
+        let batches = estate.take::<LooseBatch>(Section::Batch)?;
+        let (settled, segments) = (estate.take::<Stored>(Section::Stored)?, estate.take::<Contents>(Section::Segment)?);
+        let news = estate.take::<News>(Section::News)?;
+        let mut writer = Writer {
+            inodes_created: record.inodes_created,
+            outbox: Outbox::new(record.open_id),
+            lane: OwnLane::after(record.settled_slot),
+            promised_by_suspension: record.promised_by_suspension.unwrap_or(0),
+            is_suspended: record.promised_by_suspension.is_some(),
+            ..Writer::new(record.open_id.writer, record.seat)
+        };
+        // No call is left to run a void change again, so each one stands unless a steward has been told otherwise.
+        writer.outbox.promised = record.promised_by_suspension.unwrap_or(record.open_id.sequence - 1);
+        for (id @ Id(ticket, _), loose) in batches {
+            writer.outbox.inherit(now, ticket, loose).entry = estate.adopt(Section::Batch, id);
+        }
+        if !self.setup.may_store {
+            writer.outbox.abandon_carried();
+        }
+        for (id, stored) in settled {
+            writer.lane.inherit(stored, estate.adopt(Section::Stored, id));
+        }
+        let mut in_lane = BTreeSet::new();
+        for contents in segments.into_values() {
+            in_lane.extend(contents.batches.iter().map(|loose| loose.batch.id));
+            self.send_segment((now, estate), &mut writer, contents, (1, 1));
+        }
+        writer.outbox.closed_mut().for_each(|it| it.in_lane = in_lane.contains(&it.loose.batch.id));
+        for (id @ Id(sequence, _), news) in news {
+            writer.unannounced.push_back((sequence, news));
+            writer.recorded_news.push_back((sequence, estate.adopt(Section::News, id)));
+        }
+        self.liveness.lock().inherit(Moment(record.answered_at));
+        (state.view.stamp, state.first_new_writer) = (record.stamp, record.first_new_writer);
+        // So the time without a process that was running counts as a pause, and lapses the mount if it was too long.
+        (state.now, state.changed_at) = (Moment(record.running_at), record.changed_at.map(Moment));
+        state.writer = Some(writer);
+        Ok(())
+    }
+}
+
+impl State {
+    pub(super) fn record_standing(&self) {
+        self.estate.put(Section::Standing, (), || Standing {
+            generation: self.generation,
+            lapse: self.lapse.clone(),
+            lost: self.lost.clone(),
+            revivals: self.revivals,
+            life: self.life,
+            spells: *self.spells.borrow(),
+            lost_earlier: self.lost_earlier.clone(),
+            dropped: self.dropped.clone(),
+            dead: self.dead.clone(),
+        });
+    }
+
+    /// Records the batches that have come since the last call. None of them may have been sent or shown to anybody.
+    pub(super) fn record_outbox(&mut self) {
+        if !self.estate.is_kept() {
+            return;
+        }
+        let estate = self.estate.clone();
+        let _whole = estate.together();
+        let closed = self.writer.iter_mut().flat_map(|writer| writer.outbox.closed_mut().rev());
+        for pending in closed.take_while(|pending| !pending.entry.is_kept()) {
+            pending.entry = estate.hold(Section::Batch, pending.ticket, || &pending.loose);
+        }
+        self.record_writer();
+    }
+
+    pub(super) fn record_writer(&mut self) {
+        let Some(writer) = &mut self.writer else { return self.estate.remove(Section::Writer, ()) };
+        self.estate.put(Section::Writer, (), || WriterRecord {
+            open_id: writer.outbox.open_id(),
+            seat: writer.seat,
+            inodes_created: writer.inodes_created,
+            stamp: self.view.stamp,
+            settled_slot: writer.lane.settled_slot(),
+            promised_by_suspension: writer.is_suspended.then_some(writer.promised_by_suspension),
+            first_new_writer: self.first_new_writer,
+            running_at: self.now.0,
+            changed_at: self.changed_at.map(|at| at.0),
+            answered_at: self.liveness.lock().answered_at().0,
+        });
+        let oldest = writer.unannounced.front().map_or(writer.outbox.gathered_from(), |it| it.0);
+        while writer.recorded_news.pop_front_if(|(sequence, _)| *sequence < oldest).is_some() {}
+    }
+}
+
+impl Writer {
+    /// Records the alerts in `news`, which is about the batch `sequence`. Its previews can be found in the outbox.
+    pub(super) fn record_news(&mut self, estate: &Estate, sequence: u64, news: News) {
+        if news.has_alerts() {
+            let alerts = || News { previews: Vec::new(), ..news };
+            self.recorded_news.push_back((sequence, estate.hold(Section::News, sequence, alerts)));
+        }
+    }
+}

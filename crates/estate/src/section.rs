@@ -1,0 +1,55 @@
+//! The kinds of entries.
+
+/// What an entry describes. Two builds share these numbers, so a released one never changes.
+///
+/// Each comment says what the entry's [`Id`](crate::Id) is made of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Section {
+    /// Whether the mount has lapsed, and what it has lost. There is one.
+    Standing = 0,
+    /// The mount's writer id and its counters. There is at most one.
+    Writer = 1,
+    /// A batch that is not durable, by its ticket.
+    Batch = 2,
+    /// A segment whose PUT may yet land, by its slot.
+    Segment = 3,
+    /// A segment that is stored and not checkpointed, by its slot.
+    Stored = 4,
+    /// A change that other mounts' kernels may not know of, by its batch's number.
+    News = 5,
+    /// Up to which batches inotify events have been raised. There is at most one.
+    Followed = 6,
+    /// An open file or directory, by its handle.
+    Handle = 7,
+    /// Staged writes, by their inode and their handle, which is 0 for a mapping's. The bytes are not kept.
+    Unsaved = 8,
+    /// The writes that have been lost. There is at most one.
+    Losses = 9,
+    /// Somebody who holds a lock or is asking for one, by the inode and the owner.
+    Locker = 10,
+    /// A `tarn batch` or a `tarn run`, by its handle.
+    Command = 11,
+    /// A handle that such a command answers for, by the two handles.
+    Membership = 12,
+    /// An inode that the kernel holds, by its node id.
+    Node = 13,
+    /// The request that a handle was given to, by the handle, until its release.
+    Opening = 14,
+    /// How the kernel uses a file, by its handle.
+    File = 15,
+    /// Where the listing of a directory has got to, by its handle.
+    Listing = 16,
+    /// The twin of a mapped page, by its inode and its offset.
+    Twin = 17,
+    /// A file with twins that are not kept, by its inode.
+    MissingTwins = 18,
+    /// A handle that has failed with an earlier daemon, by that handle.
+    Failure = 19,
+    /// The process that reads the kernel's requests. There is one.
+    Daemon = 20,
+    /// A FIFO that has been opened, by its node id, and 1 if that was by a member of a run.
+    Fifo = 21,
+    /// The main node of a directory, by its inode, if that is not its first.
+    MainNode = 22,
+}

@@ -1,0 +1,75 @@
+//! Leaving the batches and the runs to an heir.
+
+use minicbor::{Decode, Encode};
+use tarn_coordination::Spell;
+use tarn_estate::{Id, Section, Unreadable};
+
+use super::{Batch, BatchTag, Batches};
+use crate::Handle;
+
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+struct CommandRecord {
+    #[n(0)] spell: Option<Spell>,
+    #[n(1)] tag: Option<u64>,
+    /// The handle and the spell of the run that gates it.
+    #[n(2)] gate: Option<(u64, Spell)>,
+    #[n(3)] has_lost_writes: bool,
+}
+
+/// All is recorded under the lock of `running`.
+impl Batches {
+    pub(super) fn record(&self, directory: Handle, batch: &Batch) {
+        let gate = |tag| self.gated.read().get(&tag).map(|(run, spell)| (run.0, *spell));
+        self.context.open.estate.put(Section::Command, directory.0, || CommandRecord {
+            spell: batch.spell,
+            tag: batch.tag.map(|BatchTag(tag)| tag),
+            gate: batch.tag.and_then(gate),
+            has_lost_writes: batch.has_lost_writes,
+        });
+    }
+
+    pub(super) fn record_membership(&self, directory: Handle, batch: &Batch, handle: Handle) {
+        let is_closed = || batch.unreleased.contains(&handle);
+        self.context.open.estate.put(Section::Membership, Id(directory.0, handle.0), is_closed);
+    }
+
+    pub(super) fn record_end(&self, directory: Handle, batch: &Batch) {
+        let estate = &self.context.open.estate;
+        let _whole = estate.together();
+        estate.remove(Section::Command, directory.0);
+        for handle in batch.unreleased.union(&batch.opened) {
+            estate.remove(Section::Membership, Id(directory.0, handle.0));
+        }
+    }
+
+    pub(crate) fn bequeath(&self) {
+        for (directory, batch) in &*self.running.lock() {
+            self.record(*directory, batch);
+            let handles = batch.unreleased.union(&batch.opened);
+            handles.for_each(|handle| self.record_membership(*directory, batch, *handle));
+        }
+    }
+
+    /// Call this once the handles have been inherited.
+    pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
+        let (open, mut batches) = (&self.context.open, self.running.lock());
+        let commands = open.estate.take::<CommandRecord>(Section::Command)?;
+        for (&Id(number, _), &CommandRecord { spell, tag, gate, has_lost_writes }) in &commands {
+            let (directory, tag) = (Handle(number), tag.map(BatchTag));
+            batches.insert(directory, Batch { spell, tag, has_lost_writes, ..Batch::default() });
+            let gate = gate.filter(|(run, _)| commands.contains_key(&Id::from(*run)));
+            let gate = gate.map(|(run, spell)| (Handle(run), spell));
+            self.change_gated(|gated| gated.extend(tag.zip(gate)));
+            if let Some(run) = spell.and(open.handle(directory).ok()) {
+                open.openers(|openers| openers.note_run(directory, run.file.ino));
+            }
+        }
+        for (Id(directory, handle), is_closed) in open.estate.take(Section::Membership)? {
+            if let Some(Batch { unreleased, opened, .. }) = batches.get_mut(&Handle(directory)) {
+                if is_closed { unreleased } else { opened }.insert(Handle(handle));
+            }
+        }
+        Ok(())
+    }
+}

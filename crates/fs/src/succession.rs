@@ -1,0 +1,126 @@
+//! Carrying on from a predecessor, and making ready for an heir.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::FutureExt;
+use tarn_coordination::MountError;
+use tarn_estate::{Estate, Section};
+use tarn_format::Ino;
+
+use crate::Handle;
+use crate::batches::Batches;
+use crate::context::Context;
+use crate::locks::{FileLocks, Lockers};
+use crate::open::{Inherited, OpenFile};
+use crate::quota::Quotas;
+
+/// Passes a mount's open files, locks and batches from one process to the next.
+pub struct Succession {
+    pub(crate) context: Arc<Context>,
+    pub(crate) locks: Arc<FileLocks>,
+    pub(crate) batches: Arc<Batches>,
+    pub(crate) quotas: Arc<Quotas>,
+}
+
+/// What must be known of a predecessor before joining the volume.
+pub(crate) struct Inheritance {
+    handles: Inherited,
+    lockers: Lockers,
+}
+
+/// A file's staged writes, between one commit and the next.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Unsaved {
+    /// The file.
+    pub ino: Ino,
+    /// Whether a commit now might show other mounts half of a new text.
+    pub is_rewrite: bool,
+    round: u64,
+}
+
+impl Inheritance {
+    pub(crate) fn take(estate: &Estate) -> Result<Self, MountError> {
+        Ok(Self { handles: Inherited::take(estate)?, lockers: estate.take(Section::Locker)? })
+    }
+
+    pub(crate) fn has_stakes(&self) -> bool {
+        self.handles.has_writer() || !self.lockers.is_empty()
+    }
+}
+
+impl Succession {
+    /// What this mount leaves to an heir.
+    pub fn estate(&self) -> &Estate {
+        &self.context.open.estate
+    }
+
+    /// How many processes have been this mount before this one.
+    pub fn generation(&self) -> u64 {
+        self.context.mount.generation()
+    }
+
+    /// Records all that an heir needs, in an estate that may only just have begun to be kept.
+    pub fn bequeath(&self) {
+        self.context.mount.bequeath();
+        self.context.open.bequeath();
+        self.locks.bequeath();
+        self.batches.bequeath();
+    }
+
+    pub(crate) async fn inherit(&self, left: Inheritance) -> Result<(), MountError> {
+        let Context { mount, open, .. } = &*self.context;
+        open.inherit(mount, left.handles)?;
+        self.batches.inherit()?;
+        let unread = |_| MountError::Stuck("the locks that programs hold cannot be read".into());
+        self.locks.inherit(left.lockers).await.map_err(unread)?;
+        // Which keys were withheld from a run's outsiders is not recorded, so none may be left. A failure ends the runs.
+        if let Some(spell) = mount.spell().ok().filter(|_| self.batches.has_run()) {
+            let _ = mount.barrier(spell).await;
+        }
+        Ok(())
+    }
+
+    /// Call this in an heir, once it [heeds](crate::Filesystem::heed) its kernel's references and listens for alerts.
+    pub fn finish_inheriting(&self) {
+        self.context.mount.finish_inheriting();
+        let files = Vec::from_iter(self.context.open.files().iter().map(|file| file.ino));
+        let quotas = self.quotas.clone();
+        let count_nameless = async move {
+            for ino in files {
+                quotas.charge_if_unlinked(ino).await;
+            }
+        };
+        self.context.host.spawn(count_nameless.boxed());
+    }
+
+    /// Every handle that is open.
+    pub fn handles(&self) -> Vec<Handle> {
+        self.context.open.handles()
+    }
+
+    /// Whether `handle` had staged writes when a predecessor was killed. Its writes, closes and syncs then fail for good.
+    pub fn has_failed(&self, handle: Handle) -> bool {
+        self.context.open.handle(handle).is_ok_and(|open| open.losses.lock().has_failed_for_good())
+    }
+
+    /// What an heir would lose, and a commit could still save.
+    pub fn unsaved(&self) -> BTreeSet<Unsaved> {
+        self.context.open.files().iter().filter_map(|file| self.unsaved_in(file)).collect()
+    }
+
+    /// The same, for one file.
+    pub fn unsaved_of(&self, ino: Ino) -> Option<Unsaved> {
+        self.unsaved_in(&*self.context.open.file(ino)?)
+    }
+
+    fn unsaved_in(&self, file: &OpenFile) -> Option<Unsaved> {
+        let is_empty = file.staged.lock().is_empty();
+        (!is_empty && self.context.require_writer(file.life()).is_ok()).then(|| Unsaved {
+            ino: file.ino,
+            is_rewrite: file.is_being_rewritten(),
+            round: file.round.load(Ordering::Relaxed),
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! Leaving the record to an heir, whose kernel holds the same inodes.
+//!
+//! What lasts only a moment is left out: the replies that are on their way, and the names that are cached. So an heir
+//! must let [`SUCCESSION_TIME`](crate::timing::SUCCESSION_TIME) pass before it answers.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering::SeqCst;
+
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
+use tarn_estate::{Estate, Id, Section, Unreadable};
+use tarn_format::{Ino, Kind};
+use tarn_fs::Handle;
+use tarn_linux::dentry::{Dentry, NodeId};
+
+use super::Nodes;
+use crate::copy::CopyRecord;
+use crate::file::{Open, Writes};
+use crate::node::Node;
+
+/// The part of a node's record that is cheap to compare. It changes whenever the rest does.
+#[derive(PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub(super) struct Outline {
+    #[n(0)] ino: Ino,
+    #[n(1)] kind: Option<Kind>,
+    #[n(2)] lookups: u64,
+    #[n(3)] copy: Option<CopyRecord>,
+    #[n(4)] has_had_pages: bool,
+    #[n(5)] parent: u64,
+    #[n(6)] replies: u32,
+    #[n(7)] has_dentry: bool,
+    #[n(8)] is_stand_in: bool,
+    #[n(9)] is_dead: bool,
+    #[n(10)] is_missed: bool,
+    #[n(11)] is_layer: bool,
+    #[n(12)] sole_directory: Option<u64>,
+    /// Whether it is mapped, how it has been written, and how many of its handles have been closed.
+    #[n(13)] open: Option<(bool, Writes, usize)>,
+}
+
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+struct NodeRecord {
+    #[n(0)] outline: Outline,
+    #[n(1)] closed: Vec<u64>,
+    #[n(2)] dentry: Option<(u64, ByteVec)>,
+    #[n(3)] last_name: Option<(u64, ByteVec)>,
+}
+
+/// The main nodes that are not their directories' first.
+#[derive(Default)]
+pub(crate) struct MainNodes {
+    nodes: HashMap<Ino, NodeId>,
+    pub(super) estate: Estate,
+}
+
+impl MainNodes {
+    pub(crate) fn get(&self, ino: &Ino) -> Option<&NodeId> {
+        self.nodes.get(ino)
+    }
+
+    pub(crate) fn insert(&mut self, ino: Ino, node: NodeId) -> Option<NodeId> {
+        self.estate.put(Section::MainNode, ino.0, || node.0);
+        self.nodes.insert(ino, node)
+    }
+
+    pub(crate) fn remove(&mut self, ino: &Ino) {
+        self.estate.remove(Section::MainNode, ino.0);
+        self.nodes.remove(ino);
+    }
+}
+
+impl Outline {
+    pub(super) fn of(Node { ino, kind, lookups, copy, pages, open, place, .. }: &Node) -> Self {
+        Self {
+            ino: *ino,
+            kind: *kind,
+            lookups: *lookups,
+            copy: copy.to_record(),
+            has_had_pages: pages.has_had_any,
+            parent: place.position.parent.0,
+            replies: place.position.replies,
+            has_dentry: place.dentry.is_some(),
+            is_stand_in: place.is_stand_in,
+            is_dead: place.is_dead,
+            is_missed: place.is_missed,
+            is_layer: place.is_layer,
+            sole_directory: place.shown_in.flatten().map(|NodeId(id)| id),
+            open: open.as_ref().map(|open| (open.is_mapped, open.writes, open.closed.len())),
+        }
+    }
+}
+
+impl Nodes {
+    /// Call this with the node's lock, after any change that is not made through `with`.
+    pub(super) fn record(&self, id: NodeId, node: &Node) {
+        let name = |it: &Dentry| (it.directory.0, it.name.clone().into());
+        self.settings.estate.put(Section::Node, id.0, || NodeRecord {
+            outline: Outline::of(node),
+            closed: node.open.iter().flat_map(|open| &open.closed).map(|it| it.0).collect(),
+            dentry: node.place.dentry.as_deref().map(name),
+            last_name: node.place.last_name.as_deref().map(name),
+        });
+    }
+
+    /// Records every node, in an estate that has just begun to be kept.
+    pub fn bequeath(&self) {
+        self.nodes.iter().for_each(|node| self.record(*node.key(), &node));
+        let main = &mut self.directories.lock().main;
+        main.nodes.clone().into_iter().for_each(|(ino, node)| _ = main.insert(ino, node));
+    }
+
+    /// Takes over a predecessor's record. `reopen` must [open](Self::open) the handles that are left.
+    pub fn inherit<T>(&self, reopen: impl FnOnce() -> T) -> Result<T, Unreadable> {
+        let (estate, mut directories) = (&self.settings.estate, self.directories.lock());
+        for (Id(id, _), record) in estate.take(Section::Node)? {
+            let node = self.restore(record);
+            self.has_had_layer.fetch_or(node.place.is_layer, SeqCst);
+            directories.inherit(NodeId(id), &node);
+            self.nodes.insert(NodeId(id), node);
+        }
+        for (Id(ino, _), node) in estate.take(Section::MainNode)? {
+            directories.main.insert(Ino(ino), NodeId(node));
+        }
+        drop(directories);
+        let reopened = reopen();
+        self.nodes.iter_mut().for_each(|mut node| _ = node.open.take_if(|it| it.handles.is_empty()));
+        Ok(reopened)
+    }
+
+    fn restore(&self, NodeRecord { outline, closed, dentry, last_name }: NodeRecord) -> Node {
+        let Outline { ino, kind, lookups, copy, open, .. } = outline;
+        let mut node = Node { ino, kind, lookups, ..Node::default() };
+        node.copy = copy.map(Into::into).unwrap_or_default();
+        node.pages.has_had_any = outline.has_had_pages;
+        node.open = open.map(|(is_mapped, writes, _)| {
+            let (since, closed) = (self.order.next(), closed.into_iter().map(Handle).collect());
+            Box::new(Open { since, is_mapped, writes, closed, ..Open::default() })
+        });
+        let name = |(directory, name): (u64, ByteVec)| {
+            Box::new(Dentry { directory: NodeId(directory), name: name.into() })
+        };
+        let place = &mut node.place;
+        (place.dentry, place.last_name) = (dentry.map(name), last_name.map(name));
+        place.position.parent = NodeId(outline.parent);
+        place.shown_in = Some(outline.sole_directory.map(NodeId));
+        (place.is_stand_in, place.is_dead) = (outline.is_stand_in, outline.is_dead);
+        (place.is_missed, place.is_layer) = (outline.is_missed, outline.is_layer);
+        node
+    }
+}
