@@ -1,6 +1,7 @@
 //! What the keys hold. [`Part`](crate::Part) says which key holds which.
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,16 +32,18 @@ impl Value for Vec<FileLock> {}
 impl Value for u64 {}
 
 /// The type of an inode.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
 #[expect(missing_docs, reason = "these are POSIX's")]
+#[rustfmt::skip]
 pub enum Kind {
-    File,
-    Directory,
-    Symlink,
-    Fifo,
-    Socket,
-    CharacterDevice,
-    BlockDevice,
+    #[n(0)] File,
+    #[n(1)] Directory,
+    #[n(2)] Symlink,
+    #[n(3)] Fifo,
+    #[n(4)] Socket,
+    #[n(5)] CharacterDevice,
+    #[n(6)] BlockDevice,
 }
 
 /// An inode. With no links it is an orphan, which upkeep removes once no mount has it open.

@@ -9,6 +9,8 @@
 //!
 //! These are not the batches of the log, which are groups of transactions.
 
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tarn_coordination::Spell;
+use tarn_estate::{Id, Section};
 
 use crate::context::Context;
 use crate::errno::require;
@@ -90,6 +93,7 @@ impl Batches {
             let run = spell.map(|spell| (directory, spell)).or(gated.get(&outer).copied());
             gated.extend(run.map(|run| (tag, run)));
         });
+        self.record(directory, &batches[&directory]);
         if kind == BatchKind::Run {
             self.context.open.openers(|openers| openers.note_run(directory, open.file.ino));
         }
@@ -140,8 +144,13 @@ impl Batches {
             return false;
         };
         let mut batches = self.running.lock();
-        let batch = batches.values_mut().find(|batch| batch.tag == Some(tag));
-        batch.map(|batch| batch.unreleased.extend(writes.then_some(handle))).is_some()
+        let Some((directory, batch)) = batches.iter_mut().find(|(_, it)| it.tag == Some(tag)) else {
+            return false;
+        };
+        if writes && batch.unreleased.insert(handle) {
+            self.record_membership(*directory, batch, handle);
+        }
+        true
     }
 
     /// Has the batch of the process that has just opened `handle` for writing, if it is in one, answer
@@ -151,8 +160,10 @@ impl Batches {
             return;
         }
         let Some(tag) = opener() else { return };
-        if let Some(batch) = self.running.lock().values_mut().find(|it| it.tag == Some(tag)) {
+        let mut batches = self.running.lock();
+        if let Some((directory, batch)) = batches.iter_mut().find(|(_, it)| it.tag == Some(tag)) {
             batch.opened.insert(handle);
+            self.record_membership(*directory, batch, handle);
         }
     }
 
@@ -164,6 +175,7 @@ impl Batches {
         let batch = batches.get_mut(&directory).ok_or(Errno(libc::EINVAL))?;
         if let Some(tag) = batch.tag.take_if(|_| batch.spell.is_none()) {
             self.change_gated(|gated| _ = gated.remove(&tag));
+            self.record(directory, batch);
         }
         Ok(batch.unreleased.iter().copied().collect())
     }
@@ -177,7 +189,7 @@ impl Batches {
         // Committed changes are lost only by a lapse, which lasts until the mount begins a new life.
         self.context.mount.check_life(life)?;
         let outcome = self.require_no_loss(directory);
-        self.running.lock().remove(&directory);
+        self.running.lock().remove(&directory).inspect(|batch| self.record_end(directory, batch));
         outcome
     }
 
@@ -202,14 +214,18 @@ impl Batches {
     /// Ends the batch that was begun on `handle`, and fails any that answers for writes that it lost.
     pub(crate) fn note_release(&self, handle: Handle, has_lost_writes: bool) {
         let mut batches = self.running.lock();
-        if let Some(Batch { tag: Some(ended), .. }) = batches.remove(&handle) {
+        let ended = batches.remove(&handle).inspect(|batch| self.record_end(handle, batch));
+        if let Some(Batch { tag: Some(ended), .. }) = ended {
             self.change_gated(|gated| {
                 gated.retain(|tag, (run, _)| *tag != ended && *run != handle)
             });
         }
-        for batch in batches.values_mut() {
-            let answers = batch.unreleased.remove(&handle) | batch.opened.remove(&handle);
-            batch.has_lost_writes |= answers && has_lost_writes;
+        for (directory, batch) in batches.iter_mut() {
+            if batch.unreleased.remove(&handle) | batch.opened.remove(&handle) {
+                batch.has_lost_writes |= has_lost_writes;
+                has_lost_writes.then(|| self.record(*directory, batch));
+                self.context.open.estate.remove(Section::Membership, Id(directory.0, handle.0));
+            }
         }
     }
 }

@@ -3,8 +3,9 @@
 use tarn_coordination::{Incomplete, Unavailable};
 
 /// Why an operation failed. Anything worth logging has been logged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Errno(pub i32);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+#[cbor(transparent)]
+pub struct Errno(#[n(0)] pub i32);
 
 /// The result of an operation.
 pub type Result<T, E = Errno> = std::result::Result<T, E>;

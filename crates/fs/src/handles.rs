@@ -131,6 +131,14 @@ impl Handles {
         }
     }
 
+    /// The same for a predecessor's, which `may_be_mapped` already.
+    pub fn note_inherited_mappable(&self, handle: Handle, may_be_mapped: bool) {
+        if let Ok(open) = self.context.open.writable(handle) {
+            open.mappable_after.get_or_init(|| 0);
+            open.file.page_fills.fetch_max(may_be_mapped.into(), Ordering::Relaxed);
+        }
+    }
+
     /// Notes that the kernel is filling pages of `ino`, to which the handles that are open may then store.
     pub fn note_page_fill(&self, ino: Ino) {
         if let Some(file) = self.context.open.file(ino) {
@@ -325,6 +333,7 @@ impl Handles {
         }
         if is_unsaved {
             self.context.open.losses.note_failed_release();
+            self.context.open.losses.record(&self.context.open.estate);
         }
         let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
         self.batches.note_release(handle, has_lost_writes);

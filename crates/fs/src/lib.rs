@@ -11,7 +11,7 @@
 //! to the next mount, and `baseline` checks changes whose token was lost. `limits` and `write::crowding` bound the work of
 //! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
-//! `outsiders` has other programs wait for the closes of a run instead.
+//! `outsiders` has other programs wait for the closes of a run instead. `succession` passes all this from one daemon to the next.
 
 mod account;
 mod attributes;
@@ -46,6 +46,7 @@ mod spill;
 mod spilled;
 mod staged;
 mod streams;
+mod succession;
 mod usage;
 mod wanted;
 mod watch;
@@ -59,10 +60,11 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Call, CallerId, Executor, Feed, Learnt, Leases, Mark, MountError,
+    Alert, Alerts, Began, Call, CallerId, Executor, Feed, FeedPosition, Learnt, Leases, Mark, MountError,
     MountState, Mounted, Party, Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus,
     execute_will, unless_interrupted, unless_left_in_flight,
 };
+use tarn_estate::Estate;
 use tarn_format::Totals;
 use tarn_host::Task;
 
@@ -86,6 +88,7 @@ pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;
 pub use staged::{Author, Position};
+pub use succession::{Succession, Unsaved};
 pub use wanted::{AttributeChanges, NewNode, RenameMode, SetTime};
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
@@ -94,7 +97,9 @@ pub use xattr::{XattrMode, Xattrs};
 
 use context::Context;
 use handover::Handovers;
+use open::OpenFiles;
 use spill::Spiller;
+use succession::Inheritance;
 
 /// One mount of a volume. Dropping it without unmounting is a crash.
 #[expect(missing_docs, reason = "each part is described with its type")]
@@ -116,21 +121,32 @@ pub struct Filesystem {
     pub changes: Arc<Changes>,
     pub rejoining: Rejoining,
     pub outsiders: Outsiders,
+    pub succession: Succession,
 }
 
 impl Filesystem {
     /// Returns once the volume can be used.
     pub async fn mount(setup: Setup, options: Options) -> Result<Arc<Self>, MountError> {
+        Self::mount_with(setup, options, Estate::default()).await
+    }
+
+    /// The same for a mount that may have an heir, or be one.
+    pub async fn mount_with(
+        setup: Setup,
+        options: Options,
+        estate: Estate,
+    ) -> Result<Arc<Self>, MountError> {
         let (host, store) = (setup.host.clone(), setup.store.clone());
-        let mount = Mount::start(setup).await?;
+        let inheritance = Inheritance::take(&estate)?;
+        let mount = Mount::start_with(setup, estate.clone(), inheritance.has_stakes()).await?;
         if options.rejoin {
             mount.allow_revival();
         }
-        let (open, references) = Default::default();
+        let (open, references) = (OpenFiles::new(estate.clone()), Default::default());
         let context = Arc::new(Context { host, options, mount, open, references });
         let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
-        let held = Arc::new(locks::Held::default());
+        let held = Arc::new(locks::Held::new(estate));
         let reads = Arc::new(Reads::new(context.clone(), held.clone()));
         let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
         let locks = Arc::new(FileLocks::new(context.clone(), commits.clone(), held));
@@ -172,7 +188,15 @@ impl Filesystem {
             between_calls: Default::default(),
         });
         let rejoining = Rejoining::new(context.clone(), locks.clone());
+        let succession = Succession {
+            context: context.clone(),
+            locks: locks.clone(),
+            batches: batches.clone(),
+            quotas: quotas.clone(),
+        };
+        succession.inherit(inheritance).await?;
         Ok(Arc::new(Self {
+            succession,
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
             handovers,
             outsiders: Outsiders::new(context.clone()),
@@ -308,6 +332,7 @@ impl Filesystem {
     /// Drops from memory what can be read again from the disk cache, if there is one.
     pub fn shed_caches(&self) {
         self.context.mount.shed_caches();
+        self.succession.estate().shrink();
     }
 
     /// Who has the volume mounted.

@@ -8,6 +8,7 @@
 //! lock for the end of its work, as SQLite does after removing its journal. If the mount could still
 //! crash with that work unsaved, the next holder would find it half done.
 
+mod succession;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,10 +17,12 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tarn_coordination::{Began, FinishReleases, Life, Stake, Transaction};
+use tarn_estate::Estate;
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
 
+pub(crate) use self::succession::Lockers;
 pub use self::table::LockRequest;
 use self::table::Locks;
 use crate::Result;
@@ -58,18 +61,26 @@ pub struct FileLocks {
 }
 
 /// The files on which each of this mount's owners holds some lock.
-#[derive(Default)]
-pub(crate) struct Held(Mutex<BTreeMap<(Ino, u64), Holding>>);
+pub(crate) struct Held {
+    holdings: Mutex<BTreeMap<(Ino, u64), Holding>>,
+    estate: Estate,
+}
 
 impl Held {
+    pub(crate) fn new(estate: Estate) -> Self {
+        Self { holdings: Mutex::default(), estate }
+    }
+
     fn lock(&self) -> MutexGuard<'_, BTreeMap<(Ino, u64), Holding>> {
-        self.0.lock()
+        self.holdings.lock()
     }
 
     fn note(&self, key: (Ino, u64), holding: Option<Holding>) {
+        let mut held = self.lock();
+        self.record(key, holding.as_ref());
         match holding {
-            Some(holding) => self.lock().insert(key, holding),
-            None => self.lock().remove(&key),
+            Some(holding) => held.insert(key, holding),
+            None => held.remove(&key),
         };
     }
 
@@ -249,7 +260,7 @@ impl FileLocks {
             self.context.mount.lapse("it could not give up a lock");
         }
         if self.context.require_writer(life).is_err() {
-            self.held.lock().remove(&(ino, request.owner));
+            self.held.note((ino, request.owner), None);
         }
         Some(committed.and(unlocked.flatten()))
     }
@@ -278,7 +289,10 @@ impl FileLocks {
         let note = |outcome: std::result::Result<_, _>| {
             outcome.map(|holding| self.held.note((ino, request.owner), holding)).err()
         };
-        Ok(self.context.mount.transact_then(attempt, note).await?.inspect(|(obstacle, _)| {
+        self.held.record_asking((ino, request.owner), true);
+        let obstacle = self.context.mount.transact_then(attempt, note).await;
+        self.held.record_asking((ino, request.owner), false);
+        Ok(obstacle?.inspect(|(obstacle, _)| {
             if obstacle.family != LockFamily::Queued {
                 self.context.mount.suspect(obstacle.writer);
             }

@@ -12,10 +12,13 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
+use tarn_estate::{Estate, Section, Unreadable};
 use rangemap::RangeSet;
 use tarn_format::Ino;
 
+use crate::errno::require;
 use crate::limits::LOST_RANGES_MAX;
 use crate::{Errno, Result};
 
@@ -23,12 +26,13 @@ use crate::{Errno, Result};
 const COUNTS: usize = 32;
 
 /// How writes were lost.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) enum Loss {
     /// All that was staged has been thrown away.
-    Discarded,
+    #[n(0)] Discarded,
     /// Pages of a mapping could not be staged.
-    Refused(Errno),
+    #[n(1)] Refused(#[n(0)] Errno),
 }
 
 /// The losses of one mount's files, which outlast their handles.
@@ -42,14 +46,24 @@ pub(crate) struct Losses {
 }
 
 /// The losses of a file while one handle has been open on it.
-#[derive(Default)]
+#[derive(Clone, Default, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct HandleLosses {
     /// One that no fsync through this handle has reported.
-    unreported: Option<Loss>,
+    #[n(0)] unreported: Option<Loss>,
     /// The same, if it may have taken this handle's writes.
-    own: Option<Loss>,
+    #[n(1)] own: Option<Loss>,
     /// Whether any ever may have.
-    has_lost_writes: bool,
+    #[n(2)] has_lost_writes: bool,
+    /// Whether they went with a daemon, which no fsync makes up for.
+    #[n(3)] has_failed_for_good: bool,
+}
+
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+struct LossesRecord {
+    #[n(0)] unreported: Vec<std::ops::Range<u64>>,
+    #[n(1)] total: u64,
 }
 
 impl Loss {
@@ -62,6 +76,22 @@ impl Loss {
 }
 
 impl Losses {
+    pub(crate) fn record(&self, estate: &Estate) {
+        let unreported = self.unreported.lock();
+        estate.put(Section::Losses, (), || LossesRecord {
+            unreported: unreported.iter().cloned().collect(),
+            total: self.total(),
+        });
+    }
+
+    pub(crate) fn inherit(&self, estate: &Estate) -> Result<(), Unreadable> {
+        if let Some(LossesRecord { unreported, total }) = estate.take_one(Section::Losses)? {
+            self.unreported.lock().extend(unreported);
+            self.failed_releases.store(total, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     pub(crate) fn note(&self, ino: Ino) {
         self.counts[ino.0 as usize % COUNTS].fetch_add(1, Ordering::Relaxed);
         let mut unreported = self.unreported.lock();
@@ -113,6 +143,15 @@ impl HandleLosses {
         }
     }
 
+    pub(crate) fn fail_for_good(&mut self) {
+        self.note(Loss::Discarded, true);
+        self.has_failed_for_good = true;
+    }
+
+    pub(crate) fn has_failed_for_good(&self) -> bool {
+        self.has_failed_for_good
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.unreported.is_none() && !self.has_lost_writes
     }
@@ -133,6 +172,7 @@ impl HandleLosses {
 
     /// Fails a call that would publish the file without stores that were refused.
     pub(crate) fn check_stores(&self) -> Result<()> {
+        require(!self.has_failed_for_good, libc::EIO)?;
         if let Some(Loss::Refused(errno)) = self.own { Err(errno) } else { Ok(()) }
     }
 
@@ -142,6 +182,7 @@ impl HandleLosses {
 
     /// Fails, once, if there has been a loss.
     pub(crate) fn report(&mut self) -> Result<()> {
+        require(!self.has_failed_for_good, libc::EIO)?;
         self.own = None;
         self.unreported.take().map_or(Ok(()), |loss| Err(loss.errno()))
     }

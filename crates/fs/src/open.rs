@@ -1,13 +1,17 @@
 //! Open files and their handles.
 
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, InUse, Life, Party, Stake};
+use tarn_coordination::{Generation, InUse, Life, Party, Spell, Stake};
+use tarn_estate::{Entry, Estate, Section};
 use tarn_format::{Attributes, Ino, Kind, Time};
 
+pub(crate) use self::succession::Inherited;
 use crate::account::Account;
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
@@ -41,9 +45,12 @@ pub(crate) struct OpenFile {
     pub(crate) nameless: Mutex<Option<Arc<dyn Send + Sync>>>,
     /// Whether a read has found bytes of it damaged or missing.
     pub(crate) is_damaged: AtomicBool,
+    estate: Estate,
+    /// Its entries for the handles that have staged anything in this round.
+    unsaved: Mutex<BTreeMap<Handle, Entry>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Seen {
     pub(crate) version: u64,
     pub(crate) size: u64,
@@ -72,6 +79,8 @@ pub(crate) struct OpenHandle {
     pub(crate) stream: Mutex<Stream>,
     /// The last index in which the file, if it is an orphan, was found to have all its extents.
     pub(crate) whole_in: Mutex<Option<Generation>>,
+    /// The spell of the run whose member has opened it.
+    spell: Option<Spell>,
     /// Present if it is open for writing.
     stake: Option<Stake>,
     _in_use: InUse,
@@ -83,8 +92,21 @@ pub(crate) struct Slot {
     _counted: Arc<()>,
 }
 
+/// What a handle is made from.
+struct Opening {
+    slot: Slot,
+    /// With whether it is a directory.
+    inode: (Ino, bool),
+    seen: Seen,
+    opener: Party,
+    life: Life,
+    stake: Option<Stake>,
+    in_use: InUse,
+}
+
 #[derive(Default)]
 pub(crate) struct OpenFiles {
+    pub(crate) estate: Estate,
     tables: Mutex<Tables>,
     pub(crate) losses: Losses,
     /// Whether a member of a run and an outsider have the same directory open. It spares every request the lock.
@@ -139,7 +161,14 @@ impl OpenFile {
         staged.life == life
     }
 
+    /// Notes that the staged writes have been committed or discarded.
+    pub(crate) fn end_round(&self) {
+        self.round.fetch_add(1, Ordering::Relaxed);
+        self.unsaved.lock().clear();
+    }
+
     pub(crate) fn note_write_back(&self) {
+        self.record_unsaved(succession::MAPPINGS);
         let round = self.round.load(Ordering::Relaxed);
         *self.written_back.lock() = Some((round, self.page_fills.load(Ordering::Relaxed)));
     }
@@ -153,11 +182,13 @@ impl OpenHandle {
 
     pub(crate) fn resume(&self, life: Life, stake: Option<Arc<Stake>>) {
         *self.resumed.lock() = Some((life, stake.filter(|_| self.is_writable())));
+        self.record();
     }
 
     pub(crate) fn note_write(&self) {
         let round = self.file.round.load(Ordering::Relaxed);
         self.wrote_in.store(round, Ordering::Relaxed);
+        self.file.record_unsaved(self.handle);
     }
 
     pub(crate) fn is_writable(&self) -> bool {
@@ -214,6 +245,14 @@ impl Tables {
 }
 
 impl OpenFiles {
+    pub(crate) fn new(estate: Estate) -> Self {
+        Self { estate, ..Self::default() }
+    }
+
+    fn take_slot_anyway(&self) -> Slot {
+        Slot { _counted: self.tables.lock().slots.clone() }
+    }
+
     pub(crate) fn take_slot(&self) -> Result<Slot> {
         let tables = self.tables.lock();
         require(!tables.is_closed, libc::ENOTCONN)?;
@@ -245,6 +284,17 @@ impl OpenFiles {
         if stake.is_some() {
             tables.prepare_to_write(ino, life)?;
         }
+        tables.handles_issued += 1;
+        let (handle, opener) = (Handle(tables.handles_issued), Party::current());
+        let inode = (ino, stat.attributes.kind == Kind::Directory);
+        let seen = Seen::of(&stat.attributes);
+        let opening = Opening { slot, inode, seen, opener, life, stake, in_use };
+        self.add(&mut tables, handle, opening).record();
+        Ok(handle)
+    }
+
+    fn add(&self, tables: &mut Tables, handle: Handle, opening: Opening) -> Arc<OpenHandle> {
+        let Opening { slot, inode: (ino, is_directory), seen, opener, life, stake, in_use } = opening;
         let new_file = || {
             Arc::new(OpenFile {
                 ino,
@@ -253,22 +303,23 @@ impl OpenFiles {
                 round: AtomicU64::new(1),
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
-                seen: Mutex::new(Seen::of(&stat.attributes)),
+                seen: Mutex::new(seen),
                 rewriter: Mutex::default(),
                 account: Mutex::default(),
                 nameless: Mutex::default(),
                 is_damaged: AtomicBool::new(false),
+                estate: self.estate.clone(),
+                unsaved: Mutex::default(),
             })
         };
-        tables.handles_issued += 1;
-        let handle = Handle(tables.handles_issued);
         let (file, handles) =
             tables.files.entry(ino).or_insert_with(|| (new_file(), BTreeSet::new()));
         handles.insert(handle);
-        let open = OpenHandle {
+        let open = Arc::new(OpenHandle {
             handle,
             file: file.clone(),
-            is_directory: stat.attributes.kind == Kind::Directory,
+            is_directory,
+            spell: if let Party::Member(spell) = opener { Some(spell) } else { None },
             is_finished: AtomicBool::new(false),
             opened_in: life,
             resumed: Mutex::default(),
@@ -282,16 +333,17 @@ impl OpenFiles {
             stake,
             _in_use: in_use,
             _slot: slot,
-        };
-        tables.openers.add(handle, (ino, open.is_directory), Party::current());
+        });
+        tables.openers.add(handle, (ino, open.is_directory), opener);
         self.note_sharing(&tables.openers);
-        tables.handles.insert(handle, Arc::new(open));
-        Ok(handle)
+        tables.handles.insert(handle, open.clone());
+        open
     }
 
     pub(crate) fn remove(&self, handle: Handle) {
         let mut tables = self.tables.lock();
         let Some(open) = tables.handles.remove(&handle) else { return };
+        self.estate.remove(Section::Handle, handle.0);
         tables.openers.remove(handle, (open.file.ino, open.is_directory));
         self.note_sharing(&tables.openers);
         open.file.rewriter.lock().take_if(|rewriter| *rewriter == handle);
@@ -324,12 +376,14 @@ impl OpenFiles {
     /// Records that `ino` has lost writes. If they are staged, call it before discarding them.
     pub(crate) fn note_loss(&self, ino: Ino, loss: Loss) {
         self.losses.note(ino);
+        self.losses.record(&self.estate);
         for open in self.handles_of(ino) {
             let is_own = match loss {
                 Loss::Discarded => open.has_staged(),
                 Loss::Refused(_) => open.may_have_stored(),
             };
             open.losses.lock().note(loss, is_own);
+            open.record();
         }
     }
 
@@ -346,11 +400,19 @@ impl OpenFiles {
     /// Fails if the file has lost writes that an fsync through `open` must report.
     pub(crate) fn report_loss(&self, open: &OpenHandle) -> Result<()> {
         let is_unreported = self.losses.take(open.file.ino);
-        open.losses.lock().report().and(require(!is_unreported, libc::EIO))
+        let outcome = open.losses.lock().report().and(require(!is_unreported, libc::EIO));
+        outcome.inspect_err(|_| {
+            self.losses.record(&self.estate);
+            open.record();
+        })
     }
 
     pub(crate) fn handle(&self, handle: Handle) -> Result<Arc<OpenHandle>> {
         self.tables.lock().handles.get(&handle).cloned().ok_or(Errno(libc::EBADF))
+    }
+
+    pub(crate) fn handles(&self) -> Vec<Handle> {
+        self.tables.lock().handles.keys().copied().collect()
     }
 
     pub(crate) fn writable(&self, handle: Handle) -> Result<Arc<OpenHandle>> {

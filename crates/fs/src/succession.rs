@@ -13,6 +13,7 @@ use crate::Handle;
 use crate::batches::Batches;
 use crate::context::Context;
 use crate::locks::{FileLocks, Lockers};
+use crate::losses::Loss;
 use crate::open::{Inherited, OpenFile};
 use crate::quota::Quotas;
 
@@ -103,6 +104,14 @@ impl Succession {
     /// Whether `handle` had staged writes when a predecessor was killed. Its writes, closes and syncs then fail for good.
     pub fn has_failed(&self, handle: Handle) -> bool {
         self.context.open.handle(handle).is_ok_and(|open| open.losses.lock().has_failed_for_good())
+    }
+
+    /// Has `handle` fail in the same way, since its mapping's stores have been lost.
+    pub fn fail(&self, handle: Handle) {
+        if let Ok(open) = self.context.open.handle(handle) {
+            open.losses.lock().fail_for_good();
+            self.context.open.note_loss(open.file.ino, Loss::Discarded);
+        }
     }
 
     /// What an heir would lose, and a commit could still save.

@@ -3,9 +3,11 @@
 mod arguments;
 mod fifos;
 mod heading;
+mod holding;
 mod lost_locks;
 mod meter;
 mod outsiders;
+mod predecessor;
 mod queues;
 mod rejoined;
 mod replayed;
@@ -32,12 +34,15 @@ use tarn_linux::sharded::{Sharded, sharded};
 
 use self::fifos::Fifos;
 use self::heading::Heading;
+pub use self::holding::Drained;
+use self::holding::Holding;
 use self::lost_locks::LostLocks;
 pub use self::meter::Timings;
 use self::meter::{Meter, Operation};
+use self::predecessor::{Predecessor, is_unrepeatable};
 use self::queues::{Queues, give_way_to};
 use self::replies::Reply;
-use crate::adapter::Adapter;
+use crate::adapter::{Adapter, Inherited};
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 
@@ -51,7 +56,9 @@ pub(crate) struct Dispatcher {
     queues: Queues,
     fifos: Fifos,
     /// The changes that are under way, by the ids of their requests. None may outlast both a lost lock and a rejoin.
-    calls: Sharded<u64, Call>,
+    calls: Sharded<u64, Option<Call>>,
+    holding: Holding,
+    predecessor: Predecessor,
 }
 
 impl Server for Dispatcher {
@@ -66,16 +73,19 @@ impl Server for Dispatcher {
     }
 }
 
-fn answer_to(id: u64, outcome: Result<Reply>) -> Answer<Reply> {
-    Answer { id, outcome: outcome.map_err(|Errno(number)| number) }
+fn answer_to(id: u64, outcome: Result<Reply>, ends_change: bool) -> Answer<Reply> {
+    Answer { id, outcome: outcome.map_err(|Errno(number)| number), ends_change }
 }
 
 impl Dispatcher {
-    pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File) -> io::Result<Self> {
-        let (meter, queues, fifos) = Default::default();
+    pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File, inherited: Inherited) -> io::Result<Self> {
+        let (meter, queues, holding) = Default::default();
+        let fifos = Fifos::new(adapter.cache.filesystem.succession.estate())?;
         let (channel, lost_locks, explanation) =
             (Channel::new(device)?, LostLocks::new(mount), Once::new());
         Ok(Self {
+            predecessor: Predecessor::of(&adapter, inherited)?,
+            holding,
             adapter,
             meter,
             lost_locks,
@@ -92,19 +102,27 @@ impl Dispatcher {
         let (id, is_release) = (request.id(), request.is_release());
         self.adapter.cache.oversight.missing_requests.note_arrival(id);
         let caller = Caller::of(&request, &self.adapter.cache.own_calls, &self.adapter.replay);
-        if let Err(refusal) = self.admit(&request, caller) {
-            return Some(answer_to(id, Err(refusal)));
+        if let Err(refusal) = self.admit_as_heir(&request).and_then(|()| self.admit(&request, caller)) {
+            return Some(answer_to(id, Err(refusal), false));
         }
-        let is_change = request.is_change();
-        if is_change || request.is_close() || request.kind() == Ok(fuse_opcode::FUSE_FSYNC) {
-            let call = self.adapter.cache.filesystem.rejoining.begin_call();
-            let follows_lapse = call.follows_lapse;
-            if is_change {
-                self.calls.insert(id, call);
-            }
-            if follows_lapse && self.start_after_lapse(&request, caller) {
+        let is_change = is_unrepeatable(&request) || request.is_write_back();
+        if is_change {
+            self.channel.begin_change();
+            if (!caller.is_own() || request.is_write_back()) && self.holds_back(&request) {
+                self.channel.end_change();
                 return None;
             }
+        }
+        let is_vetted =
+            request.is_change() || request.is_close() || request.kind() == Ok(fuse_opcode::FUSE_FSYNC);
+        let call = is_vetted.then(|| self.adapter.cache.filesystem.rejoining.begin_call());
+        let follows_lapse = call.as_ref().is_some_and(|call| call.follows_lapse);
+        match is_change {
+            true => _ = self.calls.insert(id, call),
+            false => drop(call),
+        }
+        if follows_lapse && self.start_after_lapse(&request, caller) {
+            return None;
         }
         let outcome = self.start(request, caller).transpose();
         if is_release {
@@ -113,7 +131,7 @@ impl Dispatcher {
         if is_change && outcome.is_some() {
             self.calls.remove(&id);
         }
-        outcome.map(|outcome| answer_to(id, outcome))
+        outcome.map(|outcome| answer_to(id, outcome, is_change))
     }
 
     /// Lets the filesystem wait for the releases that the kernel has queued, before it refuses a lock or finds the volume full.
@@ -138,8 +156,8 @@ impl Dispatcher {
     }
 
     fn answer_late(&self, id: u64, outcome: Result<Reply>) {
-        self.calls.remove(&id);
-        self.channel.answer_late(answer_to(id, outcome));
+        let is_change = self.calls.remove(&id).is_some();
+        self.channel.answer_late(answer_to(id, outcome, is_change));
     }
 
     /// Returns the reply, if there is one to send now.

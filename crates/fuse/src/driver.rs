@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::thread::{CapabilitySet, capabilities};
 use rustix::time::{ClockId, Timespec, clock_getres, clock_gettime};
+use tarn_estate::Estate;
 use tarn_format::{Ino, Time};
 use tarn_fs::{Filesystem, References, Result, Stat, Tenure};
 use tarn_linux::dentry::NodeId;
@@ -46,12 +47,13 @@ pub(crate) struct KernelReferences(pub(crate) Weak<Mirror>);
 
 impl Linux {
     /// An empty record, set up for this kernel and this daemon's privileges.
-    pub(crate) fn nodes(notifier: &Notifier, keeps_name: fn(&[u8]) -> bool) -> Arc<Nodes> {
+    pub(crate) fn nodes(notifier: &Notifier, keeps_name: fn(&[u8]) -> bool, estate: Estate) -> Arc<Nodes> {
         let settings = Settings {
             needs_names: !notifier.can_prune(),
             keeps_last_names: !capabilities(None)
                 .is_ok_and(|it| it.effective.contains(CapabilitySet::DAC_READ_SEARCH)),
             keeps_name,
+            estate,
         };
         let tick = duration(clock_getres(ClockId::MonotonicCoarse));
         Arc::new(Nodes::new(settings, Arc::new(Proc { tick })))

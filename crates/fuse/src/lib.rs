@@ -50,12 +50,13 @@ mod timing;
 mod twins;
 mod write_calls;
 
+pub use tarn_linux::bequest::{Bequest, Deposit};
 pub use tarn_linux::mount::{MountOptions, Place};
 pub use tarn_linux::mount_lock::MountLock;
 pub use tarn_linux::mount_table::{MountEntry, Unmount, mount_points, resolve};
 pub use tarn_linux::sentinel::serve_if_sentinel;
 
 pub use bulk_stat::{Stamp, bulk_stat};
-pub use dispatch::Timings;
+pub use dispatch::{Drained, Timings};
 pub use ioctls::{Batch, Run, count_losses, set_rebuildable};
-pub use mount::{Mount, Serving};
+pub use mount::{Mount, Serving, Testator};

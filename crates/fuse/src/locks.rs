@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::waits::LockWaits;
 use crate::kernel_cache::KernelCache;
-use crate::open_files::lock_owners::{EVERYTHING, LockOwners, Owner, name_of, stretch_of};
+use crate::open_files::lock_owners::{EVERYTHING, LockOwners, Owner, OwnerName, name_of, stretch_of};
 use crate::open_files::{OpenFile, OpenFiles, Whose};
 use crate::programs::{Lmdb, Sqlite};
 use crate::write_calls::Proof;
@@ -101,6 +101,17 @@ impl Locks {
         self.lock_owners.await_releases(ino).await;
     }
 
+    /// Notes that `owners` may have locks through one of a predecessor's handles. Where those lie is not known.
+    pub(crate) fn inherit(&self, (handle, file): (Handle, &OpenFile), owners: Vec<OwnerName>) {
+        for name in owners {
+            let owner = self.lock_owners.named(file.ino, name);
+            if self.filesystem.locks.holds_lock(file.ino, name.0) {
+                owner.note_lock(EVERYTHING, handle);
+            }
+            file.lock_owners.lock().insert(name, owner);
+        }
+    }
+
     pub(crate) fn interrupt(&self, id: u64) {
         self.lock_waits.interrupt(id);
     }
@@ -118,10 +129,11 @@ impl Locks {
         if self.filesystem.locks.holds_lock(file.ino, owner) {
             file.left_open.lock().extend(self.guarded_by(owner, thread));
         }
-        file.lock_owners.lock().remove(&(owner, false));
+        let was_owner = file.lock_owners.lock().remove(&(owner, false)).is_some();
         let proof = Proof::Thread(thread);
         self.lock_owners.note_close(file.ino, owner, handle);
         self.unlock_stretch(file, owner, LockFamily::Range, EVERYTHING, proof).await?;
+        was_owner.then(|| self.files.record(handle, file));
         let owners: Vec<_> = file.lock_owners.lock().keys().map(|(owner, _)| *owner).collect();
         self.filesystem.locks.prepare_for_release(file.ino, &owners).await
     }
@@ -153,7 +165,7 @@ impl Locks {
     /// Ends the locks that belong to the open file itself and not to a process, and which therefore
     /// outlast a close: those of `flock` and `F_OFD_SETLK`.
     pub(crate) async fn unlock_at_release(self: &Arc<Self>, file: &Arc<OpenFile>, handle: Handle) {
-        let owners = std::mem::take(&mut *file.lock_owners.lock());
+        let owners = file.lock_owners.lock().clone();
         for ((name, is_whole), owner) in owners {
             let family = if is_whole { LockFamily::Whole } else { LockFamily::Range };
             let mut releases = owner.releases.lock().await;
@@ -180,6 +192,12 @@ impl Locks {
         let (owner, proof) = (self.lock_owners.of(file.ino, request), Proof::Thread(thread));
         let is_closed = matches!(locking, Locking::Wait(_)).then(|| owner.watch_for_close(handle));
         let mut releases_before = *owner.releases.lock().await;
+        let note_owner = || {
+            file.lock_owners.lock().insert(name_of(request), owner.clone());
+            self.files.record(handle, file);
+        };
+        // An heir must know of it even if this daemon ends just as the lock is granted.
+        note_owner();
         loop {
             let outcome = match locking {
                 Locking::Wait(id) => self.wait_for_lock(id, file, request, proof).await,
@@ -201,7 +219,7 @@ impl Locks {
             };
             // This comes after the wait, during which another thread may have closed the descriptor.
             // Unless that is seen, only the release can end the lock. One that has failed may be in doubt.
-            file.lock_owners.lock().insert(name_of(request), owner.clone());
+            note_owner();
             outcome?;
             // Unless the wait can be inspected, the close of a duplicate looks just like that of its own descriptor.
             let may_be_closed = || is_closed.as_ref().is_some_and(|it| it.load(Ordering::SeqCst));
@@ -214,7 +232,7 @@ impl Locks {
             }
             let releases = owner.releases.lock().await;
             if *releases == releases_before {
-                owner.note_lock(request, handle);
+                owner.note_lock(stretch_of(request), handle);
                 return Ok(());
             }
             // The release of an earlier handle with this name may have taken the new lock with it.

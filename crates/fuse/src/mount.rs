@@ -1,5 +1,7 @@
 //! A mount's life: attached to a directory, serving a filesystem, stopped.
 
+mod testator;
+
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -9,12 +11,16 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
+use tarn_linux::bequest::Deposit;
 use tarn_linux::mount::{Attachment, MountOptions, Place};
 use tarn_linux::mount_table::MountEntry;
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::readers::Readers;
 use tarn_linux::sentinel::Sentinel;
+use tarn_mirror::timing::SUCCESSION_TIME;
+use tokio::time::{Instant, sleep_until};
 
+pub use self::testator::Testator;
 use crate::adapter::Adapter;
 use crate::dispatch::{Dispatcher, Timings};
 use crate::driver::Linux;
@@ -29,8 +35,10 @@ pub struct Mount {
     device: File,
     attachment: Attachment,
     sentinel: Sentinel,
-    twin_room: TwinRoom,
+    scratch: Option<File>,
     is_read_only: bool,
+    /// When it was taken over from a predecessor, if it was.
+    inherited_at: Option<Instant>,
 }
 
 /// A mount that is answering requests.
@@ -38,6 +46,7 @@ pub struct Serving {
     attachment: Attachment,
     dispatcher: Arc<Dispatcher>,
     readers: Arc<Readers<Dispatcher>>,
+    can_resend: bool,
 }
 
 impl Mount {
@@ -55,8 +64,25 @@ impl Mount {
     ) -> io::Result<Self> {
         let (attachment, device) = Attachment::new(directory, &options)?;
         let sentinel = attachment.post_sentinel(&options)?;
-        let twin_room = TwinRoom::new(scratch);
-        Ok(Self { device, attachment, sentinel, twin_room, is_read_only: options.read_only })
+        let is_read_only = options.read_only;
+        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited_at: None })
+    }
+
+    /// The same for an heir, given its predecessor's [`Self::identity`] and connection. Dropping this one leaves it mounted.
+    pub fn inherit(
+        identity: (MountEntry, Option<Vec<u8>>),
+        (device, deposit): (File, Deposit),
+        options: MountOptions,
+        scratch: Option<File>,
+    ) -> io::Result<Self> {
+        let (attachment, sentinel) = Attachment::inherit(identity, &device, &options, deposit)?;
+        let (is_read_only, inherited_at) = (options.read_only, Some(Instant::now()));
+        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited_at })
+    }
+
+    /// What tells this mount from any other.
+    pub fn identity(&self) -> (MountEntry, Option<Vec<u8>>) {
+        (self.attachment.entry.clone(), self.attachment.id.clone())
     }
 
     /// A file in memory, which the sentinel hands back to this program after the daemon's death.
@@ -75,16 +101,23 @@ impl Mount {
     }
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
-    pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        let Self { device, attachment, sentinel, twin_room, is_read_only } = self;
+    pub async fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
+        let Self { device, mut attachment, sentinel, scratch, is_read_only, inherited_at } = self;
+        let estate = filesystem.succession.estate().clone();
+        let twin_room = TwinRoom::new(scratch, estate.clone());
+        if let Some(inherited_at) = inherited_at {
+            sleep_until(inherited_at + SUCCESSION_TIME).await;
+        }
         let Attachment { entry, notifier, .. } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = Arc::new(OwnCalls::new(entry.clone(), devices));
-        let nodes = Linux::nodes(notifier, is_named_after_database);
+        let nodes = Linux::nodes(notifier, is_named_after_database, estate);
         let cache =
             KernelCache::new(filesystem, nodes, notifier.clone(), own_calls, sentinel, twin_room);
         let adapter = Adapter::new(Arc::new(cache));
-        let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device)?);
+        let mut inherited = adapter.inherit()?;
+        let abandoned = std::mem::take(&mut inherited.abandoned);
+        let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device, inherited)?);
         dispatcher.report_releases();
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
@@ -94,11 +127,22 @@ impl Mount {
                 &entry.device,
             ));
         }
-        Ok(Serving { readers: Readers::start(dispatcher.clone())?, dispatcher, attachment })
+        if inherited_at.is_some() {
+            dispatcher.adapter.cache.filesystem.succession.finish_inheriting();
+            dispatcher.take_over(abandoned);
+        }
+        let (can_resend, readers) = (notifier.can_resend(), Readers::start(dispatcher.clone())?);
+        attachment.is_left_in_place = false;
+        Ok(Serving { readers, dispatcher, attachment, can_resend })
     }
 }
 
 impl Serving {
+    /// The means of having this daemon replaced.
+    pub fn testator(&self) -> Testator {
+        Testator { dispatcher: self.dispatcher.clone(), can_resend: self.can_resend }
+    }
+
     /// Returns a function that gives the timings of the requests so far.
     pub fn timings(&self) -> impl Fn() -> Vec<Timings> + use<> {
         let dispatcher = self.dispatcher.clone();
@@ -125,6 +169,7 @@ impl Serving {
                 self.dispatcher.adapter.cache.own_calls.hold_on();
             }
         }
+        self.testator().disinherit();
         drop(self.attachment);
         self.dispatcher.adapter.handles.stop_writes().await;
         self.dispatcher.adapter.handles.withdraw_pages().await;

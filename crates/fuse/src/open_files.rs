@@ -4,6 +4,7 @@ mod closing;
 mod holders;
 mod inodes;
 pub(crate) mod lock_owners;
+mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub(crate) use self::closing::{Closing, has_no_descriptor};
 pub(crate) use self::holders::{Holders, Whose};
 use self::inodes::OpenInode;
 use self::lock_owners::{Owner, OwnerName};
+pub(crate) use self::succession::FileRecord;
 use crate::bypass::Bypass;
 use crate::twins::TwinRoom;
 use crate::write_calls::{Oversight, Proof, WriteCalls};
@@ -65,6 +67,39 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
+    /// A plain one, through which nothing has been done yet.
+    pub(crate) fn new(
+        ino: Ino,
+        access: Access,
+        holders: Holders,
+        open_since: ReplyMark,
+        (write_calls, bypass): (Arc<WriteCalls>, Arc<Bypass>),
+    ) -> Self {
+        Self {
+            ino,
+            lock_owners: Mutex::default(),
+            unfinished_unlocks: Mutex::default(),
+            left_open: Mutex::default(),
+            holders: holders.into(),
+            has_read_start: false.into(),
+            has_read_header: false.into(),
+            is_locked_as_database: false.into(),
+            named_after: None,
+            access,
+            is_synchronous: false,
+            closing: Closing::Expected.into(),
+            is_polled_by_ring: false.into(),
+            open_since,
+            opened_after: 0,
+            is_commit_due: false.into(),
+            has_write_failed: false.into(),
+            has_close_failed: false.into(),
+            created_by: Mutex::default(),
+            write_calls,
+            bypass,
+        }
+    }
+
     /// Runs `commit`, which may commit the file's staged writes, at a moment when no `write()` call
     /// is half-way through.
     pub(crate) async fn committing<T>(&self, proof: Proof, commit: impl Future<Output = T>) -> T {
@@ -89,6 +124,8 @@ impl OpenFile {
 /// An inode is open from before its first handle is added until after its last has been removed.
 pub(crate) struct OpenFiles {
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
+    /// Those that have been removed, and whose locks an heir might still have to end.
+    releasing: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     inodes: Sharded<Ino, OpenInode>,
     is_stopping: AtomicBool,
     /// Whether the kernel has been told to send no more POLLs.
@@ -104,6 +141,7 @@ impl OpenFiles {
         let (files, is_stopping, has_declined_polls, released) = Default::default();
         Self {
             files,
+            releasing: Mutex::default(),
             inodes: sharded(),
             is_stopping,
             has_declined_polls,
@@ -115,7 +153,9 @@ impl OpenFiles {
 
     /// Adds a file. It fails once writes have been stopped, since nothing would stop this file's.
     pub(crate) fn insert(&self, handle: Handle, file: OpenFile) -> Result<()> {
-        self.files.lock().insert(handle, Arc::new(file));
+        let file = Arc::new(file);
+        self.files.lock().insert(handle, file.clone());
+        self.record(handle, &file);
         if self.is_stopping.load(Ordering::Relaxed) { Err(Errno(libc::ENOTCONN)) } else { Ok(()) }
     }
 
@@ -124,7 +164,8 @@ impl OpenFiles {
     }
 
     pub(crate) fn remove(&self, handle: Handle) -> Option<Arc<OpenFile>> {
-        self.files.lock().remove(&handle)
+        let mut files = self.files.lock();
+        files.remove(&handle).inspect(|file| _ = self.releasing.lock().insert(handle, file.clone()))
     }
 
     pub(crate) fn find(&self, is_wanted: impl Fn(&OpenFile) -> bool) -> Option<Arc<OpenFile>> {

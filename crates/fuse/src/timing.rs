@@ -79,3 +79,16 @@ pub(crate) const WATCH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How long a run rests before it tries again to commit what an outage has held up.
 pub(crate) const OUTAGE_REST: Duration = Duration::from_millis(200);
+
+/// How long a daemon that is to be replaced tries to find a moment at which nothing is under way.
+pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(15);
+/// How long it may hold changes back for each try. Its heir's start takes the rest of a second.
+pub(crate) const HOLD_MAX: Duration = Duration::from_millis(450);
+/// How much of that it waits for the rewrites that have only just begun.
+pub(crate) const QUIETING_MAX: Duration = Duration::from_millis(150);
+/// How long it waits beforehand for the others, while it holds nothing back.
+pub(crate) const REWRITE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long programs go on between two tries.
+pub(crate) const DRAIN_REST: Duration = Duration::from_millis(300);
+/// A daemon that has served for this long was not killed by the requests that it was sent again.
+pub(crate) const SHORT_LIFE: Duration = Duration::from_millis(100);

@@ -11,14 +11,17 @@
 //! them all, and their twins are forgotten.
 
 mod scratch;
+mod succession;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 
 use rustix::param::page_size;
+use tarn_estate::{Entry, Estate};
+use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
 
 use self::scratch::{Scratch, Slot};
@@ -39,6 +42,8 @@ pub(crate) struct TwinRoom {
     memory_bytes: AtomicUsize,
     count: AtomicUsize,
     cohort: AtomicU32,
+    estate: Estate,
+    records_all: AtomicBool,
 }
 
 /// A file's twins.
@@ -46,6 +51,10 @@ pub(crate) struct Twins {
     room: Arc<TwinRoom>,
     /// By where their pages begin.
     twins: BTreeMap<u64, Twin>,
+    ino: Ino,
+    /// The estate's entries for them, and the one which says that it lacks some.
+    entries: BTreeMap<u64, Entry>,
+    missing: Entry,
 }
 
 /// The twins of the pages that were read between two attempts to make room.
@@ -69,8 +78,8 @@ enum Kept {
 }
 
 impl TwinRoom {
-    pub(crate) fn new(scratch: Option<File>) -> Self {
-        Self { scratch: scratch.map(Scratch::new), ..Self::default() }
+    pub(crate) fn new(scratch: Option<File>, estate: Estate) -> Self {
+        Self { scratch: scratch.map(Scratch::new), estate, ..Self::default() }
     }
 
     pub(crate) fn are_crowded(&self) -> bool {
@@ -90,14 +99,16 @@ impl TwinRoom {
 }
 
 impl Twins {
-    pub(crate) fn new(room: Arc<TwinRoom>) -> Self {
-        Self { room, twins: BTreeMap::new() }
+    pub(crate) fn new(room: Arc<TwinRoom>, ino: Ino) -> Self {
+        let (twins, entries, missing) = Default::default();
+        Self { room, twins, ino, entries, missing }
     }
 
     /// Notes that the kernel has dropped the file's pages since `cohort` ended.
     pub(crate) fn forget(&mut self, cohort: Cohort) {
         let forgotten = self.twins.extract_if(.., |_, twin| twin.cohort <= cohort).count();
         self.room.count.fetch_sub(forgotten, Ordering::Relaxed);
+        self.drop_needless_entries();
     }
 
     /// Notes that the kernel is given `bytes` for the pages from `start`, and that its size is at
@@ -110,6 +121,7 @@ impl Twins {
             if self.twins.insert(start, Twin { kept, beyond_size, cohort }).is_none() {
                 self.room.count.fetch_add(1, Ordering::Relaxed);
             }
+            self.record(start);
         }
         Ok(())
     }
@@ -132,6 +144,7 @@ impl Twins {
             twin.kept = whole
                 .and_then(|whole| Kept::new(&self.room, &whole, usize::MAX))
                 .unwrap_or(Kept::Lost);
+            self.record(start);
         }
     }
 
@@ -219,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_store_is_what_differs_from_the_page_as_it_was_last_read_or_written_back() {
-        let mut twins = Twins::new(Arc::default());
+        let mut twins = Twins::new(Arc::default(), Ino(2));
         assert_eq!(stores(&twins, b"ab"), [0, 1]);
         twins.note_read(0, b"abc", 3).unwrap();
         assert_eq!(stores(&twins, b"a\0c\0e"), [1, 4]);
@@ -229,7 +242,7 @@ mod tests {
 
     #[test]
     fn a_page_whose_twin_cannot_be_read_loses_only_its_own_stores_and_says_so() {
-        let (size, mut twins) = (page_size(), Twins::new(Arc::default()));
+        let (size, mut twins) = (page_size(), Twins::new(Arc::default(), Ino(2)));
         let (mut bytes, mut is_stored) = (vec![b'.'; 2 * size], vec![true; 2 * size]);
         twins.note_read(0, &bytes, 2 * size as u64).unwrap();
         let forgetful = std::fs::File::options().read(true).write(true).open("/dev/null").unwrap();
@@ -242,7 +255,7 @@ mod tests {
 
     #[test]
     fn zeros_beyond_the_kernels_size_are_no_stores_until_it_has_shown_a_larger_one() {
-        let mut twins = Twins::new(Arc::default());
+        let mut twins = Twins::new(Arc::default(), Ino(2));
         twins.note_read(0, b"abcd", 2).unwrap();
         assert_eq!(stores(&twins, b"a\0\0x"), [1, 3]);
         twins.note_written_back(0, b"abc");

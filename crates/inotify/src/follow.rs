@@ -75,7 +75,10 @@ pub fn follow_changes(replay: Arc<Replay>, device: &str) -> impl Future<Output =
     let (unlinked, orphans, lingering) = Default::default();
     let (batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
     let feed = replay.filesystem.changes.feed();
-    let lookout = Lookout::new(replay.callers.clone(), device);
+    let mut lookout = Lookout::new(replay.callers.clone(), device);
+    if replay.filesystem.succession.estate().is_inherited() {
+        lookout.inherit();
+    }
     Follower {
         replay,
         feed,
@@ -116,6 +119,7 @@ impl Follower {
                     continue;
                 }
             }
+            let position = self.replay.filesystem.changes.feed_position();
             while let Some(batch) = tokio::task::unconstrained(self.feed.next()).now_or_never() {
                 self.receive(batch, &mut lookout);
             }
@@ -138,6 +142,7 @@ impl Follower {
                 self.batches.forget_before(lookout.told_until());
                 if self.table.take().is_some() {
                     self.stand_down(lookout.told_until());
+                    self.replay.filesystem.changes.note_followed(None);
                 }
                 continue;
             }
@@ -146,6 +151,7 @@ impl Follower {
             self.note_nameless(discovered);
             self.raise(changes, self.watches.clone()).await;
             self.finish_deletions().await;
+            self.replay.filesystem.changes.note_followed(Some(position));
             self.raised.forget_before(lookout.told_until());
         }
     }

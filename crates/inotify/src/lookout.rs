@@ -148,6 +148,11 @@ impl Lookout {
         Self { callers, searching, known, users, watches, adrift, sweeps, looked_at, rests_until }
     }
 
+    /// Has the first look find the watches that were added under another daemon.
+    pub(crate) fn inherit(&mut self) {
+        self.sweeps.inherit(self.looked_at);
+    }
+
     /// Whether there could be a watch that the last look did not find.
     pub(crate) fn has_suspects(&self) -> bool {
         self.sweeps.is_owed() || self.has_leads()

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use crossbeam_queue::SegQueue;
 use fuse_abi::linux::fuse_out_header;
@@ -21,6 +22,7 @@ pub struct Channel<Reply> {
     late_answers: SegQueue<Answer<Reply>>,
     /// An event descriptor that counts those answers.
     pub(crate) late_count: OwnedFd,
+    changes_under_way: AtomicUsize,
 }
 
 /// A reply that is ready to be sent.
@@ -29,14 +31,36 @@ pub struct Answer<Reply> {
     pub id: u64,
     /// What follows the header, or else an `errno`.
     pub outcome: Result<Reply, i32>,
+    /// Whether sending it ends a change that [`Channel::begin_change`] has counted.
+    pub ends_change: bool,
 }
 
 impl<Reply: AsRef<[u8]>> Channel<Reply> {
     /// Takes a connection whose first request has been answered.
     pub fn new(device: File) -> io::Result<Self> {
         let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
-        let (intake, late_answers) = Default::default();
-        Ok(Self { device, intake, late_answers, late_count: eventfd(0, flags)? })
+        let (intake, late_answers, changes_under_way) = Default::default();
+        Ok(Self { device, intake, late_answers, changes_under_way, late_count: eventfd(0, flags)? })
+    }
+
+    /// The descriptor through which requests are read.
+    pub fn device(&self) -> &File {
+        &self.device
+    }
+
+    /// Counts a change as being under way, until its answer has been sent.
+    pub fn begin_change(&self) {
+        self.changes_under_way.fetch_add(1, SeqCst);
+    }
+
+    /// Takes that back, or follows the answer.
+    pub fn end_change(&self) {
+        self.changes_under_way.fetch_sub(1, SeqCst);
+    }
+
+    /// Whether any is counted.
+    pub fn has_changes_under_way(&self) -> bool {
+        self.changes_under_way.load(SeqCst) > 0
     }
 
     /// The server must call this once for each RELEASE.
@@ -66,7 +90,7 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
         self.late_answers.pop()
     }
 
-    pub(crate) fn send(&self, Answer { id: unique, outcome }: Answer<Reply>) {
+    pub(crate) fn send(&self, Answer { id: unique, outcome, ends_change }: Answer<Reply>) {
         let (error, body) = match &outcome {
             Ok(reply) => (0, reply.as_ref()),
             Err(errno) => (-errno, &[][..]),
@@ -78,6 +102,9 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
             Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENODEV)) => {}
             Err(error) => tracing::error!(%error, "the kernel refused a reply"),
             Ok(_) => {}
+        }
+        if ends_change {
+            self.end_change();
         }
     }
 }

@@ -9,7 +9,9 @@
 //! | [`notifier`], [`own_calls`] | Acting on the kernel: by notifications, and by system calls on our own mount. |
 //! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
 //! | [`sentinel`] | A process that drops the kernel's pages once the daemon has been stopped or killed. |
+//! | [`bequest`] | What that process needs in order to start another daemon. |
 
+pub mod bequest;
 pub mod channel;
 pub mod dentry;
 pub mod device;

@@ -6,10 +6,10 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::request::RESENT;
+
 /// Readers can overtake each other. A request that is this far behind counts as withdrawn.
 const WINDOW: u64 = 1024;
-/// This bit of an id marks a request that is sent again. The lowest marks an INTERRUPT.
-const RESENT: u64 = 1 << 63;
 
 /// The numbers that have arrived.
 pub struct MissingRequests {

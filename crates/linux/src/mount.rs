@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 pub use self::connection::MountOptions;
 pub use self::place::Place;
+use crate::bequest::Deposit;
 use crate::mount_lock::MountLock;
 use crate::mount_table::{MountEntry, Unmount};
 use crate::notifier::Notifier;
@@ -20,11 +21,14 @@ use crate::sentinel::Sentinel;
 pub struct Attachment {
     /// How the kernel lists the mount.
     pub entry: MountEntry,
-    id: Option<Vec<u8>>,
+    /// By which it is found if it has been moved.
+    pub id: Option<Vec<u8>>,
     /// The way to its kernel's caches.
     pub notifier: Arc<Notifier>,
     /// Taken when it is about to leave.
     lock: Option<MountLock>,
+    /// Whether dropping this leaves the mount to another daemon.
+    pub is_left_in_place: bool,
 }
 
 impl Attachment {
@@ -35,15 +39,29 @@ impl Attachment {
             .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
         let notifier =
             Notifier::new(device.as_fd()).inspect_err(|_| _ = entry.unmount(Unmount::Detach))?;
-        let attachment = Self { id: entry.id(), entry, notifier: Arc::new(notifier), lock: None };
+        let attachment = Self { id: entry.id(), entry, notifier: Arc::new(notifier), lock: None, is_left_in_place: false };
         connection::negotiate(&device)?;
         Ok((attachment, device))
     }
 
+    /// Takes over a predecessor's mount, and relieves its sentinel. A failure leaves both as they are.
+    pub fn inherit(
+        (entry, id): (MountEntry, Option<Vec<u8>>),
+        device: &File,
+        options: &MountOptions,
+        deposit: Deposit,
+    ) -> io::Result<(Self, Sentinel)> {
+        let entry = id.as_ref().and_then(|id| entry.followed(id)).unwrap_or(entry);
+        let notifier = Arc::new(Notifier::new(device.as_fd())?);
+        let mut sentinel = Sentinel::new(!options.is_snapshot)?;
+        sentinel.post(&entry, notifier.device(), deposit)?;
+        Ok((Self { entry, id, notifier, lock: None, is_left_in_place: true }, sentinel))
+    }
+
     /// Starts the mount's sentinel. Call this on the main thread, before any request is read.
     pub fn post_sentinel(&self, options: &MountOptions) -> io::Result<Sentinel> {
-        let sentinel = Sentinel::new(!options.is_snapshot)?;
-        if let Err(error) = sentinel.post(&self.entry, self.notifier.device()) {
+        let mut sentinel = Sentinel::new(!options.is_snapshot)?;
+        if let Err(error) = sentinel.post(&self.entry, self.notifier.device(), Deposit::new()?) {
             tracing::warn!(
                 %error,
                 "there is no sentinel, so if this daemon is paused or killed, mappings may show old bytes \
@@ -71,6 +89,9 @@ impl Attachment {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
+        if self.is_left_in_place {
+            return;
+        }
         self.lock();
         // Our mount may have been detached already, and another may be in its place. Once our
         // connection has ended, that other mount can even have our device number.

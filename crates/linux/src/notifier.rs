@@ -176,6 +176,11 @@ impl Notifier {
         (&self.device).write(&message(PRUNE, &[0; 16])).is_ok()
     }
 
+    /// Whether this kernel can send an heir the requests that have had no reply. Call it before any has been read.
+    pub fn can_resend(&self) -> bool {
+        (&self.device).write(&message_to_resend()).is_ok()
+    }
+
     /// Has the kernel evict those of `nodes` that nothing is using, as it would if memory were short.
     pub async fn prune(self: &Arc<Self>, nodes: &[NodeId]) {
         let mut body = [&(nodes.len() as u32).to_ne_bytes()[..], &[0; 12]].concat();

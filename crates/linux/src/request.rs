@@ -15,6 +15,8 @@ use crate::threads::Thread;
 pub const WRITE_BYTES_MAX: usize = 1 << 20;
 /// The kernel refuses to fill a buffer that has less room than this.
 pub const REQUEST_BYTES_MAX: usize = WRITE_BYTES_MAX + 4096;
+/// This bit of an id marks a request that is sent again. The lowest marks an INTERRUPT.
+pub(crate) const RESENT: u64 = 1 << 63;
 
 /// A request, whose arguments the `take` methods consume in order.
 pub struct Request<'a> {
@@ -100,6 +102,21 @@ impl<'a> Request<'a> {
     /// The number that its reply must carry.
     pub fn id(&self) -> u64 {
         self.header.unique
+    }
+
+    /// The number that it had when an earlier daemon read it, if one did.
+    pub fn first_id(&self) -> u64 {
+        self.id() & !RESENT
+    }
+
+    /// Whether an earlier daemon has read it, and not answered.
+    pub fn is_resent(&self) -> bool {
+        self.id() & RESENT != 0
+    }
+
+    /// Whether it brings dirty pages of a mapping.
+    pub fn is_write_back(&self) -> bool {
+        self.kind() == Ok(fuse_opcode::FUSE_WRITE) && !self.is_part_of_call()
     }
 
     /// The arguments that have not been taken yet.

@@ -7,9 +7,13 @@
 //! After that death it also ends the connection. One of the daemon's threads may be inside a notification,
 //! waiting for a kernel lock whose holder is waiting for a reply. That thread cannot be killed and keeps the
 //! connection open, so both would wait for ever. Last, it tells the other mounts, which then free the daemon's locks.
+//!
+//! If the daemon has left a [bequest](crate::bequest), the sentinel does neither, and starts an heir. That posts a sentinel
+//! of its own, which relieves this one.
 
 mod list;
 mod refusal;
+mod replacement;
 mod sweep;
 mod watch;
 
@@ -22,7 +26,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::setsid;
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
@@ -31,6 +34,7 @@ use rustix::time::{
 
 use self::list::List;
 pub use self::watch::serve_if_sentinel;
+use crate::bequest::{Deposit, Word, keep_open_in};
 use crate::dentry::NodeId;
 use crate::mount_table::{MountEntry, abort_switch};
 use crate::notifier::message_to_resend;
@@ -51,6 +55,8 @@ pub struct Sentinel {
     timer: OwnedFd,
     /// What the program will need in order to tell the other mounts.
     pub will: File,
+    /// Where a bequest can be left, if the process has been started.
+    pub deposit: Option<Deposit>,
     /// When the timer goes off, as time since boot. Zero means never.
     alarm: Mutex<Duration>,
 }
@@ -62,7 +68,7 @@ impl Sentinel {
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
         let timer = timerfd_create(TimerfdClockId::Boottime, flags)?;
         let will = memfd_create("will", MemfdFlags::CLOEXEC)?.into();
-        Ok(Self { list, timer, will, alarm: Mutex::default() })
+        Ok(Self { list, timer, will, deposit: None, alarm: Mutex::default() })
     }
 
     /// Starts the process, which is this program again. Call this on the main thread, since the sentinel acts
@@ -70,10 +76,10 @@ impl Sentinel {
     ///
     /// It gets `device` only if it can abort the connection or fail its requests, since it would otherwise keep that open.
     /// No request may have been read yet.
-    pub fn post(&self, entry: &MountEntry, device: BorrowedFd<'_>) -> io::Result<()> {
+    pub fn post(&mut self, entry: &MountEntry, device: BorrowedFd<'_>, deposit: Deposit) -> io::Result<()> {
         let list = self.list.as_ref().map(|list| list.lock().as_raw_fd());
-        let shared =
-            Vec::from_iter([self.timer.as_raw_fd(), self.will.as_raw_fd()].into_iter().chain(list));
+        let own = [self.timer.as_raw_fd(), self.will.as_raw_fd()];
+        let shared = Vec::from_iter(deposit.descriptors().into_iter().chain(own).chain(list));
         let mut command = Command::new("/proc/self/exe");
         command.arg0(NAME).arg(process::id().to_string()).env_clear();
         command.args(shared.iter().map(ToString::to_string));
@@ -82,17 +88,17 @@ impl Sentinel {
             rustix::io::write(device, &message_to_resend()).map(|_| Stdio::null()).or(Err(error))
         });
         command.stdout(abort?).stderr(Stdio::null());
-        let prepare = move || {
-            for number in &shared {
-                // SAFETY: `self` keeps it open until the process has started.
-                fcntl_setfd(unsafe { BorrowedFd::borrow_raw(*number) }, FdFlags::empty())?;
-            }
+        keep_open_in(&mut command, shared);
+        let prepare = || {
             // Within a session any user may send SIGCONT, and give the daemon as its sender.
             setsid()?;
             watch::listen_for_death()
         };
         // SAFETY: it makes a few system calls, and neither allocates nor takes a lock.
-        unsafe { command.pre_exec(prepare) }.spawn().map(drop)
+        let process = unsafe { command.pre_exec(prepare) }.spawn()?;
+        deposit.set(Word::SentinelOnDuty, process.id())?;
+        self.deposit = Some(deposit);
+        Ok(())
     }
 
     /// Whether the pages of this volume's files can go out of date.

@@ -62,6 +62,12 @@ pub struct Process {
 }
 
 impl Thread {
+    /// Whether it is a thread of the process whose first is `leader`.
+    pub fn belongs_to(self, leader: Self) -> bool {
+        // SAFETY: signal 0 is not sent, and only has the thread looked for.
+        unsafe { libc::syscall(libc::SYS_tgkill, leader.0, self.0, 0) == 0 }
+    }
+
     /// The calling thread.
     pub fn current() -> Self {
         Self(rustix::thread::gettid().as_raw_pid() as u32)

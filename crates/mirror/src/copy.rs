@@ -17,6 +17,7 @@ mod unconditional;
 use std::sync::{Arc, Weak};
 
 use futures_intrusive::sync::Mutex;
+use minicbor::{Decode, Encode};
 use tarn_format::{Attributes, Time};
 use tarn_fs::Stat;
 use tarn_linux::dentry::NodeId;
@@ -63,10 +64,26 @@ pub struct KernelCopy {
 }
 
 /// The attributes that the kernel acts on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 struct Facts {
-    protection: Protection,
-    size: u64,
+    #[n(0)] protection: Protection,
+    #[n(1)] size: u64,
+}
+
+/// What an heir knows of a copy.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub(crate) struct CopyRecord {
+    #[n(0)] told: Facts,
+    #[n(1)] is_taken: bool,
+    #[n(2)] least_size: u64,
+}
+
+impl From<CopyRecord> for KernelCopy {
+    fn from(CopyRecord { told, is_taken, least_size }: CopyRecord) -> Self {
+        Self { told: Some(told), changes: (!is_taken).into(), least_size, ..Self::default() }
+    }
 }
 
 /// Where a reply stands among the others.
@@ -236,6 +253,11 @@ impl KernelCopy {
     /// Whether the copy has `change` or a later one, and no late reply can undo that.
     pub(crate) fn has(&self, change: u64) -> bool {
         self.taken >= change && self.unconditional.before(change).is_none()
+    }
+
+    pub(crate) fn to_record(&self) -> Option<CopyRecord> {
+        let (is_taken, least_size) = (self.has(self.changes), self.least_size());
+        Some(CopyRecord { told: self.told?, is_taken, least_size })
     }
 
     /// A change that the copy has, and that no late reply can undo.

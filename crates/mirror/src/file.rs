@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use minicbor::{Decode, Encode};
 use tarn_format::Attributes;
 use tarn_fs::Handle;
 use tarn_linux::threads::Thread;
@@ -41,14 +42,15 @@ pub(crate) struct Open {
 }
 
 /// How a file has been written since it was last not open.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub(crate) struct Writes {
-    pub(crate) has_appends: bool,
-    pub(crate) has_stores: bool,
+    #[n(0)] pub(crate) has_appends: bool,
+    #[n(1)] pub(crate) has_stores: bool,
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
-    pub(crate) has_unseen_writer: bool,
+    #[n(2)] pub(crate) has_unseen_writer: bool,
     /// Whether such a call was without `O_APPEND`, so that only the kernel's size tells where its writes belong.
-    pub(crate) may_be_in_doubt: bool,
+    #[n(3)] pub(crate) may_be_in_doubt: bool,
 }
 
 /// Whether an open file may have changed without the kernel being told.

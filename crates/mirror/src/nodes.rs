@@ -6,6 +6,7 @@ pub(crate) mod links;
 pub(crate) mod open_directories;
 mod pages;
 mod replies;
+mod succession;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
@@ -14,6 +15,7 @@ use std::sync::atomic::AtomicBool;
 
 use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
+use tarn_estate::{Estate, Section};
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Stat, Tenure};
 use tarn_linux::dentry::{Dentry, NodeId};
@@ -21,6 +23,7 @@ use tarn_linux::sharded::{Sharded, sharded};
 
 use self::directories::Directories;
 use self::open_directories::OpenNode;
+use self::succession::Outline;
 use crate::driver::Observer;
 use crate::family::Family;
 use crate::file::Open;
@@ -51,6 +54,8 @@ pub struct Settings {
     pub keeps_last_names: bool,
     /// Those of regular files that [`Nodes::dentry_of`] must know.
     pub keeps_name: fn(&[u8]) -> bool,
+    /// Where all is recorded again, for an heir.
+    pub estate: Estate,
 }
 
 /// Counts as a lookup of a node until it is dropped.
@@ -72,6 +77,7 @@ impl Nodes {
             observer,
         };
         nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
+        nodes.directories.lock().main.estate = nodes.settings.estate.clone();
         nodes
     }
 
@@ -79,7 +85,7 @@ impl Nodes {
     /// inode's node, and whether the reply contradicts one that has overtaken it.
     pub fn introduce(&self, dentry: &Dentry, stat: &Stat, mark: ReplyMark) -> (NodeId, bool) {
         if stat.attributes.kind == Kind::Directory {
-            return self.with_directory_node(dentry, stat.ino, |node| self.name(node, stat, mark));
+            return self.with_directory_node(dentry, stat.ino, |id, node| self.name((id, node), stat, mark));
         }
         let mut node = self.entry(stat.ino.into(), stat.ino);
         if self.settings.needs_names && !node.is_directory() {
@@ -92,13 +98,13 @@ impl Nodes {
             || node.place.shown_in.is_none_or(|known| known == Some(dentry.directory));
         node.place.shown_in = Some(is_sole.then_some(dentry.directory));
         node.place.last_name = self.settings.keeps_last_names.then(|| Box::new(dentry.clone()));
-        (stat.ino.into(), self.name(&mut node, stat, mark))
+        (stat.ino.into(), self.name((stat.ino.into(), &mut node), stat, mark))
     }
 
     /// Like [`Self::introduce`], for a reply that shows a known node and leaves its dentry as it
     /// is.
     pub fn introduce_again(&self, id: NodeId, stat: &Stat, mark: ReplyMark) -> bool {
-        self.name(&mut self.entry(id, stat.ino), stat, mark)
+        self.name((id, &mut self.entry(id, stat.ino)), stat, mark)
     }
 
     /// Notes a FORGET. The node goes once no reply that names it is left on its way.
@@ -107,13 +113,17 @@ impl Nodes {
         let forgotten = self.nodes.remove_if_mut(&id, |_, node| {
             node.lookups = node.lookups.saturating_sub(lookups);
             node.copy.evicted();
+            if node.lookups == 0 && directories.main.get(&node.ino) == Some(&id) {
+                directories.main.remove(&node.ino);
+            }
+            match node.lookups {
+                0 => self.settings.estate.remove(Section::Node, id.0),
+                _ => self.record(id, node),
+            }
             node.lookups == 0
         });
-        if let Some((_, Node { ino, place, kind: Some(Kind::Directory), .. })) = forgotten {
+        if let Some((_, Node { place, kind: Some(Kind::Directory), .. })) = forgotten {
             place.dentry.map(|dentry| directories.by_dentry.remove(&dentry));
-            if directories.main.get(&ino) == Some(&id) {
-                directories.main.remove(&ino);
-            }
         }
     }
 
@@ -205,10 +215,12 @@ impl Nodes {
     }
 
     /// Counts a reply that names `node`. Returns whether it contradicts one that has overtaken it.
-    fn name(&self, node: &mut Node, Stat { attributes, .. }: &Stat, mark: ReplyMark) -> bool {
+    fn name(&self, (id, node): (NodeId, &mut Node), Stat { attributes, .. }: &Stat, mark: ReplyMark) -> bool {
         (node.lookups, node.kind) = (node.lookups + 1, Some(attributes.kind));
         node.place.position.replies = node.place.position.replies.wrapping_add(1);
-        node.copy.tell_since(attributes, mark, self.order.next()).is_contradicted
+        let told = node.copy.tell_since(attributes, mark, self.order.next());
+        self.record(id, node);
+        told.is_contradicted
     }
 
     pub(crate) fn with_open<T: Default>(&self, ino: Ino, action: impl FnOnce(&mut Open) -> T) -> T {
@@ -220,7 +232,13 @@ impl Nodes {
         id: impl Into<NodeId>,
         action: impl FnOnce(&mut Node) -> T,
     ) -> T {
-        self.nodes.get_mut(&id.into()).map(|mut node| action(&mut node)).unwrap_or_default()
+        let Some(mut node) = self.nodes.get_mut(&id.into()) else { return T::default() };
+        let before = self.settings.estate.is_kept().then(|| Outline::of(&node));
+        let outcome = action(&mut node);
+        if before.is_some_and(|before| before != Outline::of(&node)) {
+            self.record(*node.key(), &node);
+        }
+        outcome
     }
 
     fn entry(&self, id: NodeId, ino: Ino) -> RefMut<'_, NodeId, Node> {

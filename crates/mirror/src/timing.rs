@@ -40,3 +40,5 @@ pub(crate) const RETURN_TIME: Duration = Duration::from_secs(1);
 pub const FORGETTING_PATIENCE: Duration = Duration::from_millis(400);
 /// How often to look for those.
 pub(crate) const FORGETTING_INTERVAL: Duration = Duration::from_millis(2);
+/// How long after a daemon's last reply its heir may answer. The names that the kernel has cached have expired by then.
+pub const SUCCESSION_TIME: Duration = Duration::from_millis(100);

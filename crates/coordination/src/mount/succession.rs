@@ -76,6 +76,11 @@ impl Mount {
         });
     }
 
+    /// How many processes have been this mount before this one.
+    pub fn generation(&self) -> u64 {
+        self.shared.state.read().generation
+    }
+
     /// The stake of a file that a predecessor had open for writing, or `locked`, in `life`.
     pub fn inherit_stake(&self, life: Life, locked: Option<Ino>) -> Stake {
         self.shared.with_state(|state| match state.lapse.is_none() && state.life == life {

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::replace;
 
 use tarn_chunks::ReadError;
-use tarn_coordination::Feed;
+use tarn_coordination::{Feed, FeedPosition};
 use tarn_format::{Attributes, Batch, Entry, Ino, Key, Kind, Part, Value};
 
 use super::{Changes, NameTable, is_name};
@@ -74,6 +74,16 @@ impl Changes {
     /// The batches that become durable from now on. It costs nothing but their queue.
     pub fn feed(&self) -> Feed {
         self.context.mount.feed()
+    }
+
+    /// Where a feed is once it has given all that it has now.
+    pub fn feed_position(&self) -> FeedPosition {
+        self.context.mount.feed_position()
+    }
+
+    /// Has an heir's first feed begin at `position`, or else where it joins.
+    pub fn note_followed(&self, position: Option<FeedPosition>) {
+        self.context.mount.note_followed(position);
     }
 
     /// What a name refers to, as far as this mount has heard. That is no older than any answer that it

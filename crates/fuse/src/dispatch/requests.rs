@@ -27,6 +27,7 @@ impl Exchange<'_> {
         let (adapter, node, caller) = (&self.scope.get().adapter, request.node(), self.caller);
         // A file's node id is its inode number. Only a directory can have a node with another id.
         let (file, thread) = (Ino(node.0), caller.thread);
+        let id = request.first_id();
         if caller.origin == Origin::Replay && request.is_part_of_call() {
             return self.start_replayed(request);
         }
@@ -150,7 +151,7 @@ impl Exchange<'_> {
                 let fuse_open_in { flags, open_flags } = request.take()?;
                 self.answer(
                     Operation::Open,
-                    adapter.handles.open(file, open(caller, flags, open_flags)),
+                    adapter.handles.open(file, open(caller, flags, open_flags)).inspect_ok(move |opened| adapter.note_opened(opened.handle, id)),
                 )
             }
             FUSE_CREATE => {
@@ -158,6 +159,7 @@ impl Exchange<'_> {
                 let (new, how) = (new_node(caller, mode)?, open(caller, flags, open_flags));
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
                 let work = async move { adapter.handles.create(&check, dentry, new, how).await };
+                let work = work.inspect_ok(move |created| adapter.note_opened(created.0.handle, id));
                 self.answer(Operation::Create, work.map_ok(Reply::of_created))
             }
             FUSE_READ => {
@@ -230,12 +232,13 @@ impl Exchange<'_> {
                 self.answer_for_open_file(Operation::Fsync, sync)
             }
             FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all()),
-            FUSE_RELEASE => self.acknowledge(adapter.release(Handle(request.take()?))),
+            FUSE_RELEASE => self.acknowledge(adapter.release(adapter.note_released(Handle(request.take()?)))),
 
             // Open directories.
             FUSE_OPENDIR => self.answer(Operation::Open, async move {
                 let claim = adapter.namespace.claim(caller, node).await?;
-                adapter.listings.open_directory(node, claim).await
+                let handle = adapter.listings.open_directory(node, claim).await;
+                handle.inspect(|handle| adapter.note_opened(*handle, id))
             }),
             FUSE_READDIR => {
                 let fuse_read_in { fh, offset, size, .. } = request.take()?;
@@ -266,7 +269,8 @@ impl Exchange<'_> {
                 self.answer(Operation::Stat, work.map_ok(Reply::of_ioctl))
             }
             FUSE_RELEASEDIR => {
-                self.acknowledge(adapter.listings.release_directory(Handle(request.take()?)))
+                let handle = adapter.note_released(Handle(request.take()?));
+                self.acknowledge(adapter.listings.release_directory(handle))
             }
 
             // Extended attributes. Before a `chown`, even one of ours that changes nothing, the kernel

@@ -248,30 +248,14 @@ impl Handles {
         if access.reads {
             self.filesystem.handles.note_mappable(handle);
         }
-        let (lock_owners, has_read_start, is_commit_due, created_by) = Default::default();
         let opener = access.writes.then(|| open.caller.thread.leader()).flatten();
+        let holders = Holders::new(opener, open.caller.user, open.truncates());
         let file = OpenFile {
-            ino,
-            lock_owners,
-            unfinished_unlocks: Default::default(),
-            left_open: Default::default(),
-            holders: Holders::new(opener, open.caller.user, open.truncates()).into(),
-            has_read_start,
-            has_read_header: Default::default(),
-            is_locked_as_database: Default::default(),
             named_after,
-            access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             closing: closing.into(),
-            is_polled_by_ring: false.into(),
-            open_since,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
-            is_commit_due,
-            has_write_failed: false.into(),
-            has_close_failed: false.into(),
-            created_by,
-            write_calls,
-            bypass,
+            ..OpenFile::new(ino, access, holders, open_since, (write_calls, bypass))
         };
         self.files.insert(handle, file)?;
         if access.writes {

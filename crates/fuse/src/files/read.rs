@@ -200,14 +200,8 @@ impl Reads {
         {
             let cache = self.cache.clone();
             tokio::spawn(async move {
-                let (_making_room, cohort) = (making_room, cache.files.twin_room.end_cohort());
-                let forget = async |ino: Ino| {
-                    cache.notifier.drop_pages(ino.into()).await;
-                    cache.files.twins(ino, |twins| twins.forget(cohort));
-                };
-                let dirty =
-                    cache.files.inodes().into_iter().filter(|it| cache.nodes.may_be_dirty(*it));
-                join_all(dirty.map(forget)).await;
+                cache.shed_twins().await;
+                drop(making_room);
             });
         }
     }

@@ -1,10 +1,14 @@
 //! Open directories: the kernel's numeric offsets, over the filesystem's cursor of names.
 
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
+use tarn_estate::Section;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Filesystem, Handle, Listed, OpenMode, Result};
 use tarn_linux::dentry::NodeId;
@@ -28,6 +32,8 @@ struct Listing {
     /// The names that follow `.` and `..`, without the first `forgotten` of them.
     names: VecDeque<Listed>,
     forgotten: usize,
+    /// The positions of the names in the last reply.
+    offered: Range<usize>,
     is_complete: bool,
     /// The bytes in the names of all listings.
     total_bytes: Arc<AtomicUsize>,
@@ -36,7 +42,7 @@ struct Listing {
 struct OpenDirectory {
     node: NodeId,
     listing: Arc<tokio::sync::Mutex<Listing>>,
-    _claim: Option<Claim>,
+    claim: Option<Claim>,
 }
 
 /// Answers the requests about open directories.
@@ -67,16 +73,17 @@ impl Listings {
     ) -> Result<Handle> {
         let ino = self.nodes.ino(node);
         let (handle, stat) = self.filesystem.handles.open(ino, OpenMode::default()).await?;
-        let listing = Listing {
-            parent: stat.attributes.parent,
-            names: VecDeque::new(),
-            forgotten: 0,
-            is_complete: false,
-            total_bytes: self.listed_bytes.clone(),
-        };
-        let listing = Arc::new(listing.into());
-        self.open.lock().insert(handle, OpenDirectory { node, listing, _claim: claim });
+        let new_listing = || self.new_listing(stat.attributes.parent);
+        let listing = Arc::new(new_listing().into());
+        self.open.lock().insert(handle, OpenDirectory { node, listing, claim });
+        self.record(handle, &new_listing());
         Ok(handle)
+    }
+
+    fn new_listing(&self, parent: Ino) -> Listing {
+        let (names, forgotten, offered, is_complete) = Default::default();
+        let total_bytes = self.listed_bytes.clone();
+        Listing { parent, names, forgotten, offered, is_complete, total_bytes }
     }
 
     /// The nodes through which any directory is open.
@@ -123,11 +130,15 @@ impl Listings {
         let dot = |name: &str, ino| Listed { name: name.into(), ino, kind: Kind::Directory };
         let dots = [dot(".", ino), dot("..", listing.parent)];
         let names = listing.names.iter().skip(passed - listing.forgotten);
+        let mut end = passed;
         for (line, position) in dots.iter().skip(offset as usize).chain(names).zip(offset..) {
             if add(line, position + 1) {
                 break;
             }
+            end = (position as usize + 1).saturating_sub(DOTS);
         }
+        listing.offered = passed..end;
+        self.record(handle, listing);
         Ok(())
     }
 
@@ -138,6 +149,7 @@ impl Listings {
 
     pub(crate) async fn release_directory(&self, handle: Handle) {
         self.open.lock().remove(&handle);
+        self.filesystem.succession.estate().remove(Section::Listing, handle.0);
         self.filesystem.handles.release(handle).await;
     }
 }

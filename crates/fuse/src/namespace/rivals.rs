@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use super::Namespace;
 use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
-use crate::caller::Caller;
+use crate::caller::{Caller, Origin};
 use crate::timing::{CLOSE_PATIENCE, LOOK_INTERVAL, MOVE_PATIENCE, RESTART_TIME};
 
 /// When a call was last turned back from each directory. Nothing in a request shows that it is a call's second try.
@@ -61,6 +61,24 @@ impl Namespace {
             Some(place) => Box::pin(self.guard(caller, directory, &place)).await?,
         }
         Ok(Some(claim))
+    }
+
+    /// The same for a handle that a predecessor gave out. Its guard has ended with that daemon, and is made again soon.
+    pub(crate) fn claim_again(self: &Arc<Self>, directory: NodeId) -> Option<Claim> {
+        if self.nodes.is_dead(directory) {
+            return None;
+        }
+        let ((claim, place), this) = (self.cache.nodes.claim(directory), self.clone());
+        if let Some(place) = place {
+            let (thread, origin) = (Thread::current(), Origin::Program);
+            tokio::spawn(async move {
+                let caller = Caller { thread, user: 0, group: 0, origin };
+                if this.guard(caller, directory, &place).await.is_err() {
+                    tracing::warn!("a moved directory is open twice, and can be locked twice");
+                }
+            });
+        }
+        Some(claim)
     }
 
     /// Fails once a rival has taken the path of `directory`. So a call that starts again and still comes to

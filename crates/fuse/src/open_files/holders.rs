@@ -46,6 +46,14 @@ impl Holders {
         }
     }
 
+    pub(crate) fn opener(&self) -> Option<Thread> {
+        self.opener
+    }
+
+    pub(crate) fn user(&self) -> u32 {
+        self.user
+    }
+
     pub(crate) fn note_write(&mut self, owner: u64, user: u32) {
         self.writers.insert(owner);
         self.writing_user = user;

@@ -28,7 +28,7 @@ pub(super) struct OpenInode {
 impl OpenFiles {
     pub(crate) fn open(&self, ino: Ino, access: Access) -> (Arc<WriteCalls>, Arc<Bypass>) {
         let mut open = self.inodes.entry(ino).or_insert_with(|| {
-            let twins = Twins::new(self.twin_room.clone());
+            let twins = Twins::new(self.twin_room.clone(), ino);
             let (handles, storing_handles, bypass, last_writer, last_rewriter) = Default::default();
             let write_calls = Arc::new(WriteCalls::new(self.oversight.clone(), ino));
             OpenInode {
@@ -51,7 +51,7 @@ impl OpenFiles {
             open.handles -= 1;
             open.storing_handles -= usize::from(access.can_store());
             if open.storing_handles == 0 {
-                open.twins = Twins::new(self.twin_room.clone());
+                open.twins = Twins::new(self.twin_room.clone(), ino);
             }
             open.handles == 0
         });
@@ -65,6 +65,11 @@ impl OpenFiles {
 
     pub(crate) fn write_calls(&self, ino: Ino) -> Option<Arc<WriteCalls>> {
         Some(self.inodes.get(&ino)?.write_calls.clone())
+    }
+
+    /// Whether any `write` call seems to be half-way through.
+    pub(crate) fn await_any_sequel(&self) -> bool {
+        self.inodes.iter().any(|open| open.write_calls.awaits_sequel())
     }
 
     /// `None` unless the file could be mapped for writing.

@@ -36,7 +36,11 @@ pub(crate) struct LockOwners(Mutex<BTreeMap<(Ino, OwnerName), Weak<Owner>>>);
 impl LockOwners {
     /// The owner of `request`. It is remembered for as long as somebody holds the result.
     pub(crate) fn of(&self, ino: Ino, request: LockRequest) -> Arc<Owner> {
-        let (mut owners, key) = (self.0.lock(), (ino, name_of(request)));
+        self.named(ino, name_of(request))
+    }
+
+    pub(crate) fn named(&self, ino: Ino, name: OwnerName) -> Arc<Owner> {
+        let (mut owners, key) = (self.0.lock(), (ino, name));
         owners.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             if owners.len().is_power_of_two() {
                 owners.retain(|_, owner| owner.strong_count() > 0);
@@ -89,9 +93,9 @@ impl Owner {
         is_closed
     }
 
-    /// Notes that `request` has been granted through `handle`.
-    pub(crate) fn note_lock(&self, request: LockRequest, handle: Handle) {
-        self.lockers.lock().entry(handle).or_default().insert(stretch_of(request));
+    /// Notes that `stretch` has been locked through `handle`.
+    pub(crate) fn note_lock(&self, stretch: Range<u64>, handle: Handle) {
+        self.lockers.lock().entry(handle).or_default().insert(stretch);
     }
 
     /// Forgets `handle`, and returns the stretches that its release unlocks: all that no other handle has locked.

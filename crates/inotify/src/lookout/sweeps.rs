@@ -34,6 +34,11 @@ impl Sweeps {
         Self { called_at, owed, under_way, toll, rests_until }
     }
 
+    /// Has one begin at once, since a predecessor's callers may have watches.
+    pub(super) fn inherit(&mut self, now: Instant) {
+        (self.owed, self.rests_until) = (Some((now, now)), now);
+    }
+
     pub(super) fn is_owed(&self) -> bool {
         self.owed.is_some()
     }

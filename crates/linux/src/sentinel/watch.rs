@@ -8,12 +8,14 @@ use std::{env, io, mem, process, ptr, thread};
 
 use libc::{SIGCONT, SIGHUP, SIGINT, SIGTERM, c_int};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::{Errno, FdFlags, fcntl_setfd, retry_on_intr};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
 use super::refusal::refuse_requests_during;
+use super::replacement::replace;
 use super::sweep::{HoldUps, Sweep};
 use super::{NAME, list};
+use crate::bequest::Deposit;
 
 const END_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const END_LOOKS: u32 = 1000;
@@ -28,11 +30,13 @@ pub fn serve_if_sentinel(execute: fn(File)) {
     let daemon = numbers.next().and_then(Pid::from_raw);
     // SAFETY: the daemon has passed these descriptors on for us alone.
     let mut files = numbers.map(|number| unsafe { File::from_raw_fd(number) });
-    let (Some(daemon), Some(timer), Some(will), list) =
-        (daemon, files.next(), files.next(), files.next())
+    let (Some(daemon), Some(deposit), Some(timer), Some(will), list) =
+        (daemon, Deposit::from_files(&mut files), files.next(), files.next(), files.next())
     else {
         process::exit(2)
     };
+    // An heir must not be given these.
+    [&timer, &will].into_iter().chain(&list).for_each(|it| _ = fcntl_setfd(it, FdFlags::CLOEXEC));
     // Whoever kills every `tarn` by name means the daemons.
     let _ = rustix::thread::set_name(c"sentinel");
     let sweep = |hold_ups| {
@@ -41,6 +45,19 @@ pub fn serve_if_sentinel(execute: fn(File)) {
     };
     if watch(daemon, &timer, || drop(sweep(HoldUps::GoRound))).is_err() {
         process::exit(1);
+    }
+    // An heir has died before this took over from the sentinel that started it.
+    if deposit.is_relieved() {
+        process::exit(0);
+    }
+    if matches!(deposit.read(), Ok(Some(_))) {
+        // The requests that hold pages now wait for the heir, and the pages behind those must not.
+        let sweep = sweep(HoldUps::GoRound);
+        if replace(daemon, &deposit) {
+            drop(deposit);
+            sweep.finish();
+            process::exit(0);
+        }
     }
     // The kernel takes no notification after the abort. But that frees the pages for those that have begun.
     let last = sweep(HoldUps::Wait);
@@ -65,6 +82,13 @@ pub(super) fn listen_for_death() -> io::Result<()> {
     // SAFETY: it reads one whole set.
     unsafe { libc::sigprocmask(libc::SIG_BLOCK, &blocked, ptr::null_mut()) };
     Ok(set_parent_process_death_signal(Some(Signal::CONT))?)
+}
+
+/// Undoes that blocking, which a child would inherit.
+pub(super) fn unblock_signals() -> io::Result<()> {
+    // SAFETY: it reads one whole set.
+    unsafe { libc::sigprocmask(libc::SIG_SETMASK, &set_of(&[]), ptr::null_mut()) };
+    Ok(())
 }
 
 /// Calls `on_alarm` whenever `timer` goes off, until `daemon` dies.

@@ -1,19 +1,21 @@
 //! The earlier modes and owners of an inode, by which the kernel may have allowed a call that has
 //! not yet ended.
 
+use minicbor::{Decode, Encode};
 use tarn_format::Attributes;
 
 const REMEMBERED_MAX: usize = 8;
 
 /// The attributes that decide who may do what.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Protection {
     /// The permission, set-id and sticky bits.
-    pub mode: u16,
+    #[n(0)] pub mode: u16,
     /// The owner.
-    pub uid: u32,
+    #[n(1)] pub uid: u32,
     /// The group.
-    pub gid: u32,
+    #[n(2)] pub gid: u32,
 }
 
 /// Each protection, with the last change that replaced it. `None` stands for any that did not fit.

@@ -20,6 +20,7 @@ use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
 
 use super::Nodes;
+use super::succession::MainNodes;
 use crate::node::Node;
 use crate::order::ReplyMark;
 use crate::place::{Position, Standing};
@@ -36,9 +37,17 @@ pub const LIMBO: NodeId = NodeId(FIRST_ALIAS);
 pub(crate) struct Directories {
     /// The node that the kernel was last shown at each dentry. That node knows its dentry too.
     pub(crate) by_dentry: HashMap<Dentry, NodeId>,
-    /// The main nodes that are not their directories' first.
-    pub(crate) main: HashMap<Ino, NodeId>,
+    pub(crate) main: MainNodes,
     aliases_made: u64,
+}
+
+impl Directories {
+    /// Takes in one of a predecessor's nodes.
+    pub(super) fn inherit(&mut self, id: NodeId, node: &Node) {
+        let dentry = node.place.dentry.as_deref().filter(|_| node.is_directory());
+        self.by_dentry.extend(dentry.map(|dentry| (dentry.clone(), id)));
+        self.aliases_made = self.aliases_made.max(id.0.saturating_sub(FIRST_ALIAS));
+    }
 }
 
 impl Nodes {
@@ -150,14 +159,14 @@ impl Nodes {
         &self,
         dentry: &Dentry,
         ino: Ino,
-        action: impl FnOnce(&mut Node) -> T,
+        action: impl FnOnce(NodeId, &mut Node) -> T,
     ) -> (NodeId, T) {
         let first = NodeId::from(ino);
         if let Some(mut node) =
             self.nodes.get_mut(&first).filter(|it| it.place.dentry.as_deref() == Some(dentry))
         {
             node.place.is_missed = false;
-            return (first, action(&mut node));
+            return (first, action(first, &mut node));
         }
         let directories = &mut self.directories.lock();
         let known = self.vacate(directories, dentry);
@@ -181,7 +190,7 @@ impl Nodes {
         let outcome = {
             let mut node = self.entry(id, ino);
             node.place.is_stand_in |= is_stand_in;
-            action(&mut node)
+            action(id, &mut node)
         };
         self.put(directories, id, dentry.clone());
         (id, outcome)
@@ -299,7 +308,7 @@ impl Nodes {
     /// Like [`Self::introduce`], for [`LIMBO`].
     pub fn introduce_limbo(&self, dentry: Dentry, root: &Stat, mark: ReplyMark) {
         let directories = &mut self.directories.lock();
-        self.name(&mut self.entry(LIMBO, root.ino), root, mark);
+        self.name((LIMBO, &mut self.entry(LIMBO, root.ino)), root, mark);
         self.put(directories, LIMBO, dentry);
     }
 

@@ -28,6 +28,7 @@ impl Handles {
             false => self.filesystem.handles.release(handle).await,
         }
         self.cache.release(file.ino, file.access, file.open_since);
+        self.files.record_end(handle);
     }
 
     /// `false` if an outage has kept it from committing writes whose loss no call would report.

@@ -1,0 +1,124 @@
+//! Leaving the kernel's nodes and handles to an heir, and taking over a predecessor's.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use minicbor::{Decode, Encode};
+use tarn_estate::{Id, Section, Unreadable};
+use tarn_format::Ino;
+use tarn_fs::Handle;
+
+use super::Adapter;
+use crate::kernel_cache::KernelCache;
+use crate::open_files::{FileRecord, OpenFile};
+
+/// Why a handle has failed for good, when its daemon was killed.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
+pub(crate) enum Failure {
+    #[n(0)] LostWrites,
+    /// It has a lock on a file that a process which has lost writes had locked too. What that process has put there, such
+    /// as the index of a database's log, may tell of those writes. So only a program that starts afresh may trust it.
+    #[n(1)] LostLock,
+}
+
+/// What a dispatcher must know of a predecessor's handles.
+#[derive(Default)]
+pub(crate) struct Inherited {
+    /// The id of the request that each was given to.
+    pub(crate) openings: BTreeMap<Id, u64>,
+    pub(crate) failures: BTreeMap<(Ino, Handle), Failure>,
+    /// Those whose open had not ended, or whose release had begun.
+    pub(crate) abandoned: Vec<Handle>,
+}
+
+impl Adapter {
+    /// Records that the request `id` is about to be given `handle`.
+    pub(crate) fn note_opened(&self, handle: Handle, id: u64) {
+        let _opening = self.openings.entry(handle.0).insert(id);
+        self.cache.filesystem.succession.estate().put(Section::Opening, handle.0, || id);
+    }
+
+    /// Records that the kernel has let go of `handle`.
+    pub(crate) fn note_released(&self, handle: Handle) -> Handle {
+        self.openings.remove(&handle.0);
+        self.cache.filesystem.succession.estate().remove(Section::Opening, handle.0);
+        handle
+    }
+
+    pub(crate) async fn bequeath(&self) {
+        let KernelCache { filesystem, nodes, files, .. } = &*self.cache;
+        filesystem.succession.bequeath();
+        nodes.bequeath();
+        files.bequeath();
+        self.listings.bequeath().await;
+        for opening in &self.openings {
+            filesystem.succession.estate().put(Section::Opening, *opening.key(), || *opening);
+        }
+    }
+
+    pub(crate) fn inherit(&self) -> Result<Inherited, Unreadable> {
+        let (succession, nodes) = (&self.cache.filesystem.succession, &self.cache.nodes);
+        let (estate, handles) = (succession.estate(), BTreeSet::from_iter(succession.handles()));
+        let files = estate.take::<FileRecord>(Section::File)?;
+        nodes.inherit(|| {
+            for (Id(number, _), record) in files {
+                match handles.contains(&Handle(number)) {
+                    true => self.reopen(Handle(number), record),
+                    false => estate.remove(Section::File, number),
+                }
+            }
+        })?;
+        self.listings.inherit(&self.namespace)?;
+        let openings = estate.take::<u64>(Section::Opening)?;
+        openings.iter().for_each(|(Id(handle, _), id)| _ = self.openings.insert(*handle, *id));
+        let (given, abandoned) = handles.into_iter().partition(|it| self.openings.contains_key(&it.0));
+        Ok(Inherited { openings, failures: self.find_failures(given)?, abandoned })
+    }
+
+    fn reopen(&self, handle: Handle, record: FileRecord) {
+        let KernelCache { filesystem, nodes, files, sentinel, .. } = &*self.cache;
+        let (file, owners) = files.reopen(nodes, handle, record);
+        self.locks.inherit((handle, &file), owners);
+        if file.access.reads {
+            filesystem.handles.note_inherited_mappable(handle, nodes.may_be_mapped(file.ino));
+        }
+        if file.access.reads && !file.access.executes() {
+            sentinel.guard(handle.0, file.ino.into());
+        }
+    }
+
+    fn find_failures(&self, given: Vec<Handle>) -> Result<BTreeMap<(Ino, Handle), Failure>, Unreadable> {
+        let KernelCache { filesystem, files, .. } = &*self.cache;
+        let estate = filesystem.succession.estate();
+        let open = Vec::from_iter(given.into_iter().filter_map(|it| Some((it, files.get(it).ok()?))));
+        let mut earlier = estate.take::<Failure>(Section::Failure)?;
+        let without_twins = files.inherit_twins()?;
+        let (mut failures, mut losers) = (BTreeMap::new(), HashSet::new());
+        for (handle, file) in &open {
+            if file.access.can_store() && without_twins.contains(&file.ino) {
+                filesystem.succession.fail(*handle);
+            }
+            let mut failure = earlier.remove(&handle.0.into());
+            if filesystem.succession.has_failed(*handle) && failure.replace(Failure::LostWrites).is_none() {
+                losers.insert(file.holders.lock().opener());
+            }
+            failures.extend(failure.map(|failure| ((file.ino, *handle), failure)));
+        }
+        let is_locked = |file: &OpenFile| {
+            let holds = |(owner, _): &(u64, bool)| filesystem.locks.holds_lock(file.ino, *owner);
+            file.access.writes && file.lock_owners.lock().keys().any(holds)
+        };
+        let locked = || open.iter().filter(|(_, file)| is_locked(file));
+        let of_losers = locked().filter(|(_, file)| losers.contains(&file.holders.lock().opener()));
+        let suspects = BTreeSet::from_iter(of_losers.map(|(_, file)| file.ino));
+        for (handle, file) in locked().filter(|(_, file)| suspects.contains(&file.ino)) {
+            failures.entry((file.ino, *handle)).or_insert(Failure::LostLock);
+        }
+        let _whole = estate.together();
+        earlier.into_keys().for_each(|released| estate.remove(Section::Failure, released));
+        without_twins.into_iter().for_each(|ino| estate.remove(Section::MissingTwins, ino.0));
+        failures.iter().for_each(|((_, handle), it)| estate.put(Section::Failure, handle.0, || it));
+        Ok(failures)
+    }
+}

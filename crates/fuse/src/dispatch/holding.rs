@@ -1,0 +1,170 @@
+//! Holding changes back, so that the daemon can end at a moment when that loses nothing.
+//!
+//! The kernel sends an heir every request that has had no reply. Most can simply be carried out again, so only the others
+//! must not be under way, and nothing may be staged. Reads go on meanwhile.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use fuse_abi::linux::fuse_opcode::FUSE_SETATTR;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tarn_format::Ino;
+use tarn_fs::Unsaved;
+use tarn_linux::request::Request;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Dispatcher;
+use crate::files::between_calls;
+use crate::kernel_cache::KernelCache;
+use crate::timing::{
+    DRAIN_PATIENCE, DRAIN_REST, HOLD_MAX, LOOK_INTERVAL, QUIETING_MAX, REWRITE_PATIENCE,
+};
+
+/// After so many attempts, a rewrite that has only just begun no longer makes the daemon try again.
+const COURTEOUS_ATTEMPTS: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Holding {
+    /// Spares every change the lock.
+    is_on: AtomicBool,
+    held: Mutex<Option<Held>>,
+}
+
+struct Held {
+    passage: Passage,
+    requests: Vec<Vec<u8>>,
+}
+
+/// Which changes go ahead all the same. Each lets fewer pass than the last.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Passage {
+    /// Those to a file that is being rewritten, too.
+    Rewrites,
+    /// The rest of a `write` call, and write-backs, which the changes under way may be waiting for.
+    Sequels,
+    Nothing,
+}
+
+/// While this lasts no change is under way, and no write is staged. Dropping it lets the daemon go on.
+pub struct Drained(Arc<Dispatcher>);
+
+impl Holding {
+    /// Calls `action`, unless changes are being held back.
+    pub(super) fn unless_on(&self, action: impl FnOnce()) {
+        let held = self.held.lock();
+        held.is_none().then(action);
+    }
+}
+
+impl Dispatcher {
+    /// Returns whether it has kept `request`, which must have been counted as being under way, for later.
+    pub(super) fn holds_back(&self, request: &Request<'_>) -> bool {
+        if !self.holding.is_on.load(SeqCst) {
+            return false;
+        }
+        let mut held = self.holding.held.lock();
+        let held = held.as_mut().filter(|held| !self.may_pass(request, held.passage));
+        held.map(|held| held.requests.push(request.to_bytes())).is_some()
+    }
+
+    fn may_pass(&self, request: &Request<'_>, passage: Passage) -> bool {
+        let KernelCache { filesystem, files, .. } = &*self.adapter.cache;
+        let written = request.written_file().map(|node| Ino(node.0));
+        let changed = written.or((request.kind() == Ok(FUSE_SETATTR)).then_some(Ino(request.node().0)));
+        let is_sequel = || written.and_then(|ino| files.write_calls(ino)).is_some_and(|it| it.awaits_sequel());
+        let is_rewrite = || changed.and_then(|ino| filesystem.succession.unsaved_of(ino)).is_some_and(|it| it.is_rewrite);
+        passage != Passage::Nothing
+            && (request.is_write_back() || is_sequel() || passage == Passage::Rewrites && is_rewrite())
+    }
+
+    /// Fails, and leaves the daemon at work, unless that takes only a short pause.
+    pub(crate) async fn drain(self: &Arc<Self>) -> io::Result<Drained> {
+        let attempts = async {
+            for attempt in 0.. {
+                self.commit_ahead().await;
+                if let Some(drained) = self.try_to_drain(attempt < COURTEOUS_ATTEMPTS).await {
+                    return drained;
+                }
+                tracing::debug!("changes were still under way, so the daemon goes on for now");
+                sleep(DRAIN_REST).await;
+            }
+            unreachable!("the attempts have no end");
+        };
+        let refusal = "the writes that are under way could not be saved in a short pause";
+        let drained = timeout(DRAIN_PATIENCE, attempts).await;
+        drained.map_err(|_| io::Error::new(io::ErrorKind::ResourceBusy, refusal))
+    }
+
+    /// Leaves less to do in the pause. As when another mount wants its token, a rewrite first gets time to end.
+    async fn commit_ahead(&self) {
+        let cache = &self.adapter.cache;
+        let unsaved = || cache.filesystem.succession.unsaved();
+        let rewrites = BTreeSet::from_iter(unsaved().into_iter().filter(|it| it.is_rewrite));
+        until(Instant::now() + REWRITE_PATIENCE, || unsaved().is_disjoint(&rewrites)).await;
+        let due = unsaved().into_iter().filter(|it| !it.is_rewrite || rewrites.contains(it));
+        let commit = async |cache: Arc<KernelCache>, Unsaved { ino, .. }| {
+            let commit = async { _ = cache.filesystem.commits.commit_inode(ino).await };
+            between_calls(&cache, ino, commit).await;
+        };
+        // They are tasks, since a commit must run to its end.
+        join_all(due.map(|file| tokio::spawn(commit(cache.clone(), file)))).await;
+    }
+
+    /// A change that is held has its kernel locks, which one that is under way may need. Only giving up ends that.
+    async fn try_to_drain(self: &Arc<Self>, is_courteous: bool) -> Option<Drained> {
+        let (cache, began) = (&self.adapter.cache, Instant::now());
+        let unsaved = || cache.filesystem.succession.unsaved();
+        *self.holding.held.lock() = Some(Held { passage: Passage::Rewrites, requests: Vec::new() });
+        self.holding.is_on.store(true, SeqCst);
+        let drained = Drained(self.clone());
+
+        let is_quiet = || !self.channel.has_changes_under_way() && !cache.files.await_any_sequel();
+        let has_no_rewrite = || is_quiet() && !unsaved().iter().any(|it| it.is_rewrite);
+        if !until(began + QUIETING_MAX, has_no_rewrite).await && is_courteous {
+            return None;
+        }
+        for passage in [Passage::Sequels, Passage::Nothing] {
+            self.holding.held.lock().as_mut()?.passage = passage;
+            until(began + HOLD_MAX, is_quiet).await.then_some(())?;
+        }
+        let commit = async |cache: Arc<KernelCache>, Unsaved { ino, .. }| {
+            cache.filesystem.commits.commit_inode(ino).await
+        };
+        let commits = unsaved().into_iter().map(|file| tokio::spawn(commit(cache.clone(), file)));
+        timeout_at(began + HOLD_MAX, join_all(commits)).await.ok()?;
+        unsaved().is_empty().then(|| {
+            cache.filesystem.succession.bequeath();
+            self.predecessor.record_this_daemon(true);
+            drained
+        })
+    }
+}
+
+impl Drop for Drained {
+    fn drop(&mut self) {
+        let Self(dispatcher) = self;
+        dispatcher.predecessor.record_this_daemon(false);
+        dispatcher.holding.is_on.store(false, SeqCst);
+        let held = dispatcher.holding.held.lock().take();
+        for bytes in held.into_iter().flat_map(|held| held.requests) {
+            let request = Request::parse(&bytes).expect("it has been parsed before");
+            if let Some(answer) = dispatcher.dispatch(request) {
+                dispatcher.channel.answer_late(answer);
+            }
+        }
+    }
+}
+
+/// Returns false if `deadline` comes first.
+async fn until(deadline: Instant, is_over: impl Fn() -> bool) -> bool {
+    while !is_over() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
+    true
+}

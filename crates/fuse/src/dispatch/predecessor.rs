@@ -1,0 +1,156 @@
+//! The requests that an heir cannot simply carry out.
+//!
+//! The kernel sends again all that the last daemon had read and not answered. If that was killed, a change among them
+//! may have taken effect, so it fails. So does whatever comes through a handle that has [failed](Failure) with a daemon.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use fuse_abi::linux::fuse_opcode::*;
+use fuse_abi::linux::{
+    FUSE_READ_LOCKOWNER, fuse_copy_file_range_in, fuse_ioctl_in, fuse_lk_in, fuse_read_in,
+};
+use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
+use tarn_estate::{Estate, Id, Section, Unreadable};
+use tarn_format::Ino;
+use tarn_fs::{Errno, Handle, Result};
+use tarn_linux::request::Request;
+use tarn_linux::threads::Thread;
+use tokio::time::sleep;
+
+use super::Dispatcher;
+use crate::adapter::{Adapter, Failure, Inherited};
+use crate::ioctls::{BEGIN_BATCH, BEGIN_RUN, END_BATCH};
+use crate::timing::SHORT_LIFE;
+
+/// After so many daemons in a row have died at once, one of the requests that they were sent again must be the cause.
+const SHORT_LIVES_MAX: u32 = 16;
+
+#[derive(Clone, Copy, Default, Encode, Decode)]
+#[rustfmt::skip]
+struct DaemonRecord {
+    #[n(0)] process: u32,
+    /// Whether it has begun none of the changes that it has not answered.
+    #[n(1)] is_drained: bool,
+    /// How many daemons in a row, with this one, have not served for long.
+    #[n(2)] short_lives: u32,
+}
+
+pub(super) struct Predecessor {
+    estate: Estate,
+    record: DaemonRecord,
+    short_lives: AtomicU32,
+    /// The handle that each request was to be given. If that request comes again, the kernel has never had it.
+    openings: Mutex<BTreeMap<u64, Handle>>,
+    failures: BTreeMap<(Ino, Handle), Failure>,
+}
+
+/// Whether carrying `request` out twice could differ from doing so once.
+pub(super) fn is_unrepeatable(request: &Request<'_>) -> bool {
+    let command = request.peek::<fuse_ioctl_in>(FUSE_IOCTL).map(|it| it.cmd);
+    request.is_change() || matches!(command, Some(BEGIN_BATCH | BEGIN_RUN | END_BATCH))
+}
+
+impl Predecessor {
+    pub(super) fn of(adapter: &Adapter, inherited: Inherited) -> Result<Self, Unreadable> {
+        let estate = adapter.cache.filesystem.succession.estate().clone();
+        let record: DaemonRecord = estate.take_one(Section::Daemon)?.unwrap_or_default();
+        let openings = inherited.openings.into_iter();
+        Ok(Self {
+            estate,
+            record,
+            short_lives: (record.short_lives + 1).into(),
+            openings: Mutex::new(openings.map(|(Id(handle, _), id)| (id, Handle(handle))).collect()),
+            failures: inherited.failures,
+        })
+    }
+
+    pub(super) fn record_this_daemon(&self, is_drained: bool) {
+        let short_lives = if is_drained { 0 } else { self.short_lives.load(Relaxed) };
+        let process = std::process::id();
+        self.estate.put(Section::Daemon, (), || DaemonRecord { process, is_drained, short_lives });
+    }
+}
+
+impl Dispatcher {
+    /// Records all that an heir needs, and from now on keeps that up to date.
+    pub(crate) async fn bequeath(&self) -> std::io::Result<()> {
+        self.predecessor.estate.begin()?;
+        self.predecessor.record_this_daemon(false);
+        self.fifos.bequeath();
+        self.adapter.bequeath().await;
+        Ok(())
+    }
+
+    /// Ends the handles that the kernel has let go of, or never had. Call it before any request is read.
+    pub(crate) fn take_over(self: &Arc<Self>, abandoned: Vec<Handle>) {
+        self.predecessor.record_this_daemon(false);
+        abandoned.into_iter().for_each(|handle| self.release_abandoned(handle));
+        let this = self.clone();
+        tokio::spawn(async move {
+            sleep(SHORT_LIFE).await;
+            this.predecessor.short_lives.store(0, Relaxed);
+            this.holding.unless_on(|| this.predecessor.record_this_daemon(false));
+        });
+    }
+
+    fn release_abandoned(self: &Arc<Self>, handle: Handle) {
+        let this = self.clone();
+        tokio::spawn(async move {
+            let release = async {
+                this.adapter.release(handle).await;
+                this.adapter.listings.release_directory(handle).await;
+            };
+            this.adapter.cache.filesystem.begin_waiting().run(release).await;
+        });
+    }
+
+    /// Fails if `request` must not be carried out, for what has happened to an earlier daemon.
+    pub(super) fn admit_as_heir(self: &Arc<Self>, request: &Request<'_>) -> Result<()> {
+        let is_refused = request.is_resent() && !self.may_repeat(request)
+            || !self.predecessor.failures.is_empty() && self.meets_failure(request);
+        if is_refused { Err(Errno(libc::EIO)) } else { Ok(()) }
+    }
+
+    fn may_repeat(self: &Arc<Self>, request: &Request<'_>) -> bool {
+        let DaemonRecord { process, is_drained, short_lives } = self.predecessor.record;
+        if let Some(handle) = self.predecessor.openings.lock().remove(&request.first_id()) {
+            self.release_abandoned(handle);
+        }
+        // The calls by which that daemon raised inotify events would now be taken for a program's.
+        let is_its_own = || request.thread().belongs_to(Thread(process));
+        matches!(request.kind(), Ok(FUSE_RELEASE | FUSE_RELEASEDIR | FUSE_INTERRUPT))
+            || short_lives < SHORT_LIVES_MAX
+                && (request.is_write_back() || !is_its_own() && (is_drained || !is_unrepeatable(request)))
+    }
+
+    /// The filesystem itself fails the writes, closes and syncs of a handle that has lost writes.
+    fn meets_failure(&self, request: &Request<'_>) -> bool {
+        let (failures, ino) = (&self.predecessor.failures, Ino(request.node().0));
+        let failure_of = |ino, handle| failures.get(&(ino, Handle(handle)));
+        match request.kind() {
+            Ok(kind @ FUSE_READ) => request.peek::<fuse_read_in>(kind).is_some_and(|read| {
+                // A fault that fails kills its program, which is better only than showing it that its stores have gone.
+                let is_call = read.read_flags & FUSE_READ_LOCKOWNER != 0;
+                failure_of(ino, read.fh).is_some_and(|it| is_call || *it == Failure::LostWrites)
+            }),
+            Ok(kind @ (FUSE_WRITE | FUSE_FALLOCATE | FUSE_FSYNC | FUSE_LSEEK)) => {
+                !request.is_write_back() && request.peek(kind).and_then(|it| failure_of(ino, it)).is_some()
+            }
+            Ok(kind @ FUSE_COPY_FILE_RANGE) => {
+                request.peek::<fuse_copy_file_range_in>(kind).is_some_and(|copy| {
+                    failure_of(ino, copy.fh_in).or(failure_of(Ino(copy.nodeid_out), copy.fh_out)).is_some()
+                })
+            }
+            // Whoever finds others' locks on a database takes them for a sign that it needs no recovery.
+            Ok(kind @ (FUSE_SETLK | FUSE_SETLKW)) => {
+                let mut failed = failures.range((ino, Handle(0))..=(ino, Handle(u64::MAX)));
+                request.peek::<fuse_lk_in>(kind).is_some_and(|it| it.lk.type_ != libc::F_UNLCK as u32)
+                    && failed.any(|((_, handle), _)| self.adapter.cache.files.get(*handle).is_ok())
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Leaving the table to an heir.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use minicbor::{Decode, Encode};
+use tarn_estate::{Estate, Id, Section, Unreadable};
+use tarn_format::Ino;
+use tarn_fs::Handle;
+use tarn_linux::threads::Thread;
+use tarn_mirror::{Access, Nodes};
+
+use super::lock_owners::OwnerName;
+use super::{Closing, Holders, OpenFile, OpenFiles};
+
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+pub(crate) struct FileRecord {
+    #[n(0)] ino: Ino,
+    #[n(1)] reads: bool,
+    #[n(2)] writes: bool,
+    #[n(3)] is_direct: bool,
+    #[n(4)] is_synchronous: bool,
+    #[n(5)] opener: Option<u32>,
+    #[n(6)] user: u32,
+    #[n(7)] lock_owners: Vec<OwnerName>,
+    #[n(8)] named_after: Option<Ino>,
+    #[n(9)] has_read_header: bool,
+    #[n(10)] is_locked_as_database: bool,
+}
+
+impl OpenFiles {
+    /// Call this before a lock is asked for through `handle`, and after it has lost an owner.
+    pub(crate) fn record(&self, handle: Handle, file: &OpenFile) {
+        if !self.estate().is_kept() {
+            return;
+        }
+        let (opener, user) = {
+            let holders = file.holders.lock();
+            (holders.opener(), holders.user())
+        };
+        let (Access { reads, writes, is_direct }, owners) = (file.access, file.lock_owners.lock());
+        self.estate().put(Section::File, handle.0, || FileRecord {
+            ino: file.ino,
+            reads,
+            writes,
+            is_direct,
+            is_synchronous: file.is_synchronous,
+            opener: opener.map(|Thread(id)| id),
+            user,
+            lock_owners: owners.keys().copied().collect(),
+            named_after: file.named_after,
+            has_read_header: file.has_read_header.load(Relaxed),
+            is_locked_as_database: file.is_locked_as_database.load(Relaxed),
+        });
+    }
+
+    /// Call this once the release of `handle` is over.
+    pub(crate) fn record_end(&self, handle: Handle) {
+        self.releasing.lock().remove(&handle);
+        self.estate().remove(Section::File, handle.0);
+    }
+
+    pub(crate) fn bequeath(&self) {
+        for table in [&self.files, &self.releasing] {
+            let files = table.lock().clone();
+            files.into_iter().for_each(|(handle, file)| self.record(handle, &file));
+        }
+        self.inodes().into_iter().for_each(|ino| _ = self.twins(ino, |twins| twins.bequeath()));
+    }
+
+    /// Adds one of a predecessor's files. It also returns those who may have a lock through it.
+    pub(crate) fn reopen(
+        &self,
+        nodes: &Nodes,
+        handle: Handle,
+        record: FileRecord,
+    ) -> (Arc<OpenFile>, Vec<OwnerName>) {
+        let FileRecord { ino, reads, writes, is_direct, opener, user, .. } = record;
+        let access = Access { reads, writes, is_direct };
+        let holders = Holders::new(opener.map(Thread), user, false);
+        let file = Arc::new(OpenFile {
+            has_read_header: record.has_read_header.into(),
+            is_locked_as_database: record.is_locked_as_database.into(),
+            named_after: record.named_after,
+            is_synchronous: record.is_synchronous,
+            closing: Closing::InDoubt.into(),
+            ..OpenFile::new(ino, access, holders, nodes.open(ino, access), self.open(ino, access))
+        });
+        self.files.lock().insert(handle, file.clone());
+        (file, record.lock_owners)
+    }
+
+    /// Takes over the twins of the files that have been reopened. Returns the files that had others too.
+    pub(crate) fn inherit_twins(&self) -> Result<BTreeSet<Ino>, Unreadable> {
+        for (id @ Id(ino, start), record) in self.estate().take(Section::Twin)? {
+            if self.twins(Ino(ino), |twins| twins.inherit(start, record)).is_none() {
+                self.estate().remove(Section::Twin, id);
+            }
+        }
+        let missing = self.estate().take::<()>(Section::MissingTwins)?;
+        Ok(missing.into_keys().map(|Id(ino, _)| Ino(ino)).collect())
+    }
+
+    fn estate(&self) -> &Estate {
+        self.oversight.filesystem.succession.estate()
+    }
+}
