@@ -70,7 +70,11 @@ impl Estate {
             inheritance.entry(section).or_default().push((id, value.to_vec()));
         }
         let keeping = RefCell::new(Keeping { log: Some(log), depth: 0 }).into();
-        Ok(Self(Arc::new(Shared { turns: 1.into(), keeping, inheritance: Some(inheritance.into()) })))
+        Ok(Self(Arc::new(Shared {
+            turns: 1.into(),
+            keeping,
+            inheritance: Some(inheritance.into()),
+        })))
     }
 
     /// Whether this process is an heir.
@@ -135,7 +139,12 @@ impl Estate {
     }
 
     /// Adds or replaces an entry. `value` is called only if the estate is kept.
-    pub fn put<T: Encode<()>>(&self, section: Section, id: impl Into<Id>, value: impl FnOnce() -> T) {
+    pub fn put<T: Encode<()>>(
+        &self,
+        section: Section,
+        id: impl Into<Id>,
+        value: impl FnOnce() -> T,
+    ) {
         let Some(value) = self.is_kept().then(value) else { return };
         self.with_log(|log| {
             log.append((section as u8, id.into()), |room| {

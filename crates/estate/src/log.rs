@@ -57,7 +57,8 @@ impl Log {
     fn map(file: File) -> io::Result<Self> {
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: it makes a new mapping, of a file that has this length.
-        let memory = unsafe { mmap(ptr::null_mut(), FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
+        let memory =
+            unsafe { mmap(ptr::null_mut(), FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
         let mut log = Self { file, memory: memory.cast(), end: 0, compacted_bytes: 0 };
         // SAFETY: it changes no byte.
         unsafe { madvise(memory, FILE_BYTES, Advice::LinuxDontDump)? };
@@ -122,7 +123,8 @@ impl Log {
     /// The half that has the log, and the other.
     fn halves(&mut self) -> (&mut [u8], &mut [u8]) {
         // SAFETY: all of it is mapped, and no other process uses it while this one runs.
-        let both = unsafe { slice::from_raw_parts_mut(self.memory.add(HEADER_BYTES), 2 * HALF_BYTES) };
+        let both =
+            unsafe { slice::from_raw_parts_mut(self.memory.add(HEADER_BYTES), 2 * HALF_BYTES) };
         let (first, second) = both.split_at_mut(HALF_BYTES);
         if self.end < HEADER_BYTES + HALF_BYTES { (first, second) } else { (second, first) }
     }

@@ -27,7 +27,8 @@ fn an_heir_finds_the_last_value_of_each_entry_through_many_compactions() {
             assert_eq!(left_by(&estate), Vec::from_iter(model.clone()));
         }
     }
-    let blocks = std::os::unix::fs::MetadataExt::blocks(&estate.file().unwrap().metadata().unwrap());
+    let blocks =
+        std::os::unix::fs::MetadataExt::blocks(&estate.file().unwrap().metadata().unwrap());
     assert!(blocks * 512 < 1 << 20, "{blocks} blocks");
 }
 

@@ -144,7 +144,8 @@ impl Batches {
             return false;
         };
         let mut batches = self.running.lock();
-        let Some((directory, batch)) = batches.iter_mut().find(|(_, it)| it.tag == Some(tag)) else {
+        let Some((directory, batch)) = batches.iter_mut().find(|(_, it)| it.tag == Some(tag))
+        else {
             return false;
         };
         if writes && batch.unreleased.insert(handle) {

@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use tarn_estate::{Estate, Section, Unreadable};
 use rangemap::RangeSet;
+use tarn_estate::{Estate, Section, Unreadable};
 use tarn_format::Ino;
 
 use crate::errno::require;

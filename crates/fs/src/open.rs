@@ -294,7 +294,8 @@ impl OpenFiles {
     }
 
     fn add(&self, tables: &mut Tables, handle: Handle, opening: Opening) -> Arc<OpenHandle> {
-        let Opening { slot, inode: (ino, is_directory), seen, opener, life, stake, in_use } = opening;
+        let Opening { slot, inode: (ino, is_directory), seen, opener, life, stake, in_use } =
+            opening;
         let new_file = || {
             Arc::new(OpenFile {
                 ino,

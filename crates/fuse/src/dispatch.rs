@@ -78,7 +78,12 @@ fn answer_to(id: u64, outcome: Result<Reply>, ends_change: bool) -> Answer<Reply
 }
 
 impl Dispatcher {
-    pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File, inherited: Inherited) -> io::Result<Self> {
+    pub(crate) fn new(
+        adapter: Adapter,
+        mount: MountEntry,
+        device: File,
+        inherited: Inherited,
+    ) -> io::Result<Self> {
         let (meter, queues, holding) = Default::default();
         let fifos = Fifos::new(adapter.cache.filesystem.succession.estate())?;
         let (channel, lost_locks, explanation) =
@@ -102,7 +107,9 @@ impl Dispatcher {
         let (id, is_release) = (request.id(), request.is_release());
         self.adapter.cache.oversight.missing_requests.note_arrival(id);
         let caller = Caller::of(&request, &self.adapter.cache.own_calls, &self.adapter.replay);
-        if let Err(refusal) = self.admit_as_heir(&request).and_then(|()| self.admit(&request, caller)) {
+        if let Err(refusal) =
+            self.admit_as_heir(&request).and_then(|()| self.admit(&request, caller))
+        {
             return Some(answer_to(id, Err(refusal), false));
         }
         let is_change = is_unrepeatable(&request) || request.is_write_back();
@@ -113,8 +120,9 @@ impl Dispatcher {
                 return None;
             }
         }
-        let is_vetted =
-            request.is_change() || request.is_close() || request.kind() == Ok(fuse_opcode::FUSE_FSYNC);
+        let is_vetted = request.is_change()
+            || request.is_close()
+            || request.kind() == Ok(fuse_opcode::FUSE_FSYNC);
         let call = is_vetted.then(|| self.adapter.cache.filesystem.rejoining.begin_call());
         let follows_lapse = call.as_ref().is_some_and(|call| call.follows_lapse);
         match is_change {

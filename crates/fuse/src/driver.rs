@@ -47,7 +47,11 @@ pub(crate) struct KernelReferences(pub(crate) Weak<Mirror>);
 
 impl Linux {
     /// An empty record, set up for this kernel and this daemon's privileges.
-    pub(crate) fn nodes(notifier: &Notifier, keeps_name: fn(&[u8]) -> bool, estate: Estate) -> Arc<Nodes> {
+    pub(crate) fn nodes(
+        notifier: &Notifier,
+        keeps_name: fn(&[u8]) -> bool,
+        estate: Estate,
+    ) -> Arc<Nodes> {
         let settings = Settings {
             needs_names: !notifier.can_prune(),
             keeps_last_names: !capabilities(None)

@@ -14,7 +14,9 @@ use tokio::time::Instant;
 
 pub(crate) use self::waits::LockWaits;
 use crate::kernel_cache::KernelCache;
-use crate::open_files::lock_owners::{EVERYTHING, LockOwners, Owner, OwnerName, name_of, stretch_of};
+use crate::open_files::lock_owners::{
+    EVERYTHING, LockOwners, Owner, OwnerName, name_of, stretch_of,
+};
 use crate::open_files::{OpenFile, OpenFiles, Whose};
 use crate::programs::{Lmdb, Sqlite};
 use crate::write_calls::Proof;

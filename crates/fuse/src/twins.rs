@@ -42,7 +42,7 @@ pub(crate) struct TwinRoom {
     memory_bytes: AtomicUsize,
     count: AtomicUsize,
     cohort: AtomicU32,
-    estate: Estate,
+    pub(crate) estate: Estate,
     records_all: AtomicBool,
 }
 

@@ -74,15 +74,23 @@ impl Bequest {
         let bytes = |text: &OsStr| text.as_bytes().to_vec().into();
         Self {
             arguments: env::args_os().map(|it| bytes(&it)).collect(),
-            environment: environment.map(|it| (bytes(it.0.as_ref()), bytes(it.1.as_ref()))).collect(),
+            environment: environment
+                .map(|it| (bytes(it.0.as_ref()), bytes(it.1.as_ref())))
+                .collect(),
             ..Self::default()
         }
     }
 
-    /// The same without its descriptors.
-    pub fn bare_copy(&self) -> Self {
-        let (arguments, environment) = (self.arguments.clone(), self.environment.clone());
-        Self { arguments, environment, particulars: self.particulars.clone(), ..Self::default() }
+    /// The same, with duplicates of its descriptors.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        let duplicate = |it: &Option<OwnedFd>| it.as_ref().map(OwnedFd::try_clone).transpose();
+        Ok(Self {
+            arguments: self.arguments.clone(),
+            environment: self.environment.clone(),
+            particulars: self.particulars.clone(),
+            names: self.names.clone(),
+            descriptors: self.descriptors.iter().map(duplicate).collect::<io::Result<_>>()?,
+        })
     }
 
     /// Adds a duplicate of `descriptor`.
@@ -95,7 +103,9 @@ impl Bequest {
     /// Takes out the descriptor of that name.
     pub fn take<T: From<OwnedFd>>(&mut self, name: &str) -> io::Result<T> {
         let found = self.names.get(name).and_then(|index| self.descriptors.get_mut(*index)?.take());
-        found.map(T::from).ok_or_else(|| io::Error::other(format!("the last daemon left no {name}")))
+        found
+            .map(T::from)
+            .ok_or_else(|| io::Error::other(format!("the last daemon left no {name}")))
     }
 
     /// Runs `program` with the daemon's arguments and environment. That must stay open until it has started.
@@ -140,7 +150,11 @@ impl Deposit {
     }
 
     pub(crate) fn from_files(files: &mut impl Iterator<Item = File>) -> Option<Self> {
-        Some(Self { sender: files.next()?.into(), receiver: files.next()?.into(), words: files.next()? })
+        Some(Self {
+            sender: files.next()?.into(),
+            receiver: files.next()?.into(),
+            words: files.next()?,
+        })
     }
 
     pub(crate) fn descriptors(&self) -> [RawFd; 3] {
@@ -163,7 +177,8 @@ impl Deposit {
         let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX))];
         let mut rights = SendAncillaryBuffer::new(&mut room);
         assert!(rights.push(SendAncillaryMessage::ScmRights(&descriptors)), "they are few");
-        let has_other = recv(&self.receiver, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_ok();
+        let has_other =
+            recv(&self.receiver, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_ok();
         self.set(Word::Attempts, 0)?;
         sendmsg(&self.sender, &[IoSlice::new(&[0])], &mut rights, SendFlags::DONTWAIT)?;
         if has_other {
@@ -214,7 +229,9 @@ impl Deposit {
 
     pub(crate) fn get(&self, word: Word) -> u32 {
         let mut bytes = [0; 4];
-        self.words.read_exact_at(&mut bytes, 4 * word as u64).map_or(0, |()| u32::from_le_bytes(bytes))
+        self.words
+            .read_exact_at(&mut bytes, 4 * word as u64)
+            .map_or(0, |()| u32::from_le_bytes(bytes))
     }
 
     pub(crate) fn set(&self, word: Word, value: u32) -> io::Result<()> {

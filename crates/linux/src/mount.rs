@@ -39,7 +39,13 @@ impl Attachment {
             .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
         let notifier =
             Notifier::new(device.as_fd()).inspect_err(|_| _ = entry.unmount(Unmount::Detach))?;
-        let attachment = Self { id: entry.id(), entry, notifier: Arc::new(notifier), lock: None, is_left_in_place: false };
+        let attachment = Self {
+            id: entry.id(),
+            entry,
+            notifier: Arc::new(notifier),
+            lock: None,
+            is_left_in_place: false,
+        };
         connection::negotiate(&device)?;
         Ok((attachment, device))
     }

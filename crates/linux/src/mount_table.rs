@@ -159,6 +159,11 @@ impl MountEntry {
         links.any(|link| self.check_device(CWD, &link).is_ok())
     }
 
+    /// Whether `file` is in this mount. That asks its daemon nothing.
+    pub fn holds(&self, file: impl AsFd) -> bool {
+        self.check_device(file, Path::new("")).is_ok()
+    }
+
     /// Fails unless `path`, which starts from `base`, leads into this mount's filesystem.
     pub(crate) fn check_device(&self, base: impl AsFd, path: &Path) -> io::Result<()> {
         let found =

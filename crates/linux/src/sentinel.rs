@@ -76,7 +76,12 @@ impl Sentinel {
     ///
     /// It gets `device` only if it can abort the connection or fail its requests, since it would otherwise keep that open.
     /// No request may have been read yet.
-    pub fn post(&mut self, entry: &MountEntry, device: BorrowedFd<'_>, deposit: Deposit) -> io::Result<()> {
+    pub fn post(
+        &mut self,
+        entry: &MountEntry,
+        device: BorrowedFd<'_>,
+        deposit: Deposit,
+    ) -> io::Result<()> {
         let list = self.list.as_ref().map(|list| list.lock().as_raw_fd());
         let own = [self.timer.as_raw_fd(), self.will.as_raw_fd()];
         let shared = Vec::from_iter(deposit.descriptors().into_iter().chain(own).chain(list));

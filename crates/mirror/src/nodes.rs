@@ -85,7 +85,9 @@ impl Nodes {
     /// inode's node, and whether the reply contradicts one that has overtaken it.
     pub fn introduce(&self, dentry: &Dentry, stat: &Stat, mark: ReplyMark) -> (NodeId, bool) {
         if stat.attributes.kind == Kind::Directory {
-            return self.with_directory_node(dentry, stat.ino, |id, node| self.name((id, node), stat, mark));
+            return self.with_directory_node(dentry, stat.ino, |id, node| {
+                self.name((id, node), stat, mark)
+            });
         }
         let mut node = self.entry(stat.ino.into(), stat.ino);
         if self.settings.needs_names && !node.is_directory() {
@@ -215,7 +217,12 @@ impl Nodes {
     }
 
     /// Counts a reply that names `node`. Returns whether it contradicts one that has overtaken it.
-    fn name(&self, (id, node): (NodeId, &mut Node), Stat { attributes, .. }: &Stat, mark: ReplyMark) -> bool {
+    fn name(
+        &self,
+        (id, node): (NodeId, &mut Node),
+        Stat { attributes, .. }: &Stat,
+        mark: ReplyMark,
+    ) -> bool {
         (node.lookups, node.kind) = (node.lookups + 1, Some(attributes.kind));
         node.place.position.replies = node.place.position.replies.wrapping_add(1);
         let told = node.copy.tell_since(attributes, mark, self.order.next());

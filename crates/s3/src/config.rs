@@ -1,6 +1,7 @@
 //! From the user's AWS settings to a client.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -78,11 +79,19 @@ pub struct S3Config {
 impl S3Config {
     /// The settings in this process's environment. They outlast a change of its working directory.
     pub fn from_env() -> Self {
-        Self::from_variables(std::env::vars_os().filter_map(|(name, value)| {
-            let (name, value) = (name.into_string().ok()?, value.into_string().ok()?);
-            let path = FILES.iter().any(|it| name.ends_with(it)).then(|| absolute(&value));
-            Some((name, path.flatten().unwrap_or(value)))
+        Self::from_variables(Self::environment().filter_map(|(name, value)| {
+            Some((name.into_string().ok()?, value.into_string().ok()?))
         }))
+    }
+
+    /// This process's environment, in a form that gives the same settings in any working directory.
+    pub fn environment() -> impl Iterator<Item = (OsString, OsString)> {
+        std::env::vars_os().map(|(name, value)| {
+            let is_file =
+                name.to_str().is_some_and(|name| FILES.iter().any(|it| name.ends_with(it)));
+            let path = value.to_str().filter(|_| is_file).and_then(absolute);
+            (name, path.map_or(value, OsString::from))
+        })
     }
 
     /// The settings that an environment holding only `variables` would give.

@@ -22,7 +22,7 @@ const HANDSHAKES_MAX: usize = 256;
 /// Where accepted links go, in the order of [`CHANNELS`].
 pub(crate) type Arrivals = [UnboundedSender<Link>; 2];
 
-pub(crate) async fn listen(listener: TcpListener, acceptor: TlsAcceptor, arrivals: Arrivals) {
+pub(crate) async fn listen(listener: &TcpListener, acceptor: TlsAcceptor, arrivals: Arrivals) {
     let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
     loop {
         let (socket, source) = match listener.accept().await {

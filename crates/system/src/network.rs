@@ -2,6 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use rustls::InvalidMessage::InvalidContentType;
@@ -23,7 +25,8 @@ pub struct TlsNetwork {
     control: Mutex<UnboundedReceiver<Link>>,
     bulk: Mutex<UnboundedReceiver<Link>>,
     listening: AbortHandle,
-    _presence: Presence,
+    socket: Arc<TcpListener>,
+    presence: Presence,
 }
 
 impl TlsNetwork {
@@ -44,18 +47,42 @@ impl TlsNetwork {
         let socket = TcpListener::bind(listen.unwrap_or(address::all_interfaces(host))).await?;
         let advertised = advertise.unwrap_or_else(|| host.to_string());
         let address = address::with_port(&advertised, socket.local_addr()?.port());
-        let _presence = Presence::announce(&volume, &address)?;
+        let presence = Presence::announce(&volume, &address)?;
+        Ok(Self::serve(volume, address, socket, presence))
+    }
 
+    /// Takes over the [sockets](Self::sockets) of a process that advertised `address`.
+    pub fn inherit(
+        volume: String,
+        address: String,
+        (port, presence): (OwnedFd, OwnedFd),
+    ) -> io::Result<Self> {
+        Ok(Self::serve(
+            volume,
+            address,
+            TcpListener::from_std(port.into())?,
+            Presence(presence.into()),
+        ))
+    }
+
+    /// Its port, and what shows other mounts on this machine that it is alive. They take it for stalled while those stay open.
+    pub fn sockets(&self) -> (BorrowedFd<'_>, BorrowedFd<'_>) {
+        (self.socket.as_fd(), self.presence.0.as_fd())
+    }
+
+    fn serve(volume: String, address: String, socket: TcpListener, presence: Presence) -> Self {
+        let socket = Arc::new(socket);
+        let accepting = socket.clone();
         let (identity, trusted) = watch::channel(None);
         let ((to_control, control), (to_bulk, bulk)) = (unbounded_channel(), unbounded_channel());
         let listening = tokio::spawn(async move {
             // Until the secret is known, connections wait in the kernel's backlog.
             let acceptor = wait_for_identity(trusted).await.acceptor;
-            listener::listen(socket, acceptor, [to_control, to_bulk]).await;
+            listener::listen(&accepting, acceptor, [to_control, to_bulk]).await;
         });
         let (control, bulk) = (Mutex::new(control), Mutex::new(bulk));
         let listening = listening.abort_handle();
-        Ok(Self { volume, address, identity, control, bulk, listening, _presence })
+        Self { volume, address, identity, control, bulk, listening, socket, presence }
     }
 
     async fn connect(&self, address: &str, channel: Channel) -> io::Result<Link> {

@@ -8,7 +8,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 /// Shows that the mount of `volume` which advertises some address is alive, until it is dropped.
-pub(crate) struct Presence(#[expect(dead_code, reason = "held to keep its name")] UnixDatagram);
+pub(crate) struct Presence(pub(crate) UnixDatagram);
 
 impl Presence {
     pub(crate) fn announce(volume: &str, address: &str) -> io::Result<Self> {

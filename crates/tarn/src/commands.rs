@@ -22,6 +22,7 @@ mod status;
 mod store;
 mod top;
 mod umount;
+mod upgrade;
 mod watch;
 
 use tracing::Level;
@@ -44,6 +45,8 @@ pub(crate) enum Command {
     Umount(umount::Args),
     /// Have a mount that has lapsed write again, without unmounting it
     Rejoin(rejoin::Args),
+    /// Replace a mount's daemon with this build, while its programs go on
+    Upgrade(upgrade::Args),
     /// Run a shell or a job whose closes do not wait for the store, and whose output does instead
     Run(run::Args),
     /// Run a command whose closes do not wait for the store, and then wait for all that it wrote
@@ -90,6 +93,7 @@ impl Command {
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
             Self::Rejoin(args) => rejoin::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
             Self::Run(args) => run::run(args),
             Self::Batch(args) => batch::run(args),
             Self::Rebuildable(args) => rebuildable::run(args),

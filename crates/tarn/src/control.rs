@@ -7,6 +7,8 @@ mod server;
 
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
+
 pub(crate) use client::Daemon;
 pub(crate) use server::Control;
 
@@ -16,6 +18,19 @@ const SAVED: &str = "saved";
 /// Followed by the directory that the client has unmounted, as JSON. It asks the daemon to leave its own
 /// directory too. The answer is empty unless that has failed.
 const VACATE: &str = "vacate ";
+/// Answered with [`SEND`], upon which the client sends the descriptor of the new program. The daemon then ends, or
+/// says why it goes on.
+const UPGRADE: &str = "upgrade";
+const SEND: u8 = b'>';
+/// Asks for the daemon's [`Identity`], once it serves.
+const IDENTIFY: &str = "identify";
+
+/// Which process a daemon is, and which file it runs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub(crate) pid: u32,
+    pub(crate) program: Option<(u64, u64)>,
+}
 
 /// It depends on no variable, since the daemon and the command may not share an environment.
 pub(crate) fn socket_folder(user: u32) -> PathBuf {

@@ -116,6 +116,7 @@ impl From<MountError> for Failure {
                 "Mounts must reach each other. Check the firewall, and their --listen and --advertise."
             }
             MountError::MembersBehind(_) => "Upgrade them, or unmount them. `tarn level` lists them.",
+            MountError::Estate(_) => "Upgrade by one release at a time.",
             MountError::Full => "`tarn status` lists them. Unmount one first.",
             MountError::Stuck(_) => "`tarn status` lists its mounts, and `tarn fsck` shows whether it is damaged.",
         })

@@ -15,6 +15,7 @@ mod pid_file;
 mod ports;
 mod progress;
 mod runtime;
+mod succession;
 mod unmounting;
 mod volume;
 mod will;

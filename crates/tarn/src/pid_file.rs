@@ -11,7 +11,7 @@ use tarn_volume::guarded_path::{self, path_of};
 
 use crate::failure::Failure;
 
-pub(crate) struct PidFile(PathBuf);
+pub(crate) struct PidFile(pub(crate) PathBuf);
 
 impl PidFile {
     /// Checks that the file at the absolute `path` can be written later.

@@ -83,6 +83,14 @@ impl Volume {
         Ok(Self::find(url, async |_| Ok(())).await?.0)
     }
 
+    /// The one that an earlier daemon has mounted, and that had this [`Self::url`].
+    pub(crate) async fn again(url: &str) -> Result<Self, Failure> {
+        let volume = Self::or_snapshot_at(&url.parse().map_err(Failure::new)?).await?;
+        (volume.url == url)
+            .then_some(volume)
+            .ok_or_else(|| Failure::new(format!("{url} is no longer there")))
+    }
+
     /// The same, and for a snapshot, the encryption that its volume has now. The snapshot's own head
     /// names what it had then, which `tarn rekey` may have replaced.
     pub(crate) async fn with_later_encryption(
@@ -141,24 +149,35 @@ impl Volume {
 
     pub(crate) async fn setup(
         self,
-        NetworkArgs { listen, advertise }: &NetworkArgs,
+        network: &NetworkArgs,
         disk_cache: Option<(PathBuf, u64)>,
     ) -> Result<Setup, Failure> {
+        let network = self.listen(network).await?;
+        Ok(self.setup_on(network, disk_cache))
+    }
+
+    pub(crate) async fn listen(
+        &self,
+        NetworkArgs { listen, advertise }: &NetworkArgs,
+    ) -> Result<TlsNetwork, Failure> {
         let bind =
             || TlsNetwork::bind(self.url.clone(), *listen, advertise.clone(), &self.endpoint);
-        let network = bind_when_free(bind).await.map_err(|error| {
+        bind_when_free(bind).await.map_err(|error| {
             Failure::new(format!("there is no port for other mounts to connect to: {error}"))
                 .hint("--listen needs an address of this machine, and a port that is free or 0.")
-        })?;
+        })
+    }
+
+    pub(crate) fn setup_on(self, network: TlsNetwork, disk_cache: Option<(PathBuf, u64)>) -> Setup {
         let cache = CacheConfig { memory_bytes: MEMORY_CACHE_BYTES, disk: disk_cache };
-        Ok(Setup {
+        Setup {
             host: self.host,
             store: self.store,
             may_store: true,
             is_errand: true,
             network: Arc::new(network),
             cache,
-        })
+        }
     }
 }
 

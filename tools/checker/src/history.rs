@@ -113,6 +113,9 @@ pub(crate) enum Outcome {
 pub(crate) enum FaultKind {
     /// The daemon was killed.
     Kill,
+    /// The daemon was killed, and another took over its mount. That excuses only the errors of the calls and the open files
+    /// that it caught, and the loss of their unsaved writes.
+    Replacement,
     /// The daemon was stopped for a while.
     Pause,
     /// The nodes lost the network, wholly or in part.
@@ -131,7 +134,7 @@ pub(crate) enum FaultKind {
     Fork,
     /// A stored object was damaged.
     Damage,
-    /// Anything that excuses no error and no loss: a flaky store, a paused caller, cleanup.
+    /// Anything that excuses no error and no loss: a flaky store, a paused caller, cleanup, an upgrade.
     Nuisance,
 }
 

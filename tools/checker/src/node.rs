@@ -18,7 +18,7 @@ const REMOUNT_DELAY: Duration = Duration::from_secs(1);
 /// Runs while the node is down.
 pub(crate) type Interlude = Box<dyn FnOnce(&Machine) -> Result<()> + Send>;
 
-/// Each order ends the session. The node mounts again unless no more orders can come.
+/// Each order but `Replace` ends the session. The node mounts again unless no more orders can come.
 pub(crate) enum Order {
     Kill {
         label: String,
@@ -28,6 +28,12 @@ pub(crate) enum Order {
     Unmount(Option<Sender<u32>>),
     Terminate {
         label: String,
+    },
+    /// Upgrades the daemon, or kills one that will be replaced. The sender is dropped once another serves.
+    Replace {
+        label: String,
+        kills: bool,
+        _done: Sender<()>,
     },
     /// Lets the programs finish, so that a hang shows, and then kills the daemon. The sender is
     /// dropped once that is done.
@@ -82,7 +88,7 @@ impl Node {
         // Each watcher follows the whole tree, so only a few mounts have one.
         let is_watched = self.load.varied && self.machine.node.is_multiple_of(3);
         let watcher = is_watched.then(|| session.watch()).transpose()?;
-        let order = await_order(&mut session, &mut client, orders);
+        let order = await_order(&mut session, &mut client, orders, &self.processes);
         drop(watcher);
         *self.processes.lock() = None;
         // Only a fault may catch a batch or a run half-way.
@@ -96,6 +102,7 @@ impl Node {
                 return then(&self.machine);
             }
             Order::Terminate { label } => session.terminate(client, &label),
+            Order::Replace { .. } => unreachable!("it does not end the session"),
             Order::Unmount(waiting) if session.finish_client(&mut client, PATIENCE) => {
                 waiting.map(|waiting| waiting.send(session.daemon_id()));
                 session.unmount();
@@ -111,11 +118,20 @@ impl Node {
 }
 
 /// Also orders the replacement of a mount that has died, or that fails every fsync.
-fn await_order(session: &mut Session, client: &mut Child, orders: &Receiver<Order>) -> Order {
+fn await_order(
+    session: &mut Session,
+    client: &mut Child,
+    orders: &Receiver<Order>,
+    processes: &Mutex<Option<Processes>>,
+) -> Order {
     let mut output = client.stdout.take().expect("stdout is a pipe");
     let gave_up = thread::spawn(move || output.read_exact(&mut [0]));
     loop {
         match orders.recv_timeout(POLL_INTERVAL) {
+            Ok(Order::Replace { label, kills, _done }) => {
+                session.replace_daemon(&label, kills);
+                processes.lock().iter_mut().for_each(|it| it.daemon = session.daemon_id());
+            }
             Ok(order) => return order,
             Err(RecvTimeoutError::Disconnected) => return Order::Unmount(None),
             Err(RecvTimeoutError::Timeout) if session.has_died() || gave_up.is_finished() => {

@@ -35,6 +35,11 @@ pub(crate) fn wait_until(limit: Duration, mut is_over: impl FnMut() -> bool) -> 
     true
 }
 
+/// For a process that is not a child.
+pub(crate) fn has_ended(id: u32) -> bool {
+    std::fs::read_link(format!("/proc/{id}/exe")).is_err()
+}
+
 /// A process that has ended meanwhile needs no signal.
 pub(crate) fn signal(id: u32, signal: Signal) {
     Pid::from_raw(id as i32).map(|pid| kill_process(pid, signal));

@@ -53,7 +53,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 18] = [
+pub(crate) const SHORT_SET: [&str; 20] = [
     "calm",
     "kills",
     "zombie",
@@ -72,6 +72,8 @@ pub(crate) const SHORT_SET: [&str; 18] = [
     "fast-log",
     "stalls",
     "runs",
+    "upgrades",
+    "replacements",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -151,6 +153,14 @@ const RUNS: Scenario = Scenario {
     calm_seconds: 10,
     must_test: &[Promise::RunsHold, Promise::RunsEnd, Promise::RunsDeliver],
     ..USUAL
+};
+const UPGRADED: Scenario =
+    Scenario { name: "upgrades", tracks: &[UPGRADES], rounds: 4, calm_seconds: 3, ..VARIED };
+const REPLACED: Scenario = Scenario {
+    name: "replacements",
+    writer_flags: &["--restart"],
+    tracks: &[REPLACEMENTS],
+    ..UPGRADED
 };
 const MIXED_FLAGS: &[&str] = &["--async-close", "--rejoin", "--async-close --rejoin", "--frugal"];
 
@@ -455,6 +465,33 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[RUN_LAPSES],
         calm_seconds: 20,
         ..RUNS
+    },
+    UPGRADED,
+    Scenario {
+        name: "upgraded-runs",
+        load: RUNS.load,
+        must_test: &[Promise::RunsHold, Promise::RunsDeliver],
+        ..UPGRADED
+    },
+    Scenario { name: "upgraded-batches", load: BATCHES.load, ..UPGRADED },
+    Scenario {
+        name: "upgraded-races",
+        load: Load { inotify: true, stalking: true, tailing: true, ..RACES.load },
+        ..UPGRADED
+    },
+    REPLACED,
+    Scenario {
+        name: "replaced-runs",
+        load: RUNS.load,
+        must_test: &[Promise::RunsHold],
+        ..REPLACED
+    },
+    Scenario {
+        name: "troubled-replacements",
+        tracks: &[REPLACEMENTS, SHORT_PAUSES, SHORT_CUTS, FLAKY_STORE, KILLS],
+        rounds: 2,
+        calm_seconds: 10,
+        ..REPLACED
     },
     RACES,
     Scenario {

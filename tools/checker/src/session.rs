@@ -1,5 +1,6 @@
 //! One mount of one node: its daemon, its log and its history file.
 
+mod replacement;
 mod runs;
 mod series;
 
@@ -116,7 +117,9 @@ impl Machine {
 pub(crate) struct Session<'a> {
     machine: &'a Machine,
     number: u32,
+    /// The first daemon. After an upgrade it stands in for the present one, which is the heir.
     daemon: Child,
+    heir: Option<u32>,
     recorder: Recorder,
 }
 
@@ -150,7 +153,13 @@ impl<'a> Session<'a> {
         let mounted = recorder.operation("", &Action::Mount(machine.mode()), |_| {
             outcome(await_mount(machine, &mut daemon))
         });
-        Ok((mounted == Outcome::Done).then_some(Self { machine, number, daemon, recorder }))
+        Ok((mounted == Outcome::Done).then_some(Self {
+            machine,
+            number,
+            daemon,
+            heir: None,
+            recorder,
+        }))
     }
 
     /// Starts this program's `verb` on the mount.
@@ -229,11 +238,16 @@ impl<'a> Session<'a> {
     }
 
     pub(crate) fn daemon_id(&self) -> u32 {
-        self.daemon.id()
+        self.heir.unwrap_or(self.daemon.id())
     }
 
     /// Whether the daemon has ended unasked. Records how.
     pub(crate) fn has_died(&mut self) -> bool {
+        if let Some(heir) = self.heir {
+            let has_ended = process::has_ended(heir);
+            has_ended.then(|| self.inspect(false, "its daemon has ended unasked"));
+            return has_ended;
+        }
         let Ok(Some(status)) = self.daemon.try_wait() else { return false };
         if status.signal() == Some(libc::SIGKILL) {
             self.recorder.fault(self.kill_fault("kill, from outside", now() - SECOND));
@@ -248,7 +262,7 @@ impl<'a> Session<'a> {
             outcome(process::run(command.arg("umount").arg(self.machine.mount_point()), PATIENCE))
         });
         if unmounted == Outcome::Done {
-            let status = process::wait(&mut self.daemon, DYING_LIMIT);
+            let status = self.await_exit(DYING_LIMIT);
             self.inspect_exit(status);
         }
         self.kill(None, None);
@@ -257,8 +271,8 @@ impl<'a> Session<'a> {
     /// Sends SIGTERM, which must end the daemon although its programs are still at work.
     pub(crate) fn terminate(mut self, client: Child, label: &str) {
         let fault = self.kill_fault(label, now());
-        process::signal(self.daemon.id(), Signal::TERM);
-        let status = process::wait(&mut self.daemon, PATIENCE);
+        process::signal(self.daemon_id(), Signal::TERM);
+        let status = self.await_exit(PATIENCE);
         self.inspect_exit(status);
         self.recorder.fault(Fault { ended: now(), ..fault });
         self.kill(Some(client), None);
@@ -268,8 +282,8 @@ impl<'a> Session<'a> {
     /// death, which would tear it on any filesystem.
     pub(crate) fn kill(mut self, client: Option<Child>, label: Option<&str>) {
         let fault = label.map(|label| self.kill_fault(label, now()));
-        self.daemon.kill().ok();
-        let status = process::wait(&mut self.daemon, DYING_LIMIT);
+        self.kill_for_good();
+        let status = self.await_exit(DYING_LIMIT);
         self.inspect_exit(status);
         if let Some(fault) = fault {
             self.recorder.fault(Fault { ended: now(), ..fault });

@@ -6,10 +6,10 @@ use std::process::Command;
 use std::{fs, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 use tempfile::TempDir;
 
-use crate::{Job, Testbed, VOLUME, run_script, succeed, without_tracing};
+use crate::{Job, Testbed, VOLUME, run_script, succeed, wait_until, without_tracing};
 
 /// A mount of a testbed's volume. Dropping it kills its daemon, as a crash would.
 pub struct Mount<'a> {
@@ -19,6 +19,8 @@ pub struct Mount<'a> {
     path: PathBuf,
     pid: Pid,
     daemon: OwnedFd,
+    /// Whether it has `--restart`.
+    restarts: bool,
 }
 
 /// What is mounted, and what the mount may have in common with another.
@@ -57,7 +59,42 @@ impl<'a> Mount<'a> {
             pid => pid,
         };
         let pid = Pid::from_raw(pid).unwrap();
-        Self { testbed, home, path, pid, daemon: pidfd_open(pid, PidfdFlags::empty()).unwrap() }
+        let daemon = pidfd_open(pid, PidfdFlags::empty()).unwrap();
+        let restarts = command.get_args().any(|argument| argument == "--restart");
+        Self { testbed, home, path, pid, daemon, restarts }
+    }
+
+    /// Runs `tarn upgrade`, which must succeed.
+    #[track_caller]
+    pub fn upgrade(&mut self) {
+        succeed(self.testbed.tarn().arg("upgrade").arg(&self.path));
+        self.follow_pid_file();
+    }
+
+    /// For a mount with `--restart`.
+    #[track_caller]
+    pub fn kill_and_await_heir(&mut self) {
+        self.signal(Signal::KILL);
+        self.follow_pid_file();
+    }
+
+    /// Waits until that names another process, which is the daemon from then on.
+    #[track_caller]
+    pub fn follow_pid_file(&mut self) {
+        let read = || fs::read_to_string(self.home.join("pid")).unwrap().trim().parse().unwrap();
+        wait_until("the daemon has been replaced", || read() != self.pid.as_raw_pid());
+        self.pid = Pid::from_raw(read()).unwrap();
+        self.daemon = pidfd_open(self.pid, PidfdFlags::empty()).unwrap();
+    }
+
+    /// The daemon's sentinel, while both are alive.
+    pub fn sentinel(&self) -> Option<Pid> {
+        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.pid)).ok()?;
+        // Otherwise its id may be another process's by now.
+        let is_alive =
+            poll(&mut [PollFd::new(&self.daemon, PollFlags::IN)], Some(&Default::default()))
+                == Ok(0);
+        Pid::from_raw(children.trim().parse().ok()?).filter(|_| is_alive)
     }
 
     /// The mount point.
@@ -137,6 +174,9 @@ impl<'a> Mount<'a> {
 
 impl Drop for Mount<'_> {
     fn drop(&mut self) {
+        if self.restarts {
+            self.sentinel().map(|sentinel| kill_process(sentinel, Signal::KILL));
+        }
         self.kill();
         // It clears away a dead mount, and fails harmlessly if there is none.
         let _ = self.testbed.tarn().arg("umount").arg(&self.path).output();

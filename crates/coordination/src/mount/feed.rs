@@ -95,7 +95,8 @@ impl State {
     /// Ends the feeds at a welcome, since what has become durable without a link is never published to this mount.
     pub(super) fn restart_feeds(&mut self, welcome: &Welcome) {
         let checkpointed = welcome.watermarks.iter();
-        let checkpointed = checkpointed.map(|it| BatchId { writer: it.writer, sequence: it.sequence });
+        let checkpointed =
+            checkpointed.map(|it| BatchId { writer: it.writer, sequence: it.sequence });
         self.taps.clear();
         if !welcome.keeps_view {
             self.published = FeedPosition::default();
@@ -110,7 +111,8 @@ impl State {
         let mut of_others = checkpointed.filter(|batch| batch.writer != welcome.writer);
         let (sender, batches) = mpsc::unbounded_channel();
         let tap = Tap::new(sender);
-        if tap.pass(&Vec::from_iter(missed.cloned())) && of_others.all(|it| followed.has_passed(it)) {
+        if tap.pass(&Vec::from_iter(missed.cloned())) && of_others.all(|it| followed.has_passed(it))
+        {
             self.taps.push(tap);
         }
         self.inherited_feed = Some(batches);

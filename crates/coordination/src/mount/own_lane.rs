@@ -95,7 +95,14 @@ impl OwnLane {
         (contents, entry): (Arc<Contents>, Entry),
         put: Task,
     ) {
-        self.in_flight.push_back(Flight { _put: put, contents, entry, sent, commits, batches: None });
+        self.in_flight.push_back(Flight {
+            _put: put,
+            contents,
+            entry,
+            sent,
+            commits,
+            batches: None,
+        });
     }
 
     /// Records the slots that `estate` lacks.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use tarn_estate::Estate;
 use tarn_chunks::Reader;
+use tarn_estate::Estate;
 use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
 use tarn_host::{Moment, Task};
 use tokio::sync::{mpsc, oneshot, watch};

@@ -72,7 +72,8 @@ impl Mount {
             gathered.given_away.extend(&writer.given_away);
             let _whole = state.estate.together();
             writer.recorded_news.clear();
-            news.into_iter().for_each(|(first, news)| writer.record_news(&state.estate, first, news));
+            news.into_iter()
+                .for_each(|(first, news)| writer.record_news(&state.estate, first, news));
         });
     }
 
@@ -139,7 +140,8 @@ impl Shared {
         let (estate, now) = (&state.estate, state.now);
         // All is decoded first, since a failure must remove no entry.
         let batches = estate.take::<LooseBatch>(Section::Batch)?;
-        let (settled, segments) = (estate.take::<Stored>(Section::Stored)?, estate.take::<Contents>(Section::Segment)?);
+        let (settled, segments) =
+            (estate.take::<Stored>(Section::Stored)?, estate.take::<Contents>(Section::Segment)?);
         let news = estate.take::<News>(Section::News)?;
         let mut writer = Writer {
             inodes_created: record.inodes_created,
@@ -150,7 +152,8 @@ impl Shared {
             ..Writer::new(record.open_id.writer, record.seat)
         };
         // No call is left to run a void change again, so each one stands unless a steward has been told otherwise.
-        writer.outbox.promised = record.promised_by_suspension.unwrap_or(record.open_id.sequence - 1);
+        writer.outbox.promised =
+            record.promised_by_suspension.unwrap_or(record.open_id.sequence - 1);
         for (id @ Id(ticket, _), loose) in batches {
             writer.outbox.inherit(now, ticket, loose).entry = estate.adopt(Section::Batch, id);
         }

@@ -60,8 +60,10 @@ impl FileLocks {
             let held = (transaction.life(), locks.exclusive_locks_of_owner());
             Ok::<_, Errno>(locks.owner_holds_any().then_some(held))
         };
-        let holding = self.context.inspect(find).await?.map(|(life, exclusive)| {
-            Holding { life, exclusive, _stake: self.context.mount.inherit_stake(life, Some(ino)) }
+        let holding = self.context.inspect(find).await?.map(|(life, exclusive)| Holding {
+            life,
+            exclusive,
+            _stake: self.context.mount.inherit_stake(life, Some(ino)),
         });
         self.held.note((ino, owner), holding);
         Ok(())

@@ -72,7 +72,8 @@ impl Adapter {
         self.listings.inherit(&self.namespace)?;
         let openings = estate.take::<u64>(Section::Opening)?;
         openings.iter().for_each(|(Id(handle, _), id)| _ = self.openings.insert(*handle, *id));
-        let (given, abandoned) = handles.into_iter().partition(|it| self.openings.contains_key(&it.0));
+        let (given, abandoned) =
+            handles.into_iter().partition(|it| self.openings.contains_key(&it.0));
         Ok(Inherited { openings, failures: self.find_failures(given)?, abandoned })
     }
 
@@ -88,10 +89,14 @@ impl Adapter {
         }
     }
 
-    fn find_failures(&self, given: Vec<Handle>) -> Result<BTreeMap<(Ino, Handle), Failure>, Unreadable> {
+    fn find_failures(
+        &self,
+        given: Vec<Handle>,
+    ) -> Result<BTreeMap<(Ino, Handle), Failure>, Unreadable> {
         let KernelCache { filesystem, files, .. } = &*self.cache;
         let estate = filesystem.succession.estate();
-        let open = Vec::from_iter(given.into_iter().filter_map(|it| Some((it, files.get(it).ok()?))));
+        let open =
+            Vec::from_iter(given.into_iter().filter_map(|it| Some((it, files.get(it).ok()?))));
         let mut earlier = estate.take::<Failure>(Section::Failure)?;
         let without_twins = files.inherit_twins()?;
         let (mut failures, mut losers) = (BTreeMap::new(), HashSet::new());
@@ -100,7 +105,9 @@ impl Adapter {
                 filesystem.succession.fail(*handle);
             }
             let mut failure = earlier.remove(&handle.0.into());
-            if filesystem.succession.has_failed(*handle) && failure.replace(Failure::LostWrites).is_none() {
+            if filesystem.succession.has_failed(*handle)
+                && failure.replace(Failure::LostWrites).is_none()
+            {
                 losers.insert(file.holders.lock().opener());
             }
             failures.extend(failure.map(|failure| ((file.ino, *handle), failure)));

@@ -56,7 +56,9 @@ impl Fifos {
 
     /// Call this when there is no run, and so no member.
     pub(super) fn forget_members(&self) {
-        self.change(|[_, of_members]| of_members.drain().for_each(|fifo| self.estate.remove(Section::Fifo, Id(fifo.0, 1))));
+        self.change(|[_, of_members]| {
+            of_members.drain().for_each(|fifo| self.estate.remove(Section::Fifo, Id(fifo.0, 1)))
+        });
     }
 
     pub(super) fn is_any_shared(&self) -> bool {

@@ -73,11 +73,19 @@ impl Dispatcher {
     fn may_pass(&self, request: &Request<'_>, passage: Passage) -> bool {
         let KernelCache { filesystem, files, .. } = &*self.adapter.cache;
         let written = request.written_file().map(|node| Ino(node.0));
-        let changed = written.or((request.kind() == Ok(FUSE_SETATTR)).then_some(Ino(request.node().0)));
-        let is_sequel = || written.and_then(|ino| files.write_calls(ino)).is_some_and(|it| it.awaits_sequel());
-        let is_rewrite = || changed.and_then(|ino| filesystem.succession.unsaved_of(ino)).is_some_and(|it| it.is_rewrite);
+        let changed =
+            written.or((request.kind() == Ok(FUSE_SETATTR)).then_some(Ino(request.node().0)));
+        let is_sequel =
+            || written.and_then(|ino| files.write_calls(ino)).is_some_and(|it| it.awaits_sequel());
+        let is_rewrite = || {
+            changed
+                .and_then(|ino| filesystem.succession.unsaved_of(ino))
+                .is_some_and(|it| it.is_rewrite)
+        };
         passage != Passage::Nothing
-            && (request.is_write_back() || is_sequel() || passage == Passage::Rewrites && is_rewrite())
+            && (request.is_write_back()
+                || is_sequel()
+                || passage == Passage::Rewrites && is_rewrite())
     }
 
     /// Fails, and leaves the daemon at work, unless that takes only a short pause.

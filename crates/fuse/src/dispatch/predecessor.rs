@@ -62,7 +62,9 @@ impl Predecessor {
             estate,
             record,
             short_lives: (record.short_lives + 1).into(),
-            openings: Mutex::new(openings.map(|(Id(handle, _), id)| (id, Handle(handle))).collect()),
+            openings: Mutex::new(
+                openings.map(|(Id(handle, _), id)| (id, Handle(handle))).collect(),
+            ),
             failures: inherited.failures,
         })
     }
@@ -123,7 +125,8 @@ impl Dispatcher {
         let is_its_own = || request.thread().belongs_to(Thread(process));
         matches!(request.kind(), Ok(FUSE_RELEASE | FUSE_RELEASEDIR | FUSE_INTERRUPT))
             || short_lives < SHORT_LIVES_MAX
-                && (request.is_write_back() || !is_its_own() && (is_drained || !is_unrepeatable(request)))
+                && (request.is_write_back()
+                    || !is_its_own() && (is_drained || !is_unrepeatable(request)))
     }
 
     /// The filesystem itself fails the writes, closes and syncs of a handle that has lost writes.
@@ -137,17 +140,22 @@ impl Dispatcher {
                 failure_of(ino, read.fh).is_some_and(|it| is_call || *it == Failure::LostWrites)
             }),
             Ok(kind @ (FUSE_WRITE | FUSE_FALLOCATE | FUSE_FSYNC | FUSE_LSEEK)) => {
-                !request.is_write_back() && request.peek(kind).and_then(|it| failure_of(ino, it)).is_some()
+                !request.is_write_back()
+                    && request.peek(kind).and_then(|it| failure_of(ino, it)).is_some()
             }
             Ok(kind @ FUSE_COPY_FILE_RANGE) => {
                 request.peek::<fuse_copy_file_range_in>(kind).is_some_and(|copy| {
-                    failure_of(ino, copy.fh_in).or(failure_of(Ino(copy.nodeid_out), copy.fh_out)).is_some()
+                    failure_of(ino, copy.fh_in)
+                        .or(failure_of(Ino(copy.nodeid_out), copy.fh_out))
+                        .is_some()
                 })
             }
             // Whoever finds others' locks on a database takes them for a sign that it needs no recovery.
             Ok(kind @ (FUSE_SETLK | FUSE_SETLKW)) => {
                 let mut failed = failures.range((ino, Handle(0))..=(ino, Handle(u64::MAX)));
-                request.peek::<fuse_lk_in>(kind).is_some_and(|it| it.lk.type_ != libc::F_UNLCK as u32)
+                request
+                    .peek::<fuse_lk_in>(kind)
+                    .is_some_and(|it| it.lk.type_ != libc::F_UNLCK as u32)
                     && failed.any(|((_, handle), _)| self.adapter.cache.files.get(*handle).is_ok())
             }
             _ => false,

@@ -151,7 +151,10 @@ impl Exchange<'_> {
                 let fuse_open_in { flags, open_flags } = request.take()?;
                 self.answer(
                     Operation::Open,
-                    adapter.handles.open(file, open(caller, flags, open_flags)).inspect_ok(move |opened| adapter.note_opened(opened.handle, id)),
+                    adapter
+                        .handles
+                        .open(file, open(caller, flags, open_flags))
+                        .inspect_ok(move |opened| adapter.note_opened(opened.handle, id)),
                 )
             }
             FUSE_CREATE => {
@@ -159,7 +162,8 @@ impl Exchange<'_> {
                 let (new, how) = (new_node(caller, mode)?, open(caller, flags, open_flags));
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
                 let work = async move { adapter.handles.create(&check, dentry, new, how).await };
-                let work = work.inspect_ok(move |created| adapter.note_opened(created.0.handle, id));
+                let work =
+                    work.inspect_ok(move |created| adapter.note_opened(created.0.handle, id));
                 self.answer(Operation::Create, work.map_ok(Reply::of_created))
             }
             FUSE_READ => {
@@ -232,7 +236,9 @@ impl Exchange<'_> {
                 self.answer_for_open_file(Operation::Fsync, sync)
             }
             FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all()),
-            FUSE_RELEASE => self.acknowledge(adapter.release(adapter.note_released(Handle(request.take()?)))),
+            FUSE_RELEASE => {
+                self.acknowledge(adapter.release(adapter.note_released(Handle(request.take()?))))
+            }
 
             // Open directories.
             FUSE_OPENDIR => self.answer(Operation::Open, async move {

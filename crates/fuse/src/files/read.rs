@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Began, Errno, Excerpt, Filesystem, Handle, Layout, Result};

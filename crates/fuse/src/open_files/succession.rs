@@ -104,6 +104,6 @@ impl OpenFiles {
     }
 
     fn estate(&self) -> &Estate {
-        self.oversight.filesystem.succession.estate()
+        &self.twin_room.estate
     }
 }

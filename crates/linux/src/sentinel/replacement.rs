@@ -51,7 +51,8 @@ pub(super) fn replace(daemon: Pid, deposit: &Deposit) -> bool {
 fn start(mut bequest: Bequest, deposit: &Deposit, is_first: bool) -> io::Result<Child> {
     let new_program = bequest.take(Bequest::NEW_PROGRAM).ok().filter(|_| is_first);
     let program: File = new_program.map_or_else(|| bequest.take(Bequest::PROGRAM), Ok)?;
-    let (mut command, log) = (bequest.command(program.as_fd()), bequest.take::<File>(Bequest::LOG)?);
+    let (mut command, log) =
+        (bequest.command(program.as_fd()), bequest.take::<File>(Bequest::LOG)?);
     command.stdout(log.try_clone()?).stderr(log);
     deposit.pass_to(&mut command);
     // SAFETY: it makes one system call.

@@ -125,7 +125,9 @@ impl Nodes {
         }
         drop(directories);
         let reopened = reopen();
-        self.nodes.iter_mut().for_each(|mut node| _ = node.open.take_if(|it| it.handles.is_empty()));
+        self.nodes
+            .iter_mut()
+            .for_each(|mut node| _ = node.open.take_if(|it| it.handles.is_empty()));
         Ok(reopened)
     }
 

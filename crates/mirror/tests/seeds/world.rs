@@ -61,8 +61,12 @@ pub(crate) struct Record {
 impl World {
     pub(crate) fn mount(seed: u64) -> Mount {
         let machine = Arc::new(Machine::new(seed));
-        let settings =
-            Settings { needs_names: false, keeps_last_names: false, keeps_name: |_| false, estate: Default::default() };
+        let settings = Settings {
+            needs_names: false,
+            keeps_last_names: false,
+            keeps_name: |_| false,
+            estate: Default::default(),
+        };
         let nodes = Arc::new(Nodes::new(settings, machine.clone()));
         let (locks, kernel, dcache, record, own_calls, holders, mount) = Default::default();
         let volume = Mutex::new(Volume::new(PAGE_BYTES + 1));

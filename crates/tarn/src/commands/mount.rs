@@ -1,7 +1,11 @@
 //! `tarn mount`
 
+mod attendant;
+mod heir;
+
 use std::convert::Infallible;
 use std::env;
+use std::fs::File;
 use std::io;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
@@ -13,11 +17,14 @@ use rustix::fs::{Mode, fchmod};
 use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
 use sd_notify::NotifyState;
-use tarn_format::{Head, Level};
+use tarn_estate::Estate;
+use tarn_format::{Head, Level, tagged};
 use tarn_fs::{Filesystem, Options};
-use tarn_fuse::{Mount, MountOptions};
+use tarn_fuse::{Bequest, Deposit, Mount, MountOptions};
+use tarn_host::Network;
 use tarn_s3::{S3Config, VolumeUrl};
 use tarn_store::{Store, StoreError};
+use tarn_system::TlsNetwork;
 use tarn_volume::{Hold, check_at_rest, first_contact, guarded_path};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -28,6 +35,7 @@ use crate::failure::Failure;
 use crate::mount_point::{self, outside};
 use crate::observer::Observer;
 use crate::pid_file::PidFile;
+use crate::succession::{self, Particulars, Succession, trial};
 use crate::volume::{NetworkArgs, Volume};
 use crate::{idle, metrics, runtime};
 
@@ -97,6 +105,12 @@ pub(crate) struct Args {
     /// After a lapse, write again as a new writer; open files that have lost changes go on failing
     #[arg(long, conflicts_with = "read_only")]
     rejoin: bool,
+    // Gains a mount that outlasts its daemon, in containers too. It is off because killing the daemon is how scripts end
+    // a mount and free its locks, and because the daemon must then record its state as it goes. Turn it on wherever the
+    // programs cannot simply be restarted. See `journal/replacing-a-daemon.md`.
+    /// If the daemon is killed, start another under the same mount; only files with unsaved writes then fail
+    #[arg(long)]
+    restart: bool,
     // Gains figures to alert on; neither gain nor cost was measured. It is off because the port has
     // no authentication, and each mount needs its own. Turn it on where Prometheus collects, at an
     // address that tenants cannot reach. No journal entry covers it; see `docs/operations.md`.
@@ -110,7 +124,17 @@ pub(crate) struct Args {
     is_daemon: bool,
 }
 
+impl Args {
+    fn mount_options(&self, volume: &Volume) -> MountOptions {
+        let (source, is_snapshot) = (volume.url.clone(), volume.is_snapshot);
+        MountOptions { source, read_only: self.read_only || is_snapshot, is_snapshot }
+    }
+}
+
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
+    if let Some(outcome) = trial::undergo_if_asked() {
+        return outcome;
+    }
     // There every address is local, so it would take other machines' mounts for dead neighbours.
     if tarn_gate::is_member() {
         return Err(
@@ -123,19 +147,45 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
     // A cache or a log that meets a limit on file sizes then fails to grow, and no more.
     // SAFETY: ignoring a signal runs no code.
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
-    let mut parent = Parent::new(args.is_daemon);
-    let outcome = runtime::until_exit(args.threads, serve(&args, &mut parent));
+    let (deposit, attended) = (Deposit::inherit(), env::var(succession::ATTENDANT).ok());
+    if deposit.is_some() || attended.is_some() {
+        // It has been started by a descriptor, and named after that.
+        let _ = rustix::thread::set_name(c"tarn");
+    }
+    if let Some(device) = attended {
+        return runtime::until_exit(1, async { attendant::attend(device, stop_signal()?).await });
+    }
+    let mut parent = Parent::new(args.is_daemon && deposit.is_none());
+    let outcome = runtime::until_exit(args.threads, serve(&args, deposit, &mut parent));
     outcome.inspect_err(|failure| parent.report_failure(failure))
 }
 
-async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
+async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Result<(), Failure> {
     let cannot_mount = |failure: Failure| failure.during(format!("cannot mount {}", args.url));
     let stop = stop_signal().map_err(cannot_mount)?;
-    let Started { mount, filesystem, store, control, metrics, pid_file, hold } =
-        start(args).await.map_err(cannot_mount)?;
-    let directory = mount.entry().directory.clone();
+    let is_heir = deposit.is_some();
+    let Started { mount, filesystem, store, control, metrics, pid_file, hold, bequest } =
+        start(args, deposit).await.map_err(cannot_mount)?;
+    let (entry, directory) = (mount.entry().clone(), mount.entry().directory.clone());
+    // If the mount was cleared away after the kill, the file may be its replacement's by now.
+    let pid_file = pid_file.filter(|_| !is_heir || mount.place().is_connected());
+    let serving = match mount.serve(filesystem.clone()).await {
+        // The writer and the mount are left to the next heir.
+        Err(error) if is_heir => {
+            filesystem.succession.estate().stop();
+            return Err(cannot_mount(error.into()));
+        }
+        serving => serving,
+    };
     let served = async {
-        let serving = mount.serve(filesystem.clone())?;
+        let serving = serving?;
+        let succession = Succession {
+            testator: serving.testator(),
+            bequest,
+            mount: entry,
+            restarts: args.restart,
+            is_in_foreground: args.foreground && !is_heir,
+        };
         let observer = Observer::new(filesystem.clone(), store.clone(), serving.timings());
         control.open_to(observer.clone());
         tokio::spawn(idle::give_back_memory(
@@ -146,10 +196,20 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
         if let Some(listener) = metrics {
             tokio::spawn(metrics::serve(listener, args.url.clone(), observer));
         }
-        pid_file.as_ref().map(PidFile::write).transpose()?;
+        let provided = succession.provide_for_kill().await.map_err(Failure::from);
+        match provided.and_then(|()| pid_file.as_ref().map_or(Ok(()), PidFile::write)) {
+            Err(failure) if is_heir => tracing::error!("{failure}"),
+            outcome => outcome?,
+        }
         tracing::info!(volume = %args.url, ?directory, "mounted");
         parent.report_ready();
         tell_systemd(NotifyState::Ready);
+        let stop = async {
+            tokio::select! {
+                () = stop => {}
+                never = control.serve_upgrades(async |it| succession.upgrade(it).await) => match never {},
+            }
+        };
         tokio::select! {
             () = serving.until(stop) => {}
             never = keep(hold.as_ref()) => match never {},
@@ -210,6 +270,22 @@ struct Started {
     pid_file: Option<PidFile>,
     /// On the snapshot, if that is what is mounted and these keys may write.
     hold: Option<Hold>,
+    bequest: Bequest,
+}
+
+/// All that a daemon needs of its machine.
+struct Prepared {
+    volume: Volume,
+    mount: Mount,
+    control: Control,
+    network: TlsNetwork,
+    metrics: Option<TcpListener>,
+    pid_file: Option<PidFile>,
+    cache_dir: Option<PathBuf>,
+    parking: Option<File>,
+    estate: Estate,
+    /// What an earlier daemon has found.
+    may_store: Option<bool>,
 }
 
 /// Root's mount admits every user, so its daemon must be able to go wherever they can. Otherwise it could not follow a
@@ -225,27 +301,20 @@ fn require_right_to_search() -> Result<(), Failure> {
 }
 
 /// Whatever can go wrong on this machine does so before the volume is touched.
-async fn start(args: &Args) -> Result<Started, Failure> {
+async fn prepare(args: &Args) -> Result<Prepared, Failure> {
     require_right_to_search()?;
-    let mut volume = Volume::or_snapshot_at(&args.url).await?;
-    let is_snapshot = volume.is_snapshot;
-    let read_only = args.read_only || is_snapshot;
-    if args.frugal {
-        volume.store = volume.store.frugal();
-    }
+    let volume = Volume::or_snapshot_at(&args.url).await?;
+    let options = args.mount_options(&volume);
     let (directory, lock) = mount_point::prepare(&args.dir)?;
     let config = S3Config::from_env();
     for file in [config.files_of_keys(), config.for_fast_log().files_of_keys()].concat() {
         outside(&directory, &file)?;
     }
-    let disk_cache = match args.cache_dir.clone().or_else(default_cache_dir) {
-        Some(path) if args.cache_size.0 > 0 => {
-            hold_cache_dir(&outside(&directory, &path)?).map(|path| (path, args.cache_size.0))
-        }
+    let cache_dir = match args.cache_dir.clone().or_else(default_cache_dir) {
+        Some(path) if args.cache_size.0 > 0 => hold_cache_dir(&outside(&directory, &path)?),
         _ => None,
     };
-    let scratch = || scratch_file(&disk_cache.as_ref().filter(|_| !read_only)?.0);
-    let (twins, parking) = (scratch(), scratch());
+    let (twins, parking) = scratch_files(cache_dir.as_deref(), &options);
     let pid_file = args.pid_file.as_ref().map(|path| outside(&directory, path)).transpose()?;
     let pid_file = pid_file.map(PidFile::at).transpose()?;
     let metrics = match args.metrics_listen {
@@ -255,7 +324,6 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     // A daemon should keep no directory busy.
     env::set_current_dir("/")?;
 
-    let options = MountOptions { source: args.url.to_string(), read_only, is_snapshot };
     let mount = Mount::attach(&directory, options, twins).map_err(|error| {
         Failure::at(&directory, error).hint(
             "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",
@@ -263,8 +331,46 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     })?;
     let control = Control::listen(mount.place())?;
     drop(lock);
+    let network = volume.listen(&args.network).await?;
+    let (estate, may_store) = Default::default();
+    Ok(Prepared {
+        volume,
+        mount,
+        control,
+        network,
+        metrics,
+        pid_file,
+        cache_dir,
+        parking,
+        estate,
+        may_store,
+    })
+}
+
+async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure> {
+    let mut bequest = Bequest::new(S3Config::environment());
+    let prepared = match deposit {
+        Some(deposit) => heir::prepare(args, deposit).await?,
+        None => prepare(args).await?,
+    };
+    let Prepared { mut volume, mount, control, network, metrics, pid_file, cache_dir, .. } =
+        prepared;
+    let (port, presence) = network.sockets();
+    bequest.add(succession::CONTROL, control.socket())?;
+    bequest.add(succession::PORT, port)?;
+    bequest.add(succession::PRESENCE, presence)?;
+    metrics.iter().try_for_each(|it| bequest.add(succession::METRICS, it))?;
+    cache_dir
+        .iter()
+        .try_for_each(|it| bequest.add(succession::CACHE, succession::open_path(it)?))?;
+
+    let MountOptions { read_only, is_snapshot, .. } = args.mount_options(&volume);
+    if args.frugal {
+        volume.store = volume.store.frugal();
+    }
     let executor = crate::will::executor(mount.will()?, volume.url.clone());
-    let mut setup = volume.setup(&args.network, disk_cache).await?;
+    let address = network.address();
+    let mut setup = volume.setup_on(network, cache_dir.map(|path| (path, args.cache_size.0)));
     setup.is_errand = false;
     let mut hold = None;
     if is_snapshot {
@@ -272,16 +378,21 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         // It never changes, so its mounts need neither a steward nor each other.
         setup.store.fix_head();
         setup.may_store = false;
+    } else if let Some(may_store) = prepared.may_store {
+        setup.may_store = may_store;
     } else if read_only {
         setup.may_store = first_contact(&setup.store, may_store).await?;
     }
     let options =
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
     let store = setup.store.clone();
-    let filesystem = Filesystem::mount(setup, options).await?;
+    let pid_path = pid_file.as_ref().map(|PidFile(path)| &**path);
+    bequest.particulars =
+        tagged::encode(&Particulars::new(mount.identity(), pid_path, address, setup.may_store));
+    let filesystem = Filesystem::mount_with(setup, options, prepared.estate).await?;
     filesystem.leave_will_with(executor);
-    parking.into_iter().for_each(|file| filesystem.writes.park_stores_in(file));
-    Ok(Started { mount, filesystem, store, control, metrics, pid_file, hold })
+    prepared.parking.into_iter().for_each(|file| filesystem.writes.park_stores_in(file));
+    Ok(Started { mount, filesystem, store, control, metrics, pid_file, hold, bequest })
 }
 
 /// Whether a read-only mount could serve as steward. If not, it needs no more than it reads.
@@ -327,8 +438,14 @@ fn hold_cache_dir(path: &Path) -> Option<PathBuf> {
     Some(guarded_path::path_of(&ManuallyDrop::new(held.ok()?)))
 }
 
+/// One for the twins of mapped pages, and one for parking stores.
+fn scratch_files(cache_dir: Option<&Path>, options: &MountOptions) -> (Option<File>, Option<File>) {
+    let scratch = || scratch_file(cache_dir.filter(|_| !options.read_only)?);
+    (scratch(), scratch())
+}
+
 /// An empty, private file that has no name.
-fn scratch_file(directory: &Path) -> Option<std::fs::File> {
+fn scratch_file(directory: &Path) -> Option<File> {
     let private = |file| fchmod(&file, Mode::RUSR | Mode::WUSR).map(|()| file);
     tempfile::tempfile_in(directory)
         .and_then(|file| Ok(private(file)?))

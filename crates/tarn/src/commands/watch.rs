@@ -3,11 +3,14 @@
 use std::fmt::Write as _;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::mount_point;
 use crate::observer::{Notice, Question, Subject};
+
+const RECONNECTION_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -32,8 +35,16 @@ pub(crate) fn run(Args { dir, json }: Args) -> Result<(), Failure> {
 }
 
 fn watch(directory: &Path, json: bool) -> Result<(), Failure> {
-    let daemon = Daemon::connect(&mount_point::find(directory)?)?;
-    for notice in daemon.follow(Question::Watch)? {
+    let mount = mount_point::find(directory)?;
+    // A daemon that hangs up may only have been replaced.
+    let heirs = std::iter::from_fn(|| {
+        std::thread::sleep(RECONNECTION_PAUSE);
+        mount_point::find(directory).ok().filter(|present| *present == mount)?;
+        Daemon::connect(&mount).and_then(|daemon| daemon.follow(Question::Watch)).ok()
+    });
+    let later =
+        heirs.flatten().map(|it| if matches!(it, Notice::Ready) { Notice::Rescan } else { it });
+    for notice in Daemon::connect(&mount)?.follow(Question::Watch)?.chain(later) {
         let line = match json {
             true => serde_json::to_string(&notice).expect("a notice serialises"),
             false => describe(&notice),

@@ -1,19 +1,20 @@
 //! A command's end of the socket.
 
-use std::fs;
-use std::io::{self, BufRead, Read, Write};
+use std::fs::{self, File};
+use std::io::{self, BufRead, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::Pid;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::{Pid, Signal, pidfd_send_signal};
 use serde::de::DeserializeOwned;
 use tarn_fuse::MountEntry;
 
-use super::{AWAIT_EXIT, SAVED, VACATE, socket_folder};
+use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, UPGRADE, VACATE, socket_folder};
 use crate::failure::Failure;
 use crate::observer::Question;
 
@@ -57,10 +58,7 @@ impl Daemon {
     /// The one answer to `question`.
     pub(crate) fn ask<T: DeserializeOwned>(self, question: Question) -> Result<T, Failure> {
         self.stream.set_read_timeout(Some(ANSWER_PATIENCE))?;
-        self.follow(question)?.next().ok_or_else(|| {
-            Failure::new("the mount's daemon does not answer")
-                .hint("It may be paused, still starting, or another version of Tarn.")
-        })
+        self.follow(question)?.next().ok_or_else(silence)
     }
 
     /// Whether it says that a program has a file open. One that is paused says nothing.
@@ -92,9 +90,37 @@ impl Daemon {
     pub(crate) fn vacate(mut self, unmounted: &Path) -> Result<(), Failure> {
         // A daemon that hangs up is exiting already.
         let _ = writeln!(self.stream, "{VACATE}{}", serde_json::json!(unmounted.to_string_lossy()));
+        self.await_refusal()
+    }
+
+    fn await_refusal(mut self) -> Result<(), Failure> {
         let mut refusal = String::new();
         let _ = self.stream.read_to_string(&mut refusal);
         if refusal.is_empty() { Ok(()) } else { Err(Failure::relayed(&refusal)) }
+    }
+
+    /// Returns once the daemon has ended so that `program` can replace it, and fails if it goes on.
+    pub(crate) fn upgrade(mut self, program: &File) -> Result<(), Failure> {
+        writeln!(self.stream, "{UPGRADE}")?;
+        self.stream.set_read_timeout(Some(ANSWER_PATIENCE))?;
+        self.stream.read_exact(&mut [0]).map_err(|_| silence())?;
+        self.stream.set_read_timeout(None)?;
+        let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (program, mut rights) = ([program.as_fd()], SendAncillaryBuffer::new(&mut room));
+        rights.push(SendAncillaryMessage::ScmRights(&program));
+        sendmsg(&self.stream, &[IoSlice::new(&[SEND])], &mut rights, SendFlags::empty())
+            .map_err(io::Error::from)?;
+        self.await_refusal()
+    }
+
+    /// Waits for a daemon that is still starting.
+    pub(crate) fn identify(mut self) -> Result<Identity, Failure> {
+        writeln!(self.stream, "{IDENTIFY}")?;
+        serde_json::from_reader(self.stream).map_err(|_| silence())
+    }
+
+    pub(crate) fn signal(&self, signal: Signal) {
+        self.process.iter().for_each(|(_, process)| _ = pidfd_send_signal(process, signal));
     }
 
     /// To be called before whatever makes it exit.
@@ -104,23 +130,33 @@ impl Daemon {
     }
 
     /// Returns once the process is gone, with a failure unless it saved everything.
-    pub(crate) fn wait_for_exit(mut self) -> Result<(), Failure> {
+    pub(crate) fn wait_for_exit(self) -> Result<(), Failure> {
         // A copy of the mount in some other namespace would keep it serving for ever.
-        if let Some((_, process)) = &self.process {
-            let _ = rustix::process::pidfd_send_signal(process, rustix::process::Signal::TERM);
-        }
+        self.signal(Signal::TERM);
+        self.await_verdict().unwrap_or_else(|| {
+            Err(Failure::new("the daemon died before it had saved everything")
+                .hint("Whatever close or fsync confirmed is safe."))
+        })
+    }
+
+    /// The same without asking it to stop. It gives nothing if the daemon has died, or has been replaced.
+    pub(crate) fn await_verdict(mut self) -> Option<Result<(), Failure>> {
         let mut verdict = String::new();
         let _ = self.stream.read_to_string(&mut verdict);
         if let Some((_, process)) = &self.process {
             let _ = poll(&mut [PollFd::new(process, PollFlags::IN)], None);
         }
         match &*verdict {
-            SAVED => Ok(()),
-            "" => Err(Failure::new("the daemon died before it had saved everything")
-                .hint("Whatever close or fsync confirmed is safe.")),
-            failure => Err(Failure::relayed(failure)),
+            SAVED => Some(Ok(())),
+            "" => None,
+            failure => Some(Err(Failure::relayed(failure))),
         }
     }
+}
+
+fn silence() -> Failure {
+    Failure::new("the mount's daemon does not answer")
+        .hint("It may be paused, still starting, or another version of Tarn.")
 }
 
 /// The very process that began to listen. If that has gone, its id may by now be anybody's.

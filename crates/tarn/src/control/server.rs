@@ -1,20 +1,27 @@
 //! The daemon's end of the socket.
 
-use std::fs::{self, DirBuilder};
+use std::convert::Infallible;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::geteuid;
 use tarn_fuse::Place;
 use tarn_host::blocking::Thread;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 
-use super::{AWAIT_EXIT, SAVED, VACATE, socket_folder};
+use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, UPGRADE, VACATE, socket_folder};
 use crate::failure::Failure;
 use crate::observer::Observer;
+use crate::succession::program_identity;
 use crate::unmounting;
 
 /// Enough for any path, however it is escaped.
@@ -28,6 +35,7 @@ const FAREWELL_PATIENCE: Duration = Duration::from_millis(500);
 pub(crate) struct Control {
     news: watch::Sender<News>,
     listening: JoinHandle<()>,
+    listener: Arc<UnixListener>,
 }
 
 /// What clients may be waiting for.
@@ -35,6 +43,8 @@ pub(crate) struct Control {
 struct News {
     observer: Option<Observer>,
     verdict: Option<String>,
+    /// Takes each program that is to replace this daemon, with the client that asks for it.
+    upgrades: Option<mpsc::UnboundedSender<(File, UnixStream)>>,
 }
 
 impl Control {
@@ -50,8 +60,32 @@ impl Control {
         let path = folder.join(&mount.device);
         let _ = fs::remove_file(&path);
         let listener = UnixListener::bind(&path).map_err(|error| Failure::at(&path, error))?;
+        Ok(Self::serve(listener.into_std()?.into(), place)?)
+    }
+
+    /// The same on a [socket](Self::socket) that is listening already.
+    pub(crate) fn serve(socket: OwnedFd, place: Place) -> io::Result<Self> {
+        let listener = Arc::new(UnixListener::from_std(socket.into())?);
         let (news, announced) = watch::channel(News::default());
-        Ok(Self { news, listening: tokio::spawn(accept_clients(listener, place, announced)) })
+        let listening = tokio::spawn(accept_clients(listener.clone(), place, announced));
+        Ok(Self { news, listening, listener })
+    }
+
+    pub(crate) fn socket(&self) -> BorrowedFd<'_> {
+        self.listener.as_fd()
+    }
+
+    /// Has `upgrade` try each program that a client sends, one at a time.
+    pub(crate) async fn serve_upgrades(
+        &self,
+        upgrade: impl AsyncFn(File) -> Failure,
+    ) -> Infallible {
+        let (sender, mut requests) = mpsc::unbounded_channel();
+        self.news.send_modify(|news| news.upgrades = Some(sender));
+        loop {
+            let (program, mut client) = requests.recv().await.expect("the news has a sender");
+            let _ = client.write_all(upgrade(program).await.to_string().as_bytes()).await;
+        }
     }
 
     /// Starts answering questions.
@@ -66,7 +100,11 @@ impl Control {
     }
 }
 
-async fn accept_clients(listener: UnixListener, place: Place, mut news: watch::Receiver<News>) {
+async fn accept_clients(
+    listener: Arc<UnixListener>,
+    place: Place,
+    mut news: watch::Receiver<News>,
+) {
     let mut clients = JoinSet::new();
     let for_clients = news.clone();
     loop {
@@ -112,6 +150,18 @@ async fn answer(
         };
         return to_client.write_all(refusal.err()?.to_string().as_bytes()).await.ok();
     }
+    if request == UPGRADE || request == IDENTIFY {
+        let ready =
+            |news: &News| news.verdict.as_ref().map(|_| None).or(news.upgrades.clone().map(Some));
+        let upgrades = wait_for(&mut news, ready).await??;
+        if request == IDENTIFY {
+            let identity = Identity { pid: std::process::id(), program: program_identity() };
+            return client.write_all(&serde_json::to_vec(&identity).ok()?).await.ok();
+        }
+        client.write_all(&[SEND]).await.ok()?;
+        let program = client.async_io(Interest::READABLE, || receive_descriptor(&client)).await;
+        return upgrades.send((program.ok()??.into(), client)).ok();
+    }
     let question = serde_json::from_str(&request).ok()?;
     let observer = wait_for(&mut news, |news| news.observer.clone()).await?;
     tokio::select! {
@@ -119,6 +169,16 @@ async fn answer(
         _hung_up = lines.next_line() => None,
         _ = wait_for(&mut news, |news| news.verdict.clone()) => None,
     }
+}
+
+fn receive_descriptor(client: &UnixStream) -> io::Result<Option<OwnedFd>> {
+    let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut rights = RecvAncillaryBuffer::new(&mut room);
+    recvmsg(client, &mut [IoSliceMut::new(&mut [0])], &mut rights, RecvFlags::CMSG_CLOEXEC)?;
+    Ok(match rights.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(mut descriptors)) => descriptors.next(),
+        _ => None,
+    })
 }
 
 async fn wait_for<T>(news: &mut watch::Receiver<News>, item: fn(&News) -> Option<T>) -> Option<T> {

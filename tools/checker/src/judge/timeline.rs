@@ -50,7 +50,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// Whether it is a short pause of one mount, with no other fault near it. All that the mount has
-    /// returned is then on its way to another writer, if there is one.
+    /// returned is then on its way to another writer, if there is one. A replaced daemon's heir has it too.
     fn costs_only_time(&self, fault: &Fault) -> bool {
         let is_near = |other: &&&Fault| other.touches(fault.began, fault.ended + RESUMING);
         let writers = self.history.sessions.iter().filter(|(session, it)| {
@@ -59,11 +59,12 @@ impl<'a> Timeline<'a> {
                 && !it.mode.read_only_keys
                 && (it.mounted..it.last_seen).contains(&fault.began)
         });
-        fault.kind == FaultKind::Pause
-            && fault.nodes.len() == 1
-            && fault.ended - fault.began <= SHORT_PAUSE
-            && self.faults.iter().filter(is_near).count() == 1
-            && writers.count() > 1
+        fault.kind == FaultKind::Replacement
+            || fault.kind == FaultKind::Pause
+                && fault.nodes.len() == 1
+                && fault.ended - fault.began <= SHORT_PAUSE
+                && self.faults.iter().filter(is_near).count() == 1
+                && writers.count() > 1
     }
 
     /// Whether the observer must see the change, or what came after it.
@@ -89,6 +90,9 @@ impl<'a> Timeline<'a> {
                     false
                 }
                 FaultKind::Stall => false,
+                FaultKind::Replacement => {
+                    fault.strikes(failed) && fault.touches(failed.start, failed.end)
+                }
                 // A file whose staged bytes were overwritten may fail. Nobody else writes the probe's.
                 FaultKind::Pause
                     if failed.action == Action::Probe && self.costs_only_time(fault) =>

@@ -129,6 +129,21 @@ impl Nemesis<'_> {
                 }
                 Ok(())
             }
+            Strike::Upgrade(target) | Strike::Replace(target) => {
+                let (chosen, (done, finished)) =
+                    (self.choose(target, &mut random), mpsc::channel());
+                let (label, kills) = (format!("{strike:?}"), matches!(strike, Strike::Replace(_)));
+                let order = move |victim: &&Victim| {
+                    victim.order(Order::Replace {
+                        label: label.clone(),
+                        kills,
+                        _done: done.clone(),
+                    })
+                };
+                chosen.victims.iter().for_each(order);
+                finished.recv().ok();
+                Ok(())
+            }
             Strike::Handover(party, blow) => self.hand_over(strike, party, blow, random),
             Strike::Chain(first, delay_ms, second) => thread::scope(|scope| {
                 if matches!(

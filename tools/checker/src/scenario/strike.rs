@@ -83,6 +83,10 @@ pub(crate) enum Strike {
     Kill(Target, Cache),
     /// A clean unmount and a new mount.
     Restart(Target),
+    /// `tarn upgrade`, with the programs still at work.
+    Upgrade(Target),
+    /// The same for a kill of a daemon that has `--restart`.
+    Replace(Target),
     /// SIGTERM, with the programs still at work.
     Terminate(Target),
     Handover(Party, Blow),

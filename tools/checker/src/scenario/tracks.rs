@@ -7,7 +7,7 @@ use super::strike::Scope::{Caller, Daemon, Everything};
 use super::strike::Side::{Log, Main};
 use super::strike::Strike::{
     self, Chain, Cleanup, Cut, Flaky, Handover, Intrusion, Kill, KillDuringCleanup, Limited, Only,
-    Outage, Pause, Restart, Slow, Terminate,
+    Outage, Pause, Replace, Restart, Slow, Terminate, Upgrade,
 };
 use super::strike::Target::{All, Any, Most, MostWithSteward, Steward};
 use super::strike::{Blow, Remote};
@@ -20,6 +20,14 @@ pub(super) const KILLS: &[Strike] = &[
     Kill(All, Deleted),
     KillDuringCleanup,
     Restart(Steward),
+];
+pub(super) const UPGRADES: &[Strike] = &[Upgrade(Any), Upgrade(Steward), Upgrade(All), Cleanup];
+pub(super) const REPLACEMENTS: &[Strike] = &[
+    Replace(Any),
+    Replace(Steward),
+    Replace(All),
+    Upgrade(Steward),
+    Chain(&Cleanup, 500, &Replace(Steward)),
 ];
 pub(super) const SHORT_PAUSES: &[Strike] = &[
     Pause(Any, Daemon, 1),

@@ -34,7 +34,8 @@ impl Listings {
         let Some(directory) = open.as_ref().and_then(|open| open.get(&handle)) else { return };
         // With the name before them, from which to fetch more if they are none.
         let end = listing.offered.end.saturating_sub(listing.forgotten).min(listing.names.len());
-        let start = listing.offered.start.saturating_sub(listing.forgotten).min(end).saturating_sub(1);
+        let start =
+            listing.offered.start.saturating_sub(listing.forgotten).min(end).saturating_sub(1);
         let names = listing.names.range(start..end);
         estate.put(Section::Listing, handle.0, || ListingRecord {
             node: directory.node.0,
@@ -47,7 +48,9 @@ impl Listings {
 
     /// Records every listing, in an estate that has just begun to be kept.
     pub(crate) async fn bequeath(&self) {
-        let open = Vec::from_iter(self.open.lock().iter().map(|(handle, it)| (*handle, it.listing.clone())));
+        let open = Vec::from_iter(
+            self.open.lock().iter().map(|(handle, it)| (*handle, it.listing.clone())),
+        );
         for (handle, listing) in open {
             self.record(handle, &*listing.lock().await);
         }
@@ -60,7 +63,8 @@ impl Listings {
             let mut listing = self.new_listing(parent);
             (listing.forgotten, listing.names) = (forgotten, names.into_iter().map(line).collect());
             listing.offered = forgotten..forgotten + listing.names.len();
-            self.listed_bytes.fetch_add(listing.names.iter().map(bytes_in).sum(), Ordering::Relaxed);
+            self.listed_bytes
+                .fetch_add(listing.names.iter().map(bytes_in).sum(), Ordering::Relaxed);
             let (node, listing) = (NodeId(node), Arc::new(listing.into()));
             let claim = has_claim.then(|| namespace.claim_again(node)).flatten();
             self.open.lock().insert(Handle(handle), OpenDirectory { node, listing, claim });

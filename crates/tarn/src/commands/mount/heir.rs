@@ -1,0 +1,47 @@
+//! Starting a daemon in place of one that has ended, with its mount, its ports and its state.
+
+use std::fs::File;
+use std::mem::ManuallyDrop;
+
+use tarn_estate::Estate;
+use tarn_format::tagged;
+use tarn_fuse::{Bequest, Deposit, Mount, Testator};
+use tarn_system::TlsNetwork;
+use tarn_volume::guarded_path;
+use tokio::net::TcpListener;
+
+use super::{Args, Prepared, scratch_files};
+use crate::control::Control;
+use crate::failure::Failure;
+use crate::pid_file::PidFile;
+use crate::succession::{CACHE, CONTROL, METRICS, PORT, PRESENCE, Particulars};
+use crate::volume::Volume;
+
+pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, Failure> {
+    let nothing =
+        || Failure::new("the last daemon has left nothing that this one can carry on from");
+    let mut bequest = deposit.read()?.ok_or_else(nothing)?;
+    bequest.stand_behind_sockets();
+    let particulars: Particulars = tagged::decode(&bequest.particulars).ok_or_else(nothing)?;
+    let volume = Volume::again(&particulars.url).await?;
+    let estate = Estate::inherit(bequest.take(Testator::ESTATE)?)?;
+    let cache = bequest.take::<File>(CACHE).ok();
+    let cache_dir = cache.map(|held| guarded_path::path_of(&ManuallyDrop::new(held)));
+    let options = args.mount_options(&volume);
+    let (twins, parking) = scratch_files(cache_dir.as_deref(), &options);
+    let connection = (bequest.take(Bequest::DEVICE)?, deposit);
+    let mount = Mount::inherit(particulars.identity(), connection, options, twins)?;
+    let sockets = (bequest.take(PORT)?, bequest.take(PRESENCE)?);
+    Ok(Prepared {
+        control: Control::serve(bequest.take(CONTROL)?, mount.place())?,
+        metrics: bequest.take(METRICS).ok().map(TcpListener::from_std).transpose()?,
+        pid_file: particulars.pid_file().map(PidFile),
+        network: TlsNetwork::inherit(volume.url.clone(), particulars.address, sockets)?,
+        may_store: Some(particulars.may_store),
+        mount,
+        volume,
+        cache_dir,
+        parking,
+        estate,
+    })
+}

@@ -1,0 +1,151 @@
+//! Replacing a mount's daemon, on request or after a kill.
+//!
+//! Either way the daemon ends, and its sentinel starts an heir with the same arguments. An upgrade only chooses the
+//! program, and a moment at which nothing is lost.
+
+pub(crate) mod trial;
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::{io, thread};
+
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
+use tarn_fuse::{Bequest, MountEntry, Testator};
+
+use crate::failure::Failure;
+
+/// The names of the descriptors that the program adds to a bequest.
+pub(crate) const CONTROL: &str = "control socket";
+pub(crate) const PORT: &str = "port";
+pub(crate) const PRESENCE: &str = "presence";
+pub(crate) const METRICS: &str = "port for metrics";
+pub(crate) const CACHE: &str = "cache";
+/// Set, to the mount's device number, for a `tarn mount --foreground` whose daemon has been replaced.
+pub(crate) const ATTENDANT: &str = "TARN_ATTENDANT";
+
+/// What the first daemon has made of its arguments. An heir could come to other answers, or need its own mount to find them.
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+pub(crate) struct Particulars {
+    #[n(0)] directory: ByteVec,
+    #[n(1)] pub(crate) url: String,
+    #[n(2)] device: String,
+    #[n(3)] owner: u32,
+    #[n(4)] mount_id: Option<ByteVec>,
+    #[n(5)] pid_file: Option<ByteVec>,
+    /// What the other mounts dial.
+    #[n(6)] pub(crate) address: String,
+    #[n(7)] pub(crate) may_store: bool,
+}
+
+/// A daemon's means of being replaced.
+pub(crate) struct Succession {
+    pub(crate) testator: Testator,
+    /// All of a bequest but the programs and the log.
+    pub(crate) bequest: Bequest,
+    pub(crate) mount: MountEntry,
+    /// As in `tarn mount --restart`.
+    pub(crate) restarts: bool,
+    /// Whether whoever has started this process takes its end for that of the mount.
+    pub(crate) is_in_foreground: bool,
+}
+
+impl Particulars {
+    pub(crate) fn new(
+        (MountEntry { directory, source, device, owner }, id): (MountEntry, Option<Vec<u8>>),
+        pid_file: Option<&Path>,
+        address: String,
+        may_store: bool,
+    ) -> Self {
+        let bytes = |path: &Path| OsString::from(path).into_vec().into();
+        let (directory, pid_file, mount_id) =
+            (bytes(&directory), pid_file.map(bytes), id.map(Into::into));
+        Self { directory, url: source, device, owner, mount_id, pid_file, address, may_store }
+    }
+
+    pub(crate) fn identity(&self) -> (MountEntry, Option<Vec<u8>>) {
+        let (source, device) = (self.url.clone(), self.device.clone());
+        let entry =
+            MountEntry { directory: path_of(&self.directory), source, device, owner: self.owner };
+        (entry, self.mount_id.clone().map(Into::into))
+    }
+
+    pub(crate) fn pid_file(&self) -> Option<PathBuf> {
+        self.pid_file.as_ref().map(path_of)
+    }
+}
+
+fn path_of(bytes: &ByteVec) -> PathBuf {
+    OsString::from_vec(bytes.to_vec()).into()
+}
+
+impl Succession {
+    /// Has a kill of this daemon start another, or else end the mount, as its arguments ask.
+    pub(crate) async fn provide_for_kill(&self) -> io::Result<()> {
+        if !self.restarts {
+            self.testator.disinherit();
+            return Ok(());
+        }
+        self.testator.keep_estate().await?;
+        self.testator.leave(self.bequest()?)
+    }
+
+    /// Has `program` replace this daemon. It returns only if that is refused, and this one then goes on.
+    pub(crate) async fn upgrade(&self, program: File) -> Failure {
+        let Err(failure) = self.hand_over(program).await;
+        tracing::warn!("this daemon has not been replaced: {failure}");
+        if let Err(error) = self.provide_for_kill().await {
+            tracing::error!(%error, "nor will it be if it is killed");
+        }
+        failure.hint("The old daemon goes on.")
+    }
+
+    async fn hand_over(&self, program: File) -> Result<Infallible, Failure> {
+        if self.mount.holds(&program) {
+            return Err(Failure::new("the new program is in the mount that it is to serve"));
+        }
+        trial::run(self.bequest.command(program.as_fd()), &self.mount).await?;
+        let mut bequest = self.bequest()?;
+        bequest.add(Bequest::NEW_PROGRAM, &program)?;
+        let _drained = self.testator.drain().await?;
+        self.testator.leave(bequest)?;
+        tracing::info!("handing over to a new daemon");
+        if self.is_in_foreground {
+            let mut attendant = self.bequest.command(program.as_fd());
+            attendant.env(ATTENDANT, &self.mount.device);
+            // On another thread, since the sentinel acts when this one ends.
+            let _ = thread::Builder::new().spawn(move || attendant.exec()).map(|it| it.join());
+        }
+        // SAFETY: it runs no more of this process's code.
+        unsafe { libc::_exit(0) }
+    }
+
+    fn bequest(&self) -> io::Result<Bequest> {
+        let mut bequest = self.bequest.try_clone()?;
+        bequest.add(Bequest::PROGRAM, this_program()?)?;
+        bequest.add(Bequest::LOG, io::stderr())?;
+        Ok(bequest)
+    }
+}
+
+/// The file that this process runs, even if that has been replaced or removed.
+pub(crate) fn this_program() -> io::Result<File> {
+    open_path(Path::new("/proc/self/exe"))
+}
+
+/// A descriptor that only stands for `path`, and needs no right to read it.
+pub(crate) fn open_path(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_PATH).open(path)
+}
+
+/// What tells that file from any other on this machine.
+pub(crate) fn program_identity() -> Option<(u64, u64)> {
+    this_program().and_then(|it| it.metadata()).ok().map(|it| (it.dev(), it.ino()))
+}
