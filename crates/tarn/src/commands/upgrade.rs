@@ -2,9 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
+use serde_json::json;
+
 use crate::control::{Daemon, Identity};
 use crate::failure::Failure;
 use crate::mount_point;
+use crate::output::Format;
 use crate::succession::{program_identity, this_program};
 
 #[derive(clap::Args)]
@@ -18,13 +21,15 @@ Examples:
 pub(crate) struct Args {
     /// Where the volume is mounted
     dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
 }
 
-pub(crate) fn run(Args { dir }: Args) -> Result<(), Failure> {
+pub(crate) fn run(Args { dir, format }: Args) -> Result<(), Failure> {
     let pid = upgrade(&dir)
         .map_err(|failure| failure.during(format!("cannot upgrade {}", dir.display())))?;
-    println!("{} is now served by this build, as process {pid}.", dir.display());
-    Ok(())
+    let text = format!("{} is now served by this build, as process {pid}.", dir.display());
+    format.report(json!({ "directory": dir.to_string_lossy(), "pid": pid }), [text])
 }
 
 fn upgrade(dir: &Path) -> Result<u32, Failure> {

@@ -12,6 +12,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{Pid, Signal, pidfd_send_signal};
 use serde::de::DeserializeOwned;
+use tarn_api::Kind;
 use tarn_fuse::MountEntry;
 
 use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, UPGRADE, VACATE, socket_folder};
@@ -34,8 +35,10 @@ impl Daemon {
     pub(crate) fn connect(mount: &MountEntry) -> Result<Self, Failure> {
         let path = socket_folder(mount.owner).join(&mount.device);
         let stream = UnixStream::connect(&path).map_err(|error| match error.kind() {
-            io::ErrorKind::ConnectionRefused => Failure::new("the mount's daemon has died")
-                .hint("Mount again, or clear the mount away with `tarn umount`."),
+            io::ErrorKind::ConnectionRefused => {
+                Failure::of(Kind::Unreachable, "the mount's daemon has died")
+                    .hint("Mount again, or clear the mount away with `tarn umount`.")
+            }
             _ => Failure::at(&path, error)
                 .during("the mount's daemon cannot be reached")
                 .hint("Run this as the user who mounted the volume, in the same container."),
@@ -155,7 +158,7 @@ impl Daemon {
 }
 
 fn silence() -> Failure {
-    Failure::new("the mount's daemon does not answer")
+    Failure::of(Kind::Unreachable, "the mount's daemon does not answer")
         .hint("It may be paused, still starting, or another version of Tarn.")
 }
 

@@ -84,7 +84,7 @@ impl Control {
         self.news.send_modify(|news| news.upgrades = Some(sender));
         loop {
             let (program, mut client) = requests.recv().await.expect("the news has a sender");
-            let _ = client.write_all(upgrade(program).await.to_string().as_bytes()).await;
+            let _ = client.write_all(upgrade(program).await.relay().as_bytes()).await;
         }
     }
 
@@ -148,7 +148,7 @@ async fn answer(
             Some(thread) => thread.run(vacate).await,
             None => vacate(),
         };
-        return to_client.write_all(refusal.err()?.to_string().as_bytes()).await.ok();
+        return to_client.write_all(refusal.err()?.relay().as_bytes()).await.ok();
     }
     if request == UPGRADE || request == IDENTIFY {
         let ready =
