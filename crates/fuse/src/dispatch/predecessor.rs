@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::{
-    FUSE_READ_LOCKOWNER, fuse_copy_file_range_in, fuse_ioctl_in, fuse_lk_in, fuse_read_in,
+    FATTR_FH, FUSE_READ_LOCKOWNER, fuse_copy_file_range_in, fuse_ioctl_in, fuse_lk_in,
+    fuse_read_in, fuse_setattr_in,
 };
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
@@ -67,6 +68,11 @@ impl Predecessor {
             ),
             failures: inherited.failures,
         })
+    }
+
+    /// Whether `handle` has failed for good.
+    pub(super) fn has_failed(&self, ino: Ino, handle: Handle) -> bool {
+        self.failures.contains_key(&(ino, handle))
     }
 
     pub(super) fn record_this_daemon(&self, is_drained: bool) {
@@ -143,6 +149,9 @@ impl Dispatcher {
                 !request.is_write_back()
                     && request.peek(kind).and_then(|it| failure_of(ino, it)).is_some()
             }
+            Ok(kind @ FUSE_SETATTR) => request
+                .peek::<fuse_setattr_in>(kind)
+                .is_some_and(|set| set.valid & FATTR_FH != 0 && failure_of(ino, set.fh).is_some()),
             Ok(kind @ FUSE_COPY_FILE_RANGE) => {
                 request.peek::<fuse_copy_file_range_in>(kind).is_some_and(|copy| {
                     failure_of(ino, copy.fh_in)

@@ -325,7 +325,10 @@ impl Exchange<'_> {
                     _ => Locking::Try,
                 };
                 let work = adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking);
-                self.answer(Operation::Lock, work)
+                // Its lock must go all the same, but a program takes a successful unlock for a commit.
+                let has_failed = self.scope.get().predecessor.has_failed(file, Handle(set.fh));
+                let outcome = if has_failed { Err(Errno(libc::EIO)) } else { Ok(()) };
+                self.answer(Operation::Lock, work.and_then(move |()| std::future::ready(outcome)))
             }
             FUSE_INTERRUPT => {
                 let fuse_interrupt_in { unique } = request.take()?;

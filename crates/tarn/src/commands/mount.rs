@@ -190,7 +190,7 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
             bequest,
             mount: entry,
             restarts: args.restart,
-            is_in_foreground: args.foreground && !is_heir,
+            is_in_foreground: (args.foreground || std::process::id() == 1) && !is_heir,
         };
         let observer = Observer::new(filesystem.clone(), store.clone(), serving.timings());
         control.open_to(observer.clone());

@@ -93,7 +93,8 @@ fn a_database_whose_log_has_lost_writes_is_recovered_before_anybody_uses_it() {
         index, log = new('index'), new('log')
         fcntl.lockf(index, fcntl.LOCK_SH); os.write(log, b'a record that the index tells of')
         pause()
-        fails(os.pread, index, 1, 0); os.close(index); fails(os.close, log)",
+        fails(os.pread, index, 1, 0); fails(fcntl.lockf, index, fcntl.LOCK_UN)
+        os.close(index); fails(os.close, log)",
     );
     mount.kill_and_await_heir();
     let share = "flock --shared index echo shared 2>/dev/null || echo refused";

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use rustix::process::{Pid, kill_process};
-use tarn_testbed::{Signal, Testbed, VOLUME, succeed, wait_until};
+use tarn_testbed::{Signal, Testbed, VOLUME, run_script, succeed, wait_until};
 
 use crate::{Change, Program, TARN, in_both_roles};
 
@@ -90,6 +90,30 @@ fn if_the_new_daemon_cannot_start_the_old_one_goes_on() {
     mount.run("echo still >file");
     assert!(Path::new(&format!("/proc/{}/fd/0", mount.pid())).exists());
     mount.upgrade();
+}
+
+#[test]
+fn a_build_that_passes_its_trial_and_then_fails_gives_way_to_the_old_one() {
+    let testbed = Testbed::with_volume(TARN);
+    let mut mount = testbed.mount();
+    run_script(
+        testbed.scratch(),
+        r#"cc -xc -include stdio.h -o broken - <<<'int main() { return puts("inherits 1"); }'"#,
+    );
+    let text = format!(
+        "
+        import socket
+        file = new('file'); os.write(file, b'one '); device = os.fstat(file).st_dev
+        control = socket.socket(socket.AF_UNIX); control.connect(f'/run/tarn/0:{{os.minor(device)}}')
+        control.send(b'upgrade\\n'); control.recv(1)
+        socket.send_fds(control, [b'>'], [os.open({:?}, os.O_PATH)])
+        assert control.recv(1000) == b''
+        os.write(file, b'two'); os.close(file)",
+        testbed.scratch().join("broken")
+    );
+    Program::start(&testbed, &mount, &text);
+    mount.follow_pid_file();
+    assert_eq!(testbed.start_cold([mount]).run("cat file"), "one two");
 }
 
 #[test]

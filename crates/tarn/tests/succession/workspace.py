@@ -128,6 +128,7 @@ def work():
     threads += [threading.Thread(target=workspace.writer, args=[mode], daemon=True) for mode in MODES]
     for thread in threads:
         thread.start()
+    print("ready", flush=True)
     while True:
         while not (local / "cue").exists():
             time.sleep(0.005)

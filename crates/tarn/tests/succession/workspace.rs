@@ -19,6 +19,7 @@ fn workspace_goes_through(rounds: usize) {
         local.display(),
         here.path().display()
     ));
+    assert_eq!(container.line().unwrap(), "ready");
     let mut edits = 0;
     let mut tell = |word: &str, there: &tarn_testbed::Mount<'_>| {
         edits += 1;
