@@ -17,7 +17,7 @@ for part in "${parts[@]}"; do
         cargo build --locked --release
         isolate 60m tests/reproducers/run --only listed target/release/tarn
         ;;
-    large) # A file of 30 GB, a thousand crashes, and the watchers that come from npm.
+    large) # A file of 30 GB, a thousand crashes, fifty upgrades and kills, and the watchers that come from npm.
         isolate 90m "${tests[@]}" --run-ignored only --success-output final \
             -E 'package(=tarn) and not binary(=hostile)'
         ;;

@@ -135,7 +135,7 @@ impl Dispatcher {
                     || !is_its_own() && (is_drained || !is_unrepeatable(request)))
     }
 
-    /// The filesystem itself fails the writes, closes and syncs of a handle that has lost writes.
+    /// The filesystem itself fails the closes and syncs of a handle that has lost writes, and so knows who has been told.
     fn meets_failure(&self, request: &Request<'_>) -> bool {
         let (failures, ino) = (&self.predecessor.failures, Ino(request.node().0));
         let failure_of = |ino, handle| failures.get(&(ino, Handle(handle)));
@@ -145,7 +145,10 @@ impl Dispatcher {
                 let is_call = read.read_flags & FUSE_READ_LOCKOWNER != 0;
                 failure_of(ino, read.fh).is_some_and(|it| is_call || *it == Failure::LostWrites)
             }),
-            Ok(kind @ (FUSE_WRITE | FUSE_FALLOCATE | FUSE_FSYNC | FUSE_LSEEK)) => {
+            Ok(kind @ FUSE_FSYNC) => {
+                request.peek(kind).and_then(|it| failure_of(ino, it)) == Some(&Failure::LostLock)
+            }
+            Ok(kind @ (FUSE_WRITE | FUSE_FALLOCATE | FUSE_LSEEK)) => {
                 !request.is_write_back()
                     && request.peek(kind).and_then(|it| failure_of(ino, it)).is_some()
             }

@@ -91,7 +91,10 @@ impl<'a> Timeline<'a> {
                 }
                 FaultKind::Stall => false,
                 FaultKind::Replacement => {
-                    fault.strikes(failed) && fault.touches(failed.start, failed.end)
+                    let is_struck = |it: &Operation| fault.touches(it.start, it.end);
+                    // A loss that no fsync has reported fails the file's next one.
+                    fault.strikes(failed)
+                        && (is_struck(failed) || self.failure_before(failed).is_some_and(is_struck))
                 }
                 // A file whose staged bytes were overwritten may fail. Nobody else writes the probe's.
                 FaultKind::Pause
@@ -110,6 +113,16 @@ impl<'a> Timeline<'a> {
                 _ => self.struck_before(fault, failed),
             }
         })
+    }
+
+    /// The last operation of the same mount that had failed on the same path.
+    fn failure_before(&self, failed: &Operation) -> Option<&Operation> {
+        let earlier = self.history.operations.iter().filter(|it| {
+            matches!(it.outcome, Outcome::Failed(_))
+                && (it.id.session(), &it.path) == (failed.id.session(), &failed.path)
+                && it.start < failed.start
+        });
+        earlier.max_by_key(|it| it.start)
     }
 
     /// Whether the operation's mount failed a call during `pause`, or just after it.

@@ -1,0 +1,40 @@
+# How is a daemon replaced under a mount in use?
+
+**The problem.** A container keeps the mount that it was started with. So a new release, or one crash, meant restarting every workspace on a worker.
+
+## The choice
+
+One mechanism serves both. The daemon ends, and its sentinel starts an *heir*, which finds two things.
+
+- **The bequest** is a message that waits in a socket pair. It holds the FUSE connection, the listening sockets, the log, the program and the arguments. So no port ever closes, and nobody takes the mount for dead.
+- **The estate** is a log of tagged records in shared memory, which is whole wherever its writer stops. It has the writer's id and lease, its batches that are not yet durable, the kernel's nodes, handles, listings, lock owners and twins.
+
+The heir asks the kernel to send again whatever had been read and not answered (`FUSE_NOTIFY_RESEND`, Linux 6.9). It rejoins as the same writer, with no leases. The protocol has no new message: to the others the mount has
+stalled, and the rules for resuming decide whether it has lapsed. A segment that was in flight is sent again, byte for byte, to the same slot.
+
+An upgrade is the case in which nothing is lost. The daemon first has the new build read the volume's head. It commits what is staged, holds new changes while reads go on, commits again, writes the estate and exits. If the
+changes under way do not drain in 450 ms, it lets go and tries later. The new build gets one attempt, and then the sentinel starts the old one.
+
+| Option | Why not |
+| --- | --- |
+| `exec` in place, keeping the process id | `exec` waits for every thread, and a thread that is dropping pages can be waiting for a request that only the new program would answer. |
+| Both daemons at work, with a handshake | It is a second mechanism, and the one for kills would be the less tested. |
+| One supervisor for the mount's whole life | It would never be upgraded itself. Each heir posts its own sentinel, which relieves the last. |
+| The worker's agent holds the connection | Restarting the agent would then put every mount at risk. |
+| Staged bytes in the estate | Every write would be copied once more, to save what no call has promised. The estate says only whose they were. |
+| Record each request, to answer it exactly once | It costs every call. A change that comes again after a kill fails instead. |
+| Restart every daemon | Killing a daemon is how scripts end a mount and free its locks. |
+
+## Databases
+
+A kill takes the unsynced end of SQLite's log, but not its index in the mapped `-shm` file, which then points past that end. A crash of a machine takes the locks too, which is how SQLite knows to recover.
+So the locks on a file stop being usable when one of their holders has lost writes anywhere, until all have closed it. Otherwise a second connection read a malformed database.
+
+## What is left
+
+- inotify's replay goes on from the recorded position in the feed. Events just before it may be repeated, and if a checkpoint has passed that position, watched directories get only `IN_ATTRIB`.
+- The heir does not know which of the last daemon's replies the kernel has yet to act on. It allows them 100 ms.
+- A lookup that was in flight may be counted twice, which keeps its node until the unmount.
+- Twins are recorded up to 32 MiB. Beyond that, a kill fails the descriptors of the mappings that are left out.
+- A `seekdir` to before a listing's last page counts names from the start again.
+- A kill of the daemon and its sentinel together ends the mount, as it did.
