@@ -43,10 +43,7 @@ All five were there before the split. None has been reproduced on a real mount. 
 | A mode changed and changed back while a refresh held the one in between. A later call saw no news, and relied on that refresh. | 15 | A refresh that has been contradicted reads again. |
 | A notification raised the size after a later truncation had been passed on. It was either slow, or sent for a size that had been overtaken. | 10, and 31 | Catching up outlasts it, and an overtaken size is read again. |
 | A short READ lowered the size after the file had grown back. | 1 | Read again. |
-| **Open:** the kernel evicts an inode and makes it again from an old LOOKUP's reply. A GETATTR overtakes the FORGET, and its own reply is discarded. | 1 | None. |
-
-The last needs either a receipt for every LOOKUP, or the draining of the FORGETs before every GETATTR of a file that has ever changed. Both would slow warm requests.
-So the judge promises nothing to a call that begins while a FORGET is on its way, and an ignored test runs without that excuse.
+| The kernel evicts an inode and makes it again from an old LOOKUP's reply. A GETATTR overtakes the FORGET, and its own reply is discarded. | 1 | [Receipts for LOOKUPs](bugs/call-overtakes-a-forget.md). |
 
 Our first fix of the third compared a size with the last one told. The seeds showed that this can be a stale one too.
 
@@ -66,7 +63,7 @@ Each line breaks the mirror in one place. The counts are of 4,000 seeds in each 
 | Any sleep is a receipt | 185 | A name's life is not rounded to ticks | 501 |
 | Rival replies are ignored | 10 | A name is admitted unchecked | 68 |
 | A contradicted LOOKUP is not voided | 1 | The gate ignores tenures | 998 |
-| Evictions are ignored | 1 | A renamed name is not followed | 207 |
+| Evictions are ignored | 2 | A renamed name is not followed | 207 |
 | Any change time is the stamp | 166 | An overdue name is not dropped | 40 |
 
-Three were caught only once, so run `scripts/test-long.sh mirror` after a change to the crate.
+Three were caught only once or twice, so run `scripts/test-long.sh mirror` after a change to the crate.

@@ -6,36 +6,16 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use tarn_coordination::{Life, Transaction};
-use tarn_estate::{Id, Section};
+use tarn_estate::Id;
 use tarn_format::{Ino, LockFamily};
 
 use super::table::Locks;
-use super::{FileLocks, Held, Holding, LockRequest};
+use super::{FileLocks, LockRequest};
+use crate::held_locks::Holding;
 use crate::{Errno, Result};
 
 /// Each with the life in which it has its lock, unless it was still asking for one.
 pub(crate) type Lockers = BTreeMap<Id, Option<Life>>;
-
-impl Held {
-    /// Call this before and after an attempt at a lock, since a kill may come between its transaction and its note.
-    pub(super) fn record_asking(&self, key @ (ino, owner): (Ino, u64), is_asking: bool) {
-        if self.estate.is_kept() {
-            let held = self.lock();
-            match is_asking {
-                _ if held.contains_key(&key) => {}
-                true => self.estate.put(Section::Locker, Id(ino.0, owner), || None::<Life>),
-                false => self.estate.remove(Section::Locker, Id(ino.0, owner)),
-            }
-        }
-    }
-
-    pub(super) fn record(&self, (ino, owner): (Ino, u64), holding: Option<&Holding>) {
-        match holding {
-            Some(it) => self.estate.put(Section::Locker, Id(ino.0, owner), || Some(it.life)),
-            None => self.estate.remove(Section::Locker, Id(ino.0, owner)),
-        }
-    }
-}
 
 impl FileLocks {
     pub(crate) fn bequeath(&self) {

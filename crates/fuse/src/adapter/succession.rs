@@ -80,6 +80,7 @@ impl Adapter {
     fn reopen(&self, handle: Handle, record: FileRecord) {
         let KernelCache { filesystem, nodes, files, sentinel, .. } = &*self.cache;
         let (file, owners) = files.reopen(nodes, handle, record);
+        nodes.note_held(file.ino);
         self.locks.inherit((handle, &file), owners);
         if file.access.reads {
             filesystem.handles.note_inherited_mappable(handle, nodes.may_be_mapped(file.ino));

@@ -18,6 +18,7 @@ use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
 use sd_notify::NotifyState;
 use serde_json::json;
+use tarn_api::{Agent, MountRequest, RootOptions};
 use tarn_estate::Estate;
 use tarn_format::{Head, Level, tagged};
 use tarn_fs::{Filesystem, Options};
@@ -41,6 +42,9 @@ use crate::succession::{self, Particulars, Succession, trial};
 use crate::volume::{NetworkArgs, Volume};
 use crate::{idle, metrics, runtime};
 
+pub(super) const ROOT_CACHE_DIR: &str = "/var/cache/tarn";
+const CACHE_SIZE: ByteSize = ByteSize::gib(2);
+
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -55,9 +59,9 @@ pub(crate) struct Args {
     /// Where to cache what is read [default: /var/cache/tarn, or ~/.cache/tarn]
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
-    /// The most to keep there, in bytes or as in 500MB or 2GiB; 0 caches in memory alone
-    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
-    cache_size: ByteSize,
+    /// The most to keep there, in bytes or as in 500MB or 2GiB; 0 caches in memory alone [default: 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    cache_size: Option<ByteSize>,
     /// Write the daemon's process id here once the mount is usable
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
@@ -133,6 +137,34 @@ impl Args {
         let (source, is_snapshot) = (volume.url.clone(), volume.is_snapshot);
         MountOptions { source, read_only: self.read_only || is_snapshot, is_snapshot }
     }
+
+    fn cache_bytes(&self) -> u64 {
+        self.cache_size.unwrap_or(CACHE_SIZE).0
+    }
+}
+
+/// The same mount, for the agent to make.
+fn request(args: &Args) -> Result<MountRequest, Failure> {
+    let Args { read_only, async_close, frugal, rejoin, metrics_listen, .. } = *args;
+    let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
+    let mut variables = S3Config::from_env().into_variables();
+    variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));
+    Ok(MountRequest {
+        url: args.url.to_string(),
+        directory: mount_point::for_agent(&args.dir)?,
+        variables,
+        options: tarn_api::Options { read_only, async_close, frugal, rejoin },
+        root_options: RootOptions {
+            cache_dir: absolute(&args.cache_dir)?,
+            cache_size: args.cache_size.map(|size| size.0),
+            pid_file: absolute(&args.pid_file)?,
+            log_file: absolute(&args.log_file)?,
+            threads: Some(args.threads).filter(|count| *count != runtime::FEW_THREADS),
+            listen: args.network.listen.map(|ports| ports.to_string()),
+            advertise: args.network.advertise.clone(),
+            metrics_listen,
+        },
+    })
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
@@ -146,7 +178,10 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         );
     }
     if !args.foreground && !args.is_daemon {
-        daemon::start(args.log_file.as_deref())?;
+        match Agent::from_env() {
+            Some(agent) => agent.mount(request(&args)?).map_err(Failure)?,
+            None => daemon::start(args.log_file.as_deref())?,
+        }
         let json = json!({ "url": args.url.to_string(), "directory": args.dir.to_string_lossy() });
         return args.format.confirm(json, []);
     }
@@ -317,7 +352,7 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
         outside(&directory, &file)?;
     }
     let cache_dir = match args.cache_dir.clone().or_else(default_cache_dir) {
-        Some(path) if args.cache_size.0 > 0 => hold_cache_dir(&outside(&directory, &path)?),
+        Some(path) if args.cache_bytes() > 0 => hold_cache_dir(&outside(&directory, &path)?),
         _ => None,
     };
     let (twins, parking) = scratch_files(cache_dir.as_deref(), &options);
@@ -376,7 +411,7 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     }
     let executor = crate::will::executor(mount.will()?, volume.url.clone());
     let address = network.address();
-    let mut setup = volume.setup_on(network, cache_dir.map(|path| (path, args.cache_size.0)));
+    let mut setup = volume.setup_on(network, cache_dir.map(|path| (path, args.cache_bytes())));
     setup.is_errand = false;
     let mut hold = None;
     if is_snapshot {
@@ -463,7 +498,7 @@ fn scratch_file(directory: &Path) -> Option<File> {
 
 fn default_cache_dir() -> Option<PathBuf> {
     match rustix::process::geteuid().is_root() {
-        true => Some("/var/cache/tarn".into()),
+        true => Some(ROOT_CACHE_DIR.into()),
         false => Some(env::home_dir()?.join(".cache/tarn")),
     }
 }

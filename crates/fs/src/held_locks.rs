@@ -1,0 +1,65 @@
+//! The advisory locks that this mount holds. A read fails if a lapse has taken one of them.
+
+use std::collections::BTreeMap;
+
+use parking_lot::{Mutex, MutexGuard};
+use tarn_coordination::{Life, Stake, Transaction};
+use tarn_estate::{Estate, Id, Section};
+use tarn_format::{FileLock, Ino};
+
+/// What one owner holds on one file.
+pub(crate) struct Holding {
+    pub(crate) life: Life,
+    pub(crate) exclusive: Vec<FileLock>,
+    pub(crate) _stake: Stake,
+}
+
+/// The files on which each of this mount's owners holds some lock.
+pub(crate) struct Held {
+    holdings: Mutex<BTreeMap<(Ino, u64), Holding>>,
+    estate: Estate,
+}
+
+impl Held {
+    pub(crate) fn new(estate: Estate) -> Self {
+        Self { holdings: Mutex::default(), estate }
+    }
+
+    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeMap<(Ino, u64), Holding>> {
+        self.holdings.lock()
+    }
+
+    pub(crate) fn note(&self, key: (Ino, u64), holding: Option<Holding>) {
+        let mut held = self.lock();
+        self.record(key, holding.as_ref());
+        match holding {
+            Some(holding) => held.insert(key, holding),
+            None => held.remove(&key),
+        };
+    }
+
+    /// Call this before and after an attempt at a lock, since a kill may come between its transaction and its note.
+    pub(crate) fn record_asking(&self, key @ (ino, owner): (Ino, u64), is_asking: bool) {
+        if self.estate.is_kept() {
+            let held = self.lock();
+            match is_asking {
+                _ if held.contains_key(&key) => {}
+                true => self.estate.put(Section::Locker, Id(ino.0, owner), || None::<Life>),
+                false => self.estate.remove(Section::Locker, Id(ino.0, owner)),
+            }
+        }
+    }
+
+    pub(crate) fn record(&self, (ino, owner): (Ino, u64), holding: Option<&Holding>) {
+        match holding {
+            Some(it) => self.estate.put(Section::Locker, Id(ino.0, owner), || Some(it.life)),
+            None => self.estate.remove(Section::Locker, Id(ino.0, owner)),
+        }
+    }
+
+    pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {
+        let held = self.lock();
+        held.range((ino, 0)..=(ino, u64::MAX))
+            .any(|(_, holding)| transaction.has_lapsed_since(holding.life))
+    }
+}
