@@ -49,6 +49,12 @@ def run(rig):
     old, new = mount(today, "old"), mount(following, "new")
     share(old, new, "under today's steward")
     check_steward(old)
+    with open(old / "open", "wb", buffering=0) as file:
+        for binary in following, today:
+            file.write(b".")
+            rig.expect(not (refusal := tarn(binary, "upgrade", old).stderr), f"a daemon was not replaced: {refusal}")
+            share(old, new, "after an upgrade")
+    rig.expect((new / "open").read_bytes() == b"..", "an upgrade lost a write")
     rig.umount("old")
     share(mount(today, "old"), new, "after a handover to the next release")
     check_steward(new)

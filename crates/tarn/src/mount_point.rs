@@ -5,7 +5,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use tarn_api::Kind;
@@ -17,6 +17,7 @@ use crate::unmounting::lock;
 
 /// A daemon answers `statfs` from memory, so one that takes this long is paused or worse.
 const PATIENCE: Duration = Duration::from_secs(2);
+const HEIR_PATIENCE: Duration = Duration::from_secs(1);
 const LINKS_MAX: u32 = 8;
 
 /// Resolves a directory to mount on, and clears away what killed mounts left there. It stays free
@@ -115,8 +116,14 @@ fn leads_into(mount_point: &Path, path: &Path, links_left: u32) -> bool {
 /// Whether the mount's daemon is surely gone, and not just slow or paused.
 pub(crate) fn is_dead(entry: &MountEntry) -> bool {
     // A call that a paused daemon leaves waiting would keep the mount busy.
-    if let Some(was_killed) = Daemon::connect(entry).ok().and_then(|daemon| daemon.was_killed()) {
-        return was_killed;
+    let began = Instant::now();
+    while let Some(was_killed) = Daemon::connect(entry).ok().and_then(|daemon| daemon.was_killed())
+    {
+        // The socket outlasts a killed daemon if a thread of that is stuck, or if an heir is about to listen.
+        if !was_killed || began.elapsed() > HEIR_PATIENCE {
+            return was_killed;
+        }
+        thread::sleep(HEIR_PATIENCE / 100);
     }
     let (answer, answered) = mpsc::channel();
     let directory = entry.directory.clone();

@@ -135,6 +135,12 @@ impl Succession {
     }
 }
 
+/// Whether the kernel can send a dead daemon's requests again. A mount learns that from the kernel itself.
+pub(crate) fn kernel_allows_it() -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+    release.split(['.', '-']).map_while(|number| number.parse::<u32>().ok()).ge([6, 9])
+}
+
 /// The file that this process runs, even if that has been replaced or removed.
 pub(crate) fn this_program() -> io::Result<File> {
     open_path(Path::new("/proc/self/exe"))

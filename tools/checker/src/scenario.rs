@@ -473,9 +473,15 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         must_test: &[Promise::RunsHold, Promise::RunsDeliver],
         ..UPGRADED
     },
-    Scenario { name: "upgraded-batches", load: BATCHES.load, ..UPGRADED },
+    Scenario {
+        name: "upgraded-batches",
+        load: BATCHES.load,
+        must_test: &[Promise::Batches],
+        ..UPGRADED
+    },
     Scenario {
         name: "upgraded-races",
+        must_test: RACES.must_test,
         load: Load { inotify: true, stalking: true, tailing: true, ..RACES.load },
         ..UPGRADED
     },

@@ -11,6 +11,7 @@ use tarn_api::{Agent, Error, Kind, MountRequest, RootOptions, Unmounted};
 use super::policy::Caller;
 use super::records::Claim;
 use crate::failure::Failure;
+use crate::succession;
 
 /// Without these, a daemon that was given no keys would look for root's, and then for the machine's.
 const NO_OTHER_KEYS: [(&str, &str); 2] =
@@ -38,6 +39,7 @@ impl Commands {
             flags(&defaults).chain(flags(&request.root_options)).chain(flags(&request.options));
         let mut command = self.command("mount");
         command.args(std::collections::BTreeMap::from_iter(chosen).into_values());
+        command.args(succession::kernel_allows_it().then_some("--restart"));
         command.arg("--").arg(&request.url).arg(&request.directory);
         command.envs(NO_OTHER_KEYS).envs(&request.variables).env_remove(Agent::VARIABLE);
         run(command, claim).map(drop)

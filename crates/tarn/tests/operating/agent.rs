@@ -200,12 +200,30 @@ fn lapses_and_deaths_are_events() {
     expect(Change::Rejoined, Some("mnt/b"));
     kill_process(zombie, Signal::TERM).unwrap();
     expect(Change::Unmounted, Some("mnt/b"));
+    // Its sentinel would replace it.
+    let sentinel = fs::read_to_string(format!("/proc/{steward}/task/{steward}/children")).unwrap();
+    kill_process(Pid::from_raw(sentinel.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
     kill_process(steward, Signal::KILL).unwrap();
     expect(Change::Died, Some("mnt/a"));
     worker.wait_for_metric("up", "mnt/a", 0);
     worker.mount("a");
     expect(Change::Unmounted, Some("mnt/a"));
     expect(Change::Mounted, Some("mnt/a"));
+}
+
+#[test]
+fn a_daemon_that_is_killed_or_upgraded_is_replaced_and_its_mount_stays_the_agents() {
+    let worker = Worker::new();
+    let daemon = worker.mount("a");
+    fs::write(worker.path("mnt/a/file"), "saved").unwrap();
+    let held = File::open(worker.path("mnt/a/file")).unwrap();
+    kill_process(daemon, Signal::KILL).unwrap();
+    succeed(&mut worker.tarn("upgrade mnt/a"));
+    assert_eq!(std::io::read_to_string(held).unwrap(), "saved");
+    worker.wait_for_metric("up", "mnt/a", 1);
+    assert_eq!(worker.states(), [State::Serving]);
+    succeed(&mut worker.tarn("umount mnt/a"));
+    assert_eq!(worker.states(), []);
 }
 
 #[test]
