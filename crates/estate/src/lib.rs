@@ -21,11 +21,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard};
 
 use self::log::Log;
-pub use self::section::Section;
-
-/// Which entry of a [`Section`] is meant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Id(pub u64, pub u64);
+pub use self::section::{Id, Section};
 
 /// One mount's estate. Until [`Self::begin`] it is not *kept*, and recording in it does nothing.
 #[derive(Clone, Default)]
@@ -210,19 +206,6 @@ impl Drop for Entry {
         if let Some((estate, _, section, id)) = self.0.as_ref().filter(|_| self.is_kept()) {
             estate.remove(*section, *id);
         }
-    }
-}
-
-impl From<u64> for Id {
-    fn from(number: u64) -> Self {
-        Self(number, 0)
-    }
-}
-
-/// For a section that has at most one entry.
-impl From<()> for Id {
-    fn from((): ()) -> Self {
-        Self::default()
     }
 }
 

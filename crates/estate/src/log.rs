@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
-use crate::Id;
+use crate::section::Id;
 
 /// A whole number of pages on every architecture.
 const HEADER_BYTES: usize = 64 << 10;

@@ -1,8 +1,8 @@
-//! The kinds of entries.
+//! What names an entry.
 
 /// What an entry describes. Two builds share these numbers, so a released one never changes.
 ///
-/// Each comment says what the entry's [`Id`](crate::Id) is made of.
+/// Each comment says what the entry's [`Id`] is made of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Section {
@@ -52,4 +52,21 @@ pub enum Section {
     Fifo = 21,
     /// The main node of a directory, by its inode, if that is not its first.
     MainNode = 22,
+}
+
+/// Which entry of a [`Section`] is meant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id(pub u64, pub u64);
+
+impl From<u64> for Id {
+    fn from(number: u64) -> Self {
+        Self(number, 0)
+    }
+}
+
+/// For a section that has at most one entry.
+impl From<()> for Id {
+    fn from((): ()) -> Self {
+        Self::default()
+    }
 }

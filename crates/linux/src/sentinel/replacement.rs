@@ -1,16 +1,15 @@
 //! Starting an heir, for a daemon that has left a [bequest](crate::bequest).
 
 use std::fs::{self, File};
-use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::Child;
 use std::thread::sleep;
 use std::time::Duration;
+use std::{io, mem, ptr};
 
 use rustix::process::{Pid, getppid};
 
-use super::watch::unblock_signals;
 use crate::bequest::{Bequest, Deposit, Word};
 use crate::notifier::message_to_resend;
 
@@ -57,6 +56,13 @@ fn start(mut bequest: Bequest, deposit: &Deposit, is_first: bool) -> io::Result<
     deposit.pass_to(&mut command);
     // SAFETY: it makes one system call.
     unsafe { command.pre_exec(unblock_signals) }.spawn()
+}
+
+/// A sentinel blocks some, and its child would inherit that.
+fn unblock_signals() -> io::Result<()> {
+    // SAFETY: all zeros are the empty set, which it only reads.
+    unsafe { libc::sigprocmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut()) };
+    Ok(())
 }
 
 /// Waits until no thread of `daemon` can read another request, which nobody would ever answer. Some may be stuck

@@ -84,13 +84,6 @@ pub(super) fn listen_for_death() -> io::Result<()> {
     Ok(set_parent_process_death_signal(Some(Signal::CONT))?)
 }
 
-/// Undoes that blocking, which a child would inherit.
-pub(super) fn unblock_signals() -> io::Result<()> {
-    // SAFETY: it reads one whole set.
-    unsafe { libc::sigprocmask(libc::SIG_SETMASK, &set_of(&[]), ptr::null_mut()) };
-    Ok(())
-}
-
 /// Calls `on_alarm` whenever `timer` goes off, until `daemon` dies.
 fn watch(daemon: Pid, timer: &File, on_alarm: impl Fn()) -> io::Result<()> {
     // The kernel forgets the request when it runs a program that has capabilities of its own.
