@@ -33,7 +33,8 @@ use crate::order::{Order, ReplyMark};
 
 /// The record of them all.
 pub struct Nodes {
-    nodes: Sharded<NodeId, Node>,
+    /// Boxed, since a table has up to twice as many places as nodes.
+    nodes: Sharded<NodeId, Box<Node>>,
     /// Lock this before changing a directory's dentry or removing its node.
     directories: Mutex<Directories>,
     /// In the order in which they were opened.
@@ -124,7 +125,9 @@ impl Nodes {
             }
             node.lookups == 0
         });
-        if let Some((_, Node { place, kind: Some(Kind::Directory), .. })) = forgotten {
+        if let Some(Node { place, kind: Some(Kind::Directory), .. }) =
+            forgotten.map(|(_, node)| *node)
+        {
             place.dentry.map(|dentry| directories.by_dentry.remove(&dentry));
         }
     }
@@ -140,6 +143,11 @@ impl Nodes {
     /// Every node of these `inodes`.
     pub(crate) fn of(&self, inodes: &HashSet<Ino>) -> Vec<NodeId> {
         self.nodes.iter().filter(|node| inodes.contains(&node.ino)).map(|it| *it.key()).collect()
+    }
+
+    /// How many nodes the kernel holds.
+    pub fn count(&self) -> usize {
+        self.nodes.len()
     }
 
     /// Frees the memory of forgotten nodes, and returns how many nodes are left.
@@ -248,8 +256,8 @@ impl Nodes {
         outcome
     }
 
-    fn entry(&self, id: NodeId, ino: Ino) -> RefMut<'_, NodeId, Node> {
-        self.nodes.entry(id).or_insert_with(|| Node { ino, ..Node::default() })
+    fn entry(&self, id: NodeId, ino: Ino) -> RefMut<'_, NodeId, Box<Node>> {
+        self.nodes.entry(id).or_insert_with(|| Box::new(Node { ino, ..Node::default() }))
     }
 }
 

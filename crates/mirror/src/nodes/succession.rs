@@ -118,7 +118,7 @@ impl Nodes {
             let node = self.restore(record);
             self.has_had_layer.fetch_or(node.place.is_layer, SeqCst);
             directories.inherit(NodeId(id), &node);
-            self.nodes.insert(NodeId(id), node);
+            self.nodes.insert(NodeId(id), Box::new(node));
         }
         for (Id(ino, _), node) in estate.take(Section::MainNode)? {
             directories.main.insert(Ino(ino), NodeId(node));
