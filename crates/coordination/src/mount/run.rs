@@ -23,7 +23,7 @@ use crate::Unavailable;
 use crate::keeper::Keeper;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::ToSteward;
-use crate::previews::News;
+use crate::news::News;
 use crate::timing::{CHECKPOINTING, COMPLAINT, MOMENT, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.

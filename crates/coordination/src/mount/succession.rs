@@ -20,7 +20,7 @@ use super::shared::{Mount, Shared};
 use super::state::{EarlierLoss, Revivals, State};
 use super::writer::{Life, Writer};
 use crate::message::Stored;
-use crate::previews::News;
+use crate::news::News;
 
 /// Each heir counts its links and names its objects from a higher multiple of two to this power.
 pub(super) const GENERATION_SHIFT: u32 = 40;
@@ -90,10 +90,11 @@ impl Mount {
         })
     }
 
-    /// Says that this mount now knows of all that its programs hold. Until then an heir lets no orphan go.
+    /// Says that this mount now knows of all that its programs hold. Until then an heir lets no orphan go, and wants every alert.
     pub fn finish_inheriting(&self) {
-        self.shared.in_use.finish_inheriting();
         self.shared.with_state(|state| {
+            self.shared.in_use.finish_inheriting();
+            self.shared.in_use.tell_of_all().inspect(|open| state.send(open));
             (state.inherited_stake, state.inherited_feed) = (None, None);
             state.alert(None, Vec::new());
         });
@@ -231,11 +232,10 @@ impl State {
 }
 
 impl Writer {
-    /// Records the alerts in `news`, which is about the batch `sequence`. Its previews can be found in the outbox.
+    /// Records `news`, which is about the batch `sequence`.
     pub(super) fn record_news(&mut self, estate: &Estate, sequence: u64, news: News) {
-        if news.has_alerts() {
-            let alerts = || News { previews: Vec::new(), ..news };
-            self.recorded_news.push_back((sequence, estate.hold(Section::News, sequence, alerts)));
+        if !news.is_empty() {
+            self.recorded_news.push_back((sequence, estate.hold(Section::News, sequence, || news)));
         }
     }
 }

@@ -48,7 +48,11 @@ pub(crate) fn head() -> Head {
         revision: 41,
         nonce: 42,
         epoch: Epoch(17),
-        steward: Some(Steward { address: "192.0.2.4:7000".into(), writer: WriterId(4) }),
+        steward: Some(Steward {
+            address: "192.0.2.4:7000".into(),
+            writer: WriterId(4),
+            is_brisk: false,
+        }),
         next_writer: WriterId(5),
         members: vec![member(3, Some(LaneEnd { last_slot: 300, sealed: true })), member(4, None)],
         stray_read_lease: true,
@@ -68,6 +72,7 @@ pub(crate) fn full_head() -> Head {
         cutoffs: vec![(WriterId(3), vec![BatchId { writer: WriterId(2), sequence: 8 }])],
         taken: vec![(WriterId(3), vec![Key::all_of(INO)])],
         crashed: vec![WriterId(3)],
+        silent_ms: vec![(WriterId(3), 12_000)],
     };
     let cipher = |key: &str| {
         let (method, kms_key) = ("aws:kms".to_owned(), Some(key.to_owned()));
