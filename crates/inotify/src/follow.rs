@@ -73,11 +73,14 @@ struct Follower {
 pub fn follow_changes(replay: Arc<Replay>, device: &str) -> impl Future<Output = ()> + use<> {
     let (table, watches, overtaken, unlinked_elsewhere, unlinked_here_too) = Default::default();
     let (unlinked, orphans, lingering) = Default::default();
-    let (batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
-    let feed = replay.filesystem.changes.feed();
+    let (mut batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
+    let (feed, has_gap) = replay.filesystem.changes.resume_feed();
     let mut lookout = Lookout::new(replay.callers.clone(), device);
     if replay.filesystem.succession.estate().is_inherited() {
         lookout.inherit();
+    }
+    if has_gap {
+        batches.note_gap(Instant::now());
     }
     Follower {
         replay,

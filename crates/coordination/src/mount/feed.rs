@@ -53,12 +53,17 @@ impl Mount {
         Ok((Merge::open(&self.shared.reader, &runs, changes).await?, feed))
     }
 
-    /// The batches that become durable from now on. An heir's first begins where its predecessor last
-    /// [said that it was](Self::note_followed).
+    /// The batches that become durable from now on.
     pub fn feed(&self) -> Feed {
+        self.shared.with_state(|state| self.tap(state))
+    }
+
+    /// The same, but an heir's begins where its predecessor last [said that it was](Self::note_followed). It also
+    /// returns whether some batches since then are missing.
+    pub fn resume_feed(&self) -> (Feed, bool) {
         self.shared.with_state(|state| match state.inherited_feed.take() {
-            Some(batches) => Feed { batches, writer: state.writer_id() },
-            None => self.tap(state),
+            Some((batches, has_gap)) => (Feed { batches, writer: state.writer_id() }, has_gap),
+            None => (self.tap(state), false),
         })
     }
 
@@ -67,7 +72,7 @@ impl Mount {
         self.shared.state.read().published.clone()
     }
 
-    /// Notes how far the reader of [`Self::feed`] has acted on it, if that matters to anybody.
+    /// Notes how far the reader of [`Self::resume_feed`] has acted on it, if that matters to anybody.
     pub fn note_followed(&self, position: Option<FeedPosition>) {
         self.shared.with_state(|state| {
             state.followed = position;
@@ -111,11 +116,10 @@ impl State {
         let mut of_others = checkpointed.filter(|batch| batch.writer != welcome.writer);
         let (sender, batches) = mpsc::unbounded_channel();
         let tap = Tap::new(sender);
-        if tap.pass(&Vec::from_iter(missed.cloned())) && of_others.all(|it| followed.has_passed(it))
-        {
-            self.taps.push(tap);
-        }
-        self.inherited_feed = Some(batches);
+        let is_whole =
+            tap.pass(&Vec::from_iter(missed.cloned())) && of_others.all(|it| followed.has_passed(it));
+        self.taps.push(tap);
+        self.inherited_feed = Some((batches, !is_whole));
     }
 }
 

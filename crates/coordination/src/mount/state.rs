@@ -121,7 +121,7 @@ pub(super) struct State {
     pub(super) published: FeedPosition,
     pub(super) followed: Option<FeedPosition>,
     /// The batches since a predecessor's reader stopped.
-    pub(super) inherited_feed: Option<Batches>,
+    pub(super) inherited_feed: Option<(Batches, bool)>,
 }
 
 /// The number of a look, counted as they begin.

@@ -76,6 +76,11 @@ impl Changes {
         self.context.mount.feed()
     }
 
+    /// The same, from where a predecessor had got to. It also returns whether some batches since then are missing.
+    pub fn resume_feed(&self) -> (Feed, bool) {
+        self.context.mount.resume_feed()
+    }
+
     /// Where a feed is once it has given all that it has now.
     pub fn feed_position(&self) -> FeedPosition {
         self.context.mount.feed_position()
