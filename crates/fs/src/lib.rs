@@ -62,7 +62,7 @@ use std::time::Duration;
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
     Alert, Alerts, Began, Call, CallerId, Executor, Feed, FeedPosition, Learnt, Leases, Mark,
-    MountError, MountState, Mounted, Party, Setup, Suspension, Tenure, Timing, Vitals,
+    MountError, MountState, Mounted, Party, Replica, Setup, Suspension, Tenure, Timing, Vitals,
     VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_estate::Estate;
@@ -70,6 +70,7 @@ use tarn_format::Totals;
 use tarn_host::Task;
 
 pub use attributes::Inodes;
+pub use attributes::at_hand::AtHand;
 pub use batches::{BatchKind, BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
@@ -108,6 +109,8 @@ pub struct Filesystem {
     context: Arc<Context>,
     handovers: Arc<Handovers>,
     _handing_over: Task,
+    /// Whether it is a snapshot, so that no answer can go out of date.
+    pub never_changes: bool,
     pub quotas: Arc<Quotas>,
     pub commits: Arc<Commits>,
     pub writes: Arc<Writes>,
@@ -138,6 +141,7 @@ impl Filesystem {
         estate: Estate,
     ) -> Result<Arc<Self>, MountError> {
         let (host, store) = (setup.host.clone(), setup.store.clone());
+        let never_changes = store.is_head_fixed();
         let inheritance = Inheritance::take(&estate)?;
         let mount = Mount::start_with(setup, estate.clone(), inheritance.has_stakes()).await?;
         if options.rejoin {
@@ -201,6 +205,7 @@ impl Filesystem {
             succession,
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
             handovers,
+            never_changes,
             outsiders: Outsiders::new(context.clone()),
             context,
             quotas,

@@ -120,7 +120,6 @@ impl Mount {
         let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device, inherited)?);
         dispatcher.report_releases();
         tokio::spawn(dispatcher.adapter.keep_watch());
-        tokio::spawn(dispatcher.adapter.namespace.clone().bound_inodes());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
         if !is_read_only {
             tokio::spawn(tarn_inotify::follow_changes(
@@ -157,6 +156,11 @@ impl Serving {
         move || namespace.clone().shed_inodes().boxed()
     }
 
+    /// Does so whenever there are too many, and then calls `after`. It never ends.
+    pub fn bound_inodes(&self, after: fn()) -> impl Future<Output = ()> + use<> {
+        self.dispatcher.adapter.namespace.clone().bound_inodes(after)
+    }
+
     /// Serves until somebody unmounts, or until `stop` ends, which unmounts even a busy mount.
     ///
     /// When this returns, no `write()` call is half-way through and no new one can start, so every
@@ -172,6 +176,7 @@ impl Serving {
         }
         self.testator().disinherit();
         drop(self.attachment);
+        self.dispatcher.adapter.tables.remove_all();
         self.dispatcher.adapter.handles.stop_writes().await;
         self.dispatcher.adapter.handles.withdraw_pages().await;
     }

@@ -78,6 +78,13 @@ pub(crate) const WATCH_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a run rests before it tries again to commit what an outage has held up.
 pub(crate) const OUTAGE_REST: Duration = Duration::from_millis(200);
 
+// Tables.
+
+/// A table goes once nobody has asked anything of it for this long, or up to twice that. Its readers then ask for another.
+pub(crate) const TABLE_LIFE: Duration = Duration::from_secs(60);
+
+// Replacing a daemon.
+
 /// How long a daemon that is to be replaced tries to find a moment at which nothing is under way.
 pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(15);
 /// How long it may hold changes back for each try. Its heir's start takes the rest of a second.

@@ -10,6 +10,7 @@
 //! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
 //! | [`sentinel`] | A process that drops the kernel's pages once the daemon has been stopped or killed. |
 //! | [`bequest`] | What that process needs in order to start another daemon. |
+//! | [`shared_memory`] | Memory that other users may read, and that shows whether its writer is alive. |
 
 pub mod bequest;
 pub mod channel;
@@ -27,4 +28,5 @@ pub mod request;
 pub mod scope;
 pub mod sentinel;
 pub mod sharded;
+pub mod shared_memory;
 pub mod threads;

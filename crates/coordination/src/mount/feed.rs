@@ -116,8 +116,8 @@ impl State {
         let mut of_others = checkpointed.filter(|batch| batch.writer != welcome.writer);
         let (sender, batches) = mpsc::unbounded_channel();
         let tap = Tap::new(sender);
-        let is_whole =
-            tap.pass(&Vec::from_iter(missed.cloned())) && of_others.all(|it| followed.has_passed(it));
+        let is_whole = tap.pass(&Vec::from_iter(missed.cloned()))
+            && of_others.all(|it| followed.has_passed(it));
         self.taps.push(tap);
         self.inherited_feed = Some((batches, !is_whole));
     }

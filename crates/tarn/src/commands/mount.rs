@@ -52,7 +52,7 @@ Examples:
   tarn mount s3://workspaces/ws-42 /mnt/ws-42 --listen 0.0.0.0:7400 --advertise worker-7
   tarn mount s3://workspaces/ws-42 /mnt/ws-42 --foreground --metrics-listen 127.0.0.1:9400")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME, or a snapshot to read, as s3://BUCKET/VOLUME@NAME
+    /// The volume, as s3://BUCKET/VOLUME, or to read it as it was, s3://BUCKET/VOLUME@NAME or @TIME
     url: VolumeUrl,
     /// Where to mount it
     dir: PathBuf,
@@ -229,6 +229,8 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
         };
         let observer = Observer::new(filesystem.clone(), store.clone(), serving.timings());
         control.open_to(observer.clone());
+        // Each thread's heap would otherwise keep as much as it has ever held.
+        tokio::spawn(serving.bound_inodes(|| idle::return_freed_pages(|| {})));
         tokio::spawn(idle::give_back_memory(
             filesystem.clone(),
             observer.clone(),
@@ -415,7 +417,7 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     setup.is_errand = false;
     let mut hold = None;
     if is_snapshot {
-        hold = Hold::take(&setup.store).await?;
+        hold = Hold::take(&mut setup.store).await?;
         // It never changes, so its mounts need neither a steward nor each other.
         setup.store.fix_head();
         setup.may_store = false;
