@@ -381,7 +381,7 @@ impl Shared {
         if state.estate.is_kept() {
             let (files, given_away) =
                 (Vec::from_iter(effects.changed_file), Vec::from_iter(effects.given_away));
-            let news = News { files, given_away, ..News::default() };
+            let news = News { files, given_away };
             let estate = state.estate.clone();
             let _whole = estate.together();
             writer.record_news(&estate, batch.sequence, news);
