@@ -33,5 +33,6 @@ impl News {
     pub(crate) fn add(&mut self, more: &Self) {
         self.files.extend(&more.files);
         self.given_away.extend(&more.given_away);
+        self.is_for_all |= more.is_for_all;
     }
 }

@@ -25,7 +25,7 @@ const HANDSHAKES_MAX: usize = 256;
 pub(crate) type Arrivals = [UnboundedSender<Link>; 2];
 
 pub(crate) async fn listen(
-    listener: TcpListener,
+    listener: &TcpListener,
     acceptor: TlsAcceptor,
     arrivals: Arrivals,
     annex: Arc<Annex>,

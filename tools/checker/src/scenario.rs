@@ -55,7 +55,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 20] = [
+pub(crate) const SHORT_SET: [&str; 22] = [
     "calm",
     "kills",
     "zombie",
@@ -76,6 +76,8 @@ pub(crate) const SHORT_SET: [&str; 20] = [
     "stalls",
     "runs",
     "tables",
+    "upgrades",
+    "replacements",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -156,6 +158,14 @@ const RUNS: Scenario = Scenario {
     calm_seconds: 10,
     must_test: &[Promise::RunsHold, Promise::RunsEnd, Promise::RunsDeliver],
     ..USUAL
+};
+const UPGRADED: Scenario =
+    Scenario { name: "upgrades", tracks: &[UPGRADES], rounds: 4, calm_seconds: 3, ..VARIED };
+const REPLACED: Scenario = Scenario {
+    name: "replacements",
+    writer_flags: &["--restart"],
+    tracks: &[REPLACEMENTS],
+    ..UPGRADED
 };
 const MIXED_FLAGS: &[&str] = &["--async-close", "--rejoin", "--async-close --rejoin", "--frugal"];
 
@@ -503,6 +513,44 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[ASSORTED, SHORT_HANDOVERS],
         calm_seconds: 8,
         ..VARIED
+    },
+    UPGRADED,
+    Scenario {
+        name: "upgraded-runs",
+        load: RUNS.load,
+        must_test: &[Promise::RunsHold, Promise::RunsDeliver],
+        ..UPGRADED
+    },
+    Scenario {
+        name: "upgraded-batches",
+        load: BATCHES.load,
+        must_test: &[Promise::Batches],
+        ..UPGRADED
+    },
+    Scenario {
+        name: "upgraded-races",
+        must_test: RACES.must_test,
+        load: Load { inotify: true, stalking: true, tailing: true, ..RACES.load },
+        ..UPGRADED
+    },
+    REPLACED,
+    Scenario {
+        name: "replaced-tables",
+        load: Load { preloading: true, stalking: true, ..VARIED.load },
+        ..REPLACED
+    },
+    Scenario {
+        name: "replaced-runs",
+        load: RUNS.load,
+        must_test: &[Promise::RunsHold],
+        ..REPLACED
+    },
+    Scenario {
+        name: "troubled-replacements",
+        tracks: &[REPLACEMENTS, SHORT_PAUSES, SHORT_CUTS, FLAKY_STORE, KILLS],
+        rounds: 2,
+        calm_seconds: 10,
+        ..REPLACED
     },
     RACES,
     Scenario {

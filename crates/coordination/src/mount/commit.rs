@@ -348,7 +348,7 @@ impl Shared {
                 commits += usize::from(pending.ends_commit);
                 batches.push(pending.loose.clone());
             }
-            self.append_segment(now, writer, batches, commits, role);
+            self.append_segment((now, &state.estate), writer, batches, commits, role);
         }
         None
     }
@@ -382,6 +382,7 @@ impl State {
         let Some(writer) = &mut self.writer else { return };
         let Some(batch) = writer.outbox.close(self.now, self.view.stamp + 1) else { return };
         self.view.note_applied(&batch);
+        self.record_outbox();
     }
 
     /// Announces the gathered changes, and has them leave for the store at `due_at`.

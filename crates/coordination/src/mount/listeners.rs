@@ -1,9 +1,11 @@
 //! What a mount hands to those who listen for other mounts' changes (`alerts.rs`, `feed.rs` and `replica.rs`).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::{Batch, DurableBatch, Ino, Key, KeyRange};
+use minicbor::{Decode, Encode};
+use tarn_format::{Batch, BatchId, DurableBatch, Ino, Key, KeyRange, WriterId};
 use tarn_host::Moment;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
@@ -60,10 +62,28 @@ pub trait Replica: Send + Sync {
     fn believe_until(&self, deadline: Moment);
 }
 
+/// A place among the durable batches: the last of each writer.
+#[derive(Clone, Default, Encode, Decode)]
+#[cbor(transparent)]
+pub struct FeedPosition(#[n(0)] BTreeMap<WriterId, u64>);
+
+/// The reader's end of a feed.
+pub(super) type Batches = mpsc::UnboundedReceiver<(Fed, OwnedSemaphorePermit)>;
+
 /// The mount's end of a feed.
 pub(super) struct Tap {
     batches: mpsc::UnboundedSender<(Fed, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
+}
+
+impl FeedPosition {
+    pub(super) fn pass(&mut self, batches: impl Iterator<Item = BatchId>) {
+        self.0.extend(batches.map(|batch| (batch.writer, batch.sequence)));
+    }
+
+    pub(super) fn has_passed(&self, batch: BatchId) -> bool {
+        batch.sequence <= self.0.get(&batch.writer).copied().unwrap_or(0)
+    }
 }
 
 impl Tap {

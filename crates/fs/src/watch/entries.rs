@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::replace;
 
 use tarn_chunks::ReadError;
-use tarn_coordination::{Feed, Interest};
+use tarn_coordination::{Feed, FeedPosition, Interest};
 use tarn_format::{Attributes, Batch, Entry, Ino, Key, Kind, Part, Value};
 
 use super::{Changes, NameTable, is_name};
@@ -76,9 +76,24 @@ impl Changes {
         self.context.mount.feed()
     }
 
+    /// The same, from where a predecessor had got to. It also returns whether some batches since then are missing.
+    pub fn resume_feed(&self) -> (Feed, bool) {
+        self.context.mount.resume_feed()
+    }
+
     /// Keeps every [`Feed`] from pausing. Those that have paused resume first.
     pub async fn take_interest(&self) -> Interest {
         self.context.mount.take_interest().await
+    }
+
+    /// Where a feed is once it has given all that it has now.
+    pub fn feed_position(&self) -> FeedPosition {
+        self.context.mount.feed_position()
+    }
+
+    /// Has an heir's first feed begin at `position`, or else where it joins.
+    pub fn note_followed(&self, position: Option<FeedPosition>) {
+        self.context.mount.note_followed(position);
     }
 
     /// What a name refers to, as far as this mount has heard. That is no older than any answer that it
