@@ -74,6 +74,7 @@ struct Request {
     overtaken: u32,
     patience: Patience,
     arrived_at: Moment,
+    recalls_again_at: Moment,
 }
 
 /// Whether a request's grant may be postponed (see [`LeaseTable::decide`]).
@@ -125,6 +126,7 @@ impl LeaseTable {
             overtaken: 0,
             patience,
             arrived_at: now,
+            recalls_again_at: now,
         };
         if request.writes() {
             for reader in &mut self.active {
@@ -305,9 +307,14 @@ impl LeaseTable {
             }
         }
         // Whoever has passed keeps its lease for one operation, and so is unlikely to take it to its own grave.
+        // But a recall makes a lock's waiter ask again at once, so without a pause the two would spin.
         for position in 0..self.active.len() {
-            if !(self.active[position].recalled & self.silent).is_empty() {
-                self.recall_for(position, &mut decisions);
+            let request = &self.active[position];
+            if !(request.recalled & self.silent).is_empty()
+                && now >= request.recalls_again_at
+                && self.recall_for(position, &mut decisions)
+            {
+                self.active[position].recalls_again_at = now + timing::ROUND;
             }
         }
         decisions
