@@ -95,7 +95,7 @@ impl Api {
         conditions: Conditions,
     ) -> S3Result<()> {
         let conditions = if plan.heeds_conditions() { conditions } else { Conditions::default() };
-        plan.arrive().await;
+        plan.arrive().await?;
         let may_conflict = plan.profile.has_conflicts() && conditions.are_given();
         if may_conflict && !self.rivals.occupy(staged.destination(), plan.reply_at) {
             return Err(s3_error!(ConditionalRequestConflict));
@@ -132,7 +132,7 @@ impl S3 for Api {
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         let (plan, input) = (Plan::of(&request), request.input);
-        plan.arrive().await;
+        plan.arrive().await?;
         self.on_disk(move |disk| {
             let stored = open(disk, &format!("{}/{}", input.bucket, input.key))?;
             Conditions { if_match: input.if_match, if_none_match: None }
@@ -160,7 +160,7 @@ impl S3 for Api {
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
-        Plan::of(&request).arrive().await;
+        Plan::of(&request).arrive().await?;
         let name = format!("{}/{}", request.input.bucket, request.input.key);
         let stored = self.on_disk(move |disk| open(disk, &name)).await?;
         Ok(S3Response::new(HeadObjectOutput {
@@ -197,7 +197,7 @@ impl S3 for Api {
         &self,
         request: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
-        Plan::of(&request).arrive().await;
+        Plan::of(&request).arrive().await?;
         if request.input.if_match.is_some() {
             return Err(s3_error!(NotImplemented, "conditional deletes are not supported"));
         }
@@ -210,7 +210,7 @@ impl S3 for Api {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
-        Plan::of(&request).arrive().await;
+        Plan::of(&request).arrive().await?;
         let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, .. } = request.input;
         if objects.len() > 1000 {
             return Err(s3_error!(MalformedXML, "a bulk delete takes at most 1,000 keys"));
@@ -231,7 +231,7 @@ impl S3 for Api {
         request: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
         let (plan, input) = (Plan::of(&request), request.input);
-        plan.arrive().await;
+        plan.arrive().await?;
         self.on_disk(move |disk| {
             Ok(S3Response::new(match plan.profile.is_directory_bucket() {
                 true => list_unordered(disk, input)?,

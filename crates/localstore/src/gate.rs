@@ -14,12 +14,13 @@ use parking_lot::Mutex;
 use s3s::Body;
 use s3s::service::S3Service;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::ledger::{Counters, Ledger};
 use crate::luck::Luck;
 use crate::settings::happens;
 use crate::summary::{Summary, Verb};
+use crate::timer::wait_until;
 use crate::{Profile, Settings};
 
 /// Bodies are held in memory, so that a write can outlive its connection.
@@ -42,19 +43,12 @@ impl Plan {
     }
 
     /// Waits for the moment at which the request takes effect.
-    pub(crate) async fn arrive(self) {
-        wait_until(self.effect_at).await;
+    pub(crate) async fn arrive(self) -> s3s::S3Result<()> {
+        wait_until(self.effect_at).await.map_err(s3s::S3Error::internal_error)
     }
 
     pub(crate) fn heeds_conditions(self) -> bool {
         !self.ignore_conditions
-    }
-}
-
-/// A timer rounds up to the next millisecond even when it is already due.
-async fn wait_until(moment: Instant) {
-    if moment > Instant::now() {
-        sleep_until(moment).await;
     }
 }
 
@@ -113,7 +107,7 @@ impl Gate {
         let latency = settings.latency(summary.verb, &mut luck);
         let received_at = arrived_at + settings.transfer_time(bytes_in);
         if let Some(rejection) = self.reject(summary, &settings) {
-            wait_until(received_at + latency).await;
+            wait_until(received_at + latency).await?;
             return Ok(rejection);
         }
         let (effect_at, reply_at) = (received_at + latency / 2, received_at + latency);
@@ -122,7 +116,7 @@ impl Gate {
         request.extensions_mut().insert(Plan { effect_at, reply_at, profile, ignore_conditions });
 
         if self.strikes(summary, summary.verb.is_write(), settings.late_write_rate) {
-            wait_until(effect_at).await;
+            wait_until(effect_at).await?;
             let service = self.service.clone();
             tokio::spawn(async move {
                 sleep(settings.late_write_ms.sample(&mut fastrand::Rng::new())).await;
@@ -132,7 +126,7 @@ impl Gate {
         }
         let response = self.service.call(request).await.map_err(|error| anyhow!("{error:?}"))?;
         let bytes_out = object_bytes(summary, &response);
-        wait_until(reply_at + settings.transfer_time(bytes_out)).await;
+        wait_until(reply_at + settings.transfer_time(bytes_out)).await?;
         if self.strikes(summary, summary.verb.is_write(), settings.lost_reply_rate) {
             bail!("the reply is lost");
         }

@@ -15,6 +15,7 @@ mod rivals;
 mod server;
 mod settings;
 mod summary;
+mod timer;
 
 pub use profile::Profile;
 pub use server::{Args, Keys, Server, run};
