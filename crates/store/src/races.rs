@@ -20,6 +20,8 @@ const LOSERS_FIRST: u32 = 3;
 const LOSERS_MAX: u32 = 128;
 /// While no copy is worth sending, one write in this many is raced to see if that has changed.
 const TRIAL_INTERVAL: u32 = 16;
+/// The mean is then of this many, which span as many writes as the usual number of losers would.
+const TRIALS_MAX: u32 = LOSERS_MAX / TRIAL_INTERVAL;
 
 /// What this process's races have shown, and spent.
 #[derive(Debug)]
@@ -41,10 +43,7 @@ impl Races {
         if copies_max < 2 || repaid_at - now > RATION_INTERVAL * RATIONS_MAX {
             return 1;
         }
-        // The winner of n copies leads n - 1 of them, so it beats their mean by (n - 1)/n of its
-        // lead. Each spare copy has then saved 1/n of the lead.
-        let affordable = (self.lead_ms / GAIN_MIN_MS) as u32;
-        let worthwhile = (affordable >= 2).then(|| affordable.min(copies_max));
+        let worthwhile = self.affordable().map(|copies| copies.min(copies_max));
         self.unraced += 1;
         let Some(copies) = worthwhile.or((self.unraced == TRIAL_INTERVAL).then_some(2)) else {
             return 1;
@@ -53,11 +52,19 @@ impl Races {
         copies
     }
 
+    /// The widest race that pays for its copies, if any does.
+    fn affordable(&self) -> Option<u32> {
+        // The winner of n copies leads n - 1 of them, so it beats their mean by (n - 1)/n of its
+        // lead. Each spare copy has then saved 1/n of the lead.
+        Some((self.lead_ms / GAIN_MIN_MS) as u32).filter(|&copies| copies >= 2)
+    }
+
     /// Takes in how long a loser took, and the winner unless the two collided.
     pub(crate) fn note(&mut self, winner: Option<Duration>, loser: Duration) {
         let lead = |winner: Duration| 1e3 * (loser.as_secs_f64() - winner.as_secs_f64());
         let lead_ms = winner.map_or(-LEAD_MAX_MS, lead).clamp(-LEAD_MAX_MS, LEAD_MAX_MS);
-        self.losers = LOSERS_MAX.min(self.losers + 1);
+        let memory = if self.affordable().is_some() { LOSERS_MAX } else { TRIALS_MAX };
+        self.losers = memory.min(self.losers + 1);
         self.lead_ms += (lead_ms - self.lead_ms) / f64::from(self.losers);
     }
 }

@@ -142,6 +142,31 @@ async fn a_write_that_is_worth_six_copies_gets_them_unless_they_save_nothing() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn racing_soon_starts_again_when_a_store_that_has_long_been_quick_slows_down() {
+    // The second store stalls its losers, which counts heavily against racing.
+    for (quick, writes_max) in [([7; 6], 100), ([1, 20, 20, 20, 20, 20], 300)] {
+        let (store, backend) = scripted([]);
+        let copies = async |times: [u64; 6]| {
+            *backend.script.lock() = times.map(Answered).into();
+            let before = store.usage().puts;
+            let created = store.create_racing(&before.to_string(), "ours".into(), 6).await;
+            assert_eq!(created.unwrap(), Created::Won);
+            sleep(Duration::from_millis(100)).await;
+            store.usage().puts - before
+        };
+        for _ in 0..3000 {
+            copies(quick).await;
+        }
+        assert!(store.usage().puts < 3250);
+        let mut writes = 0;
+        while copies([28, 54, 46, 54, 63, 71]).await < 6 {
+            writes += 1;
+            assert!(writes < writes_max, "{quick:?}");
+        }
+    }
+}
+
 /// The times are the sixths of S3's distribution, where a third copy would save under 2 ms.
 #[tokio::test(start_paused = true)]
 async fn a_store_like_s3_gets_two_copies_of_a_write_that_is_worth_six() {
