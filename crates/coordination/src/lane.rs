@@ -119,6 +119,7 @@ impl Lane {
                 slots.extend(self.fill(free.collect()).await?);
             }
         };
+        self.store.confirm_seal(&self.object(end).to_string()).await.map_err(ReadError::Store)?;
         slots.split_off(&end);
         let stored = |(slot, segment): (u64, Option<Segment>)| {
             Some(Stored { slot, batches: segment?.batches })

@@ -16,7 +16,7 @@ use object_store::{
     GetOptions, GetResult, ObjectStore, PutMode, PutOptions, UpdateVersion, collect_bytes,
 };
 use parking_lot::Mutex;
-use tarn_format::Cipher;
+use tarn_format::{Cipher, FastLog};
 use tarn_store::{
     Backend, Condition, Listed, Listing, Object, Page, Progress, RequestError, Version,
 };
@@ -234,7 +234,9 @@ impl Backend for S3Backend {
                 "the reply is not of the length that it says".into(),
             ));
         }
-        if bytes.is_empty() && version.0.trim_matches('"') != E_TAG_OF_NOTHING {
+        // All that matters about a log's anchor is that it exists.
+        let may_be_seal = bytes.is_empty() && key != FastLog::ANCHOR;
+        if may_be_seal && version.0.trim_matches('"') != E_TAG_OF_NOTHING {
             self.confirm_emptiness(&path).await?;
         }
         Ok(Object { bytes, version, age })

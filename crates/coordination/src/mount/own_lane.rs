@@ -20,9 +20,18 @@ pub(super) struct OwnLane {
     settled_slot: u64,
     /// The PUTs for the slots after `settled_slot`, in order.
     in_flight: VecDeque<Flight>,
+    /// When the segment before the next left, unless the next is the first.
+    previous_sent: Option<Moment>,
     pub(super) pacing: Pacing,
     /// Settled slots that are not known to be checkpointed, for the next steward.
     uncheckpointed: VecDeque<Stored>,
+}
+
+/// Where in its lane a segment goes.
+pub(super) struct Place {
+    pub(super) slot: u64,
+    pub(super) settled_slot: u64,
+    pub(super) previous_sent: Option<Moment>,
 }
 
 struct Flight {
@@ -68,12 +77,13 @@ impl OwnLane {
         self.uncheckpointed.iter().filter(move |stored| stored.slot > slot).cloned()
     }
 
-    /// The slot that the next segment goes in.
-    pub(super) fn next_slot(&self) -> u64 {
-        self.settled_slot + self.in_flight.len() as u64 + 1
+    pub(super) fn next_place(&self) -> Place {
+        let Self { settled_slot, previous_sent, .. } = *self;
+        Place { slot: settled_slot + self.in_flight.len() as u64 + 1, settled_slot, previous_sent }
     }
 
     pub(super) fn send(&mut self, now: Moment, commits: usize, put: Task) {
+        self.previous_sent = Some(now);
         self.in_flight.push_back(Flight { _put: put, sent: now, commits, batches: None });
     }
 

@@ -6,6 +6,7 @@ use tarn_format::{DurableBatch, LooseBatch, ObjectId, WriterId, segment};
 use tarn_host::{Moment, Task};
 use tarn_store::Created;
 
+use super::own_lane::Place;
 use super::pacing::Role;
 use super::shared::Shared;
 use super::state::State;
@@ -24,16 +25,14 @@ impl Shared {
     ) {
         let lane = &mut writer.lane;
         let copies = lane.pacing.send(now, role, lane.is_sending(), commits);
-        let (slot, settled_slot) = (lane.next_slot(), lane.settled_slot());
-        let put = self.clone().put_segment(writer.id, slot, settled_slot, batches, copies);
+        let put = self.clone().put_segment(writer.id, lane.next_place(), batches, copies);
         lane.send(now, commits, Task::spawn(&self.setup.host, put));
     }
 
     async fn put_segment(
         self: Arc<Self>,
         writer: WriterId,
-        slot: u64,
-        settled_slot: u64,
+        Place { slot, settled_slot, previous_sent }: Place,
         batches: Vec<LooseBatch>,
         copies: u32,
     ) {
@@ -48,7 +47,7 @@ impl Shared {
         // A slot's bytes never change once sent, and nothing but a suspension or a lapse ends the trying.
         let (store, key) = (&self.setup.store, object.to_string());
         let created = loop {
-            match store.create_racing(&key, body.clone(), copies).await {
+            match store.extend_lane(&key, body.clone(), copies, previous_sent).await {
                 Ok(created) => break created,
                 Err(error) => tracing::warn!("still trying to store {object}: {error}"),
             }

@@ -23,6 +23,8 @@ pub(crate) const FOR_EVER_MS: u64 = 1 << 30;
 pub(crate) enum Fate {
     /// It takes effect at once, and the reply takes this many milliseconds.
     Answered(u64),
+    /// It takes effect after this many milliseconds, and is answered at once.
+    Delayed(u64),
     /// It has no effect, and this error comes after so many milliseconds.
     Failed(u64, RequestError),
     /// The same as `Answered`, but a piece of the reply comes, or of the upload leaves, every 100 ms.
@@ -60,6 +62,10 @@ impl Scripted {
         let fate = self.script.lock().pop_front().unwrap_or_else(|| self.otherwise.lock().clone());
         let (delay_ms, outcome) = match fate {
             Fate::Answered(delay_ms) => (delay_ms, request.await),
+            Fate::Delayed(delay_ms) => {
+                sleep(Duration::from_millis(delay_ms)).await;
+                (0, request.await)
+            }
             Fate::Failed(delay_ms, error) => (delay_ms, Err(error)),
             Fate::Trickling(delay_ms) => {
                 for _ in 0..delay_ms / 100 {
