@@ -21,7 +21,9 @@ pub(crate) async fn wait_until(moment: Instant) -> io::Result<()> {
     let it_value = wait.try_into().map_err(io::Error::other)?;
     let once = Itimerspec { it_value, it_interval: Timespec::default() };
     timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;
-    AsyncFd::with_interest(timer, Interest::READABLE)?.readable().await.map(drop)
+    // SAFETY: an `OwnedFd` owns its descriptor.
+    let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+    timer.readable().await.map(drop)
 }
 
 #[cfg(test)]

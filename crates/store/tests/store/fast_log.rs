@@ -17,7 +17,7 @@ const SLOT: &str = "log/1/2";
 async fn with_log() -> (Store, Arc<Scripted>) {
     let ((store, main), (_, log)) = (scripted([]), scripted([]));
     let named = Some(FastLog { url: "s3://fast/log".into(), nonce: 1 });
-    let head = Head { log: named, ..Head::new(VolumeId::default(), [0; 32], Manifest::default()) };
+    let head = Head { log: named, ..Head::new(VolumeId(1), [0; 32], Manifest::default()) };
     main.objects.overwrite(Head::KEY, head.encode());
     log.objects.overwrite(FastLog::ANCHOR, Bytes::new());
     *log.otherwise.lock() = Answered(2);
