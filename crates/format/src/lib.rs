@@ -35,6 +35,6 @@ pub use manifest::{Manifest, Run, Totals};
 pub use mark::RebuildableMark;
 pub use object::{ObjectId, Place};
 pub use pack::{CHUNK_BYTES_MAX, PackBuilder};
-pub use quota::{Accounts, Quota, QuotaKey, Reservation, Usage};
+pub use quota::{Accounts, Quota, QuotaKey, RequestCap, Reservation, Usage};
 pub use stand_in::{Stage, StandIn};
 pub use value::{Attributes, Entry, Extent, FileLock, Kind, LockFamily, Tally, Time, Value};

@@ -6,6 +6,7 @@
 
 use std::ops::{Add, AddAssign, Neg, Sub};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attributes, Damaged, Ino, Key, KeyRange, Part, Seat, Value, WriterId};
@@ -18,6 +19,11 @@ pub struct Quota {
     /// The limit on [`Usage::inodes`].
     pub inodes: Option<u64>,
 }
+
+/// The most requests a second that a volume's mounts may make between them. A read counts for its price, as 0.08 of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct RequestCap(u32);
 
 /// What counts against a quota, or a change in that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +44,7 @@ pub struct Reservation {
 }
 
 impl Value for Quota {}
+impl Value for RequestCap {}
 impl Value for Usage {}
 impl Value for Reservation {}
 
@@ -52,6 +59,8 @@ pub enum QuotaKey {
     Tally(Seat),
     /// The [`Reservation`] of the last writer in this seat that made one.
     Reservation(Seat),
+    /// The [`RequestCap`], which needs no [`Quota`] beside it.
+    Requests,
 }
 
 /// All that the quota's keys say.
@@ -81,6 +90,21 @@ impl Quota {
     /// Whether it may grow to hold this many inodes.
     pub fn allows_inodes(self, inodes: u64) -> bool {
         self.inodes.is_none_or(|limit| inodes <= limit)
+    }
+}
+
+impl RequestCap {
+    /// The leases and checkpoints of a volume that is in use take half of this, and cannot wait.
+    pub const MIN: u32 = 5;
+
+    /// A cap of so many requests a second, unless that is below [`Self::MIN`].
+    pub fn new(per_second: u32) -> Option<Self> {
+        (per_second >= Self::MIN).then_some(Self(per_second))
+    }
+
+    /// How many it allows.
+    pub fn per_second(self) -> u32 {
+        self.0.max(Self::MIN)
     }
 }
 
@@ -140,6 +164,7 @@ impl QuotaKey {
             Self::Limits => key(&[0]),
             Self::Base => key(&[1]),
             Self::Tally(seat) => key(&[2, seat.0]),
+            Self::Requests => key(&[8]),
             // Earlier builds kept other things under 3 to 6.
             Self::Reservation(seat) => key(&[7, seat.0]),
         }
@@ -149,6 +174,7 @@ impl QuotaKey {
         match (key.ino(), key.part()?) {
             (Ino(0), Part::Xattr([0])) => Some(Self::Limits),
             (Ino(0), Part::Xattr([1])) => Some(Self::Base),
+            (Ino(0), Part::Xattr([8])) => Some(Self::Requests),
             (Ino(0), Part::Xattr([2, seat])) => Some(Self::Tally(Seat(*seat))),
             (Ino(0), Part::Xattr([7, seat])) => Some(Self::Reservation(Seat(*seat))),
             _ => None,
@@ -164,7 +190,7 @@ impl Accounts {
             Some(QuotaKey::Base) => self.base = Some(Usage::decode(value)?),
             Some(QuotaKey::Tally(_)) => self.tallied += Usage::decode(value)?,
             Some(QuotaKey::Reservation(_)) => self.reservations.push(Reservation::decode(value)?),
-            None => {}
+            Some(QuotaKey::Requests) | None => {}
         }
         Ok(())
     }

@@ -60,9 +60,9 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Call, CallerId, Executor, Feed, Learnt, Leases, Mark, MountError,
-    MountState, Mounted, Party, Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus,
-    execute_will, unless_interrupted, unless_left_in_flight,
+    Alert, Alerts, Began, Call, CallerId, Executor, Expense, Feed, Learnt, Leases, Mark,
+    MountError, MountState, Mounted, Party, Setup, Suspension, Tenure, Timing, Vitals,
+    VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_format::Totals;
 use tarn_host::Task;

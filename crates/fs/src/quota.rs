@@ -12,6 +12,7 @@
 mod charges;
 mod following;
 mod nameless;
+mod requests;
 mod reservations;
 
 use std::sync::atomic::Ordering::Relaxed;

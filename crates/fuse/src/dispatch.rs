@@ -1,6 +1,7 @@
 //! Gives each request its [`Caller`] and its deadline, and runs its work on the thread that read it, or else as a task.
 
 mod arguments;
+mod expenses;
 mod fifos;
 mod heading;
 mod lost_locks;
@@ -194,7 +195,10 @@ impl<'a> Exchange<'a> {
         });
         let waiters = dispatcher.queues.waiters_ahead_of(heading);
         let mark = party.is_member().then(|| dispatcher.mark_before(heading)).flatten();
+        let pause =
+            expenses::pause_for_cap(&dispatcher.adapter.cache, operation, heading, self.caller);
         if waiters.is_empty()
+            && pause.is_none()
             && mark.is_none()
             && let Poll::Ready(outcome) =
                 work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
@@ -202,6 +206,7 @@ impl<'a> Exchange<'a> {
             return outcome.map(Some);
         }
         self.scope.spawn(async move {
+            OptionFuture::from(pause).await;
             give_way_to(waiters).await;
             let wait = mark.map(|mark| party.run(dispatcher.outsiders().await_mark(mark)));
             let outcome = match began.unwrap_or(arrival).run(OptionFuture::from(wait)).await {

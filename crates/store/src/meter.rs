@@ -55,7 +55,12 @@ pub struct Usage {
 impl Usage {
     /// The price of these requests on S3 Standard.
     pub fn dollars(&self) -> f64 {
-        ((self.puts + self.lists) as f64 * 0.005 + self.gets as f64 * 0.0004) / 1000.0
+        self.in_writes() * 0.005 / 1000.0
+    }
+
+    /// How many writes would cost as much as these requests, on S3 Standard.
+    pub fn in_writes(&self) -> f64 {
+        (self.puts + self.lists) as f64 + self.gets as f64 * 0.08
     }
 }
 

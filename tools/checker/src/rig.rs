@@ -81,6 +81,9 @@ pub(crate) fn play(
     } else {
         volume.run("create", quota)?;
     }
+    if let Some(cap) = scenario.request_cap {
+        volume.run("quota", &["--requests", &cap.to_string()])?;
+    }
     let surveyor = Machine {
         volume,
         node: SURVEYOR,

@@ -47,6 +47,8 @@ pub(crate) struct Scenario {
     pub powerless: bool,
     /// The volume keeps its lanes in a second store.
     pub fast_log: bool,
+    /// The cap on the volume's requests a second, which the load is to exceed.
+    pub request_cap: Option<u32>,
     pub finale: Option<Finale>,
     /// The run fails if it never puts one of these to the test.
     pub must_test: &'static [Promise],
@@ -103,6 +105,7 @@ const USUAL: Scenario = Scenario {
     untraced: false,
     powerless: false,
     fast_log: false,
+    request_cap: None,
     finale: None,
     must_test: &[Promise::Durable, Promise::Visible, Promise::Intact, Promise::Sound],
 };
@@ -495,6 +498,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         must_test: &[Promise::Quotas],
         ..VARIED
     },
+    Scenario { name: "capped", tracks: &[KILLS, SHORT_PAUSES], request_cap: Some(20), ..VARIED },
     Scenario { name: "powerless", powerless: true, ..RACES },
     Scenario {
         name: "full-load",

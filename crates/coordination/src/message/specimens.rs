@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::{Batch, ChunkId, InlineChunk, Key, KeyRange, Part};
+use tarn_format::{Batch, ChunkId, InlineChunk, Key, KeyRange, Part, RequestCap};
 
 use super::*;
 use crate::lease::Mode;
@@ -131,6 +131,11 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Held(vec![(INO, 4096)]),
         ToSteward::RaiseLevel(Level(2)),
         ToSteward::Missing(WRITER),
+        ToSteward::Spent {
+            cap: RequestCap::new(20).unwrap(),
+            time: Duration::new(1, 2),
+            earlier_debt: Duration::new(3, 4),
+        },
     ]
 }
 
@@ -183,6 +188,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::HeldElsewhere(vec![(INO, 4096)]),
         ToMount::UnknownReaders { first_new_writer: Some(WRITER) },
         ToMount::UnspokenLevel(Level(2)),
+        ToMount::Debt(Duration::new(1, 2)),
     ]
 }
 

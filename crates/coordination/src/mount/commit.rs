@@ -312,6 +312,7 @@ impl Shared {
     fn fill_lane(self: &Arc<Self>, state: &mut State) -> Option<Moment> {
         let steward_stores_offers = state.is_in_touch()
             && state.session.as_ref().is_some_and(|session| !session.hosts_steward);
+        let may_race = state.budget.as_ref().is_none_or(|it| it.debt.allows_races(state.now));
         let (now, writer) = (state.now, state.writer.as_mut()?);
         let role = match state.session.is_some() && state.shares_lane {
             false => Role::Private,
@@ -342,7 +343,8 @@ impl Shared {
                 commits += usize::from(pending.ends_commit);
                 batches.push(pending.loose.clone());
             }
-            self.append_segment(now, writer, batches, commits, role);
+            let worth = writer.lane.pacing.send(now, role, writer.lane.is_sending(), commits);
+            self.append_segment(now, writer, batches, commits, if may_race { worth } else { 1 });
         }
         None
     }

@@ -7,7 +7,6 @@ use tarn_host::{Moment, Task};
 use tarn_store::Created;
 
 use super::own_lane::Place;
-use super::pacing::Role;
 use super::shared::Shared;
 use super::state::State;
 use super::writer::Writer;
@@ -21,10 +20,9 @@ impl Shared {
         writer: &mut Writer,
         batches: Vec<LooseBatch>,
         commits: usize,
-        role: Role,
+        copies: u32,
     ) {
         let lane = &mut writer.lane;
-        let copies = lane.pacing.send(now, role, lane.is_sending(), commits);
         let put = self.clone().put_segment(writer.id, lane.next_place(), batches, copies);
         lane.send(now, commits, Task::spawn(&self.setup.host, put));
     }

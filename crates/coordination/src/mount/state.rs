@@ -10,6 +10,7 @@ use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
 use tarn_host::{Moment, Task};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::budget::Budget;
 use super::bursts::Bursts;
 use super::deputy::Kept;
 use super::holdings::Holdings;
@@ -69,6 +70,8 @@ pub(super) struct State {
     pub(super) missing: BTreeSet<WriterId>,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
+    /// Present if the volume's requests are capped.
+    pub(super) budget: Option<Budget>,
 
     /// When this mount last changed anything.
     pub(super) changed_at: Option<Moment>,
@@ -148,6 +151,7 @@ impl State {
             dead: BTreeSet::new(),
             missing: BTreeSet::new(),
             shares_lane: false,
+            budget: None,
             changed_at: None,
             lapse: None,
             lost: BTreeMap::new(),

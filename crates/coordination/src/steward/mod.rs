@@ -80,6 +80,7 @@ use self::status::Evictions;
 use self::table::LeaseTable;
 use self::traffic::Traffic;
 use self::unknown_readers::UnknownReaders;
+use crate::debt::Debt;
 use crate::election::{Claim, Succession};
 use crate::head::Versioned;
 use crate::keeper::Deputy;
@@ -175,6 +176,8 @@ struct Steward {
     previews: Previews,
     rounds: Rounds,
     traffic: Traffic,
+    /// Present once a mount has said that the volume's requests are capped.
+    debt: Option<Debt>,
     chores: Chores,
 }
 
@@ -222,6 +225,7 @@ impl Steward {
             previews: Previews::default(),
             rounds: Rounds::default(),
             traffic: Traffic::new(now, shares_lane),
+            debt: None,
             chores: Chores::new(now, &current.head, claim),
             renewal: Renewal::new(current, sent, now),
         };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_coordination::Incomplete;
-use tarn_format::{Attributes, Batch, Ino, Part, Value};
+use tarn_format::{Attributes, Batch, Ino, Part, QuotaKey, Value};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +18,8 @@ use crate::usage;
 
 /// How long to wait after a gap in the feed, which may be followed by another.
 const GAP_REST: Duration = Duration::from_millis(50);
+/// How long to wait after failing to read the cap on requests.
+const FAILURE_REST: Duration = Duration::from_secs(10);
 
 /// The files that other mounts may have unlinked, until it is known whether they are held here.
 #[derive(Default)]
@@ -29,18 +31,21 @@ struct Unlinked {
 impl Quotas {
     /// Keeps the charges of this mount's files true as other mounts change them. It never ends.
     pub async fn follow_changes(&self) {
-        let unlinked = Unlinked::default();
+        let (unlinked, has_new_cap) = (Unlinked::default(), Notify::new());
         tokio::join!(
-            self.follow_feed(&unlinked),
+            self.follow_feed(&unlinked, &has_new_cap),
+            self.follow_cap(&has_new_cap),
             self.charge_while_held(&unlinked),
             self.evict_removed(),
             self.context.mount.tell_of_nameless()
         );
     }
 
-    async fn follow_feed(&self, unlinked: &Unlinked) {
+    async fn follow_feed(&self, unlinked: &Unlinked, has_new_cap: &Notify) {
+        let cap = QuotaKey::Requests.key();
         loop {
             let mut feed = self.context.mount.feed();
+            has_new_cap.notify_one();
             for file in self.context.open.files() {
                 let life = file.staged.lock().life;
                 let has_lapsed =
@@ -51,11 +56,26 @@ impl Quotas {
                 unlinked.note(file.ino);
             }
             while let Some(batch) = feed.next().await {
+                if batch.changes.iter().any(|(key, _)| *key == cap) {
+                    has_new_cap.notify_one();
+                }
                 if !feed.is_own(&batch) {
                     self.follow_batch(&batch, unlinked).await;
                 }
             }
             sleep(GAP_REST).await;
+        }
+    }
+
+    async fn follow_cap(&self, has_new_cap: &Notify) {
+        loop {
+            match self.request_cap().await {
+                Ok(cap) => {
+                    self.context.mount.keep_to(cap);
+                    has_new_cap.notified().await;
+                }
+                Err(_) => sleep(FAILURE_REST).await,
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
 use tarn_api::Kind;
-use tarn_format::{Level, Quota};
+use tarn_format::{Level, Quota, RequestCap};
 use tarn_fs::{Errno, Filesystem, Options, Setup, Space, Timing};
 use tarn_s3::VolumeUrl;
 
@@ -24,6 +24,7 @@ It works whether or not the volume is mounted. A limit that is not given stays a
 Examples:
   tarn quota s3://workspaces/ws-42
   tarn quota s3://workspaces/ws-42 50GB --inodes 1000000
+  tarn quota s3://workspaces/ws-42 --requests 20
   tarn quota s3://workspaces/ws-42 none --inodes none")]
 pub(crate) struct Args {
     /// The volume, as s3://BUCKET/VOLUME
@@ -34,11 +35,18 @@ pub(crate) struct Args {
     /// The most files, directories and other inodes that it may have, or `none`
     #[arg(long, value_name = "COUNT")]
     inodes: Option<Limit<u64>>,
+    // Bounds what a tenant can cost. It is off because it slows a volume that is busy for minutes on end.
+    // Turn it on for tenants who do not pay for their own requests. See `journal/request-cap.md`.
+    /// The most requests a second that its mounts may send the store between them, or `none`. Programs are slowed to fit
+    #[arg(long, value_name = "RATE", value_parser = parse_cap)]
+    requests: Option<Limit<RequestCap>>,
     #[command(flatten)]
     network: NetworkArgs,
     #[command(flatten)]
     format: Format,
 }
+
+type Limits = (Option<Space>, Option<RequestCap>);
 
 #[derive(Clone, Copy)]
 struct Limit<T>(Option<T>);
@@ -51,8 +59,17 @@ impl<T: FromStr> FromStr for Limit<T> {
     }
 }
 
+fn parse_cap(text: &str) -> Result<Limit<RequestCap>, String> {
+    match text.parse().map(|Limit(rate)| rate.map(RequestCap::new)) {
+        Err(_) | Ok(Some(None)) => {
+            Err(format!("give `none`, or a whole number of at least {}", RequestCap::MIN))
+        }
+        Ok(cap) => Ok(Limit(cap.flatten())),
+    }
+}
+
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
-    let space = runtime::on_few_cores(visit(&args))
+    let (space, cap) = runtime::on_few_cores(visit(&args))
         .map_err(|failure| failure.during(format!("cannot reach the quota of {}", args.url)))?;
     let json = json!({
         "url": args.url.to_string(),
@@ -60,9 +77,12 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         "bytes_limit": space.as_ref().and_then(|it| it.quota.bytes),
         "inodes": space.as_ref().map(|it| it.inodes),
         "inodes_limit": space.as_ref().and_then(|it| it.quota.inodes),
+        "requests_limit": cap.map(RequestCap::per_second),
     });
+    let cap = cap.map(|cap| format!("Requests at most {} a second", cap.per_second()));
     let Some(Space { quota, bytes, inodes }) = space else {
-        return args.format.report(json, [format!("{} has no quota.", args.url)]);
+        let line = cap.unwrap_or_else(|| format!("{} has no quota.", args.url));
+        return args.format.report(json, [line]);
     };
     let of =
         |limit: Option<String>| limit.map_or(", with no limit".into(), |it| format!(" of {it}"));
@@ -73,15 +93,17 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         [
             format!("Bytes    {}{bytes_max}", HumanBytes(bytes)),
             format!("Inodes   {}{inodes_max}", HumanCount(inodes)),
-        ],
+        ]
+        .into_iter()
+        .chain(cap),
     )
 }
 
 /// Joins the volume as one more mount, so it is safe beside any others.
-async fn visit(args: &Args) -> Result<Option<Space>, Failure> {
+async fn visit(args: &Args) -> Result<Limits, Failure> {
     let volume = Volume::at(&args.url)?;
     // A steward would convert the volume, which merely looking at it must not do.
-    let is_change = args.bytes.is_some() || args.inodes.is_some();
+    let is_change = args.bytes.is_some() || args.inodes.is_some() || args.requests.is_some();
     let may_store = is_change || volume.head().await?.level != Level::POSITIONAL;
     let setup = Setup { may_store, ..volume.setup(&args.network, None).await? };
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
@@ -90,7 +112,10 @@ async fn visit(args: &Args) -> Result<Option<Space>, Failure> {
     outcome.and_then(|space| left.map(|()| space))
 }
 
-async fn update(filesystem: &Arc<Filesystem>, args: &Args) -> Result<Option<Space>, Failure> {
+async fn update(filesystem: &Arc<Filesystem>, args: &Args) -> Result<Limits, Failure> {
+    if let Some(Limit(cap)) = args.requests {
+        filesystem.quotas.cap_requests(cap).await.map_err(unfinished)?;
+    }
     let mut is_counted = false;
     while (args.bytes.is_some() || args.inodes.is_some())
         && !set(filesystem, args, is_counted).await?
@@ -98,7 +123,7 @@ async fn update(filesystem: &Arc<Filesystem>, args: &Args) -> Result<Option<Spac
         count(filesystem).await?;
         is_counted = true;
     }
-    filesystem.quotas.space().await.map_err(unfinished)
+    tokio::try_join!(filesystem.quotas.space(), filesystem.quotas.request_cap()).map_err(unfinished)
 }
 
 /// Lays the given limits over those that are stored. It gives false if the volume must first be
