@@ -26,8 +26,8 @@ const COPIES_MAX: u32 = 4;
 /// After this many commits back to back, with never two in flight at once, a program is doing
 /// nothing but wait for them. It then gains all the time that an extra copy saves, whereas a build
 /// with eight compilers would gain only an eighth.
-const SERIES_MIN: u32 = 5;
-const SERIES_COPIES: u32 = 7;
+const SERIES_MIN: u32 = 12;
+const SERIES_COPIES: u32 = 6;
 /// If no caller has waited for a commit for this long, as under `--async-close`, none is raced.
 const DEMAND_MEMORY: Duration = Duration::from_secs(1);
 
@@ -102,7 +102,7 @@ impl Pacing {
         self.last_sent = now;
         match role {
             Role::Private if self.series >= SERIES_MIN => SERIES_COPIES,
-            Role::Private => (commits as u32).clamp(2, COPIES_MAX).min(1 + self.streak / STREAK_PER_COPY),
+            Role::Private => COPIES_MAX.min(1 + self.streak / STREAK_PER_COPY),
             Role::Shared if now < self.expects_stragglers_until => 2,
             Role::Shared | Role::Overflow => 1,
         }
