@@ -56,14 +56,7 @@ impl Bucket {
     /// The losers run to their end too: abandoning a request costs its connection.
     async fn send_copies(self, key: String, body: Bytes, copies: u32, landed: oneshot::Sender<()>) {
         let sent_at = self.host.now();
-        // In one task, no copy would leave until the last had been signed.
-        let send = |_| {
-            let (meter, key, body) = (self.meter.clone(), key.clone(), body.clone());
-            let put = async move { meter.put(&key, body, Condition::Absent).await };
-            let (put, answer) = put.remote_handle();
-            self.host.spawn(put.boxed());
-            answer
-        };
+        let send = |_| self.meter.put(&key, body.clone(), Condition::Absent);
         let mut answers: FuturesUnordered<_> = (0..copies).map(send).collect();
         let (mut landed, mut winner, mut losers) = (Some(landed), None, Vec::new());
         while let Some(answer) = answers.next().await {
