@@ -153,7 +153,7 @@ impl Lane {
             tokio::time::sleep(timing::ROUND).await;
         }
         self.visit(slots, |key| async move {
-            Ok(match self.store.create(&key, Bytes::new(), Urgency::Foreground).await? {
+            Ok(match self.store.create_seal(&key).await? {
                 Created::Won => Bytes::new(),
                 Created::Taken(body) => body,
             })

@@ -169,6 +169,11 @@ impl Store {
         Ok(try_join(create, self.log.confirm_absence(&self.main, key)).await?.0)
     }
 
+    /// Creates a seal unless its slot is taken. The outcome proves nothing before [`Self::confirm_seal`].
+    pub async fn create_seal(&self, key: &str) -> Result<Created, StoreError> {
+        self.bucket_of(key)?.create(key, Bytes::new(), Urgency::Foreground).await
+    }
+
     /// To be called between finding that a lane ends in the seal at `key`, and acting on that.
     pub async fn confirm_seal(&self, key: &str) -> Result<(), StoreError> {
         if self.log.holds(key) {

@@ -53,7 +53,7 @@ async fn a_commit_and_a_seal_of_one_slot_never_both_stand_whenever_the_log_is_em
             log.script.lock().push_back(Delayed(lands_ms));
             let seal = async {
                 sleep(Duration::from_millis(2)).await;
-                let sealed = store.create(SLOT, Bytes::new(), Foreground).await?;
+                let sealed = store.create_seal(SLOT).await?;
                 store.confirm_seal(SLOT).await.map(|()| sealed)
             };
             let empty = async {
