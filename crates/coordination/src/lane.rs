@@ -130,7 +130,7 @@ impl Lane {
     /// The size of what each slot holds, from slot `first`.
     async fn list(&self, first: u64) -> Result<BTreeMap<u64, u64>, ReadError> {
         let after = self.object(first - 1).to_string();
-        let listing = self.store.list(&ObjectId::lane_prefix(self.writer), Some(&after)).await;
+        let listing = self.store.list_to_seal(&ObjectId::lane_prefix(self.writer), &after).await;
         let slot = |key: &str| match ObjectId::parse(key)? {
             ObjectId::Segment { slot, .. } => Some(slot),
             _ => None,

@@ -169,6 +169,13 @@ impl Store {
         Ok(try_join(create, self.log.confirm_absence(&self.main, key)).await?.0)
     }
 
+    /// [`Self::list`], of a lane. Where that ends is not certain before [`Self::confirm_seal`].
+    pub async fn list_to_seal(&self, lane: &str, after: &str) -> Result<Vec<Listed>, StoreError> {
+        let bucket = self.bucket_of(lane)?;
+        let checked = self.log.confirm_absence(&self.main, lane);
+        Ok(try_join(bucket.list(lane, Some(after)), checked).await?.0)
+    }
+
     /// Creates a seal unless its slot is taken. The outcome proves nothing before [`Self::confirm_seal`].
     pub async fn create_seal(&self, key: &str) -> Result<Created, StoreError> {
         self.bucket_of(key)?.create(key, Bytes::new(), Urgency::Foreground).await
