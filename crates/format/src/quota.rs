@@ -74,6 +74,8 @@ pub struct Accounts {
     pub tallied: Usage,
     /// Every seat's, void or not.
     pub reservations: Vec<Reservation>,
+    /// It holds with or without a quota.
+    pub request_cap: Option<RequestCap>,
 }
 
 impl Quota {
@@ -190,7 +192,8 @@ impl Accounts {
             Some(QuotaKey::Base) => self.base = Some(Usage::decode(value)?),
             Some(QuotaKey::Tally(_)) => self.tallied += Usage::decode(value)?,
             Some(QuotaKey::Reservation(_)) => self.reservations.push(Reservation::decode(value)?),
-            Some(QuotaKey::Requests) | None => {}
+            Some(QuotaKey::Requests) => self.request_cap = Some(Value::decode(value)?),
+            None => {}
         }
         Ok(())
     }

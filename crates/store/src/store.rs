@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join};
-use tarn_host::{HostRef, Moment};
 use tarn_format::{Encryption, FastLog, Head, ObjectId, VolumeId};
+use tarn_host::{HostRef, Moment};
 
 use crate::bucket::{self, Bucket};
 use crate::encryption::{Ciphers, Holder};

@@ -58,6 +58,10 @@ impl Upkeep {
             changes
                 .insert(QuotaKey::Limits.key(), now.quota.as_ref().map(tarn_format::Value::encode));
         }
+        if now.request_cap != then.request_cap {
+            let cap = now.request_cap.as_ref().map(tarn_format::Value::encode);
+            changes.insert(QuotaKey::Requests.key(), cap);
+        }
         if now.quota.is_some() && then.usage().is_none() {
             changes.extend([read_index(reader, target).await?.count()]);
         }
