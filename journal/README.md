@@ -39,6 +39,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Can a close be quicker than the mean PUT?](racing-commits.md) | Yes, by sending copies and taking the first. |
 | [What is left in a round, and what is worth buying?](six-copies.md) | Mostly PUTs in series, so those get two more copies. |
 | [Does racing pay on a store like the real ones?](real-stores.md) | A second copy does on S3, and none on S3 Express. |
+| [What lies between one PUT and the next?](between-two-puts.md) | Some twenty small steps, and nothing large. |
 | [Can the log live in a quicker bucket?](fast-log.md) | Yes: the store routes by key, and an anchor shows if that bucket was emptied. |
 | [How does the daemon know which closes need not wait?](batches.md) | By a resource limit that children inherit, or by a mark on a directory's name. |
 | [How does the volume keep a run's closes from other programs?](run-volume.md) | A reply waits for the marks of the keys that it has read. |
@@ -111,6 +112,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
 | [How can a volume go back to any recent moment?](history.md) | The head keeps the manifests that it replaces, and what they need is not yet garbage. |
 | [How is a quota counted when nobody asks before writing?](quotas.md) | Each seat tallies its own changes, in the batch that makes them. |
+| [How are a volume's requests capped without failing a call?](request-cap.md) | Calls wait before they begin, for a debt that the steward adds up. |
 | [How are a hostile user's trees copied in and out?](export-and-import.md) | Through descriptors, and a file gets its name only once it is whole. |
 | [What stops one user from ruining a volume?](limits.md) | Limits at the call, work in pages, and reading back whatever is written. |
 | [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. **Replaced** by the next. |

@@ -39,6 +39,34 @@ sealed writer's commit could be confirmed if the bucket is emptied in the second
 A mount could put a lost anchor back by itself when the volume is paused. But one that stalled after reading the paused head could then cover up the loss of a later
 session. So a new log takes a swap of the head, by `tarn move-log`.
 
+## Taking the anchor off a commit's path
+
+Closing that gap put a read of the anchor after every PUT. On S3 Express it became two, since the client asks again about any empty object whose ETag is no digest, in case it
+is a segment that has lost its body. Only the anchor's existence matters, so it is now exempt. Giving it a byte would have done the same for new volumes alone.
+
+The other read guards against two things: a log that was emptied before the commit began, and a seal that is deleted just before the PUT lands in its slot.
+
+| Option | Verdict |
+| --- | --- |
+| Read while the PUT is on its way, and nothing more | It catches the first, and not the second. |
+| Make each slot ahead of time, and commit by `If-Match` | It needs no clock, but twice the PUTs, and every reader, sealer and sweeper of lanes must learn a third kind of slot. Where ETags are digests, a late copy of the placeholder can land in the emptied bucket and let the commit through. Not built. |
+| **Read meanwhile, and have the sealer look later** | Chosen. It adds no request, and changes nothing that is stored. |
+
+A sealer concludes that slot n ends a lane only after slot n - 1 has landed, and so after that left its writer. It then waits 150 ms and reads the anchor. A writer does without a read after its PUT only if slot n has landed within
+100 ms of the same moment. If that PUT found the seal deleted, the anchor had gone before the sealer's read, so the sealer fails and nobody acts on the seal. That is the same as a log lost just after the commit. Any later or slower commit reads afterwards, as before.
+
+**This rests on the rates of two clocks**, as read leases do. A false success needs them to differ by half, *and* the log to be emptied between one commit's read and its PUT. A recovery takes 150 ms longer.
+
+Our first sealer added its read to those after its listing and its seal. On a log that crawls, the simulator then found a recovery of 15.6 s, against a limit of 15. The last read is the only one that counts, so the
+one after the seal has gone and the other runs beside the listing. A recovery now makes one request fewer in turn than it used to.
+
+Milliseconds for each of `tar`'s 200 files on one mount of a busy machine, in three alternating runs, where a write takes 7.2:
+
+| | a8b8603e | Now |
+| --- | --- | --- |
+| With the local store's old timer | 22.1 (20.4 to 22.4) | 12.8 (12.7 to 13.6) |
+| With [its exact one](between-two-puts.md) | 20.5 (18.3 to 20.6) | 12.0 (11.8 to 12.9) |
+
 ## Copies of a volume
 
 A copied prefix has the same head, and so would use the same writer ids in the same log. Its recovery would take the original's

@@ -1,0 +1,38 @@
+# Between one PUT and the next
+
+**Problem.** The main job waits for 610 PUTs in turn. At 28.6 ms for the best of six, its floor is 19.2 s, and it took 25.3. The aim was 0.9 of a8b8603e's time and 1.15 of the floor, with no more PUTs. **Both were missed.**
+
+## The account
+
+We recorded the system calls of `tar` and its daemon with `perf`, for 271 files on the second of two mounts. The machine was busy, and the recording adds its own time, so these medians are too high.
+
+| Step | µs | What happens |
+| --- | --- | --- |
+| The answer arrives, until `close` returns | 525 | Three tasks wake in turn, the batches are applied, and a reader thread is woken to reply. |
+| `open` | 1,857 | In one file's trace, 900 went to the last file's release and the path's requests, 150 to the create, 700 to waiting for its second copy, and 250 to reading `/proc`. |
+| `write` | 302 | One or two requests, each with a read of `/proc`. |
+| `utimensat` | 456 | The commit, its compression, and sending its second copy, which is not awaited. |
+| `fchown`, `fchmod` | 420 | Three requests, and two more copies. |
+| `close`, until the first PUT leaves | 810 | A hop to the runtime, encoding and checking the segment, and signing six copies. |
+| Until the average copy has left | 60 | |
+
+No timer of the daemon's is on this path. Losers run to their end, so no connection is lost, and the median close had six copies. The profile is flat: outside the scheduler and the allocator, no function has 1%.
+So the bottleneck is some twenty requests and hops of 0.1 to 0.2 ms each. Even with none of it, the job would gain under 3 s, and the rest of its distance from the floor is the other phases' requests.
+
+## What was tried
+
+- **The local store's timer** rounded up twice, so the store was slower than it says. [We had left that](real-stores.md), but the floor is worked out from what it says. It now uses a `timerfd`, and is never early. That is worth
+  about a millisecond a request to every build alike, and is no gain of Tarn's. Figures from before it cannot be compared with later ones.
+- **A task for each copy** (8e4cb6ee), so that each leaves as soon as it is signed. In three alternating runs the first copy left after 556 to 585 µs instead of 661 to 720, but the average one after 705 to 762 instead of 722 to 796, and
+  the answer took one more hop. Reverted.
+- **Copies moved to where they gain most** (86f37dc5): seven in a series from its fifth commit, and two for a lone commit beside others. By arithmetic that gains 0.55 s in `tar`, and loses 0.35 s among the compilers and tests on five mounts, and 0.7 s on one.
+  Reverted.
+- **A firmer first guess** of what racing saves, in a model of the estimator: a new mount's first 20 closes took 673 ms instead of 678, and a round on S3 made 4% more PUTs. The estimator allows six copies from the start. What costs is the
+  deliberate ramp of twelve commits, at 0.1 s for each series. Left alone.
+
+Not tried: letting a create return before its second copy, which would weaken a promise, and opening a PUT before its bytes are known, which would gain only because the local store starts its clock at the headers.
+
+## When a store slows down
+
+While racing gains nothing, one write in sixteen is a trial, and each trial moved a mean of 128 timings. In the same model, a store that went from S3 Express's latencies to 20 to 80 ms got four copies again only after
+908 writes (1,242 at worst). The mean now covers eight trials, and it takes 60 (106). PUTs on the three steady stores changed by under 0.2%.
