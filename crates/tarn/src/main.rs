@@ -19,6 +19,7 @@ mod ports;
 mod preloading;
 mod progress;
 mod runtime;
+mod succession;
 mod unmounting;
 mod volume;
 mod when;

@@ -350,7 +350,8 @@ impl Shared {
                 batches.push(pending.loose.clone());
             }
             let worth = writer.lane.pacing.send(now, role, writer.lane.is_sending(), commits);
-            self.append_segment(now, writer, batches, commits, if may_race { worth } else { 1 });
+            let copies = if may_race { worth } else { 1 };
+            self.append_segment((now, &state.estate), writer, batches, commits, copies);
         }
         None
     }
@@ -384,6 +385,7 @@ impl State {
         let Some(writer) = &mut self.writer else { return };
         let Some(batch) = writer.outbox.close(self.now, self.view.stamp + 1) else { return };
         self.view.note_applied(&batch);
+        self.record_outbox();
     }
 
     /// Announces the gathered changes, and has them leave for the store at `due_at`.
