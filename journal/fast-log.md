@@ -67,6 +67,9 @@ Milliseconds for each of `tar`'s 200 files on one mount of a busy machine, in th
 | With the local store's old timer | 22.1 (20.4 to 22.4) | 12.8 (12.7 to 13.6) |
 | With [its exact one](between-two-puts.md) | 20.5 (18.3 to 20.6) | 12.0 (11.8 to 12.9) |
 
+[The main job](between-two-puts.md#the-round), with the two builds side by side and the same store program, went from 15.8 s (15.5 to 16.4) to 12.9 (12.2 to 13.3), and its `tar` from 8.4 to 5.6. That is 0.82, and the aim of 0.6 was missed.
+The phases other than saving and unpacking take 7 s, mostly of processor time, and 520 writes take 3.7. So no change to a commit can get below 10.7 s on those eight cores.
+
 ## Copies of a volume
 
 A copied prefix has the same head, and so would use the same writer ids in the same log. Its recovery would take the original's
