@@ -62,7 +62,7 @@ Unpacking and testing were a tenth slower with tables. So was the save, whose 20
 
 The rest are from a busy machine, where only counts can be trusted. A hit takes 3 µs of processor against ext4's 1.4, nearly all in its three system calls. With 324 mounts in the namespace, and not 24, it takes 8,
 since `listmount` passes over them all. A process's first call takes 0.6 ms, and 1.4 to 2.6 with those mounts. Loading the library first added 0.3 to 0.6 ms to a `true` of 1.3.
-We then cut its four segments to two, and what is left was lost in the noise.
+With two segments in the place of four, it adds 0.12 ms to one of 1.0 (medians of 2,000, taking turns).
 
 ## Extensions
 
