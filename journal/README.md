@@ -60,6 +60,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Must 25 mounts fetch the same bytes?](fetching-through-peers.md) | No: each stripe has an owner. |
 | [How do mounts share a disk cache?](disk-cache.md) | In one file, with no index and no locks. |
 | [How are large files made quicker?](large-files.md) | A small read takes one span, and compression has threads of its own. |
+| [What bounds memory on millions of files?](large-volumes.md) | The kernel forgets inodes, and an export keeps its notes on disk. |
 | [How does space come back?](sweeping.md) | By working out what is live, not by counting references. |
 
 ## The kernel
@@ -93,6 +94,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | The question | The answer |
 | --- | --- |
 | [How can two releases share a volume?](tagged-format.md) | Numbered fields, and a level that rises only on command. |
+| [How is a daemon replaced under a mount in use?](replacing-a-daemon.md) | Its sentinel starts an heir, which resumes from a record in shared memory. An upgrade is a well-timed death. |
 | [What happens when the store cannot keep up?](overload.md) | Those who hold leases ask first, and newcomers wait. |
 | [And when it does not say so?](swamped-store.md) | Never copy a reply that is arriving, and hang up on a 500. |
 | [Why did a mount lapse on a slow store?](lapses-on-a-slow-store.md) | A swap dropped the copy that won, and a first lease could arrive spent. |
