@@ -50,7 +50,7 @@ impl Reading {
 
     /// The calling thread's credentials, if the table is for those.
     pub(crate) fn check_credentials(&self) -> Option<Credentials> {
-        let same = kernel::credentials().filter(|present| state_for(present) == self.state);
+        let same = Some(kernel::credentials()?).filter(|present| state_for(present) == self.state);
         if same.is_none() {
             self.detach();
         }

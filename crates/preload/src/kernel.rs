@@ -3,7 +3,8 @@
 pub(crate) mod sockets;
 
 use core::ffi::{CStr, c_int};
-use core::sync::atomic::AtomicU64;
+use core::sync::atomic::Ordering::SeqCst;
+use core::sync::atomic::{AtomicBool, AtomicU64};
 
 use tarn_table::Table;
 
@@ -179,6 +180,15 @@ pub(crate) struct Credentials {
     pub(crate) are_real: bool,
 }
 
+static MAY_HAVE_FILE_IDS: AtomicBool = AtomicBool::new(false);
+
+/// Notes that the program sets ids for files alone. Only the calls that set them can read them, and a filter may forbid
+/// those to any other program.
+pub(crate) fn heed_file_ids() {
+    MAY_HAVE_FILE_IDS.store(true, SeqCst);
+}
+
+/// `None` if they cannot be read, or its ids for files are not its effective ones.
 #[inline(never)]
 pub(crate) fn credentials() -> Option<Credentials> {
     const CAPABILITY_VERSION: u32 = 0x2008_0522;
@@ -194,6 +204,14 @@ pub(crate) fn credentials() -> Option<Credentials> {
             system_call!(number::CAPGET, &raw mut header, &raw mut capabilities),
         ]
     };
+    let differs = |(call, effective): (usize, u32)| {
+        // SAFETY: an invalid id changes nothing.
+        unsafe { system_call!(call, u32::MAX) != effective as isize }
+    };
+    let file_ids = [(number::SETFSUID, users[1]), (number::SETFSGID, groups[1])];
+    if MAY_HAVE_FILE_IDS.load(SeqCst) && file_ids.into_iter().any(differs) {
+        return None;
+    }
     let all = [&users[..], &groups, &capabilities, others.get(..results[0] as usize)?];
     let mix = |hash: u64, id: &u32| {
         (hash.rotate_left(26) ^ u64::from(*id)).wrapping_mul(0x9e37_79b9_7f4a_7c15)

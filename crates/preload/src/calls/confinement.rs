@@ -8,10 +8,14 @@ use core::ffi::{c_char, c_int};
 use super::stat::answer_statx;
 use crate::attachment::retire;
 use crate::environment::stop_preloading;
+use crate::kernel::heed_file_ids;
 use crate::kernel::number::*;
 
-stand_in!([unshare, setfsuid, setfsgid](value: c_int) -> c_int, {
-    first: retire(),
+stand_in!(unshare(flags: usize) -> c_int, {
+    first: note(UNSHARE, flags),
+});
+stand_in!([setfsuid, setfsgid](value: c_int) -> c_int, {
+    first: heed_file_ids(),
 });
 stand_in!(setns(namespace: c_int, kind: c_int) -> c_int, {
     first: retire(),
@@ -35,11 +39,14 @@ stand_in!(syscall(number: usize, first: usize, second: usize, third: usize, four
 });
 
 fn note(number: usize, first: usize) {
+    const CLONE_NEWUSER: c_int = 0x1000_0000;
     const PR_SET_SECCOMP: c_int = 22;
     const PR_SET_NO_NEW_PRIVS: c_int = 38;
     match (number, first as c_int) {
-        (UNSHARE | SETNS | SETFSUID | SETFSGID | SECCOMP, _)
-        | (PRCTL, PR_SET_SECCOMP | PR_SET_NO_NEW_PRIVS) => retire(),
+        // Any other namespace is seen by each call, or is only for children.
+        (UNSHARE, flags) if flags & CLONE_NEWUSER == 0 => {}
+        (UNSHARE | SETNS | SECCOMP, _) | (PRCTL, PR_SET_SECCOMP | PR_SET_NO_NEW_PRIVS) => retire(),
+        (SETFSUID | SETFSGID, _) => heed_file_ids(),
         (CHROOT | PIVOT_ROOT, _) => stop_preloading(),
         _ => {}
     }

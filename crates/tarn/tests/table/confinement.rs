@@ -47,7 +47,8 @@ fn a_change_of_credentials_counts_at_once() {
             REAL.capset((ctypes.c_uint * 2)(0x20080522, 0), (ctypes.c_uint * 6)())
             expect(True, False); os._exit(0)
         assert os.wait()[1] == 0
-        PRELOADED.setfsuid(1000); expect(False, False)";
+        PRELOADED.setfsuid(1000); expect(False, False)
+        PRELOADED.setfsuid(0); assert is_answered('own/f')";
     check(testbed, &testbed.mount(), program);
 }
 
@@ -80,7 +81,7 @@ fn ids_are_those_of_the_user_namespace() {
 fn another_time_namespace_gets_no_table() {
     let testbed = &testbed();
     let program = "
-        assert is_answered('absent') and REAL.unshare(0x80) == 0
+        assert is_answered('absent') and PRELOADED.unshare(0x80) == 0
         with open('/proc/self/timens_offsets', 'w') as offsets:
             offsets.write('boottime -5 0')
         if not os.fork():
