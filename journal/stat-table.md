@@ -89,3 +89,7 @@ creates, closes, cold fetches and barriers. Our wrong guess was that the table w
 The checker's scenarios `tables` and `varied-tables` pass, and three sabotages are caught: no voiding at a recall (6,112 stale answers), no deadline (731), and an outsider's table that is filled as a member's (2 leaks).
 
 **The checker at first missed the second, twice.** Every thread soon made a real call, and so waited with its paused daemon. It now has threads that only `stat` one name, and more pauses.
+And `varied-tables` at first tested nothing, since its programs call `unshare` and `setfsuid`, after which the library made only real calls. It now goes on, and that scenario catches the first sabotage too (2,091).
+
+One of those early runs failed, and so with no table in use: other mounts read a rewrite between its `write` and its `ftruncate`. Another thread held an `fcntl` lock just then. A close that ends one commits its process's
+other files, as we confirmed by hand on an earlier build, and the judge does not allow for that. It is the likely cause, and nothing here has changed it.
