@@ -16,7 +16,6 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
             }
         }
     }
-    let read_only_mounts = chronicle.read_only_mounts();
     let mut first_shown = BTreeMap::new();
     // A time that counted a lost change may come round again.
     let mut with_losses = BTreeSet::new();
@@ -27,8 +26,8 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         if let (Call::Stat(ino), Ok(Answer::Stat { modified: Some(modified), .. })) =
             (&returned.call, &returned.answer)
         {
-            let as_of =
-                if read_only_mounts.contains(&life.process) { returned.began.0 } else { position };
+            // Its lease may have gone again before it returned.
+            let as_of = returned.began.0;
             let mut changes = acknowledged.get(ino).into_iter().flatten();
             if let Some(shown) = first_shown.get(&(*ino, *modified))
                 && let Some((change, _)) =
