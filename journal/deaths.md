@@ -41,3 +41,19 @@ A newcomer that cannot reach the steward must tell a crash from its own firewall
 
 **The miss.** If the steward was idle, the wait is still what is left of 7.6 s. The roofline is the idle steward's interval at the store, whatever the design. Renewing every 1.2 s would cost five times the
 idle PUTs, and having it poll for a newcomer's note a GET as often. To take over on suspicion lets one misplaced newcomer lapse a healthy volume, as [it once did](newcomers.md). We built none of these, since an idle volume should make fewer requests and not more.
+
+## Figures
+
+`tarn-bench deaths --target tarn,baseline --seed 7717 --store-flag=--no-sync`, with 50 healthy mounts. The machine was busy, with a load of 80 to 170 on 32 cores, and each load ran once, so
+these want repeating on an idle one. Machines vanished for 14 s and not 30, since each kept one of the 128 seats for 30 s.
+
+| | a8b8603e | 2340345b |
+| --- | ---: | ---: |
+| A calm close: median and p99, ms | 57 and 100 | 58 and 98 |
+| Amid 144 kills in 30 s | 1,282 and 1,560 | 60 and 107 |
+| Amid 65 vanishings in 14 s | 1,024 and 1,568 | 60 and 135 |
+| The longest operation amid those, s | 5.2 | 2.04 |
+| The first read after a crash, at once, s (three volumes) | 9.73 to 9.81 | 2.17 to 2.23 |
+| The same 35 s later | 1.86 to 1.95 | 0.47 to 0.62 |
+
+Only the two ways of passing were measured apart from the rest.
