@@ -101,6 +101,8 @@ pub(crate) struct Facts {
     pub(crate) is_served: bool,
     /// Whether the mount is still starting, and has not yet been served by any steward.
     pub(crate) is_mounting: bool,
+    /// Whether it is a newcomer only because it has slept. It cannot give up, as one that is starting can.
+    pub(crate) has_woken: bool,
     /// As in [`crate::Setup`].
     pub(crate) is_errand: bool,
     pub(crate) is_leaving: bool,
@@ -407,7 +409,9 @@ impl Election {
             (Some(succession), _) if self.may_store && !facts.is_cut_off_from_log => {
                 self.claim(facts, Box::new(current), watch.first_seen(), succession)
             }
-            (None, Some(steward)) if facts.is_mounting && watch.steward_is_unreachable(now) => {
+            (None, Some(steward))
+                if facts.is_mounting && !facts.has_woken && watch.steward_is_unreachable(now) =>
+            {
                 self.fail(now, MountError::StewardUnreachable(steward.address))
             }
             (_, Some(steward)) if self.should_dial(facts, &steward) => {

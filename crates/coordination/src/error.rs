@@ -40,9 +40,25 @@ pub enum MountError {
     /// The volume's level cannot rise, because of the members at these addresses.
     #[error("the mounts at {} do not speak that level", .0.join(", "))]
     MembersBehind(Vec<String>),
+    /// A command that needs the volume to be paused has been run while this mount was dormant.
+    #[error(
+        "the volume was rolled back or given another log while this mount slept, so it must be mounted again"
+    )]
+    Overslept,
     /// A lane that a crashed mount left cannot be read, or no seat came free.
     #[error("{0}")]
     Stuck(String),
+}
+
+impl MountError {
+    /// Whether waiting is unlikely to help.
+    pub(crate) fn is_lasting(&self) -> bool {
+        use MountError::*;
+        matches!(
+            self,
+            NoVolume | Full | OtherProtocol(_) | Overslept | Head(HeadError::UnspokenLevel(_))
+        )
+    }
 }
 
 /// Why an operation could not be carried out. The cause has been logged.

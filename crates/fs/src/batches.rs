@@ -102,6 +102,11 @@ impl Batches {
         self.gated_count.store(gated.len(), Ordering::SeqCst);
     }
 
+    /// How many batches and runs there are.
+    pub(crate) fn count(&self) -> usize {
+        self.running.lock().len()
+    }
+
     /// Whether this mount has any run.
     pub fn has_run(&self) -> bool {
         self.gated_count.load(Ordering::SeqCst) > 0

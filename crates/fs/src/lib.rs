@@ -43,6 +43,7 @@ mod read;
 mod rebuildable;
 mod references;
 mod rejoining;
+mod sleep;
 mod spill;
 mod spilled;
 mod staged;
@@ -86,6 +87,7 @@ pub use read::{Excerpt, Layout, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;
+pub use sleep::Sleep;
 pub use staged::{Author, Position};
 pub use wanted::{AttributeChanges, NewNode, RenameMode, SetTime};
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
@@ -117,6 +119,7 @@ pub struct Filesystem {
     pub changes: Arc<Changes>,
     pub rejoining: Rejoining,
     pub outsiders: Outsiders,
+    pub sleep: Sleep,
 }
 
 impl Filesystem {
@@ -178,6 +181,7 @@ impl Filesystem {
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
             handovers,
             outsiders: Outsiders::new(context.clone()),
+            sleep: Sleep::new(context.clone(), batches.clone()),
             context,
             quotas,
             commits,

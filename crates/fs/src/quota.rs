@@ -101,6 +101,10 @@ impl Quotas {
 
     /// The quota and its use as far as this mount has heard, or `None` if there is no quota.
     pub async fn space(&self) -> Result<Option<Space>> {
+        // A monitor that asks this of every mount must not keep their volumes open.
+        if Box::pin(self.context.mount.glance()).await {
+            Box::pin(self.context.mount.wake()).await?;
+        }
         self.outlast_removals().await;
         Ok(self.context.mount.glimpse(|transaction| self.count_in(transaction)).await?)
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tarn_chunks::ReadError;
-use tarn_coordination::Feed;
+use tarn_coordination::{Feed, InUse};
 use tarn_format::{Batch, Entry, Ino, Key, Kind, Part, Value};
 
 use crate::context::Context;
@@ -27,6 +27,8 @@ pub struct Watcher {
     names: NameTable,
     /// `None` once a batch was too much to report.
     feed: Option<Feed>,
+    /// Keeps the mount awake.
+    _root: Option<InUse>,
 }
 
 /// Something that has happened to a path, and is durable.
@@ -72,6 +74,7 @@ impl Changes {
 
     /// Starts watching. Whatever is changed after this returns will be reported.
     pub async fn watch(&self) -> Result<Watcher, ReadError> {
+        let _root = self.context.mount.keep(Ino::ROOT);
         let (mut keys, feed) = self.context.mount.follow_openly().await?;
         let mut names = NameTable::default();
         while let Some((key, value)) = keys.next_live().await? {
@@ -79,7 +82,7 @@ impl Changes {
                 names.set(&key, Some(&value));
             }
         }
-        Ok(Watcher { names, feed: Some(feed) })
+        Ok(Watcher { names, feed: Some(feed), _root })
     }
 }
 

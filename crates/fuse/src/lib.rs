@@ -50,6 +50,7 @@ mod timing;
 mod twins;
 mod write_calls;
 
+pub use namespace::shedding::Held;
 pub use tarn_linux::mount::{MountOptions, Place};
 pub use tarn_linux::mount_lock::MountLock;
 pub use tarn_linux::mount_table::{MountEntry, Unmount, mount_points, resolve};

@@ -19,6 +19,7 @@ use crate::adapter::Adapter;
 use crate::dispatch::{Dispatcher, Timings};
 use crate::driver::Linux;
 use crate::kernel_cache::KernelCache;
+use crate::namespace::shedding::Held;
 use crate::programs::is_named_after_database;
 use crate::twins::TwinRoom;
 
@@ -106,11 +107,10 @@ impl Serving {
         move || dispatcher.meter.read()
     }
 
-    /// Returns a function that makes the kernel forget every inode that is not in use, and gives
-    /// the number that are left.
-    pub fn shedder(&self) -> impl Fn() -> BoxFuture<'static, usize> + use<> {
+    /// Returns a function that makes the kernel forget every inode that is not in use.
+    pub fn shedder(&self) -> impl Fn() -> BoxFuture<'static, Held> + use<> {
         let namespace = self.dispatcher.adapter.namespace.clone();
-        move || namespace.clone().shed_inodes().boxed()
+        move || namespace.clone().find_held().boxed()
     }
 
     /// Serves until somebody unmounts, or until `stop` ends, which unmounts even a busy mount.

@@ -8,7 +8,7 @@ mod nameless;
 mod parents;
 mod rename_race;
 mod rivals;
-mod shedding;
+pub(crate) mod shedding;
 mod unseen_renames;
 
 use std::sync::Arc;

@@ -1,10 +1,11 @@
-//! Giving memory back while a mount is not being used, since a machine may hold hundreds.
+//! Giving memory back and falling asleep while a mount is not being used, since a machine may hold a thousand.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
+use tarn_fuse::Held;
 use tokio::time::sleep;
 
 use crate::observer::{Observer, Sample};
@@ -12,26 +13,39 @@ use crate::observer::{Observer, Sample};
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A minute: longer than a worker waits for another in the middle of a build.
 const CHECKS_TO_SHED: u32 = 12;
+/// So a mount is asleep within that minute too.
+const UNUSED_TO_SLEEP: Duration = CHECK_INTERVAL.saturating_mul(CHECKS_TO_SHED - 1);
 
 pub(crate) async fn give_back_memory(
     filesystem: Arc<Filesystem>,
     observer: Observer,
-    shed_inodes: impl Fn() -> BoxFuture<'static, usize>,
+    shed_inodes: impl Fn() -> BoxFuture<'static, Held>,
 ) {
     map_large_buffers_apart();
-    let (mut seen, mut quiet_checks) = (0, 0_u32);
+    let shed_caches = |inodes: usize| {
+        return_freed_pages(|| filesystem.shed_caches());
+        tracing::info!(inodes, "idle, so it has given back its caches");
+    };
+    let (mut seen, mut quiet_checks, mut checks_to_skip) = (0, 0_u32, 0_u32);
     loop {
         sleep(CHECK_INTERVAL).await;
         let before = std::mem::replace(&mut seen, work_done(&observer.sample()));
         quiet_checks = if seen == before { quiet_checks.saturating_add(1) } else { 0 };
         match quiet_checks {
             1 => return_freed_pages(|| {}),
-            CHECKS_TO_SHED => {
-                let inodes = shed_inodes().await;
-                return_freed_pages(|| filesystem.shed_caches());
-                tracing::info!(inodes, "idle, so it has given back its caches");
-            }
+            CHECKS_TO_SHED => shed_caches(shed_inodes().await.inodes),
             _ => {}
+        }
+        checks_to_skip = checks_to_skip.saturating_sub(1);
+        if checks_to_skip == 0 && filesystem.sleep.is_due(UNUSED_TO_SLEEP).await {
+            let Held { inodes, directories: Some(directories) } = shed_inodes().await else {
+                // A file is held without being open, and only a member can keep it from being reclaimed.
+                checks_to_skip = CHECKS_TO_SHED;
+                continue;
+            };
+            if filesystem.sleep.begin(UNUSED_TO_SLEEP, &directories).await {
+                shed_caches(inodes);
+            }
         }
     }
 }

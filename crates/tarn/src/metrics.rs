@@ -165,7 +165,12 @@ fn gauges(Sample { vitals, timings, .. }: &Sample) -> impl IntoIterator<Item = F
     [
         ("operations_waiting", "Requests of the kernel not yet answered", waiting),
         ("undurable_bytes", "Committed bytes not yet in the store", vitals.undurable_bytes),
-        ("served", "Whether a steward is serving this mount", vitals.is_served.into()),
+        (
+            "served",
+            "Whether a steward is serving this mount, or it needs none",
+            vitals.is_served.into(),
+        ),
+        ("dormant", "Whether this mount has left until its next call", vitals.is_dormant.into()),
         ("steward", "Whether this mount is the steward", vitals.is_steward.into()),
         ("lapsed", "Whether this mount has lost its right to write", vitals.lapse.is_some().into()),
     ]

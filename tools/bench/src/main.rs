@@ -8,6 +8,7 @@ mod delay;
 mod figures;
 mod files;
 mod fleet;
+mod idle;
 mod leftovers;
 mod machine;
 mod micro;
@@ -54,6 +55,8 @@ enum Benchmark {
     Busy(busy::Options),
     /// Many paused volumes in one bucket, resumed at a steady rate.
     Fleet(fleet::Options),
+    /// Many mounts on one worker, each left idle after a task: their memory, requests and next call.
+    Idle(idle::Options),
     /// The main job at the fleet's peak: many rounds at once, on workers that they share.
     Peak(peak::Options),
     /// Merge the results that scripts/figures.sh saved, and write the documents' tables and plots.
@@ -99,6 +102,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         Benchmark::Bulk(options) => Testbed::measure(testbed, |bed| bulk::run(bed, &options)),
         Benchmark::Busy(options) => Testbed::measure(testbed, |bed| busy::run(bed, &options)),
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
+        Benchmark::Idle(options) => Testbed::measure(testbed, |bed| idle::run(bed, &options)),
         Benchmark::Peak(options) => Testbed::measure(testbed, |bed| peak::run(bed, &options)),
         Benchmark::Report(options) => report::run(&options),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),

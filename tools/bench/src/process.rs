@@ -83,11 +83,23 @@ impl Daemon {
         self.memory_mb("status", "VmHWM:")
     }
 
-    fn memory_mb(&self, file: &str, field: &str) -> Result<f64> {
-        let status = fs::read_to_string(format!("/proc/{}/{file}", self.pid.as_raw_nonzero()))?;
-        let mut words = status.split_whitespace().skip_while(|&word| word != field);
-        Ok(words.nth(1).context("the process has exited")?.parse::<f64>()? * 1024.0 / 1e6)
+    /// The sum of a `field` of `/proc/PID/file` over this process and its children.
+    pub(crate) fn family_mb(&self, file: &str, field: &str) -> Result<f64> {
+        let pid = self.pid();
+        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"))?;
+        let of_children = children.split_whitespace().map(|it| memory_mb(it.parse()?, file, field));
+        of_children.chain([self.memory_mb(file, field)]).sum()
     }
+
+    fn memory_mb(&self, file: &str, field: &str) -> Result<f64> {
+        memory_mb(self.pid(), file, field)
+    }
+}
+
+fn memory_mb(pid: i32, file: &str, field: &str) -> Result<f64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/{file}"))?;
+    let mut words = status.split_whitespace().skip_while(|&word| word != field);
+    Ok(words.nth(1).context("the process has exited")?.parse::<f64>()? * 1024.0 / 1e6)
 }
 
 impl Drop for Daemon {

@@ -6,6 +6,7 @@ mod appending;
 mod calls;
 mod following;
 mod locking;
+mod lulls;
 mod mapping;
 mod nests;
 mod permissions;
@@ -31,6 +32,7 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 use crate::history::{Action, Errand, OperationId, Outcome, Recorder, SessionId};
 use calls::Caller;
+use lulls::Lulls;
 pub(crate) use signs::look;
 pub(crate) use telling::{DESCRIPTOR, FINISHED};
 use workload::{Pace, Workload};
@@ -92,6 +94,9 @@ pub(crate) struct Load {
     /// Adds a series of `tarn run` commands for each way out of one, with an observer outside.
     #[arg(skip)]
     pub telling: bool,
+    /// Has the programs rest for most of the time, so that their mount falls asleep.
+    #[arg(long)]
+    pub lulls: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -110,6 +115,7 @@ impl Load {
             self.linking.then_some("--linking"),
             self.inotify.then_some("--inotify"),
             self.apart.then_some("--apart"),
+            self.lulls.then_some("--lulls"),
         ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
     }
@@ -145,6 +151,7 @@ impl Client {
         }
         let mut seeds = Rng::with_seed(seed ^ self.first_id().0);
         let running = AtomicBool::new(true);
+        let lulls = load.lulls.then(|| Lulls::new(&mut seeds));
         let is_writer = self.node < nodes;
         let probed = if is_writer { format!("area{}/probe", self.node) } else { String::new() };
         let play = |mut role: Role, random| {
@@ -152,6 +159,10 @@ impl Client {
             let mut caller = Caller::new(Path::new("."), &recorder);
             while running.load(Ordering::Relaxed) {
                 role(&mut workload, &mut caller);
+                if let Some(lulls) = lulls.as_ref().filter(|lulls| lulls.is_on()) {
+                    caller = Caller::new(Path::new("."), &recorder);
+                    lulls.outlast(&running);
+                }
             }
         };
         let is_apart = Barrier::new(2);
@@ -172,7 +183,9 @@ impl Client {
             if load.inotify {
                 scope.spawn(|| watching::watch_everything(&running));
             }
-            scope.spawn(|| self.probe(&probed, &recorder, &running));
+            if lulls.is_none() {
+                scope.spawn(|| self.probe(&probed, &recorder, &running));
+            }
             let closed = io::stdin().read_to_end(&mut Vec::new());
             running.store(false, Ordering::Relaxed);
             closed

@@ -147,6 +147,11 @@ pub(crate) fn play(
     if has_quota {
         quota::audit(&surveyor.volume, &recorder)?;
     }
+    if scenario.load.lulls {
+        let log = |node: &Node| fs::read_to_string(node.machine.evidence_file(0, "log"));
+        let has_woken = |node| log(node).is_ok_and(|it| it.contains("is needed, and wakes"));
+        ensure!(nodes.iter().any(has_woken), "no mount has slept and woken");
+    }
     survey(&surveyor)?;
     match scenario.finale {
         Some(Finale::Damage) => {

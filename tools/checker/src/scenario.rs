@@ -95,6 +95,7 @@ const USUAL: Scenario = Scenario {
         apart: false,
         deferring: false,
         telling: false,
+        lulls: false,
         pace: 0,
     },
     writer_flags: &[""],
@@ -494,6 +495,16 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         finale: Some(Finale::Quota),
         must_test: &[Promise::Quotas],
         ..VARIED
+    },
+    Scenario {
+        name: "lulls",
+        readers: 2,
+        read_only_mounts: 1,
+        reader_flags: &["--read-only"],
+        load: Load { lulls: true, ..USUAL.load },
+        tracks: &[&[Cleanup, Kill(Any, Kept)], &[Pause(Any, Daemon, 5), Outage("down", 5)]],
+        calm_seconds: 65,
+        ..USUAL
     },
     Scenario { name: "powerless", powerless: true, ..RACES },
     Scenario {

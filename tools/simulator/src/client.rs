@@ -104,6 +104,16 @@ impl Client {
         file.await.map_err(|_| DEAD)
     }
 
+    /// Returns whether the mount has fallen asleep.
+    pub(crate) async fn try_to_sleep(&self, unused_for: Duration) -> bool {
+        let filesystem = self.filesystem.clone();
+        let attempt = async move {
+            let sleep = &filesystem.sleep;
+            sleep.is_due(unused_for).await && sleep.begin(unused_for, &[]).await
+        };
+        self.process.run(attempt).await == Some(true)
+    }
+
     pub(crate) fn has_lapsed(&self) -> bool {
         self.filesystem.vitals().lapse.is_some()
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 24] = [
+const COUNTED: [&str; 26] = [
     "links keep stalling or breaking",
     "answers another mount sooner",
     "as a ReadOnlyMount",
@@ -35,6 +35,8 @@ const COUNTED: [&str; 24] = [
     "sending a pack",
     "sending moved chunks",
     "sending deletions",
+    "is needed, and wakes",
+    "the steward is retiring",
 ];
 
 /// Simulates mounts under faults, and checks every answer.
@@ -59,6 +61,9 @@ enum Command {
         /// Have every program change one file.
         #[arg(long)]
         contested: bool,
+        /// Have mounts fall asleep whenever they can.
+        #[arg(long)]
+        sleepy: bool,
     },
     /// Prints one seed's plan, log and history.
     Show {
@@ -70,6 +75,9 @@ enum Command {
         /// Have every program change one file.
         #[arg(long)]
         contested: bool,
+        /// Have mounts fall asleep whenever they can.
+        #[arg(long)]
+        sleepy: bool,
     },
 }
 
@@ -83,11 +91,11 @@ struct Totals {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { count, from, threads, fast_log, contested } => {
-            run_range(from, count, threads, |seed| plan_of(seed, fast_log, contested))
+        Command::Run { count, from, threads, fast_log, contested, sleepy } => {
+            run_range(from, count, threads, |seed| plan_of(seed, fast_log, contested, sleepy))
         }
-        Command::Show { seed, fast_log, contested } => {
-            let plan = plan_of(seed, fast_log, contested);
+        Command::Show { seed, fast_log, contested, sleepy } => {
+            let plan = plan_of(seed, fast_log, contested, sleepy);
             let outcome = run(&plan, seed);
             println!("{plan:?}\n{}{}", outcome.transcript(), outcome.violations.join("\n"));
             outcome.violations.is_empty()
@@ -96,8 +104,9 @@ fn main() -> ExitCode {
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn plan_of(seed: u64, fast_log: bool, contested: bool) -> Plan {
+fn plan_of(seed: u64, fast_log: bool, contested: bool, sleepy: bool) -> Plan {
     let plan = if fast_log { Plan::with_fast_log_from_seed(seed) } else { Plan::from_seed(seed) };
+    let plan = if sleepy { plan.with_sleep_from_seed(seed) } else { plan };
     if contested { plan.with_one_contested_file() } else { plan }
 }
 

@@ -40,6 +40,10 @@ const HANDOVER_CUES: [&str; 5] = [
     "asking to leave",
 ];
 
+/// The steps of falling asleep and waking.
+const SLEEP_CUES: [&str; 4] =
+    ["asking to leave", "the steward is retiring", "is dormant until", "is needed, and wakes"];
+
 /// The outages in which batches stay undurable for long, while the head can still be swapped.
 const SLOWDOWNS: [Outage; 4] =
     [Outage::WriteStorm, Outage::Sluggish, Outage::Crawling, Outage::Laneless];
@@ -77,6 +81,8 @@ pub struct Plan {
     pub fast_log: Option<Side>,
     /// The volume's quota, which the programs must not reach.
     pub quota: Option<Quota>,
+    /// If mounts fall asleep, for how long each must have been unused. It is far less than a real one waits.
+    pub sleeps_after: Option<Duration>,
 }
 
 /// How the mounts end, before a new one checks what is left.
@@ -119,6 +125,7 @@ impl Plan {
             cache_bytes: 96 << 20,
             fast_log: None,
             quota: None,
+            sleeps_after: None,
         }
     }
 
@@ -167,6 +174,7 @@ impl Plan {
             has_bursts: !seed.is_multiple_of(4),
             fast_log: None,
             quota: None,
+            sleeps_after: None,
         };
         if mounts >= 2 && dice.chance(0.25) { plan.with_rush() } else { plan }
     }
@@ -195,6 +203,26 @@ impl Plan {
         use Activity::*;
         self.workload.activities = vec![Jumble, Jumble, Jumble, Rewrite, Append, Read];
         (self.workload.names, self.workload.depth) = (1, 0.0);
+        self
+    }
+
+    /// Has the mounts fall asleep whenever their programs rest, and some faults lie in wait for that.
+    #[must_use]
+    pub fn with_sleep_from_seed(mut self, seed: u64) -> Self {
+        let dice = Dice::new(seed.rotate_left(16));
+        self.sleeps_after = Some(Duration::from_millis(dice.pick(&[0, 50, 300, 3500])));
+        // A steward sleeps only after a checkpoint.
+        if dice.chance(0.6) {
+            self.aftermath += Duration::from_secs(90);
+            (self.workload.programs, self.workload.rest_max_ms) = (1, 20_000 * self.mounts.min(3));
+        }
+        for strike in
+            self.strikes.iter_mut().filter(|it| it.fault != Fault::Flood && dice.chance(0.5))
+        {
+            let words = dice.pick(&SLEEP_CUES);
+            strike.at += dice.millis(0, self.aftermath.as_millis() as u64);
+            strike.target = dice.pick(&[Target::Logging(words), Target::Bystander(words)]);
+        }
         self
     }
 

@@ -2,6 +2,7 @@
 
 mod commits;
 mod copies;
+mod dormancy;
 mod double_faults;
 mod fast_log;
 mod fitness;

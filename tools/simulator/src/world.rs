@@ -173,6 +173,15 @@ impl World {
                 Program { job: self.job.clone(), client: client.clone(), role: node.role };
             while rest(program.step().await).await {}
         };
+        if let Some(unused_for) = self.plan.sleeps_after {
+            let client = client.clone();
+            tokio::spawn(async move {
+                while !client.process.is_dead() {
+                    client.try_to_sleep(unused_for).await;
+                    sleep(Duration::from_millis(70)).await;
+                }
+            });
+        }
         join_all((0..self.job.workload.programs).map(program)).await;
     }
 

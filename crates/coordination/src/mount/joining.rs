@@ -127,7 +127,10 @@ impl Shared {
         }
         state.read_lease_max = Some((welcome.epoch, welcome.read_lease_max));
         // What became durable since the last link broke will never be published to this mount.
-        state.taps.clear();
+        // A feed that began during a sleep has only to tell what follows the first answer.
+        if !state.is_waking() {
+            state.taps.clear();
+        }
         // The steward now has these on offer.
         state.kept = Kept::default();
         state.alert(None, Vec::new());
@@ -182,7 +185,9 @@ impl Shared {
         state.missing.iter().for_each(|writer| state.send(&ToSteward::Missing(*writer)));
         state.start_copying();
         state.first_new_writer = None;
-        if let Some(hint) = welcome.manifest.trusted_hint().filter(|_| state.is_mounting()) {
+        if let Some(hint) =
+            welcome.manifest.trusted_hint().filter(|_| state.is_mounting() && !state.has_woken())
+        {
             self.reader.follow_hint(hint);
         }
         let index = state.view.index.clone();

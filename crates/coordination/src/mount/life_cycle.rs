@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
-use super::state::State;
+use super::state::{Dormancy, State};
 use super::ticker;
 use super::{callers, conversion, supervisor, will};
 use crate::message::ToSteward;
@@ -107,9 +107,11 @@ impl Mount {
     pub async fn leave(&self) -> Result<(), Unavailable> {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {
-            state.is_leaving = true;
-            self.shared.liveness.lock().begin_leaving();
-            self.shared.dispatch(state);
+            if state.is_dormant() {
+                // It goes on leaving, and nothing wakes it any more.
+                state.dormancy = Dormancy::Woken;
+            }
+            self.shared.begin_leaving(state);
             match &state.session {
                 Some(session) if session.hosts_steward => CLOSE_DEADLINE,
                 _ if self.shared.setup.may_store => LEAVE_DEADLINE,
@@ -117,8 +119,6 @@ impl Mount {
                 _ => READ_LEASE,
             }
         });
-        self.shared.quicken.notify_one();
-        self.shared.rearm.notify_one();
         if timeout(CLOSE_DEADLINE, self.await_goodbye(deadline)).await != Ok(true) {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
             if self.depends_on_fast_log() {
@@ -156,6 +156,7 @@ impl Mount {
 
     /// Has the steward checkpoint, compact and delete now, and waits for it.
     pub async fn collect_garbage(&self) -> Result<(), Unavailable> {
+        self.wake().await?;
         let (done, outcome) = oneshot::channel();
         self.shared.with_state(|state| {
             state.collections.push(done);
@@ -173,7 +174,7 @@ impl Mount {
     /// Gives up the right to write, and with it every lock, unless this mount is leaving anyway.
     pub fn lapse(&self, reason: &str) {
         self.shared.with_state(|state| {
-            if state.lapse.is_none() && !state.is_leaving {
+            if state.lapse.is_none() && !state.is_leaving_for_good() {
                 self.shared.lapse(state, reason);
             }
         });

@@ -109,6 +109,25 @@ impl Liveness {
         self.operations_waiting += 1;
     }
 
+    pub(super) fn has_waiters(&self) -> bool {
+        self.operations_waiting > 0
+    }
+
+    pub(super) fn has_been_unused(&self, now: Moment, time: Duration) -> bool {
+        now - self.used_at >= time && !self.has_waiters()
+    }
+
+    /// Whether the mount is leaving or has no steward, so that it may be dormant.
+    pub(super) fn may_be_dormant(&self) -> bool {
+        self.is_leaving || self.is_mounting()
+    }
+
+    /// Forgets every steward.
+    pub(super) fn start_afresh(&mut self, now: Moment) {
+        let Self { used_at, operations_waiting, .. } = *self;
+        *self = Self { used_at, operations_waiting, ..Self::new(now) };
+    }
+
     pub(super) fn end_waiting(&mut self, now: Moment) {
         (self.used_at, self.operations_waiting) = (now, self.operations_waiting - 1);
     }

@@ -168,6 +168,6 @@ impl State {
     }
 
     pub(super) fn may_go_on(&self) -> bool {
-        self.lapse.is_none() && !self.is_leaving
+        self.lapse.is_none() && !self.is_leaving_for_good()
     }
 }

@@ -268,7 +268,9 @@ impl Shared {
         let fail = |error: Unavailable| Ok((Err(error.into()), None));
         state.used_at = state.now;
         self.note_use(state.now);
-        if state.is_leaving {
+        if state.is_dormant() {
+            return Err(Lack::ReadLease);
+        } else if state.is_leaving {
             return fail(Unavailable::Unreachable);
         }
         let (writer, holdings) = match (&state.writer, &state.session, state.polling_since(look)) {
@@ -395,8 +397,10 @@ impl Shared {
         look: Look,
         is_ready: impl Fn(&State) -> bool,
     ) -> Result<(), Unavailable> {
-        self.wait(|state| (is_ready(state) || polling::has_looked(self, state, look)).then_some(()))
-            .await
+        let is_over = |state: &mut State| {
+            !state.is_dormant() && (is_ready(state) || polling::has_looked(self, state, look))
+        };
+        self.wait(|state| is_over(state).then_some(())).await
     }
 
     /// Waits until `check` gives a value, for longer than any stall that a lease outlasts.
@@ -405,8 +409,10 @@ impl Shared {
         mut check: impl FnMut(&mut State) -> Option<T>,
     ) -> Result<T, Unavailable> {
         let mut outcome = |state: &mut State| {
-            let is_hopeless = || self.setup.store.is_superseded();
-            check(state).map(Ok).or_else(|| is_hopeless().then_some(Err(Unavailable::Unreachable)))
+            check(state).map(Ok).or_else(|| {
+                let is_hopeless = self.setup.store.is_superseded() || state.is_turned_away();
+                is_hopeless.then_some(Err(Unavailable::Unreachable))
+            })
         };
         let value = async {
             loop {
@@ -432,7 +438,11 @@ impl Shared {
 
     pub(super) fn waiting(&self) -> Waiting<'_> {
         self.note_use(self.setup.host.now());
-        self.liveness.lock().begin_waiting();
+        let mut liveness = self.liveness.lock();
+        liveness.begin_waiting();
+        if liveness.may_be_dormant() {
+            self.rearm.notify_one();
+        }
         Waiting(self)
     }
 

@@ -57,6 +57,8 @@ pub(super) enum Signal {
     Election(Event),
     /// News of the link with this number, which is ignored if that has been given up.
     Link(u64, Event),
+    /// The mount has fallen asleep, and will wake as a newcomer.
+    Dormant,
     /// A call for the steward that its caller believes is here.
     Steward(Box<steward::Event>),
 }

@@ -32,6 +32,20 @@ pub(super) enum Revivals {
     Always,
 }
 
+/// Where a mount is in falling asleep and waking (see `dormancy.rs`).
+#[derive(Clone, Copy)]
+pub(super) enum Dormancy {
+    /// It has never slept.
+    Awake,
+    /// It is leaving in order to sleep. An operation has been waiting since `roused_at`.
+    Leaving {
+        roused_at: Option<Moment>,
+    },
+    Asleep,
+    /// It has slept, so anything may have been done to the volume since it first read the head.
+    Woken,
+}
+
 /// The last life in which an inode lost changes.
 pub(super) struct EarlierLoss {
     pub(super) life: Life,
@@ -89,7 +103,9 @@ pub(super) struct State {
     pub(super) took_office_unseated: bool,
     /// The last commits are being made, which comes before leaving.
     pub(super) is_unmounting: bool,
+    /// It is leaving or has left, either for good or to sleep.
     pub(super) is_leaving: bool,
+    pub(super) dormancy: Dormancy,
 
     pub(super) liveness: Arc<Mutex<Liveness>>,
     /// When a transaction last ran.
@@ -160,6 +176,7 @@ impl State {
             took_office_unseated: false,
             is_unmounting: false,
             is_leaving: false,
+            dormancy: Dormancy::Awake,
             used_at: now,
             liveness: Arc::new(Mutex::new(Liveness::new(now))),
             requests_made: 0,
@@ -207,7 +224,8 @@ impl State {
 
     /// Whether this mount may answer from what it knows.
     pub(super) fn has_read_lease(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
+        !self.is_dormant()
+            && self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
     }
 
     pub(super) fn is_in_touch(&self) -> bool {
@@ -216,6 +234,29 @@ impl State {
 
     pub(super) fn is_mounting(&self) -> bool {
         self.liveness.lock().is_mounting()
+    }
+
+    /// Whether this mount is asleep, or falling asleep.
+    pub(super) fn is_dormant(&self) -> bool {
+        matches!(self.dormancy, Dormancy::Leaving { .. } | Dormancy::Asleep)
+    }
+
+    pub(super) fn is_leaving_for_good(&self) -> bool {
+        self.is_leaving && !self.is_dormant()
+    }
+
+    pub(super) fn has_woken(&self) -> bool {
+        matches!(self.dormancy, Dormancy::Woken)
+    }
+
+    /// Whether it has slept, and has not been served since.
+    pub(super) fn is_waking(&self) -> bool {
+        self.has_woken() && self.is_mounting()
+    }
+
+    /// Whether it cannot wake, for a reason that is no outage.
+    pub(super) fn is_turned_away(&self) -> bool {
+        self.mount_failure.as_ref().is_some_and(MountError::is_lasting) && self.is_waking()
     }
 
     pub(super) fn is_served(&self) -> bool {

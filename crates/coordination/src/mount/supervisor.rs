@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use tarn_format::Epoch;
+use tarn_format::{Epoch, Head};
 use tarn_host::{Channel, DialError, Link, Moment, Task};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::log_probe::LogProbe;
-use super::polling;
 use super::shared::{Shared, Signal};
+use super::{polling, will};
 use crate::MountError;
 use crate::election::{Action, Answer, Claim, Election, Event, Facts, Succession};
 use crate::head::{self, Precedence, Swap, Versioned};
@@ -33,6 +33,8 @@ struct Supervisor {
     log_probe: LogProbe,
     /// Mounts that have come to join a steward that may be about to start here.
     early: Vec<(Moment, Applicant)>,
+    /// Whether the mount has slept since it last read the head.
+    has_slept: bool,
 }
 
 /// Runs for as long as the mount does. `first` is the head as it was read a moment ago.
@@ -43,8 +45,9 @@ pub(super) async fn supervise(
 ) {
     let (setup, host) = (&shared.setup, shared.setup.host.clone());
     let election = Election::new(setup.network.address(), setup.may_store, host.now());
-    let (request, link, steward, log_probe, early) = Default::default();
-    let mut supervisor = Supervisor { shared, election, request, link, steward, log_probe, early };
+    let (request, link, steward, log_probe, early, has_slept) = Default::default();
+    let mut supervisor =
+        Supervisor { shared, election, request, link, steward, log_probe, early, has_slept };
     supervisor.answered(Answer::Head { current: Box::new(first.0), age: first.1, identity: None });
     loop {
         supervisor.handle(Event::Tick);
@@ -75,6 +78,13 @@ impl Supervisor {
                     self.handle(event);
                 }
             }
+            (Signal::Dormant, _) => {
+                let setup = &self.shared.setup;
+                self.election =
+                    Election::new(setup.network.address(), setup.may_store, setup.host.now());
+                (self.request, self.link, self.steward, self.log_probe) = Default::default();
+                self.has_slept = true;
+            }
             (Signal::Steward(event), Some(steward)) => steward.tell(*event),
             (Signal::Steward(event), None) => {
                 if let steward::Event::Applied(applicant) = *event {
@@ -87,17 +97,39 @@ impl Supervisor {
     fn answered(&mut self, mut answer: Answer) {
         self.request = None;
         if let Answer::Head { current, .. } = &answer {
-            match current.head.volume == self.shared.reader.volume() {
-                true => self.shared.with_state(|state| state.note_head(&current.head)),
-                false => answer = Answer::Unreadable(MountError::NoVolume),
-            }
+            answer = self.take_in(&current.head).map_or_else(Answer::Unreadable, |()| answer);
         }
+        self.shared.with_state(|state| match &answer {
+            Answer::Unreadable(error) if state.is_waking() => {
+                state.mount_failure = Some(error.clone());
+                self.shared.progress.notify_waiters();
+            }
+            Answer::Head { .. } if state.is_waking() => state.mount_failure = None,
+            _ => {}
+        });
         let usual = if matches!(answer, Answer::Nothing) { Duration::ZERO } else { EXCHANGE };
         let pause = match self.precedence() {
             Precedence::First => self.shared.setup.jittered(usual),
             Precedence::Last => self.shared.setup.backed_off(usual),
         };
         self.handle(Event::Answered { answer, pause });
+    }
+
+    /// Fails if this mount must not act on `head`.
+    fn take_in(&mut self, head: &Head) -> Result<(), MountError> {
+        let shared = &self.shared;
+        if head.volume != shared.reader.volume() {
+            return Err(MountError::NoVolume);
+        } else if head.secret != shared.secret && shared.state.read().has_woken() {
+            return Err(MountError::Overslept);
+        }
+        let has_slept = std::mem::take(&mut self.has_slept);
+        let missing = has_slept.then(|| will::missing_here(&*shared.setup.network, head));
+        shared.with_state(|state| {
+            state.missing.extend(missing.into_iter().flatten());
+            state.note_head(head);
+        });
+        Ok(())
     }
 
     fn handle(&mut self, event: Event) {
@@ -110,6 +142,8 @@ impl Supervisor {
                 || self.log_probe.is_slow(state.now),
             is_errand: self.shared.setup.is_errand,
             is_served: state.is_served(),
+            is_leaving: state.is_leaving,
+            has_woken: state.has_woken(),
             ..self.shared.liveness.lock().facts(state.now)
         });
         self.election.handle(&facts, event);
@@ -164,7 +198,7 @@ impl Supervisor {
             // The error fails a mount that is still starting. A running mount can only log it and
             // keep trying.
             Action::Fail(error) => {
-                if !facts.is_mounting {
+                if !facts.is_mounting || facts.has_woken {
                     tracing::error!("{error}");
                 }
                 shared.with_state(|state| state.mount_failure = Some(error));

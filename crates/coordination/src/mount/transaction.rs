@@ -8,7 +8,7 @@ mod tests;
 
 use bytes::Bytes;
 use tarn_format::{
-    ChunkId, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value, WriterId,
+    Attributes, ChunkId, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value, WriterId,
 };
 use tarn_index::Miss;
 use tokio::sync::oneshot;
@@ -336,6 +336,11 @@ impl Transaction<'_> {
     /// Has this transaction's changes end the present tenure.
     pub fn end_tenure(&mut self) {
         self.effects.ends_tenure = true;
+    }
+
+    /// What to show of a directory that has been reclaimed while this mount slept, and programs sat in it.
+    pub fn remains_of(&self, ino: Ino) -> Option<Attributes> {
+        self.in_use.remains.lock().get(&ino).cloned()
     }
 
     /// The mount's present life.

@@ -6,6 +6,7 @@ use tarn_format::WriterId;
 use tarn_store::Usage;
 
 use super::shared::Mount;
+use super::state::{Dormancy, State};
 use crate::{MountError, VolumeStatus};
 
 /// One mount's state, and its counts since it started.
@@ -13,8 +14,11 @@ use crate::{MountError, VolumeStatus};
 pub struct Vitals {
     /// Its id, unless it is between two.
     pub writer: Option<WriterId>,
-    /// Whether a steward is giving it all that it should.
+    /// Whether a steward is giving it all that it should, or it needs none.
     pub is_served: bool,
+    /// Whether it has left the volume until its next call.
+    #[serde(default)]
+    pub is_dormant: bool,
     /// Whether it hosts the steward.
     pub is_steward: bool,
     /// Why it refuses writes.
@@ -37,9 +41,11 @@ impl Mount {
     /// Answers at once, whatever the state of the store and the steward.
     pub fn vitals(&self) -> Vitals {
         let (reads, store) = (self.shared.reader.counters(), self.shared.setup.store.usage());
+        let is_dormant = |state: &State| matches!(state.dormancy, Dormancy::Asleep);
         self.shared.with_state(|state| Vitals {
             writer: state.writer_id(),
-            is_served: state.is_served(),
+            is_served: state.is_served() || is_dormant(state),
+            is_dormant: is_dormant(state),
             is_steward: state.session.as_ref().is_some_and(|session| session.hosts_steward),
             lapse: state.lapse.clone(),
             revivals: state.life.0,

@@ -9,6 +9,7 @@ use tarn_chunks::ReadError;
 use tarn_format::{DurableBatch, Epoch, Head, Ino, LaneEnd, Manifest, ObjectId, Place, WriterId};
 use tarn_store::Version;
 use tarn_upkeep::{Compacted, Revision, Survey, UpkeepError};
+use tokio::sync::oneshot;
 
 use crate::head::Swap;
 use crate::lane::Slots;
@@ -18,6 +19,8 @@ use crate::message::{Join, Receiver, Sender, Stored, ToSteward, Watermark};
 pub(crate) enum Event {
     Applied(Applicant),
     Status(Sender),
+    /// Its own mount would like to fall asleep.
+    IsAtRest(oneshot::Sender<bool>),
     /// Somebody wants to be told when the index holds these segments.
     Checkpoint(Vec<ObjectId>, Sender),
     /// A message on a peer's link, or its end. Links are numbered so that old ones can be ignored.

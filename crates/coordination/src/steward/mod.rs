@@ -276,6 +276,7 @@ impl Steward {
     fn handle_event(&mut self, event: Event) -> Result<(), End> {
         match event {
             Event::Applied(applicant) => self.handle_applicant(applicant)?,
+            Event::IsAtRest(asker) => _ = asker.send(self.is_at_rest()),
             Event::Status(caller) => caller.send(&self.status()),
             Event::Checkpoint(segments, caller) => {
                 self.chores.requests.add(self.now, segments, caller)

@@ -39,6 +39,15 @@ impl Steward {
         });
     }
 
+    /// Whether the steward serves no other mount, and could close the volume at once.
+    pub(super) fn is_at_rest(&mut self) -> bool {
+        self.peers.len() == 1
+            && self.now >= self.strays_until
+            && !self.chores.is_working()
+            && !self.chores.compaction_is_due(&self.peers)
+            && self.with_chores(|_, context| context.is_all_checkpointed())
+    }
+
     pub(super) fn is_closing_volume(&self) -> bool {
         self.retirement.as_ref().is_some_and(|retirement| retirement.is_closing)
     }

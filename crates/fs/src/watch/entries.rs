@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::replace;
 
 use tarn_chunks::ReadError;
-use tarn_coordination::Feed;
+use tarn_coordination::{Feed, InUse};
 use tarn_format::{Attributes, Batch, Entry, Ino, Key, Kind, Part, Value};
 
 use super::{Changes, NameTable, is_name};
@@ -22,6 +22,8 @@ const UNKNOWN: Entry = Entry { ino: Ino(0), kind: Kind::File };
 pub struct EntryTable {
     names: NameTable,
     digests: BTreeMap<Ino, Digest>,
+    /// Keeps the mount awake.
+    _root: Option<InUse>,
 }
 
 /// A name in a directory. It is one that a system call would accept, or else empty for the root's own.
@@ -85,8 +87,9 @@ impl Changes {
 
     /// Reads all the names. The table may already hold the next few batches of an earlier [`Feed`].
     pub async fn entry_table(&self) -> Result<EntryTable, ReadError> {
+        let mut table =
+            EntryTable { _root: self.context.mount.keep(Ino::ROOT), ..EntryTable::default() };
         let (mut keys, _) = self.context.mount.follow_openly().await?;
-        let mut table = EntryTable::default();
         while let Some((key, value)) = keys.next_live().await? {
             if is_name(&key) {
                 table.names.set(&key, Some(&value));

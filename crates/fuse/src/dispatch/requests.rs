@@ -88,7 +88,9 @@ impl Exchange<'_> {
             FUSE_STATFS => self.answer(Operation::Stat, async move {
                 adapter.namespace.note_statfs(caller, node).await?;
                 let filesystem = &adapter.cache.filesystem;
-                Ok((filesystem.totals(), filesystem.quotas.space().await?))
+                // This first, since it brings a dormant mount's totals up to date too.
+                let space = filesystem.quotas.space().await?;
+                Ok((filesystem.totals(), space))
             }),
 
             // Names.

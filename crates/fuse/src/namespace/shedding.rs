@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tarn_format::Ino;
+use tarn_linux::dentry::NodeId;
 use tokio::time::sleep;
 
 use super::Namespace;
@@ -10,7 +12,23 @@ use crate::timing::{CROWDING_INTERVAL, FORGETTING_TIME};
 /// Their records take about 60 MB. A file is looked up at each use anyway, so little is lost with one.
 const UNUSED_INODES_MAX: usize = 100_000;
 
+/// What the kernel still holds after shedding.
+pub struct Held {
+    /// How many inodes.
+    pub inodes: usize,
+    /// Those, if they are all directories.
+    pub directories: Option<Vec<Ino>>,
+}
+
 impl Namespace {
+    /// Sheds, and says what is left.
+    pub(crate) async fn find_held(self: Arc<Self>) -> Held {
+        let (inodes, nodes) = (self.clone().shed_inodes().await, &self.nodes);
+        let directory =
+            |node| (node == NodeId::ROOT || nodes.is_directory(node)).then(|| nodes.ino(node));
+        Held { inodes, directories: nodes.all().into_iter().map(directory).collect() }
+    }
+
     /// Has the kernel forget the inodes that are not in use, and gives the number that are left.
     pub(crate) async fn shed_inodes(self: Arc<Self>) -> usize {
         let mut left = usize::MAX;

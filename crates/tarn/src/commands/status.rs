@@ -164,7 +164,8 @@ fn describe_sizes(sizes: &Sizes) -> [(&'static str, String); 2] {
 }
 
 pub(super) fn describe_mount(vitals: &Vitals) -> String {
-    let mut parts = vec![vitals.writer.map_or("unregistered".into(), |id| format!("writer {id}"))];
+    let nobody = if vitals.is_dormant { "dormant" } else { "unregistered" };
+    let mut parts = vec![vitals.writer.map_or(nobody.into(), |id| format!("writer {id}"))];
     parts.extend(vitals.is_steward.then(|| "the steward".into()));
     parts.extend((!vitals.is_served).then(|| "waiting for a steward or the store".into()));
     parts.extend((vitals.revivals > 0).then(|| format!("back from lapse {}", vitals.revivals)));

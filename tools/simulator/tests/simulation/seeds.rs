@@ -14,6 +14,11 @@ fn random_plans_keep_every_promise_with_a_fast_log() {
     check_seeds(SEEDS / 2, Plan::with_fast_log_from_seed, " --fast-log");
 }
 
+#[test]
+fn random_plans_keep_every_promise_while_mounts_sleep() {
+    check_seeds(SEEDS / 2, |seed| Plan::from_seed(seed).with_sleep_from_seed(seed), " --sleepy");
+}
+
 /// Every run ends with a compaction, which compares the count with the files.
 #[test]
 fn no_fault_makes_the_count_of_a_quota_drift() {

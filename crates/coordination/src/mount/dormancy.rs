@@ -1,0 +1,162 @@
+//! Falling asleep, so that an idle mount makes no request and the last one closes its volume.
+//!
+//! To fall asleep is to leave as an unmount does, and to wake is to join as a newcomer. So nothing outside a dormant
+//! mount knows of it, and its death changes nothing. Whatever waits for a steward wakes it (`journal/dormancy.md`).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tarn_format::{Attributes, Ino};
+use tarn_host::Moment;
+use tokio::sync::oneshot;
+
+use super::deputy::Kept;
+use super::shared::{Mount, Shared, Signal};
+use super::state::{Dormancy, State};
+use crate::election::Event;
+use crate::head::{self, Precedence};
+use crate::message::{Roster, Watermark};
+use crate::timing::{GRACE, LEAVE_DEADLINE};
+use crate::{Unavailable, steward};
+
+/// What must be true of a mount for it to fall asleep.
+#[derive(Clone, Copy, Debug)]
+pub struct Idleness {
+    /// No operation has run for so long.
+    pub unused_for: Duration,
+    /// It has no more than so many [`InUse`](crate::InUse), which the caller knows to need no steward.
+    pub spared: usize,
+}
+
+impl Mount {
+    /// Whether it is time to [fall asleep](Self::fall_asleep). A steward's mount is the last to, so that no mount which
+    /// is at work has to sit through a handover, and no call through a compaction.
+    pub async fn is_sleepy(&self, idleness: Idleness) -> bool {
+        let hosts_steward = self.shared.with_state(|state| {
+            let hosts_steward = state.session.as_ref().is_some_and(|it| it.hosts_steward);
+            self.shared.may_sleep(state, idleness).then_some(hosts_steward)
+        });
+        let Some(true) = hosts_steward else { return hosts_steward.is_some() };
+        let (question, answer) = oneshot::channel();
+        self.shared.tell_steward(steward::Event::IsAtRest(question));
+        answer.await.unwrap_or(false)
+    }
+
+    /// Begins to fall asleep, unless this mount has been used meanwhile. No compaction will ask it which orphans it holds,
+    /// so it keeps their [`remains`](crate::Transaction::remains_of) itself.
+    pub fn fall_asleep(&self, idleness: Idleness, remains: BTreeMap<Ino, Attributes>) -> bool {
+        let shared = &self.shared;
+        shared.with_state(|state| {
+            let may_sleep = shared.may_sleep(state, idleness);
+            if may_sleep {
+                *shared.in_use.remains.lock() = remains;
+                state.dormancy = Dormancy::Leaving { roused_at: None };
+                shared.begin_leaving(state);
+            }
+            may_sleep
+        })
+    }
+
+    /// Waits until this mount has fallen asleep, if it has begun to.
+    pub async fn outlast_leaving(&self) {
+        let is_leaving = |state: &State| matches!(state.dormancy, Dormancy::Leaving { .. });
+        self.shared.until(|state| (!is_leaving(state)).then_some(())).await;
+    }
+
+    /// Wakes this mount if it is dormant, and waits until it has caught up. Transactions do that by themselves.
+    pub async fn wake(&self) -> Result<(), Unavailable> {
+        let check = |state: &mut State| (!state.is_dormant() && !state.is_waking()).then_some(());
+        if self.shared.with_state(check).is_some() {
+            return Ok(());
+        }
+        let _waiting = self.shared.waiting();
+        self.shared.wait(check).await
+    }
+
+    /// Brings the view of a dormant mount up to the last checkpoint, for those who read it with no lease, and lets the mount
+    /// sleep on. Returns whether there may be later changes, which only [waking](Self::wake) would bring.
+    pub async fn glance(&self) -> bool {
+        let (shared, setup) = (&self.shared, &self.shared.setup);
+        let slumber =
+            |it: &State| matches!(it.dormancy, Dormancy::Asleep).then_some(it.view.generation);
+        let Some(before) = slumber(&shared.state.read()) else { return false };
+        let Ok((current, _)) = head::read(setup, Precedence::Last, GRACE).await else {
+            return false;
+        };
+        let head = current.head;
+        shared.with_state(|state| {
+            // A glance that began later may have ended sooner.
+            if slumber(state) == Some(before) && head.secret == shared.secret {
+                let watermarks = Vec::from_iter(head.members.iter().map(Watermark::checkpointed));
+                state.view.reset(&head.manifest, &watermarks);
+            }
+        });
+        !head.is_all_checkpointed()
+    }
+}
+
+impl Shared {
+    /// Has the steward asked for leave, as soon as nothing is left to store.
+    pub(super) fn begin_leaving(self: &Arc<Self>, state: &mut State) {
+        state.is_leaving = true;
+        self.liveness.lock().begin_leaving();
+        self.dispatch(state);
+        self.quicken.notify_one();
+        self.rearm.notify_one();
+    }
+
+    fn may_sleep(&self, state: &State, Idleness { unused_for, spared }: Idleness) -> bool {
+        let has_nothing_to_do = match &state.writer {
+            _ if state.polling.is_some() => state.unstored() == 0,
+            Some(writer) => {
+                state.is_served() && writer.outbox.is_empty() && writer.unannounced.is_empty()
+            }
+            // One that has lost its id must first see to it that its old lane is sealed.
+            None => state.is_waking(),
+        };
+        has_nothing_to_do
+            && !state.is_leaving
+            && !state.is_unmounting
+            && state.collections.is_empty()
+            && self.liveness.lock().has_been_unused(state.now, unused_for)
+            && !self.in_use.keeps_more_than(spared)
+            && !self.in_use.has_stakes()
+    }
+
+    /// Takes the next step of falling asleep or waking. Returns when to come back, if ever.
+    pub(super) fn advance_dormancy(&self, state: &mut State) -> Option<Moment> {
+        let is_needed = state.is_dormant() && self.liveness.lock().has_waiters();
+        if let Dormancy::Leaving { roused_at } = &mut state.dormancy {
+            *roused_at = roused_at.or(is_needed.then_some(state.now));
+            let deadline = roused_at.map(|at| at + LEAVE_DEADLINE);
+            if state.polling.is_some() || deadline.is_some_and(|at| state.now >= at) {
+                self.lose_id(state, "it could not say goodbye as it fell asleep");
+            } else if state.writer.is_some() {
+                return deadline;
+            }
+            self.become_dormant(state);
+        }
+        if is_needed {
+            tracing::info!("this mount is needed, and wakes");
+            (state.dormancy, state.is_leaving) = (Dormancy::Woken, false);
+            self.liveness.lock().start_afresh(state.now);
+            self.tell_election(Event::Tick);
+        }
+        None
+    }
+
+    /// Forgets all that a newcomer would not know of the other mounts. A lapse stays.
+    fn become_dormant(&self, state: &mut State) {
+        tracing::info!("this mount is idle, and is dormant until its next call");
+        self.disconnect(state);
+        self.handle_roster(state, Roster::default());
+        self.liveness.lock().start_afresh(state.now);
+        state.view.switch_index(&self.setup);
+        state.taps.clear();
+        (state.dormancy, state.kept, state.shares_lane) =
+            (Dormancy::Asleep, Kept::default(), false);
+        (state.read_lease_max, state.read_leases_end, state.mount_failure) = (None, None, None);
+        self.signal(Signal::Dormant);
+    }
+}
