@@ -19,7 +19,6 @@ const UNMOUNT_STALL_MAX: Duration = Duration::from_millis(9900);
 struct Excuses {
     harmed: BTreeSet<ProcessId>,
     leaving: BTreeSet<ProcessId>,
-    read_only: BTreeSet<ProcessId>,
     unattended: BTreeSet<ProcessId>,
     keys_were_refused: bool,
 }
@@ -33,11 +32,9 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         excuses.note(event);
         match &event.fact {
             Fact::Joined(writer) => _ = owners.insert(writer, event.process),
-            // A steward that is closing the volume sends read-only mounts away unasked. If it dies before
-            // the head records that, its successor seals a lane that is no longer anybody's.
-            Fact::Dismissed(writer) if excuses.read_only.contains(&event.process) => {
-                owners.remove(writer);
-            }
+            // A mount runs on without its id if it falls asleep, or is read-only and the volume closes. If the steward
+            // dies before the head records that, its successor seals a lane that is no longer anybody's.
+            Fact::Dismissed(writer) => _ = owners.remove(writer),
             Fact::Sealing(writer) if owners.get(writer).is_some_and(|it| !excuses.is_away(*it)) => {
                 return Err((position, "an unharmed mount was sealed".into()));
             }
@@ -97,7 +94,6 @@ impl Excuses {
             Fact::Harmed => _ = self.harmed.insert(process),
             Fact::Leaving | Fact::Killed => _ = self.leaving.insert(process),
             Fact::KeysRefused => self.keys_were_refused = true,
-            Fact::MountedReadOnly => _ = self.read_only.insert(process),
             Fact::Unattended => _ = self.unattended.insert(process),
             _ => {}
         }
