@@ -62,13 +62,14 @@ use std::time::Duration;
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
     Alert, Alerts, Began, Call, CallerId, Executor, Feed, Learnt, Leases, Mark, MountError,
-    MountState, Mounted, Party, Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus,
+    MountState, Mounted, Party, Replica, Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus,
     execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_format::Totals;
 use tarn_host::Task;
 
 pub use attributes::Inodes;
+pub use attributes::at_hand::AtHand;
 pub use batches::{BatchKind, BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
@@ -105,6 +106,8 @@ pub struct Filesystem {
     context: Arc<Context>,
     handovers: Arc<Handovers>,
     _handing_over: Task,
+    /// Whether it is a snapshot, so that no answer can go out of date.
+    pub never_changes: bool,
     pub quotas: Arc<Quotas>,
     pub commits: Arc<Commits>,
     pub writes: Arc<Writes>,
@@ -126,6 +129,7 @@ impl Filesystem {
     /// Returns once the volume can be used.
     pub async fn mount(setup: Setup, options: Options) -> Result<Arc<Self>, MountError> {
         let (host, store) = (setup.host.clone(), setup.store.clone());
+        let never_changes = store.is_head_fixed();
         let mount = Mount::start(setup).await?;
         if options.rejoin {
             mount.allow_revival();
@@ -180,6 +184,7 @@ impl Filesystem {
         Ok(Arc::new(Self {
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
             handovers,
+            never_changes,
             outsiders: Outsiders::new(context.clone()),
             sleep: Sleep::new(context.clone(), batches.clone()),
             context,

@@ -2,8 +2,10 @@
 
 mod agent;
 mod commands;
+mod consent;
 mod control;
 mod daemon;
+mod earlier;
 mod failure;
 mod idle;
 mod logging;
@@ -14,10 +16,12 @@ mod observer;
 mod output;
 mod pid_file;
 mod ports;
+mod preloading;
 mod progress;
 mod runtime;
 mod unmounting;
 mod volume;
+mod when;
 mod will;
 mod wrapping;
 

@@ -94,6 +94,9 @@ pub(crate) struct Load {
     /// Adds a series of `tarn run` commands for each way out of one, with an observer outside.
     #[arg(skip)]
     pub telling: bool,
+    /// Starts the programs with `tarn preload`, so that they answer their own `stat` calls. Some do nothing else.
+    #[arg(long)]
+    pub preloading: bool,
     /// Has the programs rest for most of the time, so that their mount falls asleep.
     #[arg(long)]
     pub lulls: bool,
@@ -115,6 +118,7 @@ impl Load {
             self.linking.then_some("--linking"),
             self.inotify.then_some("--inotify"),
             self.apart.then_some("--apart"),
+            self.preloading.then_some("--preloading"),
             self.lulls.then_some("--lulls"),
         ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
@@ -328,6 +332,9 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
     }
     if load.stalking {
         steps.extend([Workload::stalking as fn(&mut Workload, &mut Caller); 2]);
+    }
+    if load.preloading {
+        steps.extend([Workload::staring as fn(&mut Workload, &mut Caller); 4]);
     }
     if load.stalking && is_writer {
         steps.push(Workload::fleeing);

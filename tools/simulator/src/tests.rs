@@ -2,6 +2,7 @@
 
 mod commits;
 mod copies;
+mod deaths;
 mod dormancy;
 mod double_faults;
 mod fast_log;
@@ -9,6 +10,7 @@ mod fitness;
 mod forks;
 mod freezes;
 mod handovers;
+mod history;
 mod holders;
 mod joins;
 mod limits;

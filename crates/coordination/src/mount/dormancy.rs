@@ -100,6 +100,7 @@ impl Shared {
     /// Has the steward asked for leave, as soon as nothing is left to store.
     pub(super) fn begin_leaving(self: &Arc<Self>, state: &mut State) {
         state.is_leaving = true;
+        state.view.tell_replica(|replica| replica.void_all());
         self.liveness.lock().begin_leaving();
         self.dispatch(state);
         self.quicken.notify_one();
@@ -131,6 +132,8 @@ impl Shared {
             *roused_at = roused_at.or(is_needed.then_some(state.now));
             let deadline = roused_at.map(|at| at + LEAVE_DEADLINE);
             if state.polling.is_some() || deadline.is_some_and(|at| state.now >= at) {
+                let writer = state.writer_id().unwrap_or_default();
+                tracing::trace!(writer = writer.0, "giving up its id");
                 self.lose_id(state, "it could not say goodbye as it fell asleep");
             } else if state.writer.is_some() {
                 return deadline;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Add;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tarn_chunks::Reader;
@@ -15,9 +16,9 @@ use tarn_format::{
 use tarn_host::Task;
 use tarn_index::{Index, Miss};
 
+use super::listeners::Replica;
 use crate::Setup;
 use crate::message::Watermark;
-use crate::previews::{Preview, Previews};
 
 /// Writers wait for a checkpoint while the uncheckpointed changes weigh this much. Every mount
 /// holds them in memory, and a newcomer is sent them in one message.
@@ -51,7 +52,7 @@ pub(super) struct View {
     pub(super) stamp: u64,
     /// The chunks of batches that are not yet durable.
     frames: BTreeMap<ChunkId, Bytes>,
-    pub(super) previews: Previews,
+    pub(super) replica: Option<Arc<dyn Replica>>,
 }
 
 /// In bytes.
@@ -94,7 +95,7 @@ impl View {
             applied,
             stamp: 0,
             frames,
-            previews: Previews::default(),
+            replica: None,
         }
     }
 
@@ -105,7 +106,9 @@ impl View {
             manifest.totals,
             Generation(self.generation.0 + 1),
         );
-        *self = Self { stamp: self.stamp, applied: sequences(watermarks), ..fresh };
+        self.tell_replica(|replica| replica.void_all());
+        let replica = self.replica.take();
+        *self = Self { replica, stamp: self.stamp, applied: sequences(watermarks), ..fresh };
     }
 
     /// Moves to the newer index, if there is one, and lets go of what it holds.
@@ -176,7 +179,6 @@ impl View {
     pub(super) fn note_applied(&mut self, batch: &Batch) {
         self.applied.insert(batch.id.writer, batch.id.sequence);
         self.stamp = self.stamp.max(batch.stamp);
-        self.previews.fulfil(batch);
         let weight = Weight {
             metadata: batch.metadata_size() + batch.changes.len() * CHANGE_OVERHEAD_BYTES,
             chunks: batch.chunks.iter().map(|chunk| chunk.length as usize).sum(),
@@ -186,19 +188,18 @@ impl View {
     }
 
     pub(super) fn write(&mut self, batch: BatchId, changes: impl Iterator<Item = Change>) {
-        self.overlay.extend(changes.map(|(key, value)| (key, (value, batch))));
+        for (key, value) in changes {
+            self.tell_replica(|replica| replica.void_key(&key));
+            self.overlay.insert(key, (value, batch));
+        }
+    }
+
+    pub(super) fn tell_replica(&self, tell: impl FnOnce(&dyn Replica)) {
+        self.replica.as_deref().map(tell);
     }
 
     pub(super) fn add_frame(&mut self, chunk: ChunkId, frame: Bytes) {
         self.frames.insert(chunk, frame);
-    }
-
-    pub(super) fn add_previews(&mut self, previews: impl IntoIterator<Item = Preview>) {
-        for preview in
-            previews.into_iter().filter(|preview| !is_within(&self.applied, preview.batch))
-        {
-            self.previews.insert(preview);
-        }
     }
 
     pub(super) fn frame(&self, chunk: ChunkId) -> Option<Bytes> {
