@@ -9,6 +9,7 @@ use tarn_fuse::Held;
 use tokio::time::sleep;
 
 use crate::observer::{Observer, Sample};
+use crate::runtime;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A minute: longer than a worker waits for another in the middle of a build.
@@ -45,6 +46,8 @@ pub(crate) async fn give_back_memory(
             };
             if filesystem.sleep.begin(UNUSED_TO_SLEEP, &directories).await {
                 shed_caches(inodes);
+                runtime::relieve_workers().await;
+                return_freed_pages(|| {});
             }
         }
     }

@@ -2,9 +2,11 @@
 
 use std::mem::ManuallyDrop;
 use std::time::Duration;
-use std::{panic, process};
+use std::{panic, process, thread};
 
-use tokio::runtime::{Builder, Runtime};
+use futures::future::join_all;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::block_in_place;
 
 use crate::daemon;
 use crate::failure::Failure;
@@ -13,6 +15,9 @@ use crate::failure::Failure;
 pub(crate) const FEW_THREADS: u8 = 2;
 /// For the tasks and blocking calls that are running to end.
 const EXIT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Time for a thread to start, or to end.
+const RELIEF: Duration = Duration::from_millis(100);
 
 /// For a command that has the machine to itself.
 pub(crate) fn on_every_core<T>(work: impl Future<Output = T>) -> T {
@@ -33,8 +38,18 @@ pub(crate) fn on_few_cores<T>(work: impl Future<Output = T>) -> T {
 /// The runtime is never shut down. The threads that read the kernel's requests poll them until the
 /// process ends, and a timer panics if it is polled after its runtime has gone.
 pub(crate) fn until_exit<T>(count: u8, work: impl Future<Output = T>) -> T {
-    let runtime = start(Builder::new_multi_thread().worker_threads(count.into()));
+    let runtime =
+        start(Builder::new_multi_thread().worker_threads(count.into()).thread_keep_alive(RELIEF));
     ManuallyDrop::new(runtime).block_on(work)
+}
+
+/// Replaces a daemon's worker threads with new ones. Only a thread's end frees its stack, its contexts for compression, and
+/// the allocator's cache of its small blocks, each of which keeps a page from being given back (`journal/dormancy.md`).
+pub(crate) async fn relieve_workers() {
+    // A worker that blocks has its work taken over by a new thread, if the machine has one to give.
+    let block = |_| tokio::spawn(async { block_in_place(|| thread::sleep(RELIEF)) });
+    join_all((0..Handle::current().metrics().num_workers()).map(block)).await;
+    tokio::time::sleep(2 * RELIEF).await;
 }
 
 fn run<T>(builder: &mut Builder, work: impl Future<Output = T>) -> T {

@@ -42,7 +42,7 @@ impl Steward {
     /// Whether the steward serves no other mount, and could close the volume at once.
     pub(super) fn is_at_rest(&mut self) -> bool {
         self.peers.len() == 1
-            && self.now >= self.strays_until
+            && !self.strays.may_answer(self.now)
             && !self.chores.is_working()
             && !self.chores.compaction_is_due(&self.peers)
             && self.with_chores(|_, context| context.is_all_checkpointed())
