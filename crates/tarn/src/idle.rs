@@ -1,8 +1,6 @@
 //! Giving memory back and falling asleep while a mount is not being used, since a machine may hold a thousand.
 
-use std::hint::black_box;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -18,8 +16,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKS_TO_SHED: u32 = 12;
 /// So a mount is asleep within that minute too.
 const UNUSED_TO_SLEEP: Duration = CHECK_INTERVAL.saturating_mul(CHECKS_TO_SHED - 1);
-/// About as many as a task leaves behind.
-const HEAPS: usize = 16;
 
 pub(crate) async fn give_back_memory(
     filesystem: Arc<Filesystem>,
@@ -51,7 +47,7 @@ pub(crate) async fn give_back_memory(
             if filesystem.sleep.begin(UNUSED_TO_SLEEP, &directories).await {
                 shed_caches(inodes);
                 runtime::relieve_workers().await;
-                return_freed_pages(|| visit_heaps(HEAPS));
+                return_freed_pages(|| {});
             }
         }
     }
@@ -75,19 +71,6 @@ fn return_freed_pages(free: impl FnOnce()) {
     // SAFETY: as above.
     unsafe { libc::malloc_trim(0) };
     map_large_buffers_apart();
-}
-
-/// Frees something in each of `count` heaps whose threads have ended. Each new thread adopts one, for as long as it lives.
-fn visit_heaps(count: usize) {
-    /// Freeing less does not make glibc look at the end of a heap.
-    const BLOCK_BYTES: usize = 64 << 10;
-    /// More than glibc keeps of the stacks of ended threads, so it lets go of those too.
-    const STACK_BYTES: usize = 41 << 20;
-    drop(black_box(Vec::<u8>::with_capacity(BLOCK_BYTES)));
-    if count > 0 {
-        let next = thread::Builder::new().stack_size(STACK_BYTES);
-        let _ = next.spawn(move || visit_heaps(count - 1)).map(JoinHandle::join);
-    }
 }
 
 /// Keeps the buffers of checkpoints and compactions out of the threads' heaps.
