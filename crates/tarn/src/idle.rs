@@ -15,7 +15,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A minute: longer than a worker waits for another in the middle of a build.
 const CHECKS_TO_SHED: u32 = 12;
 /// So a mount is asleep within that minute too.
-const UNUSED_TO_SLEEP: Duration = CHECK_INTERVAL.saturating_mul(CHECKS_TO_SHED - 1);
+const UNUSED_TO_SLEEP: Duration = CHECK_INTERVAL.saturating_mul(CHECKS_TO_SHED - 2);
+/// The thread that read the kernel's answers to the shedding has ended by then.
+const CHECKS_TO_LAST_TRIM: u32 = 20;
 
 pub(crate) async fn give_back_memory(
     filesystem: Arc<Filesystem>,
@@ -33,8 +35,10 @@ pub(crate) async fn give_back_memory(
         let before = std::mem::replace(&mut seen, work_done(&observer.sample()));
         quiet_checks = if seen == before { quiet_checks.saturating_add(1) } else { 0 };
         match quiet_checks {
-            1 => return_freed_pages(|| {}),
-            CHECKS_TO_SHED => shed_caches(shed_inodes().await.inodes),
+            1 | CHECKS_TO_LAST_TRIM => return_freed_pages(|| {}),
+            CHECKS_TO_SHED if !filesystem.vitals().is_dormant => {
+                shed_caches(shed_inodes().await.inodes)
+            }
             _ => {}
         }
         checks_to_skip = checks_to_skip.saturating_sub(1);
