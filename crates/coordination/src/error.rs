@@ -45,6 +45,9 @@ pub enum MountError {
         "the volume was rolled back or given another log while this mount slept, so it must be mounted again"
     )]
     Overslept,
+    /// This process was to carry on from another, and cannot.
+    #[error(transparent)]
+    Estate(#[from] tarn_estate::Unreadable),
     /// A lane that a crashed mount left cannot be read, or no seat came free.
     #[error("{0}")]
     Stuck(String),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::{Mutex, MutexGuard};
 use tarn_coordination::{Life, Stake, Transaction};
+use tarn_estate::{Estate, Id, Section};
 use tarn_format::{FileLock, Ino};
 
 /// What one owner holds on one file.
@@ -14,19 +15,46 @@ pub(crate) struct Holding {
 }
 
 /// The files on which each of this mount's owners holds some lock.
-#[derive(Default)]
-pub(crate) struct Held(Mutex<BTreeMap<(Ino, u64), Holding>>);
+pub(crate) struct Held {
+    holdings: Mutex<BTreeMap<(Ino, u64), Holding>>,
+    estate: Estate,
+}
 
 impl Held {
+    pub(crate) fn new(estate: Estate) -> Self {
+        Self { holdings: Mutex::default(), estate }
+    }
+
     pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeMap<(Ino, u64), Holding>> {
-        self.0.lock()
+        self.holdings.lock()
     }
 
     pub(crate) fn note(&self, key: (Ino, u64), holding: Option<Holding>) {
+        let mut held = self.lock();
+        self.record(key, holding.as_ref());
         match holding {
-            Some(holding) => self.lock().insert(key, holding),
-            None => self.lock().remove(&key),
+            Some(holding) => held.insert(key, holding),
+            None => held.remove(&key),
         };
+    }
+
+    /// Call this before and after an attempt at a lock, since a kill may come between its transaction and its note.
+    pub(crate) fn record_asking(&self, key @ (ino, owner): (Ino, u64), is_asking: bool) {
+        if self.estate.is_kept() {
+            let held = self.lock();
+            match is_asking {
+                _ if held.contains_key(&key) => {}
+                true => self.estate.put(Section::Locker, Id(ino.0, owner), || None::<Life>),
+                false => self.estate.remove(Section::Locker, Id(ino.0, owner)),
+            }
+        }
+    }
+
+    pub(crate) fn record(&self, (ino, owner): (Ino, u64), holding: Option<&Holding>) {
+        match holding {
+            Some(it) => self.estate.put(Section::Locker, Id(ino.0, owner), || Some(it.life)),
+            None => self.estate.remove(Section::Locker, Id(ino.0, owner)),
+        }
     }
 
     pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {

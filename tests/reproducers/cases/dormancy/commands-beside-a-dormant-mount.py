@@ -8,7 +8,7 @@ COMMANDS = {
     "destroyed": [["destroy", "--yes"]],
     "replaced": [["destroy", "--yes"], ["create"]],
     "moved": [["move-log", "--to", "s3://logs/moved"]],
-    "rolled": [["rollback", "--yes"]],
+    "rolled": [["rollback", "--yes", "--to", "empty"]],
 }
 
 
@@ -24,7 +24,7 @@ def run(rig):
     await_sleep(rig, *mounts.values())
     for name, commands in COMMANDS.items():
         for verb, *flags in commands:
-            rig.tarn(verb, f"s3://b/{name}" + "@empty" * (verb == "rollback"), *flags, check=True)
+            rig.tarn(verb, f"s3://b/{name}", *flags, check=True)
         for call in (mounts[name] / "file").read_text, (mounts[name] / "new").mkdir:
             try:
                 rig.expect(False, f"{name}: a call gave {call()}")
