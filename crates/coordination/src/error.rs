@@ -42,7 +42,7 @@ pub enum MountError {
     MembersBehind(Vec<String>),
     /// A command that needs the volume to be paused has been run while this mount was dormant.
     #[error(
-        "the volume was rolled back or given another log while this mount slept, so it must be mounted again"
+        "the volume was replaced, rolled back or given another log while this mount slept, so it must be mounted again"
     )]
     Overslept,
     /// This process was to carry on from another, and cannot.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::{Attributes, Ino};
+use tarn_format::{Attributes, Ino, Value};
 use tarn_host::Moment;
 use tokio::sync::oneshot;
 
@@ -50,7 +50,9 @@ impl Mount {
         shared.with_state(|state| {
             let may_sleep = shared.may_sleep(state, idleness);
             if may_sleep {
-                *shared.in_use.remains.lock() = remains;
+                state.view.remains =
+                    remains.iter().map(|(ino, it)| (*ino, it.encode().into())).collect();
+                state.record_standing();
                 state.dormancy = Dormancy::Leaving { roused_at: None };
                 shared.begin_leaving(state);
             }
@@ -87,7 +89,7 @@ impl Mount {
         let head = current.head;
         shared.with_state(|state| {
             // A glance that began later may have ended sooner.
-            if slumber(state) == Some(before) && head.secret == shared.secret {
+            if slumber(state) == Some(before) && head.secret == state.secret {
                 let watermarks = Vec::from_iter(head.members.iter().map(Watermark::checkpointed));
                 state.view.reset(&head.manifest, &watermarks);
             }
@@ -160,6 +162,7 @@ impl Shared {
         (state.dormancy, state.kept, state.shares_lane) =
             (Dormancy::Asleep, Kept::default(), false);
         (state.read_lease_max, state.read_leases_end, state.mount_failure) = (None, None, None);
+        state.record_writer();
         self.signal(Signal::Dormant);
     }
 }

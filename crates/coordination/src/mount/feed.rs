@@ -68,7 +68,7 @@ impl Mount {
     /// returns whether some batches since then are missing.
     pub fn resume_feed(&self) -> (Feed, bool) {
         self.shared.with_state(|state| match state.inherited_feed.take() {
-            Some((batches, has_gap)) => (Feed { batches, writer: state.writer_id() }, has_gap),
+            Some((batches, has_gap)) => (self.feed_of(state, batches), has_gap),
             None => (self.tap(state), false),
         })
     }
@@ -114,14 +114,14 @@ impl State {
             checkpointed.map(|it| BatchId { writer: it.writer, sequence: it.sequence });
         // A feed that began during a sleep has only to tell what follows the first answer.
         if !self.is_waking() {
-        self.taps.clear();
-}
+            self.taps.clear();
+        }
         if !welcome.keeps_view {
             self.published = FeedPosition::default();
             self.published.pass(checkpointed.clone());
         }
         self.published.pass(welcome.tail.iter().map(|durable| durable.batch.id));
-        if self.generation == 0 || !self.is_mounting() {
+        if self.generation == 0 || !self.is_mounting() || self.has_woken() {
             return;
         }
         let followed = self.followed.as_ref().unwrap_or(&self.published);

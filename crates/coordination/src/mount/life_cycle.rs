@@ -71,7 +71,6 @@ impl Mount {
             signals,
             in_use: Registry::default(),
             nameless: Default::default(),
-            secret: head.secret,
             executor: Default::default(),
             // Names start at random, because a copy of the volume has the same writer ids, and a
             // shared disk cache may already hold the copy's objects.
@@ -79,6 +78,9 @@ impl Mount {
             next_name: AtomicU64::new(host.random() >> 32),
         });
         shared.inherit(had_stakes)?;
+        if shared.state.read().secret != head.secret {
+            return Err(MountError::Overslept);
+        }
         let generation = shared.state.read().generation;
         shared.next_name.fetch_add(generation << GENERATION_SHIFT, Ordering::Relaxed);
         let tasks = [

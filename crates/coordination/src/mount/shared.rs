@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tarn_chunks::Reader;
 use tarn_format::Ino;
-use tarn_host::{Secret, Task};
+use tarn_host::Task;
 use tokio::sync::{Notify, mpsc};
 
 use super::in_use::Registry;
@@ -47,7 +47,6 @@ pub(super) struct Shared {
     pub(super) in_use: Registry,
     pub(super) nameless: Nameless,
     pub(super) finish_releases: OnceLock<FinishReleases>,
-    pub(super) secret: Secret,
     pub(super) executor: OnceLock<Executor>,
     pub(super) next_name: AtomicU64,
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_estate::Estate;
 use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
-use tarn_host::{Moment, Task};
+use tarn_host::{Moment, Secret, Task};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::bursts::Bursts;
@@ -63,6 +63,8 @@ pub(super) struct State {
     /// The time when the lock was taken.
     pub(super) now: Moment,
     pub(super) view: View,
+    /// As in the first head that this mount read, in whichever process.
+    pub(super) secret: Secret,
     pub(super) writer: Option<Writer>,
     pub(super) session: Option<Session>,
     /// What a read-only mount has instead of a session while no steward is at work.
@@ -166,6 +168,7 @@ impl State {
         Self {
             now,
             view: View::new(reader, &head.manifest),
+            secret: head.secret,
             writer: None,
             session: None,
             polling: None,

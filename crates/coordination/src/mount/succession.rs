@@ -11,7 +11,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::{BatchId, Ino, LooseBatch, Seat, WriterId};
-use tarn_host::Moment;
+use tarn_host::{Moment, Secret};
 
 use super::in_use::Stake;
 use super::outbox::{Loss, Outbox};
@@ -38,6 +38,8 @@ struct Standing {
     #[n(6)] lost_earlier: BTreeMap<Ino, EarlierLoss>,
     #[n(7)] dropped: BTreeSet<Ino>,
     #[n(8)] dead: BTreeSet<WriterId>,
+    #[n(9)] secret: Secret,
+    #[n(10)] remains: BTreeMap<Ino, Vec<u8>>,
 }
 
 #[derive(Encode, Decode)]
@@ -119,6 +121,8 @@ impl Shared {
             lost_earlier: state.lost_earlier,
             dropped: state.dropped,
             dead: state.dead,
+            secret: state.secret,
+            remains: state.view.remains,
         } = standing;
         state.spells.send_replace(spells);
         state.generation += 1;
@@ -195,6 +199,8 @@ impl State {
             lost_earlier: self.lost_earlier.clone(),
             dropped: self.dropped.clone(),
             dead: self.dead.clone(),
+            secret: self.secret,
+            remains: self.view.remains.clone(),
         });
     }
 

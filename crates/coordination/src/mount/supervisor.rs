@@ -47,7 +47,8 @@ pub(super) async fn supervise(
     let election = Election::new(setup.network.address(), setup.may_store, host.now());
     let identity = shared.with_state(|state| state.writer.as_ref().map(|writer| writer.identity()));
     let (request, link, steward, log_probe, early, has_slept) = Default::default();
-    let mut supervisor = Supervisor { shared, election, request, link, steward, log_probe, early, has_slept };
+    let mut supervisor =
+        Supervisor { shared, election, request, link, steward, log_probe, early, has_slept };
     supervisor.answered(Answer::Head { current: Box::new(first.0), age: first.1, identity });
     loop {
         supervisor.handle(Event::Tick);
@@ -120,7 +121,7 @@ impl Supervisor {
         let shared = &self.shared;
         if head.volume != shared.reader.volume() {
             return Err(MountError::NoVolume);
-        } else if head.secret != shared.secret && shared.state.read().has_woken() {
+        } else if shared.with_state(|state| state.has_woken() && head.secret != state.secret) {
             return Err(MountError::Overslept);
         }
         let has_slept = std::mem::take(&mut self.has_slept);

@@ -338,7 +338,7 @@ impl Transaction<'_> {
 
     /// What to show of a directory that has been reclaimed while this mount slept, and programs sat in it.
     pub fn remains_of(&self, ino: Ino) -> Option<Attributes> {
-        self.in_use.remains.lock().get(&ino).cloned()
+        Attributes::decode(self.view.remains.get(&ino)?).ok()
     }
 
     /// The mount's present life.

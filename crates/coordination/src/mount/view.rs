@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tarn_chunks::Reader;
 use tarn_format::{
-    Batch, BatchId, Change, ChunkId, DurableBatch, Key, KeyRange, LooseBatch, Manifest, Totals,
-    WriterId,
+    Batch, BatchId, Change, ChunkId, DurableBatch, Ino, Key, KeyRange, LooseBatch, Manifest,
+    Totals, WriterId,
 };
 use tarn_host::Task;
 use tarn_index::{Index, Miss};
@@ -48,6 +48,8 @@ pub(super) struct View {
     weight: Weight,
     /// The last batch of each writer that is in the view.
     pub(super) applied: BTreeMap<WriterId, u64>,
+    /// The attributes that stand in for each directory that programs held when this mount last fell asleep.
+    pub(super) remains: BTreeMap<Ino, Vec<u8>>,
     /// The highest stamp that has been seen or used.
     pub(super) stamp: u64,
     /// The chunks of batches that are not yet durable.
@@ -94,6 +96,7 @@ impl View {
             weight: Weight::default(),
             applied,
             stamp: 0,
+            remains: BTreeMap::new(),
             frames,
             replica: None,
         }
@@ -108,7 +111,13 @@ impl View {
         );
         self.tell_replica(|replica| replica.void_all());
         let replica = self.replica.take();
-        *self = Self { replica, stamp: self.stamp, applied: sequences(watermarks), ..fresh };
+        *self = Self {
+            replica,
+            stamp: self.stamp,
+            remains: std::mem::take(&mut self.remains),
+            applied: sequences(watermarks),
+            ..fresh
+        };
     }
 
     /// Moves to the newer index, if there is one, and lets go of what it holds.

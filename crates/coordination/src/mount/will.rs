@@ -64,7 +64,11 @@ impl Shared {
         let Some(executor) = self.executor.get() else { return };
         let will = state.writer_id().map(|writer| {
             let others = state.roster.members.iter().filter(|(member, _)| *member != writer);
-            Will { secret: self.secret, writer, others: others.map(|(_, it)| it.clone()).collect() }
+            Will {
+                secret: state.secret,
+                writer,
+                others: others.map(|(_, it)| it.clone()).collect(),
+            }
         });
         let will = will.filter(|will| !will.others.is_empty());
         executor(&will.map_or(Vec::new(), |it| tagged::encode(&it)));
