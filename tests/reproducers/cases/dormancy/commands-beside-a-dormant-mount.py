@@ -8,7 +8,7 @@ COMMANDS = {
     "destroyed": [["destroy", "--yes"]],
     "replaced": [["destroy", "--yes"], ["create"]],
     "moved": [["move-log", "--to", "s3://logs/moved"]],
-    "rolled": [["rollback", "--yes", "--to", "empty"]],
+    "rolled": [["rollback", "--to", "empty"]],
 }
 
 

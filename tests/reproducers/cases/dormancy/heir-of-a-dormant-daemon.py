@@ -29,6 +29,6 @@ def run(rig):
     for name, shell in zip(mounts, shells, strict=True):
         rig.expect(shell.communicate("\n")[0] == "0\n" and (other / name).read_text() == "text\n", f"the shell on the {name} mount failed")
 
-    rig.tarn("rollback", "s3://b/rolled", "--to", "empty", "--yes", check=True)
+    rig.tarn("rollback", "s3://b/rolled", "--to", "empty", check=True)
     rig.expect(rig.tarn("upgrade", rolled).returncode != 0, "an upgrade across a rollback succeeded")
     rig.expect(subprocess.run(["mkdir", rolled / "new"], check=False).returncode != 0, "a mount from before the rollback wrote")
