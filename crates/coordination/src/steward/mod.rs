@@ -82,6 +82,7 @@ use self::strays::Strays;
 use self::table::LeaseTable;
 use self::traffic::Traffic;
 use self::unknown_readers::UnknownReaders;
+use crate::debt::Debt;
 use crate::election::{Claim, Succession};
 use crate::head::Versioned;
 use crate::keeper::Deputy;
@@ -173,6 +174,8 @@ struct Steward {
     appointments: u64,
     rounds: Rounds,
     traffic: Traffic,
+    /// Present once a mount has said that the volume's requests are capped.
+    debt: Option<Debt>,
     chores: Chores,
 }
 
@@ -215,6 +218,7 @@ impl Steward {
             appointments: 0,
             rounds: Rounds::default(),
             traffic: Traffic::new(now, shares_lane),
+            debt: None,
             chores: Chores::new(now, &current.head, claim),
             renewal: Renewal::new(current, sent, now),
         };
