@@ -43,6 +43,7 @@ mod read;
 mod rebuildable;
 mod references;
 mod rejoining;
+mod sleep;
 mod spill;
 mod spilled;
 mod staged;
@@ -89,6 +90,7 @@ pub use read::{Excerpt, Layout, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;
+pub use sleep::Sleep;
 pub use staged::{Author, Position};
 pub use succession::{Succession, Unsaved};
 pub use wanted::{AttributeChanges, NewNode, RenameMode, SetTime};
@@ -125,6 +127,7 @@ pub struct Filesystem {
     pub changes: Arc<Changes>,
     pub rejoining: Rejoining,
     pub outsiders: Outsiders,
+    pub sleep: Sleep,
     pub succession: Succession,
 }
 
@@ -207,6 +210,7 @@ impl Filesystem {
             handovers,
             never_changes,
             outsiders: Outsiders::new(context.clone()),
+            sleep: Sleep::new(context.clone(), batches.clone()),
             context,
             quotas,
             commits,

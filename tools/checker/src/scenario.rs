@@ -104,6 +104,7 @@ const USUAL: Scenario = Scenario {
         deferring: false,
         telling: false,
         preloading: false,
+        lulls: false,
         pace: 0,
     },
     writer_flags: &[""],
@@ -593,6 +594,16 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         finale: Some(Finale::Quota),
         must_test: &[Promise::Quotas],
         ..VARIED
+    },
+    Scenario {
+        name: "lulls",
+        readers: 2,
+        read_only_mounts: 1,
+        reader_flags: &["--read-only"],
+        load: Load { lulls: true, ..USUAL.load },
+        tracks: &[&[Cleanup, Kill(Any, Kept)], &[Pause(Any, Daemon, 5), Outage("down", 5)]],
+        calm_seconds: 65,
+        ..USUAL
     },
     Scenario { name: "capped", tracks: &[KILLS, SHORT_PAUSES], request_cap: Some(20), ..VARIED },
     Scenario { name: "powerless", powerless: true, ..RACES },

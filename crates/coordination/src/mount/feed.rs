@@ -3,16 +3,17 @@
 //! The steward already tells every mount of every durable batch, once and in causal order. So a
 //! feed takes no lease, makes no request, and costs the other mounts nothing.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tarn_chunks::ReadError;
 use tarn_estate::Section;
 use tarn_format::{Batch, BatchId, WriterId};
 use tarn_index::Merge;
+use tarn_store::StoreError;
 use tokio::sync::mpsc;
 
 use super::listeners::{Batches, FeedPosition, Tap};
-use super::shared::Mount;
+use super::shared::{Mount, Shared};
 use super::state::State;
 use super::withheld::Mark;
 use crate::message::Welcome;
@@ -20,19 +21,24 @@ use crate::message::Welcome;
 /// Durable batches, with none left out. It ends rather than skip one.
 pub struct Feed {
     batches: Batches,
-    /// This mount's id, which cannot change while the feed lasts.
+    /// This mount's id, which cannot change while the feed lasts. A dormant mount has yet to be given it.
     writer: Option<WriterId>,
+    shared: Weak<Shared>,
 }
 
 impl Mount {
     /// Every key as this mount now believes it to be, and the batches that become durable from
     /// now on. The first few of those may already be part of what it believes.
     pub async fn follow(&self) -> Result<(Merge, Feed), ReadError> {
+        self.glance().await;
         self.follow_after(|_| None).await
     }
 
-    /// The same for a reader that tells outsiders of the keys, and so waits until none is withheld.
+    /// The same for a reader that tells outsiders of the keys, and so waits until none is withheld. It wakes a dormant mount.
     pub async fn follow_openly(&self) -> Result<(Merge, Feed), ReadError> {
+        self.wake()
+            .await
+            .map_err(|why| ReadError::Store(StoreError::Unavailable(why.to_string())))?;
         self.follow_after(|state| state.writer.as_ref()?.outbox.pending_mark()).await
     }
 
@@ -62,7 +68,7 @@ impl Mount {
     /// returns whether some batches since then are missing.
     pub fn resume_feed(&self) -> (Feed, bool) {
         self.shared.with_state(|state| match state.inherited_feed.take() {
-            Some((batches, has_gap)) => (Feed { batches, writer: state.writer_id() }, has_gap),
+            Some((batches, has_gap)) => (self.feed_of(state, batches), has_gap),
             None => (self.tap(state), false),
         })
     }
@@ -85,7 +91,11 @@ impl Mount {
         state.taps.retain(Tap::is_open);
         state.taps.push(Tap::new(sender));
         self.shared.progress.notify_waiters();
-        Feed { batches, writer: state.writer_id() }
+        self.feed_of(state, batches)
+    }
+
+    fn feed_of(&self, state: &State, batches: Batches) -> Feed {
+        Feed { batches, writer: state.writer_id(), shared: Arc::downgrade(&self.shared) }
     }
 }
 
@@ -102,13 +112,16 @@ impl State {
         let checkpointed = welcome.watermarks.iter();
         let checkpointed =
             checkpointed.map(|it| BatchId { writer: it.writer, sequence: it.sequence });
-        self.taps.clear();
+        // A feed that began during a sleep has only to tell what follows the first answer.
+        if !self.is_waking() {
+            self.taps.clear();
+        }
         if !welcome.keeps_view {
             self.published = FeedPosition::default();
             self.published.pass(checkpointed.clone());
         }
         self.published.pass(welcome.tail.iter().map(|durable| durable.batch.id));
-        if self.generation == 0 || !self.is_mounting() {
+        if self.generation == 0 || !self.is_mounting() || self.has_woken() {
             return;
         }
         let followed = self.followed.as_ref().unwrap_or(&self.published);
@@ -126,7 +139,9 @@ impl State {
 impl Feed {
     /// The next batch; `None` if some were missed, through slowness or a change of link.
     pub async fn next(&mut self) -> Option<Arc<Batch>> {
-        self.batches.recv().await.map(|(batch, _)| batch)
+        let (batch, _) = self.batches.recv().await?;
+        self.writer = self.writer.or_else(|| self.shared.upgrade()?.state.read().writer_id());
+        Some(batch)
     }
 
     /// Whether this mount made `batch`.

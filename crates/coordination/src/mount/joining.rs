@@ -184,7 +184,9 @@ impl Shared {
         state.missing.iter().for_each(|writer| state.send(&ToSteward::Missing(*writer)));
         state.start_copying();
         state.first_new_writer = None;
-        if let Some(hint) = welcome.manifest.trusted_hint().filter(|_| state.is_mounting()) {
+        if let Some(hint) =
+            welcome.manifest.trusted_hint().filter(|_| state.is_mounting() && !state.has_woken())
+        {
             self.reader.follow_hint(hint);
         }
         let index = state.view.index.clone();
