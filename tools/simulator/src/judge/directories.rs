@@ -19,7 +19,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let mut first_shown = BTreeMap::new();
     // A time that counted a lost change may come round again.
     let mut with_losses = BTreeSet::new();
-    for (position, life, returned) in chronicle.calls() {
+    for (position, _, returned) in chronicle.calls() {
         if returned.batch.is_some_and(|batch| !chronicle.survives(batch)) {
             with_losses.extend(returned.call.changed_directories());
         }
