@@ -31,7 +31,7 @@ def run(rig):
             except OSError as error:
                 rig.expect(error.errno == errno.EIO, f"{name}: {error}")
     rig.tarn("rekey", "s3://b/kept", env={"AWS_SERVER_SIDE_ENCRYPTION": "AES256"}, check=True)
-    rig.tarn("level", "s3://b/kept", "--raise", check=True)
+    rig.tarn("level", "s3://b/kept", "--raise", "1", check=True)
     (mounts["kept"] / "new").write_text("text")
     rig.expect(status(rig, mounts["kept"])["encryption"]["objects"], "a mount that woke has undone the rekeying")
     rig.kill("killed")
