@@ -43,6 +43,7 @@ mod read;
 mod rebuildable;
 mod references;
 mod rejoining;
+mod sleep;
 mod spill;
 mod spilled;
 mod staged;
@@ -61,9 +62,9 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Call, CallerId, Executor, Fed, Feed, FeedPosition, Interest, Learnt,
-    Leases, Mark, MountError, MountState, Mounted, Party, Replica, Setup, Suspension, Tenure,
-    Timing, Vitals, VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
+    Alert, Alerts, Began, Call, CallerId, Executor, Expense, Fed, Feed, FeedPosition, Interest,
+    Learnt, Leases, Mark, MountError, MountState, Mounted, Party, Replica, Setup, Suspension,
+    Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_estate::Estate;
 use tarn_format::Totals;
@@ -89,6 +90,7 @@ pub use read::{Excerpt, Layout, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;
+pub use sleep::Sleep;
 pub use staged::{Author, Position};
 pub use succession::{Succession, Unsaved};
 pub use wanted::{AttributeChanges, NewNode, RenameMode, SetTime};
@@ -125,6 +127,7 @@ pub struct Filesystem {
     pub changes: Arc<Changes>,
     pub rejoining: Rejoining,
     pub outsiders: Outsiders,
+    pub sleep: Sleep,
     pub succession: Succession,
 }
 
@@ -207,6 +210,7 @@ impl Filesystem {
             handovers,
             never_changes,
             outsiders: Outsiders::new(context.clone()),
+            sleep: Sleep::new(context.clone(), batches.clone()),
             context,
             quotas,
             commits,

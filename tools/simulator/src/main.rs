@@ -37,6 +37,8 @@ const COUNTED: [&str; 26] = [
     "sending a pack",
     "sending moved chunks",
     "sending deletions",
+    "is needed, and wakes",
+    "the steward is retiring",
 ];
 
 /// Simulates mounts under faults, and checks every answer.
@@ -61,6 +63,9 @@ enum Command {
         /// Have every program change one file.
         #[arg(long)]
         contested: bool,
+        /// Have mounts fall asleep whenever they can.
+        #[arg(long)]
+        sleepy: bool,
     },
     /// Prints one seed's plan, log and history.
     Show {
@@ -72,6 +77,9 @@ enum Command {
         /// Have every program change one file.
         #[arg(long)]
         contested: bool,
+        /// Have mounts fall asleep whenever they can.
+        #[arg(long)]
+        sleepy: bool,
     },
 }
 
@@ -85,11 +93,11 @@ struct Totals {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { count, from, threads, fast_log, contested } => {
-            run_range(from, count, threads, |seed| plan_of(seed, fast_log, contested))
+        Command::Run { count, from, threads, fast_log, contested, sleepy } => {
+            run_range(from, count, threads, |seed| plan_of(seed, fast_log, contested, sleepy))
         }
-        Command::Show { seed, fast_log, contested } => {
-            let plan = plan_of(seed, fast_log, contested);
+        Command::Show { seed, fast_log, contested, sleepy } => {
+            let plan = plan_of(seed, fast_log, contested, sleepy);
             let outcome = run(&plan, seed);
             println!("{plan:?}\n{}{}", outcome.transcript(), outcome.violations.join("\n"));
             outcome.violations.is_empty()
@@ -98,8 +106,9 @@ fn main() -> ExitCode {
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn plan_of(seed: u64, fast_log: bool, contested: bool) -> Plan {
+fn plan_of(seed: u64, fast_log: bool, contested: bool, sleepy: bool) -> Plan {
     let plan = if fast_log { Plan::with_fast_log_from_seed(seed) } else { Plan::from_seed(seed) };
+    let plan = if sleepy { plan.with_sleep_from_seed(seed) } else { plan };
     if contested { plan.with_one_contested_file() } else { plan }
 }
 

@@ -3,16 +3,17 @@
 //! The steward tells a mount of every durable batch, once and in causal order, so a feed takes no lease. Under load
 //! it does that only for a mount that has an [`Interest`], and the feeds of the others pause.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tarn_chunks::ReadError;
 use tarn_estate::Section;
 use tarn_format::{Batch, BatchId, WriterId};
 use tarn_index::Merge;
+use tarn_store::StoreError;
 use tokio::sync::mpsc;
 
 use super::listeners::{Batches, Fed, FeedPosition, Interest, Tap};
-use super::shared::Mount;
+use super::shared::{Mount, Shared};
 use super::state::State;
 use super::withheld::Mark;
 use crate::message::{ToSteward, Welcome};
@@ -20,8 +21,9 @@ use crate::message::{ToSteward, Welcome};
 /// Durable batches, with none left out. It ends rather than skip one.
 pub struct Feed {
     batches: Batches,
-    /// This mount's id, which cannot change while the feed lasts.
+    /// This mount's id, which cannot change while the feed lasts. A dormant mount has yet to be given it.
     writer: Option<WriterId>,
+    shared: Weak<Shared>,
     _interest: Option<Interest>,
 }
 
@@ -29,11 +31,15 @@ impl Mount {
     /// Every key as this mount now believes it to be, and the batches that become durable from
     /// now on. The first few of those may already be part of what it believes.
     pub async fn follow(&self) -> Result<(Merge, Feed), ReadError> {
+        self.glance().await;
         self.follow_after(|_| None).await
     }
 
-    /// The same for a reader that tells outsiders of the keys, and so waits until none is withheld.
+    /// The same for a reader that tells outsiders of the keys, and so waits until none is withheld. It wakes a dormant mount.
     pub async fn follow_openly(&self) -> Result<(Merge, Feed), ReadError> {
+        self.wake()
+            .await
+            .map_err(|why| ReadError::Store(StoreError::Unavailable(why.to_string())))?;
         self.follow_after(|state| state.writer.as_ref()?.outbox.pending_mark()).await
     }
 
@@ -76,9 +82,7 @@ impl Mount {
     /// returns whether some batches since then are missing.
     pub fn resume_feed(&self) -> (Feed, bool) {
         self.shared.with_state(|state| match state.inherited_feed.take() {
-            Some((batches, has_gap)) => {
-                (Feed { batches, writer: state.writer_id(), _interest: None }, has_gap)
-            }
+            Some((batches, has_gap)) => (self.feed_of(state, batches), has_gap),
             None => (self.tap(state), false),
         })
     }
@@ -105,13 +109,23 @@ impl Mount {
         }
         state.taps.push(tap);
         self.shared.progress.notify_waiters();
-        Feed { batches, writer: state.writer_id(), _interest: None }
+        self.feed_of(state, batches)
+    }
+
+    fn feed_of(&self, state: &State, batches: Batches) -> Feed {
+        Feed {
+            batches,
+            writer: state.writer_id(),
+            shared: Arc::downgrade(&self.shared),
+            _interest: None,
+        }
     }
 }
 
 impl State {
     pub(super) fn say_if_all_is_wanted(&mut self) {
-        let is_wanted = Arc::strong_count(&self.interest.0) > 1;
+        // An heir has yet to find its predecessor's watches.
+        let is_wanted = Arc::strong_count(&self.interest.0) > 1 || self.followed.is_some();
         if let Some(session) = self.session.as_mut().filter(|it| it.wants_all != is_wanted) {
             session.wants_all = is_wanted;
             session.sender.send(&ToSteward::WantsAll(is_wanted));
@@ -130,13 +144,16 @@ impl State {
         let checkpointed = welcome.watermarks.iter();
         let checkpointed =
             checkpointed.map(|it| BatchId { writer: it.writer, sequence: it.sequence });
-        self.taps.clear();
+        // A feed that began during a sleep has only to tell what follows the first answer.
+        if !self.is_waking() {
+            self.taps.clear();
+        }
         if !welcome.keeps_view {
             self.published = FeedPosition::default();
             self.published.pass(checkpointed.clone());
         }
         self.published.pass(welcome.tail.iter().map(|durable| durable.batch.id));
-        if self.generation == 0 || !self.is_mounting() {
+        if self.generation == 0 || !self.is_mounting() || self.has_woken() {
             return;
         }
         let followed = self.followed.as_ref().unwrap_or(&self.published);
@@ -165,7 +182,9 @@ impl Feed {
 
     /// The same for a reader that has no interest, and so must know of pauses.
     pub async fn receive(&mut self) -> Option<Fed> {
-        self.batches.recv().await.map(|(fed, _)| fed)
+        let (fed, _) = self.batches.recv().await?;
+        self.writer = self.writer.or_else(|| self.shared.upgrade()?.state.read().writer_id());
+        Some(fed)
     }
 
     /// Whether this mount made `batch`.

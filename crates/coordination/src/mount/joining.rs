@@ -187,7 +187,9 @@ impl Shared {
         state.start_copying();
         state.say_if_all_is_wanted();
         state.first_new_writer = None;
-        if let Some(hint) = welcome.manifest.trusted_hint().filter(|_| state.is_mounting()) {
+        if let Some(hint) =
+            welcome.manifest.trusted_hint().filter(|_| state.is_mounting() && !state.has_woken())
+        {
             self.reader.follow_hint(hint);
         }
         let index = state.view.index.clone();

@@ -16,19 +16,18 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
             }
         }
     }
-    let read_only_mounts = chronicle.read_only_mounts();
     let mut first_shown = BTreeMap::new();
     // A time that counted a lost change may come round again.
     let mut with_losses = BTreeSet::new();
-    for (position, life, returned) in chronicle.calls() {
+    for (position, _, returned) in chronicle.calls() {
         if returned.batch.is_some_and(|batch| !chronicle.survives(batch)) {
             with_losses.extend(returned.call.changed_directories());
         }
         if let (Call::Stat(ino), Ok(Answer::Stat { modified: Some(modified), .. })) =
             (&returned.call, &returned.answer)
         {
-            let as_of =
-                if read_only_mounts.contains(&life.process) { returned.began.0 } else { position };
+            // Its lease may have gone again before it returned.
+            let as_of = returned.began.0;
             let mut changes = acknowledged.get(ino).into_iter().flatten();
             if let Some(shown) = first_shown.get(&(*ino, *modified))
                 && let Some((change, _)) =
