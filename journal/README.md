@@ -16,6 +16,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Must a lease wait for the store before it moves?](carrying-batches.md) | No: the next holder stores the changes too. |
 | [A log for each mount, or one for all?](shared-lane.md) | One each, until they are busy. |
 | [What does one more mount cost, and what gives way at eight times the load?](many-mounts.md) | Wake-ups for news that nobody awaited; then round trips for names, and batches carried by everybody. |
+| [How can a mount pay for what it uses, and what limits a busy workspace?](fan-out.md) | By excerpts ahead of each grant. The limit is the kernel's one lock for renames, and the target is missed. |
 | [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
 | [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
 | [How do inode numbers fit in 32 bits?](inode-numbers.md) | In blocks that follow from the writer's id. |
