@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 26] = [
+const COUNTED: [&str; 28] = [
     "links keep stalling or breaking",
     "answers another mount sooner",
     "as a ReadOnlyMount",
