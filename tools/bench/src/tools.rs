@@ -16,7 +16,7 @@ use crate::testbed::{Mount, Target, Testbed, Volume};
 #[derive(clap::Args)]
 #[command(next_help_heading = "The tools")]
 pub(crate) struct Options {
-    /// What to measure. By default, everything but git-clone, pip-install and npm-ci, which take
+    /// What to measure. By default, everything but the rows that write many files, which can take
     /// minutes.
     rows: Vec<Row>,
     /// How many times each target is resumed for each row.
@@ -124,12 +124,13 @@ impl Trial<'_> {
         let mount = self.testbed.mount_alone(&volume)?;
         let before = self.testbed.traffic(&volume)?;
         self.time(&volume, &mount, "writing")?;
+        let place = mount.root.clone();
         mount.unmount()?;
         if let Some(traffic) = self.testbed.traffic_since(&volume, before)? {
             self.record(&volume, "writing: PUTs, with the pause", traffic.put as f64);
         }
         let mount = self.testbed.mount(&volume)?;
-        check(&volume, &Answer::of_tree(&mount.root)?, expected)?;
+        check(&volume, &Answer::of_moved_tree(&mount.root, &place)?, expected)?;
         mount.unmount()?;
         volume.discard()
     }

@@ -19,14 +19,22 @@ pub(crate) enum Project {
     Empty,
     /// Django's source distribution, as a git repository with a few uncommitted changes.
     Django,
+    /// A repository whose branches `main` and `old` are two releases of Django.
+    Branches,
     /// A package.json and its lock file.
     NpmBare,
     /// The same with its dependencies installed, and the source of Express to lint.
     Npm,
+    /// The same package.json, with pnpm's lock file.
+    Pnpm,
     /// An empty virtual environment.
     PythonBare,
     /// The same with numpy, pandas and pytest.
     Python,
+    /// An empty virtual environment of uv's.
+    Uv,
+    /// The source of libsodium, not yet configured.
+    Autoconf,
     /// The source of ripgrep, built.
     Cargo,
     /// Generated: [`LARGE_FILE`] and [`DEEP_FILE`].
@@ -67,6 +75,14 @@ impl Projects {
         command.env("GIT_CONFIG_GLOBAL", "/dev/null").env("GIT_CONFIG_NOSYSTEM", "1");
         command.env("CARGO_HOME", self.0.join("downloads/cargo"));
         command.env("npm_config_cache", self.0.join("downloads/npm"));
+        command.env("npm_config_store_dir", self.0.join("downloads/pnpm/store"));
+        command.env("npm_config_update_notifier", "false");
+        command.env("UV_CACHE_DIR", self.0.join("downloads/uv/cache"));
+        let mut path = std::env::var_os("PATH").unwrap_or_default();
+        for programs in ["downloads/pnpm/node_modules/.bin", "downloads/uv/bin"] {
+            path = [self.0.join(programs).as_os_str(), &path].join(":".as_ref());
+        }
+        command.env("PATH", path);
         for inherited in ["CARGO_TARGET_DIR", "RUSTFLAGS", "PYTHONDONTWRITEBYTECODE"] {
             command.env_remove(inherited);
         }
@@ -79,10 +95,14 @@ impl Projects {
             Project::TwoFiles => return generate_two_files(tree),
             Project::ManyFiles => return generate_many_files(tree),
             Project::Django => (None, include_str!("projects/django.sh")),
+            Project::Branches => (Some(Project::Django), include_str!("projects/branches.sh")),
             Project::NpmBare => (None, include_str!("projects/npm-bare.sh")),
             Project::Npm => (Some(Project::NpmBare), include_str!("projects/npm.sh")),
+            Project::Pnpm => (Some(Project::NpmBare), include_str!("projects/pnpm.sh")),
             Project::PythonBare => (None, include_str!("projects/python-bare.sh")),
             Project::Python => (Some(Project::PythonBare), include_str!("projects/python.sh")),
+            Project::Uv => (Some(Project::PythonBare), include_str!("projects/uv.sh")),
+            Project::Autoconf => (None, include_str!("projects/autoconf.sh")),
             Project::Cargo => (None, include_str!("projects/cargo.sh")),
         };
         needs.map(|other| self.tree(other)).transpose()?;

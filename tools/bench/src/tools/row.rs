@@ -41,10 +41,18 @@ pub(crate) enum Row {
     Scattered,
     /// `git clone` of Django, from the local disk
     GitClone,
+    /// `git switch` from one release of Django to another
+    GitSwitch,
     /// `pip install numpy pandas pytest`, from wheels on the local disk
     PipInstall,
     /// `npm ci`, from a cache on the local disk
     NpmCi,
+    /// `pnpm install`, from a store on the local disk, which it can link to only from that disk
+    PnpmInstall,
+    /// `uv pip install numpy pandas pytest`, from such a cache
+    UvPipInstall,
+    /// `./configure` of libsodium
+    Configure,
 }
 
 pub(super) struct Plan {
@@ -125,6 +133,10 @@ impl Row {
                 also_needs: Some(Project::Django),
                 ..install(Project::Empty, "git clone --quiet --no-hardlinks $PROJECTS/django")
             },
+            Self::GitSwitch => Plan {
+                settle: Some(refresh_git_index),
+                ..install(Project::Branches, "git switch --quiet old")
+            },
             Self::PipInstall => install(
                 Project::PythonBare,
                 ".venv/bin/python -m pip install --quiet --no-index $PROJECTS/downloads/wheels/*.whl",
@@ -132,6 +144,13 @@ impl Row {
             Self::NpmCi => {
                 install(Project::NpmBare, "npm ci --offline --ignore-scripts --no-audit --no-fund")
             }
+            Self::PnpmInstall => {
+                install(Project::Pnpm, "pnpm install --offline --frozen-lockfile --ignore-scripts")
+            }
+            Self::UvPipInstall => {
+                install(Project::Uv, "uv pip install --no-index $PROJECTS/downloads/wheels/*.whl")
+            }
+            Self::Configure => install(Project::Autoconf, "./configure"),
         }
     }
 }
@@ -175,21 +194,32 @@ impl Row {
     }
 }
 
+/// Parts of the names of files that hold times, inode numbers or the like.
+const VARYING: [&str; 7] =
+    [".pyc", "/RECORD", ".venv/bin/", ".git/index", ".git/logs/", ".modules.yaml", "config.log"];
+
 /// Lines that must be the same on every filesystem, apart from their order and any timings.
 pub(crate) struct Answer(String);
 
 impl Answer {
     /// The name, mode and contents of every file that an installer wrote.
     pub(crate) fn of_tree(root: &Path) -> Result<Self> {
+        Self::of_moved_tree(root, root)
+    }
+
+    /// The same, if the installer saw `root` at `place`.
+    pub(super) fn of_moved_tree(root: &Path, place: &Path) -> Result<Self> {
         let describe = |(path, metadata): &(std::path::PathBuf, fs::Metadata)| {
             let (name, path) = (path.to_string_lossy(), root.join(path));
             let contents = match metadata.is_symlink() {
                 true => fs::read_link(path)?.into_os_string().into_encoded_bytes(),
                 false => fs::read(path)?,
             };
-            // These hold times, inode numbers or the path of the mount.
-            let varies = [".pyc", "/RECORD", ".venv/bin/", ".git/index", ".git/logs/"];
-            let sum = match varies.iter().any(|part| name.contains(part)) {
+            let contents = match String::from_utf8(contents) {
+                Ok(text) => text.replace(&*place.to_string_lossy(), "").into_bytes(),
+                Err(binary) => binary.into_bytes(),
+            };
+            let sum = match VARYING.iter().any(|part| name.contains(part)) {
                 true => u64::from(contents.is_empty()),
                 false => checksum(EMPTY_CHECKSUM, &contents),
             };
