@@ -208,6 +208,7 @@ impl<'a> Exchange<'a> {
                 Some(Err(errno)) => Err(errno),
                 _ => work.await,
             };
+            tracing::trace!(kind = ?heading.kind, ?heading.node, ?heading.thread, took = ?stopwatch.elapsed(), "a request has waited");
             drop(stopwatch);
             // SQLite's reads time out with ENOLCK.
             let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));

@@ -224,6 +224,7 @@ impl Backend for Meter {
         let object = self.watch(Limit::Reads, wanted, request).await?;
         let size = object.bytes.len() as u64;
         let took = self.note_success(sent_at, size);
+        tracing::trace!(key, size, ?took, "GET");
         let mut readings = self.readings.lock();
         readings.usage.bytes_read += size;
         match is_ranged {
@@ -259,6 +260,7 @@ impl Backend for Meter {
         let request = self.backend.put_watched(key, body, condition, progress);
         let version = self.watch(Limit::Writes, size, request).await?;
         let took = self.note_success(sent_at, size);
+        tracing::trace!(key, size, ?took, "PUT");
         self.readings.lock().writes.record(took, size);
         Ok(version)
     }

@@ -99,6 +99,12 @@ impl Meter {
     }
 }
 
+impl Stopwatch<'_> {
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.1.elapsed()
+    }
+}
+
 impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
         let Self(counters, began) = self;
