@@ -17,6 +17,7 @@ use super::outbox::{Loss, OFFER_BYTES_MAX, Pending};
 use super::pacing::Role;
 use super::shared::{Mount, Shared};
 use super::state::State;
+use super::withheld::Party;
 use super::writer::Writer;
 use crate::Unavailable;
 use crate::lease::Mode;
@@ -255,7 +256,11 @@ impl Shared {
     }
 
     fn barrier_after_everything(self: &Arc<Self>, state: &mut State) -> Option<Barrier> {
-        state.writer.as_mut()?.lane.pacing.note_awaited(state.now);
+        let Writer { lane, outbox, .. } = state.writer.as_mut()?;
+        lane.pacing.note_awaited(state.now);
+        if Party::current().is_member() && !outbox.is_empty() && !lane.is_sending() {
+            lane.pacing.note_synced_by_member();
+        }
         self.close_batch(state);
         self.dispatch(state);
         let writer = state.writer.as_ref()?;

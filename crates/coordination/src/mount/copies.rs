@@ -12,6 +12,7 @@ use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
 use super::session::Copies;
 use super::state::State;
+use super::withheld::Party;
 use crate::keeper::Keeper;
 use crate::lease::{Lease, Mode};
 use crate::message::{Keep, ToMount, ToSteward, WeakSender};
@@ -54,8 +55,10 @@ impl State {
         }
         let writer = self.writer.as_mut()?;
         let flight = Flight { batch, ticket: writer.outbox.last_own_ticket, began: self.now };
-        if writer.outbox.closed().next_back().is_some_and(|last| last.bytes > OFFER_BYTES_MAX) {
-            // It is worth a PUT of its own, and a close must not wait for the two transfers in turn.
+        if writer.outbox.closed().next_back().is_some_and(|last| last.bytes > OFFER_BYTES_MAX)
+            && !Party::current().is_member()
+        {
+            // It is worth a PUT of its own, and a durable close must not wait for the two transfers in turn.
             writer.outbox.close_within(self.now, Duration::ZERO);
         }
         let written = leases.into_iter().filter(|lease| lease.mode == Mode::Exclusive);

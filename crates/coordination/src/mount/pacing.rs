@@ -30,6 +30,14 @@ const SERIES_MIN: u32 = 12;
 const SERIES_COPIES: u32 = 6;
 /// If no caller has waited for a commit for this long, as under `--async-close`, none is raced.
 const DEMAND_MEMORY: Duration = Duration::from_secs(1);
+/// Barriers have a segment sent this often on average, so a program that prints a line for each file costs 20 PUTs a second.
+const BARRIER_PACE: Duration = Duration::from_millis(50);
+/// They have one raced this often. A run that speaks more often than that is reporting progress, which nobody waits for.
+const BARRIER_RACE_PACE: Duration = Duration::from_millis(500);
+/// So many may come at once after a silence, as a command's last lines, its exit and the next prompt do.
+const BARRIER_BURST: u32 = 4;
+/// The mounts of a volume tend to end a step together, so their barriers share this many copies.
+const BARRIER_COPIES_IN_ALL: u32 = 24;
 
 /// What a lane is being used for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +58,10 @@ pub(super) struct Pacing {
     last_awaited: Moment,
     /// When the last barrier had its changes sent, by either route.
     barrier_due: Moment,
+    barriers: Allowance,
+    barrier_races: Allowance,
+    /// The fewest copies that the next segment is worth.
+    urgency: u32,
     /// How many segments in a row have been sent back to back.
     streak: u32,
     /// How many of the latest segments of that streak found no other in flight.
@@ -60,6 +72,23 @@ pub(super) struct Pacing {
     /// A moving average of how long a segment takes to land.
     latency: Option<Duration>,
     expects_stragglers_until: Moment,
+}
+
+/// A leaky bucket that holds [`BARRIER_BURST`] turns.
+#[derive(Default)]
+struct Allowance {
+    empty_at: Moment,
+}
+
+impl Allowance {
+    /// How long it is until there is room for another turn, if one leaks out in each `pace`.
+    fn wait(&self, now: Moment, pace: Duration) -> Duration {
+        (self.empty_at - now).saturating_sub(pace * (BARRIER_BURST - 1))
+    }
+
+    fn take(&mut self, now: Moment, pace: Duration) {
+        self.empty_at = self.empty_at.max(now) + pace;
+    }
 }
 
 impl Pacing {
@@ -100,9 +129,10 @@ impl Pacing {
             if is_back_to_back && !is_sending { self.series.saturating_add(1) } else { 0 };
         self.expected = self.expected.saturating_sub(commits);
         self.last_sent = now;
+        let urgency = std::mem::take(&mut self.urgency);
         match role {
             Role::Private if self.series >= SERIES_MIN => SERIES_COPIES,
-            Role::Private => COPIES_MAX.min(1 + self.streak / STREAK_PER_COPY),
+            Role::Private => COPIES_MAX.min(1 + self.streak / STREAK_PER_COPY).max(urgency),
             Role::Shared if now < self.expects_stragglers_until => 2,
             Role::Shared | Role::Overflow => 1,
         }
@@ -116,10 +146,22 @@ impl Pacing {
         self.last_awaited = now;
     }
 
-    /// How long a barrier's changes wait to be sent, given that they leave at most once in each `pace`.
-    pub(super) fn delay_of_barrier(&mut self, now: Moment, pace: Duration) -> Duration {
+    /// Notes that a member of a run waits for the next segment. Its closes do not, so it has asked for durability
+    /// by name, and its run spends few PUTs otherwise.
+    pub(super) fn note_synced_by_member(&mut self) {
+        self.urgency = SERIES_COPIES;
+    }
+
+    /// How long a barrier's changes wait to be sent, on a volume with so many `mounts`.
+    pub(super) fn delay_of_barrier(&mut self, now: Moment, mounts: usize) -> Duration {
         if self.barrier_due < now {
-            self.barrier_due = now.max(self.barrier_due.max(self.last_sent) + pace);
+            self.barrier_due = now + self.barriers.wait(now, BARRIER_PACE);
+            self.barriers.take(now, BARRIER_PACE);
+            if self.barrier_races.wait(now, BARRIER_RACE_PACE).is_zero() {
+                self.barrier_races.take(now, BARRIER_RACE_PACE);
+                let share = BARRIER_COPIES_IN_ALL / mounts.max(1) as u32;
+                self.urgency = self.urgency.max(share.min(COPIES_MAX));
+            }
         }
         self.barrier_due - now
     }
@@ -204,6 +246,28 @@ mod tests {
             assert_eq!(pacing.send(at(ms), Role::Private, false, 1), 1);
             pacing.note_landed(at(ms + 39), 1);
         }
+    }
+
+    #[test]
+    fn a_few_barriers_are_raced_at_once_and_a_stream_of_them_is_paced() {
+        let (mut pacing, mut now) = (Pacing::default(), at(0));
+        let mut pass = || {
+            let delay = pacing.delay_of_barrier(now, 5);
+            let copies = pacing.send(now + delay, Role::Private, false, 1);
+            now = now + delay + Duration::from_millis(1);
+            (delay, copies)
+        };
+        assert_eq!([(); 4].map(|()| pass()), [(Duration::ZERO, 4); 4]);
+        let (delays, copies): (Vec<_>, Vec<_>) = (0..100).map(|_| pass()).unzip();
+        assert!(delays.iter().sum::<Duration>() > BARRIER_PACE * 97);
+        assert_eq!(copies.iter().sum::<u32>(), 100 + 3 * 9);
+    }
+
+    #[test]
+    fn a_members_first_sync_gets_the_most_copies() {
+        let mut pacing = Pacing::default();
+        pacing.note_synced_by_member();
+        assert_eq!([0, 500].map(|ms| pacing.send(at(ms), Role::Private, false, 1)), [6, 1]);
     }
 
     #[test]

@@ -9,11 +9,6 @@ use super::shared::{Mount, Shared};
 use super::state::State;
 use super::withheld::{Learnt, Mark, Party, Spell};
 use crate::Unavailable;
-use crate::timing::TRIP;
-
-/// A barrier has a segment sent no sooner than this after the last, so that a program which prints a line for each file
-/// costs 20 PUTs a second. One that finds the mount quiet waits for a single PUT.
-const BARRIER_PACE: Duration = TRIP;
 
 impl Mount {
     /// The present spell. It fails if this mount has lapsed.
@@ -41,8 +36,11 @@ impl Mount {
             let mark = *mark.get_or_insert_with(|| {
                 let writer = state.writer.as_mut().filter(|_| shared.setup.may_store)?;
                 let mark = writer.outbox.pending_changes()?;
-                let delay = writer.lane.pacing.delay_of_barrier(state.now, BARRIER_PACE);
-                shared.hurry_to(state, mark, delay);
+                if writer.outbox.is_holding_back(mark, state.now) {
+                    let mounts = state.roster.members.len();
+                    let delay = writer.lane.pacing.delay_of_barrier(state.now, mounts);
+                    shared.hurry_to(state, mark, delay);
+                }
                 Some(mark)
             });
             // A writer that has ended within the spell had nothing left to store.
