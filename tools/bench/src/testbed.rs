@@ -55,6 +55,11 @@ pub(crate) struct Options {
     /// Keep every core busy for this share of the time, as a worker's other tenants would.
     #[arg(long, global = true, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
     occupy: Option<u8>,
+    // Gains git's cache of untracked files, which it trusts only at the path where it made it. It is off because
+    // the earlier figures have a new path each time. Turn it on to imitate a platform. See `journal/run-waits.md`.
+    /// In `resume`, give each worker the same mount point every time.
+    #[arg(long, global = true)]
+    same_paths: bool,
     // Gains a figure for what a watcher costs. It is off because the published figures have none.
     // Turn it on after changing how events are passed on. See `journal/inotify-by-replay.md`.
     /// In `resume` and `busy`, watch the first mount's whole tree with inotifywait, as an editor would.

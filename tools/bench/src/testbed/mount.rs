@@ -82,7 +82,14 @@ impl Testbed {
 
     /// The same as `mount`, for one worker of several. Under `--watch`, the first gets a watcher.
     pub(crate) fn mount_worker(&self, volume: &Volume, index: usize) -> Result<Mount> {
-        let mut mount = self.mount(volume)?;
+        let mut mount = match volume.target {
+            Target::Disk | Target::Juicefs => self.mount(volume)?,
+            _ if self.options.same_paths => {
+                let home = self.scratch.join(format!("mount-{}-{index}", volume.name));
+                self.mount_tarn(volume, home, &[])?
+            }
+            _ => self.mount(volume)?,
+        };
         if self.options.watch && index == 0 {
             let mut command = Command::new("inotifywait");
             command.args(["-mrq", "-e", "create,delete,move,modify,attrib,close_write"]);
