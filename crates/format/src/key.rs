@@ -12,8 +12,16 @@ use smallvec::SmallVec;
 use crate::{ChunkId, Ino, ObjectId, Seat, WriterId};
 
 /// An inode number (big-endian), a tag and a suffix, compared as bytes.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq, Hash)]
 pub struct Key(SmallVec<[u8; 32]>);
+
+/// A `SmallVec` clones itself a byte at a time.
+impl Clone for Key {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
 
 /// The keys from `start` up to but not including `end`.
 pub type KeyRange = Range<Key>;

@@ -186,7 +186,9 @@ impl<'a> Exchange<'a> {
         let began =
             heading.is_part_of_call.then(|| dispatcher.queues.start_of(heading, arrival, nodes));
         let party = dispatcher.party_of(heading, self.caller);
-        let work = work.map_ok(T::into).then(move |outcome| dispatcher.hold(heading, outcome));
+        // Boxed first, since each wrapper below would copy all of it.
+        let work =
+            Box::pin(work).map_ok(T::into).then(move |outcome| dispatcher.hold(heading, outcome));
         let work = CallerId(heading.thread.0).run(party.run(work));
         let mut work = Box::pin(match began {
             Some(began) => began.run(work).left_future(),

@@ -395,8 +395,11 @@ impl Thread {
 
     /// One of its files in `/proc`.
     pub fn read(self, name: &str) -> Option<String> {
+        let (file, mut bytes) = (File::open(self.path_of(name)?).ok()?, Vec::with_capacity(4096));
+        // These files claim to be empty. `fs::read` would ask, and then take several small reads.
+        file.take(u64::MAX).read_to_end(&mut bytes).ok()?;
         // A thread's name may be any bytes.
-        Some(String::from_utf8_lossy(&fs::read(self.path_of(name)?).ok()?).into_owned())
+        Some(String::from_utf8_lossy(&bytes).into_owned())
     }
 
     /// A number that no later thread with its id has: that of its inode in `/proc`. It also changes if
