@@ -4,6 +4,9 @@
 //! volume pauses the chunks are copied into one object. On the next resume, reads of those chunks
 //! go to the copies, so what was scattered is sequential and ordinary read-ahead does the rest.
 //!
+//! The chunks that were written last come first. Such are git's index and a build's log, which each session
+//! reads as it begins and replaces as it ends, so that no read could foretell them.
+//!
 //! A chunk's content never changes and its frame is checked against its id, so a copy cannot be
 //! stale. One that is no longer wanted is simply not read. That check cannot tell how a chunk has
 //! been hollowed, and its length tells only within one volume's history. So a hint's name must be one
@@ -23,14 +26,14 @@ use tarn_format::{
 };
 
 pub(crate) use collector::Collector;
-pub(crate) use guide::{Guidance, Guide};
+pub(crate) use guide::{Forecast, Guidance, Guide};
 pub(crate) use recorder::Recorder;
 
 /// The most chunks in a hint, or from one mount; and their bytes.
 const CHUNKS_MAX: usize = 16 << 10;
 const BYTES_MAX: u64 = 16 << 20;
 /// A few copies larger than this would crowd out thousands of waits.
-const COPY_BYTES_MAX: u32 = 256 << 10;
+const COPY_BYTES_MAX: u32 = 512 << 10;
 /// How much of the copies is fetched beside the table, since a resume's first reads will want it.
 pub(crate) const OPENING_BYTES: u64 = 1 << 20;
 /// The most chunks whose places it gives in place of copies.

@@ -88,7 +88,7 @@ impl Reader {
             decoded: Mutex::new(Lru::new(decoded_bytes)),
             peeks: Peeks::default(),
             read_ahead: Mutex::default(),
-            recorder: Mutex::new(Recorder::new(host.random())),
+            recorder: Mutex::default(),
             collector: Mutex::default(),
             guide: Mutex::default(),
             hint_on_its_way: Mutex::default(),
@@ -159,7 +159,7 @@ impl Reader {
     }
 
     async fn content(&self, id: ChunkId, place: Place, has_kin: bool) -> Result<Bytes, ReadError> {
-        self.shared.recorder.lock().record(id, place);
+        self.shared.recorder.lock().record(id, place, &self.shared.tasks.host);
         if let Some(content) = self.shared.decoded.lock().get(&(id, place.length)) {
             return Ok(content);
         }

@@ -7,7 +7,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 /// Background work that ends when the reader does.
 #[derive(Clone)]
 pub(crate) struct Tasks {
-    host: HostRef,
+    pub(crate) host: HostRef,
     stop: CancellationToken,
 }
 

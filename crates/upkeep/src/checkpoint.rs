@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tarn_format::{DurableBatch, Key, Manifest, ObjectId, Totals};
+use tarn_format::{DurableBatch, Key, Manifest, ObjectId, Part, Place, Totals, Value};
 use tarn_index::Merge;
 use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
@@ -39,9 +39,27 @@ impl Upkeep {
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
         let inline = sift(&mut changes, &mut manifest.totals)?;
         let stranded = self.move_inline(inline, &mut output, &mut changes).await?;
+        self.note_written(batches, &changes);
         // This makes a compaction due, which tries them again.
         manifest.totals.postponed_packs += stranded.len() as u64;
         Ok(Revision { stranded, ..self.add_run(manifest, changes, output, frozen_runs).await? })
+    }
+
+    /// Tells the resume hint of the chunks of `batches`, whose checkpoint it need not wait for.
+    pub fn note_tail(&self, batches: &[DurableBatch]) {
+        let mut changes = batches.iter().flat_map(DurableBatch::changes).collect();
+        if sift(&mut changes, &mut Totals::default()).is_ok() {
+            self.note_written(batches, &changes);
+        }
+    }
+
+    /// Tells it of those that have a place among the sifted `changes`.
+    fn note_written(&self, batches: &[DurableBatch], changes: &Changes) {
+        let newest_first = batches.iter().flat_map(|durable| &durable.batch.chunks).rev();
+        self.reader.note_written(newest_first.filter_map(|chunk| {
+            let place = changes.get(&Key::new(chunk.ino, Part::Chunk(chunk.id)))?.as_ref()?;
+            Some((chunk.id, Place::decode(place).ok()?))
+        }));
     }
 
     /// Puts `changes`, and the packs of `output`, on top of the index.

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::Bytes;
-use tarn_format::{ChunkId, Place, tagged};
+use tarn_format::{ChunkId, ObjectId, Place, tagged};
 
 use super::recorder::Report;
-use super::{BYTES_MAX, CHUNKS_MAX, Entry, Guide, LARGER_MAX};
+use super::{BYTES_MAX, CHUNKS_MAX, Entry, Guide, LARGER_MAX, OPENING_BYTES};
 
 /// Fewer reads or changes than this are worth no PUT, and say nothing about the working set.
 const SIGNIFICANT_COUNT: usize = 16;
@@ -14,6 +14,9 @@ const SIGNIFICANT_COUNT: usize = 16;
 const GLANCE_MAX: usize = 128;
 /// A chunk stays through this many hints without being read.
 const AGE_MAX: u8 = 2;
+/// How much of what was written last is hinted. It leaves half of the opening to what was read first.
+const WRITTEN_MAX: usize = 32;
+const WRITTEN_BYTES_MAX: u64 = OPENING_BYTES / 2;
 
 /// It lasts until the volume pauses, however long the mount is idle. So it is kept small, and in a
 /// few allocations: a tree's nodes would each keep a page of the heap from being given back.
@@ -22,6 +25,8 @@ pub(crate) struct Collector {
     /// By reporter, the chunks that it was the first to report, encoded end to end.
     reads: BTreeMap<u64, Vec<u8>>,
     seen: HashSet<ChunkId>,
+    /// The chunks that were written last, newest first.
+    written: Vec<Entry>,
 }
 
 impl Collector {
@@ -33,6 +38,21 @@ impl Collector {
                 encoded.extend(postcard::to_stdvec(&(id, place)).expect("reads serialise"));
             }
         }
+    }
+
+    /// Notes `chunks`, newest first. They are dropped again unless the next session reads them.
+    pub(crate) fn note_written(&mut self, chunks: impl Iterator<Item = (ChunkId, Place)>) {
+        let newer = chunks.map(|(id, place)| Entry { id, place, age: AGE_MAX });
+        // A segment will soon be deleted, so a place in one is of use only for making a copy.
+        let newer = newer
+            .filter(|it| it.is_copied() || !matches!(it.place.object, ObjectId::Segment { .. }));
+        let (mut room, mut known) = (WRITTEN_BYTES_MAX, HashSet::new());
+        let fits = |entry: &Entry| {
+            let bytes = if entry.is_copied() { entry.place.length.into() } else { 0 };
+            known.insert(entry.id) && room.checked_sub(bytes).map(|left| room = left).is_some()
+        };
+        let older = std::mem::take(&mut self.written);
+        self.written = newer.chain(older).take(WRITTEN_MAX).filter(fits).collect();
     }
 
     /// All that it has been told, as reports for another collector.
@@ -58,6 +78,7 @@ impl Collector {
         let unread = (previous.iter())
             .filter(|old| old.age < AGE_MAX && !self.seen.contains(&old.id))
             .map(|&old| Entry { age: old.age + 1, ..old });
+        let written = self.written.iter().copied().filter(|new| !self.seen.contains(&new.id));
         let (mut bytes, mut larger) = (0, 0);
         let fits = |entry: &Entry| match entry.is_copied() {
             true => {
@@ -69,7 +90,8 @@ impl Collector {
                 larger <= LARGER_MAX
             }
         };
-        let next: Vec<_> = read.chain(unread).take(CHUNKS_MAX).filter(fits).collect();
+        let next: Vec<_> =
+            written.chain(read).chain(unread).take(CHUNKS_MAX).filter(fits).collect();
 
         let before: BTreeSet<_> = previous.iter().map(|old| (old.place, old.age)).collect();
         let kept = next.iter().filter(|new| before.contains(&(new.place, new.age))).count();

@@ -1,7 +1,7 @@
 //! A mount's use of the hint: where its copies are, and what to fetch ahead of the reads.
 //!
 //! All of it is earned by reading what the hint foretold, so a mount that does something else, or
-//! only glances, fetches next to nothing.
+//! only glances, fetches next to nothing. Only a session that has got down to work is given the whole [`Forecast`].
 
 use tarn_format::{ChunkId, ObjectId, Place};
 
@@ -23,6 +23,8 @@ pub(crate) struct Guide {
     /// Each copy's chunk, offset and length, by chunk.
     copies: Vec<(ChunkId, u32, u32)>,
     later_copies_read: u32,
+    /// How many copies the last session left unread, of those that the one before it read.
+    drift: usize,
     /// The chunks that are too large to copy, in the order read.
     larger: Vec<Larger>,
     /// How many more of their bytes may be fetched, and how many the cache still has room for.
@@ -37,6 +39,15 @@ struct Larger {
     after: u64,
     is_fetched: bool,
     is_read: bool,
+    was_read_last_time: bool,
+}
+
+/// What a session like the last will read.
+pub(crate) struct Forecast {
+    /// The copies, and then the larger chunks.
+    pub(crate) places: Vec<Place>,
+    /// About how many small chunks it will read that the hint lacks.
+    pub(crate) surprises: usize,
 }
 
 /// What the hint has to say about one read.
@@ -53,12 +64,21 @@ impl Guide {
     /// For the `entries` of one hint. It will fetch at most `room` bytes that go unread.
     pub(crate) fn new(entries: &[Entry], room: u64) -> Self {
         let (mut guide, mut after) = (Self { credit: CREDIT_FIRST, room, ..Self::default() }, 0);
-        for entry @ &Entry { id, place, .. } in entries {
+        for entry @ &Entry { id, place, age } in entries {
             if entry.is_copied() {
                 guide.copies.push((id, place.offset as u32, place.length));
                 (guide.object, after) = (Some(place.object), place.range().end);
+                guide.drift += usize::from(age == 1);
             } else {
-                guide.larger.push(Larger { id, place, after, is_fetched: false, is_read: false });
+                let (is_fetched, is_read, was_read_last_time) = (false, false, age == 0);
+                guide.larger.push(Larger {
+                    id,
+                    place,
+                    after,
+                    is_fetched,
+                    is_read,
+                    was_read_last_time,
+                });
             }
         }
         guide.copies.sort_unstable();
@@ -79,11 +99,8 @@ impl Guide {
         if let Some(copy) = self.copy_of(id, place) {
             let is_later = copy.offset >= OPENING_BYTES / 2;
             self.later_copies_read = self.later_copies_read.saturating_add(is_later.into());
-            let all = || {
-                let ends = self.copies.iter().map(|(_, offset, length)| offset + length);
-                Place { offset: 0, length: ends.max().unwrap_or(0), ..copy }
-            };
-            let all_copies = (is_later && self.later_copies_read == READS_TO_FETCH_ALL).then(all);
+            let is_due = is_later && self.later_copies_read == READS_TO_FETCH_ALL;
+            let all_copies = is_due.then(|| self.all_copies()).flatten();
             let next = self.larger.partition_point(|larger| larger.after <= copy.offset);
             return Guidance { copy: Some(copy), upcoming: self.upcoming(next), all_copies };
         }
@@ -95,6 +112,22 @@ impl Guide {
         (larger.is_fetched, larger.is_read) = (true, true);
         self.credit += CREDIT_MIN.max(2 * bytes);
         Guidance { upcoming: self.upcoming(at + 1), ..Guidance::default() }
+    }
+
+    fn all_copies(&self) -> Option<Place> {
+        let ends = self.copies.iter().map(|(_, offset, length)| offset + length);
+        Some(Place { object: self.object?, offset: 0, length: ends.max()? })
+    }
+
+    /// As much as the cache has room for.
+    pub(crate) fn forecast(&self) -> Forecast {
+        let larger = self.larger.iter().filter(|it| it.was_read_last_time && !it.is_fetched);
+        let larger = larger.scan(self.room, |room, larger| {
+            *room = room.checked_sub(larger.place.length.into())?;
+            Some(larger.place)
+        });
+        let places = self.all_copies().into_iter().chain(larger).collect();
+        Forecast { places, surprises: self.drift }
     }
 
     /// As many of the larger chunks from position `next` on as have been earned.

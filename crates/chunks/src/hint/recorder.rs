@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tarn_format::{ChunkId, ObjectId, Place, tagged};
+use tarn_host::HostRef;
 
 use super::{CHUNKS_MAX, COPY_BYTES_MAX, LARGER_MAX};
 
@@ -12,7 +13,7 @@ use super::{CHUNKS_MAX, COPY_BYTES_MAX, LARGER_MAX};
 #[derive(Encode, Decode)]
 #[rustfmt::skip]
 pub(super) struct Report {
-    /// Tells mounts apart, so that the reads of each stay together.
+    /// When the mount first read. It keeps the reads of each mount together, and those of the first mount first.
     #[n(0)] pub(super) reporter: u64,
     #[n(1)] pub(super) reads: Vec<(ChunkId, Place)>,
 }
@@ -24,8 +25,9 @@ impl Report {
 }
 
 /// Records a mount's first reads. What it reads much later says little about a resume.
+#[derive(Default)]
 pub(crate) struct Recorder {
-    reporter: u64,
+    reporter: Option<u64>,
     seen: BTreeSet<ChunkId>,
     /// How many of those are too large to copy.
     larger: usize,
@@ -33,16 +35,13 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
-    pub(crate) fn new(reporter: u64) -> Self {
-        Self { reporter, seen: BTreeSet::new(), larger: 0, unreported: Vec::new() }
-    }
-
-    pub(crate) fn record(&mut self, id: ChunkId, place: Place) {
+    pub(crate) fn record(&mut self, id: ChunkId, place: Place, host: &HostRef) {
         // What was written moments ago is a build's output, and the next resume makes its own.
         let is_fresh = matches!(place.object, ObjectId::Segment { .. });
         let is_larger = place.length > COPY_BYTES_MAX;
         let is_wanted = !is_fresh && (!is_larger || self.larger < LARGER_MAX);
         if is_wanted && self.seen.len() < CHUNKS_MAX && self.seen.insert(id) {
+            self.reporter.get_or_insert_with(|| host.wall_clock_ns() as u64);
             self.larger += usize::from(is_larger);
             self.unreported.push((id, place));
         }
@@ -56,7 +55,7 @@ impl Recorder {
 
     pub(crate) fn take_report(&mut self) -> Option<Bytes> {
         let report =
-            Report { reporter: self.reporter, reads: std::mem::take(&mut self.unreported) };
+            Report { reporter: self.reporter?, reads: std::mem::take(&mut self.unreported) };
         (!report.reads.is_empty()).then(|| report.encode())
     }
 }

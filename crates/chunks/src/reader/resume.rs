@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use tarn_format::{ChunkId, Identity, ObjectId, Place};
 use tarn_store::{Created, Urgency};
 use tokio::time::sleep;
@@ -14,9 +15,9 @@ use tokio_util::sync::CancellationToken;
 use super::Reader;
 use crate::ReadError;
 use crate::fetcher::Route;
-use crate::hint::{self, Entry, Guidance, Guide, OPENING_BYTES};
+use crate::hint::{self, Entry, Forecast, Guidance, Guide, OPENING_BYTES};
 use crate::read_ahead::Advice;
-use crate::span::Stretch;
+use crate::span::{STRIPE_SPANS, Stretch};
 
 /// An unmount is waiting. Chunks that take longer to gather are left for the next pause.
 const GATHERING_TIME_MAX: Duration = Duration::from_secs(2);
@@ -32,6 +33,11 @@ impl Reader {
     /// On the steward: adds a mount's reads to the next hint.
     pub fn note_reads(&self, reads: Bytes) {
         self.shared.collector.lock().note_report(&reads);
+    }
+
+    /// On the steward: adds the last chunks that were written, newest first, to the next hint.
+    pub fn note_written(&self, chunks: impl Iterator<Item = (ChunkId, Place)>) {
+        self.shared.collector.lock().note_written(chunks);
     }
 
     /// On a mount that was steward: what it had noted, for its successor's `note_reads`.
@@ -79,6 +85,18 @@ impl Reader {
                 sleep(GUESSING_PAUSE).await;
             }
         });
+    }
+
+    /// On one mount of a session that has got down to work: has the mounts fetch, between them, all that
+    /// the last session read. If that session strayed from its own hint, they fetch the small files too.
+    pub async fn prepare_for_work(&self) {
+        let arrival = self.shared.hint_on_its_way.lock().clone();
+        OptionFuture::from(arrival.map(CancellationToken::cancelled_owned)).await;
+        let Forecast { places, surprises } = self.shared.guide.lock().forecast();
+        tracing::debug!(places = places.len(), surprises, "preparing for work");
+        self.shared.waits.foresee(surprises);
+        let stretches = Stretch::gather(&places, 0, STRIPE_SPANS).into_iter();
+        self.fetch_lot(stretches.flat_map(|(stretch, _)| stretch.stripes()).collect()).await;
     }
 
     /// Starts fetching what the hint says will follow this chunk, and gives the place of its copy.

@@ -28,6 +28,10 @@ const GLANCE: Duration = Duration::from_millis(200);
 const WAIT_MIN: Duration = Duration::from_millis(8);
 /// A read that took longer than this met a straggler or a strained store, and counts for no more.
 const WAIT_MAX: Duration = Duration::from_millis(150);
+/// What a read is taken to wait, until some have been timed.
+const WAIT_USUAL: Duration = Duration::from_millis(60);
+/// Read-ahead spares all but about one in so many unhinted reads their wait.
+const READS_PER_WAIT: usize = 8;
 /// Listing the chunks costs a mount about as long as fetching this many times the index would.
 const LISTING_COST_FACTOR: u64 = 30;
 /// Chunks up to this size are weighed and fetched first, and the other small ones as a second lot.
@@ -67,6 +71,20 @@ impl Waits {
         }
     }
 
+    /// Counts in advance the waits of so many `reads` that no hint will have foretold.
+    pub(super) fn foresee(&self, reads: usize) {
+        let count = (reads / READS_PER_WAIT) as u32;
+        self.0.send_modify(|tally| {
+            tally.count = tally.count.saturating_add(count);
+            tally.total += WAIT_USUAL * count;
+        });
+    }
+
+    fn usual(&self) -> Duration {
+        let Tally { count, total } = *self.0.borrow();
+        total.checked_div(count).unwrap_or(WAIT_USUAL)
+    }
+
     /// Waits until they add up to `least`, and to the time that fetching `bytes` would take.
     async fn outweigh(&self, least: Duration, bytes: u64) -> Tally {
         let due = least.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND));
@@ -92,7 +110,7 @@ impl Reader {
                 bytes += lot.iter().map(|stretch| stretch.len() * SPAN_BYTES).sum::<u64>();
                 let Tally { count, total } = waits.outweigh(least, bytes).await;
                 tracing::debug!(reads = count, waited = ?total, bytes, "fetching small files");
-                self.fetch_lot(lot, total / count.max(1)).await;
+                self.fetch_lot(lot).await;
             }
             // Upkeep moves chunks and the cache drops them, so it may be worth doing again. If it is
             // not, the attempts should be ever rarer.
@@ -101,8 +119,9 @@ impl Reader {
         }
     }
 
-    /// Has each stretch fetched by the mount that is responsible for it. A read takes `usual_wait`.
-    async fn fetch_lot(&self, lot: Vec<Stretch>, usual_wait: Duration) {
+    /// Has each stretch fetched by the mount that is responsible for it.
+    pub(super) async fn fetch_lot(&self, lot: Vec<Stretch>) {
+        let usual_wait = self.shared.waits.usual();
         let fetch = async |stretch| {
             let began = Instant::now();
             let outcome = self.shared.fetcher.stock(stretch).await;

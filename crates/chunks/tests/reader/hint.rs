@@ -209,3 +209,46 @@ async fn a_read_that_overtakes_the_table_still_gets_its_copy() {
     sleep(LATENCY * 3 / 4).await;
     assert!(mount.read(&chunks).await < 0.5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_was_written_last_is_in_the_opening_until_a_session_leaves_it_unread() {
+    let mut workspace = Workspace::new();
+    let chunks = scatter(&workspace.chunks, 1500, 1);
+    let (written, read) = chunks.split_at(5);
+    let steward = workspace.resume().await;
+    steward.read(&read[..1000]).await;
+    steward.reader.note_written(written.iter().copied());
+    assert!(workspace.pause(&steward).await);
+    assert_eq!(workspace.measure("written last", written).await.0, 0.0);
+    assert!(workspace.session(&read[1000..]).await);
+    assert!(workspace.measure("left unread", written).await.0 > 3.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_opening_goes_to_the_mount_that_read_first() {
+    let mut workspace = Workspace::new();
+    let chunks = scatter(&workspace.chunks, 3000, 1);
+    let steward = workspace.resume().await;
+    for share in chunks.chunks(300) {
+        let member = workspace.resume().await;
+        member.read(share).await;
+        steward.reader.note_reads(member.reader.take_reads().unwrap());
+    }
+    assert!(workspace.pause(&steward).await);
+    assert_eq!(workspace.measure("the first mount's", &chunks[..10]).await.0, 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_has_prepared_for_work_waits_for_nothing_that_the_last_one_read() {
+    const LENGTH: usize = 600_000;
+    let mut workspace = Workspace::new();
+    let larger = workspace.volume.pack(repack(100), 100_000..100_040, LENGTH);
+    let small = scatter(&workspace.chunks, 1000, 1);
+    let [earlier, last] = [0..20, 20..40].map(|some| [&small, &larger[some]].concat());
+    assert!(workspace.session(&[&workspace.chunks[..100], &earlier].concat()).await);
+    assert!(workspace.session(&last).await);
+    let mount = workspace.resume().await;
+    mount.reader.prepare_for_work().await;
+    assert!(mount.store.usage().bytes_read < 5_000_000 + 21 * LENGTH as u64);
+    assert_eq!(mount.read(&last).await, 0.0);
+}

@@ -2,6 +2,7 @@
 
 use futures::stream;
 use tarn_chunks::CacheConfig;
+use tarn_format::{Epoch, ObjectId};
 use tarn_store::Condition;
 use tokio::time::sleep;
 
@@ -95,4 +96,20 @@ async fn mounts_share_out_the_fetching_and_send_each_other_only_what_is_read() {
     assert!(fetched.iter().all(|bytes| *bytes < SMALL_BYTES * 2 / 3), "{fetched:?}");
     assert!(mounts[0].reader.counters().bytes_from_peers <= 6 << 20);
     assert!(mounts[3].read(&scatter(&small, 2000, 2)).await < 0.1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn they_are_fetched_before_any_wait_only_if_the_working_set_has_been_drifting() {
+    let volume = Volume::new();
+    let (all, small) = workspace(&volume);
+    let (chunks, mut hint) = (scatter(&small, 600, 1), None);
+    for (session, working_set) in (1..).zip(chunks.chunks(200)) {
+        let mount = volume.mount(MEMORY);
+        hint.into_iter().for_each(|hint| mount.reader.follow_hint(hint));
+        with_index(&mount, &all, mount.reader.prepare_for_work()).await;
+        assert_eq!(bytes_read(&mount) > SMALL_BYTES / 2, session == 3);
+        assert_eq!(mount.read(working_set).await == 0.0, session == 3);
+        let object = ObjectId::Hint { epoch: Epoch(session), number: 1 };
+        hint = mount.reader.save_hint(object, hint).await;
+    }
 }

@@ -71,7 +71,7 @@ impl Mount {
             Task::spawn(&host, callers::answer_callers(shared.clone())),
             Task::spawn(&host, ticker::beat(shared.clone())),
             Task::spawn(&host, ticker::tick(shared.clone())),
-            Task::spawn(&host, shared.clone().fetch_small_files()),
+            Task::spawn(&host, shared.clone().fetch_ahead()),
         ];
         let mount = Self { shared, _tasks: tasks };
         let joined = mount.shared.until(|state| match &state.mount_failure {

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
+use futures::future::join;
 use parking_lot::{Mutex, RwLock};
 use tarn_chunks::Reader;
 use tarn_format::Ino;
@@ -18,6 +19,9 @@ use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
 use crate::{Setup, steward};
+
+/// A session whose mounts have made so many batches has got down to work.
+const BATCHES_OF_A_GLANCE: u64 = 16;
 
 /// Ends once the locks on an inode whose files have been closed so far have been given up.
 pub type FinishReleases = Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send + Sync>;
@@ -96,9 +100,18 @@ impl Shared {
         }
     }
 
-    pub(super) async fn fetch_small_files(self: Arc<Self>) {
+    pub(super) async fn fetch_ahead(self: Arc<Self>) {
         let catalog = || self.with_state(|state| state.view.index.clone()).catalog();
-        self.reader.fetch_small_files(catalog).await;
+        let prepare = async {
+            let hosts_steward = |state: &mut State| {
+                let is_working = state.view.stamp >= BATCHES_OF_A_GLANCE;
+                state.session.as_ref().filter(|_| is_working).map(|it| it.hosts_steward)
+            };
+            if self.until(hosts_steward).await && !self.setup.is_errand {
+                self.reader.prepare_for_work().await;
+            }
+        };
+        join(self.reader.fetch_small_files(catalog), prepare).await;
     }
 
     pub(super) fn report_reads(&self, state: &State) {

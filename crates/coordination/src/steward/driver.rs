@@ -179,7 +179,8 @@ impl Driver {
                 let complain = |error: &_| tracing::warn!("cannot delete garbage: {error}");
                 Event::Deleted(deleted.inspect_err(complain).ok())
             }
-            Job::SaveHint { object, previous } => {
+            Job::SaveHint { object, previous, tail } => {
+                self.upkeep.note_tail(&tail);
                 Event::HintSaved(self.reader.save_hint(object, previous).await)
             }
         }

@@ -134,6 +134,7 @@ pub(super) enum Job {
     SaveHint {
         object: ObjectId,
         previous: Option<Place>,
+        tail: Vec<DurableBatch>,
     },
 }
 
