@@ -5,10 +5,10 @@
 
 use tarn_format::{ChunkId, ObjectId, Place};
 
-use super::{Entry, OPENING_BYTES};
+use super::Entry;
 
-/// After this many reads of copies beyond the first half of the opening, they are all fetched.
-const READS_TO_FETCH_ALL: u32 = 3;
+/// After this many reads of copies, they are all fetched.
+const READS_TO_FETCH_ALL: u32 = 4;
 /// What may be fetched of the larger chunks before any of them has been read.
 const CREDIT_FIRST: u64 = 1 << 20;
 /// Each one that is read allows twice its size to be fetched, or at least this much.
@@ -22,7 +22,7 @@ pub(crate) struct Guide {
     object: Option<ObjectId>,
     /// Each copy's chunk, offset and length, by chunk.
     copies: Vec<(ChunkId, u32, u32)>,
-    later_copies_read: u32,
+    copies_read: u32,
     /// How many copies the last session left unread, of those that the one before it read.
     drift: usize,
     /// The chunks that are too large to copy, in the order read.
@@ -97,9 +97,8 @@ impl Guide {
     /// Notes a read of the chunk at `place`.
     pub(crate) fn follow(&mut self, id: ChunkId, place: Place) -> Guidance {
         if let Some(copy) = self.copy_of(id, place) {
-            let is_later = copy.offset >= OPENING_BYTES / 2;
-            self.later_copies_read = self.later_copies_read.saturating_add(is_later.into());
-            let is_due = is_later && self.later_copies_read == READS_TO_FETCH_ALL;
+            self.copies_read = self.copies_read.saturating_add(1);
+            let is_due = self.copies_read == READS_TO_FETCH_ALL;
             let all_copies = is_due.then(|| self.all_copies()).flatten();
             let next = self.larger.partition_point(|larger| larger.after <= copy.offset);
             return Guidance { copy: Some(copy), upcoming: self.upcoming(next), all_copies };
