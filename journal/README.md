@@ -26,6 +26,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How does a takeover fit into four seconds?](quicker-takeovers.md) | The waits stay, and the work around them shrinks. |
 | [Must a mount store everything before it joins a new steward?](joining-without-the-store.md) | No: it brings its batches along. |
 | [When is a steward that still gets through replaced?](fitness.md) | When most of its links keep stalling, or the store is quick for another mount. |
+| [Whom does a dead mount hold up?](deaths.md) | Only the calls that need its leases or its open files, and hardly those if its death is certain. |
 | [What may a new mount conclude, and what must it put right?](newcomers.md) | Nothing from a closed port, and what earlier crashes have left undone. |
 | [How does a steward leave without a stall?](handover.md) | As in a takeover, but the mounts keep their leases. |
 
@@ -45,6 +46,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
 | [How quick is a run?](run-speed.md) | A round that takes 25 s by default takes 5.7 s, where the aim was 4. |
+| [How is `stat` answered without a request?](stat-table.md) | From a table in shared memory, under a deadline that the caller checks last. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
 ## The wait for a cold read
@@ -58,6 +60,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Must 25 mounts fetch the same bytes?](fetching-through-peers.md) | No: each stripe has an owner. |
 | [How do mounts share a disk cache?](disk-cache.md) | In one file, with no index and no locks. |
 | [How are large files made quicker?](large-files.md) | A small read takes one span, and compression has threads of its own. |
+| [What bounds memory on millions of files?](large-volumes.md) | The kernel forgets inodes, and an export keeps its notes on disk. |
 | [How does space come back?](sweeping.md) | By working out what is live, not by counting references. |
 
 ## The kernel
@@ -91,6 +94,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | The question | The answer |
 | --- | --- |
 | [How can two releases share a volume?](tagged-format.md) | Numbered fields, and a level that rises only on command. |
+| [How is a daemon replaced under a mount in use?](replacing-a-daemon.md) | Its sentinel starts an heir, which resumes from a record in shared memory. An upgrade is a well-timed death. |
 | [What happens when the store cannot keep up?](overload.md) | Those who hold leases ask first, and newcomers wait. |
 | [And when it does not say so?](swamped-store.md) | Never copy a reply that is arriving, and hang up on a 500. |
 | [Why did a mount lapse on a slow store?](lapses-on-a-slow-store.md) | A swap dropped the copy that won, and a first lease could arrive spent. |
@@ -108,6 +112,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
 | [Who says how a volume is encrypted?](remembered-encryption.md) | Its head, and not each mount's settings. |
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
+| [How can a volume go back to any recent moment?](history.md) | The head keeps the manifests that it replaces, and what they need is not yet garbage. |
 | [How is a quota counted when nobody asks before writing?](quotas.md) | Each seat tallies its own changes, in the batch that makes them. |
 | [How are a hostile user's trees copied in and out?](export-and-import.md) | Through descriptors, and a file gets its name only once it is whole. |
 | [What stops one user from ruining a volume?](limits.md) | Limits at the call, work in pages, and reading back whatever is written. |

@@ -88,7 +88,7 @@ impl Reader {
             decoded: Mutex::new(Lru::new(decoded_bytes)),
             peeks: Peeks::default(),
             read_ahead: Mutex::default(),
-            recorder: Mutex::default(),
+            recorder: Mutex::new(Recorder::new(host.random() as u8)),
             collector: Mutex::default(),
             guide: Mutex::default(),
             hint_on_its_way: Mutex::default(),

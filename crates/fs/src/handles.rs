@@ -76,6 +76,9 @@ impl Handles {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
         let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
+        if writes {
+            self.context.mount.void_replica_of(ino);
+        }
         if mode.truncate {
             self.writes
                 .begin_rewrite(handle)
@@ -97,6 +100,7 @@ impl Handles {
         let latest = self.context.inspect(|transaction| self.context.stat_in(transaction, ino));
         let stat = latest.await.unwrap_or(stat);
         let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
+        self.context.mount.void_replica_of(ino);
         Ok((handle, stat))
     }
 
@@ -128,6 +132,14 @@ impl Handles {
     pub fn note_mappable(&self, handle: Handle) {
         if let Ok(open) = self.context.open.writable(handle) {
             open.mappable_after.get_or_init(|| open.file.page_fills.load(Ordering::Relaxed));
+        }
+    }
+
+    /// The same for a predecessor's, which `may_be_mapped` already.
+    pub fn note_inherited_mappable(&self, handle: Handle, may_be_mapped: bool) {
+        if let Ok(open) = self.context.open.writable(handle) {
+            open.mappable_after.get_or_init(|| 0);
+            open.file.page_fills.fetch_max(may_be_mapped.into(), Ordering::Relaxed);
         }
     }
 
@@ -325,6 +337,7 @@ impl Handles {
         }
         if is_unsaved {
             self.context.open.losses.note_failed_release();
+            self.context.open.losses.record(&self.context.open.estate);
         }
         let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
         self.batches.note_release(handle, has_lost_writes);

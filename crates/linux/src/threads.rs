@@ -64,6 +64,12 @@ pub struct Process {
 }
 
 impl Thread {
+    /// Whether it is a thread of the process whose first is `leader`.
+    pub fn belongs_to(self, leader: Self) -> bool {
+        // SAFETY: signal 0 is not sent, and only has the thread looked for.
+        unsafe { libc::syscall(libc::SYS_tgkill, leader.0, self.0, 0) == 0 }
+    }
+
     /// The calling thread.
     pub fn current() -> Self {
         Self(rustix::thread::gettid().as_raw_pid() as u32)
@@ -325,11 +331,16 @@ impl Thread {
         capabilities(Some(Pid::from_raw(self.0 as i32)?)).ok()
     }
 
+    /// The name of its namespace of one `kind`.
+    pub fn namespace(self, kind: &str) -> Option<PathBuf> {
+        fs::read_link(self.path_of(&format!("ns/{kind}"))?).ok()
+    }
+
     /// Whether the thread is in the daemon's user namespace, or `None` if that cannot be seen.
     pub fn shares_user_namespace(self) -> Option<bool> {
         static OURS: LazyLock<Option<PathBuf>> =
             LazyLock::new(|| fs::read_link("/proc/self/ns/user").ok());
-        Some(fs::read_link(self.path_of("ns/user")?).ok()? == *OURS.as_ref()?)
+        Some(self.namespace("user")? == *OURS.as_ref()?)
     }
 
     /// Whether `descriptor` is seen to be closed, or to stand for another file than `ino`.

@@ -5,25 +5,31 @@ mod batch;
 mod completions;
 mod create;
 mod destroy;
+mod diff;
 mod export;
 mod fork;
 mod fsck;
 mod fsmonitor;
 mod gc;
+mod history;
 mod level;
 mod list;
 mod mount;
 mod move_log;
+mod preload;
 mod quota;
 mod rebuildable;
 mod rejoin;
 mod rekey;
+mod restore;
+mod rollback;
 mod run;
 mod snapshot;
 mod status;
 mod store;
 mod top;
 mod umount;
+mod upgrade;
 mod watch;
 
 use tracing::Level;
@@ -38,6 +44,14 @@ pub(crate) enum Command {
     Fork(fork::Args),
     /// Keep a volume's present state under a name, or list or delete such snapshots
     Snapshot(snapshot::Args),
+    /// List the earlier points that a volume keeps, or change or purge what it keeps
+    History(history::Args),
+    /// List the paths that differ between two points or snapshots
+    Diff(diff::Args),
+    /// Bring a file or a directory back into a mount, as it was earlier
+    Restore(restore::Args),
+    /// Put a paused volume back as it was earlier
+    Rollback(rollback::Args),
     /// Show or change the most that a volume may hold
     Quota(quota::Args),
     /// Mount a volume, leaving its daemon in the background
@@ -48,10 +62,14 @@ pub(crate) enum Command {
     Agent(agent::Args),
     /// Have a mount that has lapsed write again, without unmounting it
     Rejoin(rejoin::Args),
+    /// Replace a mount's daemon with this build, while its programs go on
+    Upgrade(upgrade::Args),
     /// Run a shell or a job whose closes do not wait for the store, and whose output does instead
     Run(run::Args),
     /// Run a command whose closes do not wait for the store, and then wait for all that it wrote
     Batch(batch::Args),
+    /// Run a command whose stat calls are answered from shared memory, as they are in a run
+    Preload(preload::Args),
     /// Mark directories such as node_modules, so that closes below them do not wait for the store
     Rebuildable(rebuildable::Args),
     /// List the volumes in a bucket, or the forks of a volume
@@ -92,13 +110,19 @@ impl Command {
             Self::Create(args) => create::run(args),
             Self::Fork(args) => fork::run(args),
             Self::Snapshot(args) => snapshot::run(args),
+            Self::History(args) => history::run(args),
+            Self::Diff(args) => diff::run(args),
+            Self::Restore(args) => restore::run(args),
+            Self::Rollback(args) => rollback::run(args),
             Self::Quota(args) => quota::run(args),
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
             Self::Agent(args) => agent::run(args),
             Self::Rejoin(args) => rejoin::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
             Self::Run(args) => run::run(args),
             Self::Batch(args) => batch::run(args),
+            Self::Preload(args) => preload::run(args),
             Self::Rebuildable(args) => rebuildable::run(args),
             Self::List(args) => list::run(args),
             Self::Status(args) => status::run(args),

@@ -19,6 +19,8 @@ pub(crate) enum Finale {
     Imports,
     /// The volume has been forked throughout, and is now destroyed.
     Forks,
+    /// The volume's points have been read throughout, and it is now rolled back and forth.
+    History,
     /// The volume has had a quota throughout, and is now filled.
     Quota,
 }
@@ -53,13 +55,14 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 18] = [
+pub(crate) const SHORT_SET: [&str; 22] = [
     "calm",
     "kills",
     "zombie",
     "pauses",
     "cuts",
     "store",
+    "history",
     "damage",
     "readers",
     "variety",
@@ -72,6 +75,9 @@ pub(crate) const SHORT_SET: [&str; 18] = [
     "fast-log",
     "stalls",
     "runs",
+    "tables",
+    "upgrades",
+    "replacements",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -95,6 +101,7 @@ const USUAL: Scenario = Scenario {
         apart: false,
         deferring: false,
         telling: false,
+        preloading: false,
         pace: 0,
     },
     writer_flags: &[""],
@@ -151,6 +158,14 @@ const RUNS: Scenario = Scenario {
     calm_seconds: 10,
     must_test: &[Promise::RunsHold, Promise::RunsEnd, Promise::RunsDeliver],
     ..USUAL
+};
+const UPGRADED: Scenario =
+    Scenario { name: "upgrades", tracks: &[UPGRADES], rounds: 4, calm_seconds: 3, ..VARIED };
+const REPLACED: Scenario = Scenario {
+    name: "replacements",
+    writer_flags: &["--restart"],
+    tracks: &[REPLACEMENTS],
+    ..UPGRADED
 };
 const MIXED_FLAGS: &[&str] = &["--async-close", "--rejoin", "--async-close --rejoin", "--frugal"];
 
@@ -229,6 +244,16 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..USUAL
     },
     Scenario {
+        name: "deaths",
+        mounts: 16,
+        readers: 2,
+        load: Load { pace: 100, tailing: true, ..VARIED.load },
+        tracks: &[DEATHS, DEATHS, VANISHINGS],
+        rounds: 5,
+        calm_seconds: 3,
+        ..VARIED
+    },
+    Scenario {
         name: "soak",
         mounts: 25,
         tracks: &[
@@ -278,6 +303,22 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[KILLS, &[Cleanup, Pause(Steward, Everything, 5), Cleanup]],
         finale: Some(Finale::Forks),
         must_test: &[Promise::Forks, Promise::Durable, Promise::Intact, Promise::Sound],
+        ..USUAL
+    },
+    Scenario {
+        name: "history",
+        tracks: &[
+            KILLS,
+            &[
+                Cleanup,
+                Pause(Steward, Everything, 5),
+                Cleanup,
+                Pause(Steward, Everything, 40),
+                Cleanup,
+            ],
+        ],
+        finale: Some(Finale::History),
+        must_test: &[Promise::History, Promise::Forks, Promise::Durable, Promise::Sound],
         ..USUAL
     },
     Scenario {
@@ -455,6 +496,61 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[RUN_LAPSES],
         calm_seconds: 20,
         ..RUNS
+    },
+    Scenario {
+        name: "tables",
+        mounts: 3,
+        readers: 2,
+        load: Load { preloading: true, stalking: true, ..USUAL.load },
+        tracks: &[SHORT_PAUSES, SHORT_CUTS, &[Pause(Any, Daemon, 5); 4]],
+        calm_seconds: 8,
+        ..USUAL
+    },
+    Scenario {
+        name: "varied-tables",
+        readers: 1,
+        load: Load { preloading: true, stalking: true, ..VARIED.load },
+        tracks: &[ASSORTED, SHORT_HANDOVERS],
+        calm_seconds: 8,
+        ..VARIED
+    },
+    UPGRADED,
+    Scenario {
+        name: "upgraded-runs",
+        load: RUNS.load,
+        must_test: &[Promise::RunsHold, Promise::RunsDeliver],
+        ..UPGRADED
+    },
+    Scenario {
+        name: "upgraded-batches",
+        load: BATCHES.load,
+        must_test: &[Promise::Batches],
+        ..UPGRADED
+    },
+    Scenario {
+        name: "upgraded-races",
+        must_test: RACES.must_test,
+        load: Load { inotify: true, stalking: true, tailing: true, ..RACES.load },
+        ..UPGRADED
+    },
+    REPLACED,
+    Scenario {
+        name: "replaced-tables",
+        load: Load { preloading: true, stalking: true, ..VARIED.load },
+        ..REPLACED
+    },
+    Scenario {
+        name: "replaced-runs",
+        load: RUNS.load,
+        must_test: &[Promise::RunsHold],
+        ..REPLACED
+    },
+    Scenario {
+        name: "troubled-replacements",
+        tracks: &[REPLACEMENTS, SHORT_PAUSES, SHORT_CUTS, FLAKY_STORE, KILLS],
+        rounds: 2,
+        calm_seconds: 10,
+        ..REPLACED
     },
     RACES,
     Scenario {

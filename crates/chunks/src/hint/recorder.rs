@@ -25,8 +25,9 @@ impl Report {
 }
 
 /// Records a mount's first reads. What it reads much later says little about a resume.
-#[derive(Default)]
 pub(crate) struct Recorder {
+    /// Tells apart mounts whose clocks show the same time.
+    salt: u8,
     reporter: Option<u64>,
     seen: BTreeSet<ChunkId>,
     /// How many of those are too large to copy.
@@ -35,13 +36,17 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
+    pub(crate) fn new(salt: u8) -> Self {
+        Self { salt, reporter: None, seen: BTreeSet::new(), larger: 0, unreported: Vec::new() }
+    }
+
     pub(crate) fn record(&mut self, id: ChunkId, place: Place, host: &HostRef) {
         // What was written moments ago is a build's output, and the next resume makes its own.
         let is_fresh = matches!(place.object, ObjectId::Segment { .. });
         let is_larger = place.length > COPY_BYTES_MAX;
         let is_wanted = !is_fresh && (!is_larger || self.larger < LARGER_MAX);
         if is_wanted && self.seen.len() < CHUNKS_MAX && self.seen.insert(id) {
-            self.reporter.get_or_insert_with(|| host.wall_clock_ns() as u64);
+            self.reporter.get_or_insert_with(|| host.wall_clock_ns() as u64 ^ u64::from(self.salt));
             self.larger += usize::from(is_larger);
             self.unreported.push((id, place));
         }

@@ -8,6 +8,7 @@ use futures::TryFutureExt;
 use futures::future::try_join;
 use parking_lot::RwLock;
 use tarn_chunks::Reader;
+use tarn_estate::Estate;
 use tarn_format::{ChunkId, Ino, ObjectId, Totals, WriterId};
 use tarn_host::Task;
 use tarn_upkeep::check_ancestors;
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
 use super::state::State;
+use super::succession::GENERATION_SHIFT;
 use super::ticker;
 use super::{callers, conversion, supervisor, will};
 use crate::message::ToSteward;
@@ -28,6 +30,16 @@ use crate::{MountError, Setup, Unavailable};
 impl Mount {
     /// Joins the volume's steward, or becomes it, and returns once operations can run.
     pub async fn start(setup: Setup) -> Result<Self, MountError> {
+        Self::start_with(setup, Estate::default(), false).await
+    }
+
+    /// The same for a mount that may have an heir, or be one. It `had_stakes` if its predecessor's programs had a lock, or
+    /// a file open for writing. An heir must go on to call [`Self::finish_inheriting`].
+    pub async fn start_with(
+        setup: Setup,
+        estate: Estate,
+        had_stakes: bool,
+    ) -> Result<Self, MountError> {
         let sighting = conversion::read_usable_head(&setup).await?;
         let head = &sighting.0.head.clone();
         if setup.may_store || !head.is_all_checkpointed() {
@@ -46,7 +58,7 @@ impl Mount {
             setup.cache.clone(),
         );
         let (signals, inbox) = mpsc::unbounded_channel();
-        let mut state = State::new(reader.clone(), head, host.now());
+        let mut state = State::new(reader.clone(), head, host.now(), estate);
         state.missing = will::missing_here(&*setup.network, head);
         let shared = Arc::new(Shared {
             liveness: state.liveness.clone(),
@@ -66,6 +78,9 @@ impl Mount {
             finish_releases: Default::default(),
             next_name: AtomicU64::new(host.random() >> 32),
         });
+        shared.inherit(had_stakes)?;
+        let generation = shared.state.read().generation;
+        shared.next_name.fetch_add(generation << GENERATION_SHIFT, Ordering::Relaxed);
         let tasks = [
             Task::spawn(&host, supervisor::supervise(shared.clone(), sighting, inbox)),
             Task::spawn(&host, callers::answer_callers(shared.clone())),
@@ -108,6 +123,7 @@ impl Mount {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {
             state.is_leaving = true;
+            state.view.tell_replica(|replica| replica.void_all());
             self.shared.liveness.lock().begin_leaving();
             self.shared.dispatch(state);
             match &state.session {
@@ -242,7 +258,7 @@ impl Mount {
 async fn give_up_mounting(shared: &Shared) -> MountError {
     let setup = &shared.setup;
     sleep(MOUNT_DEADLINE).await;
-    // A steward that has no seat waits out the leases of those who have. The next would begin again.
+    // A steward that has no seat waits out the leases of those who have.
     // A mount that polls may be waiting one out too.
     if shared.with_state(|state| state.took_office_unseated || state.polling.is_some()) {
         sleep(LEASE).await;

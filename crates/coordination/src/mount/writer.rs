@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use minicbor::{Decode, Encode};
+use tarn_estate::Entry;
 use tarn_format::{BatchId, Ino, Key, KeyRange, Seat, WriterId};
 
 use super::flights::InFlight;
@@ -9,7 +11,7 @@ use super::holdings::Holdings;
 use super::outbox::Outbox;
 use super::own_lane::OwnLane;
 use crate::election::Identity;
-use crate::previews::{News, Previews};
+use crate::news::News;
 
 /// The state that belongs to one writer id. A mount starts again with a new id if it lapses, or if
 /// the head has stopped listing it.
@@ -23,14 +25,14 @@ pub(super) struct Writer {
     /// While the mount has no link: the leases that it held on the last one. They stay good for as
     /// long as the head lists this writer.
     pub(super) retained: Holdings,
-    /// The tallies in the closed batches that are being gathered.
-    pub(super) previews: Previews,
     /// The files that the gathered batches change, and that were not private.
     pub(super) changed_files: Vec<Ino>,
     /// The inodes whose owners or modes they change, and that other mounts may have open.
     pub(super) given_away: Vec<Ino>,
     /// The news that not every mount has had, each with the first batch that it is about.
     pub(super) unannounced: VecDeque<(u64, News)>,
+    /// The estate's entries for that news and for the gathered changes', each with its batch.
+    pub(super) recorded_news: VecDeque<(u64, Entry)>,
     /// The last batch whose call had returned when it was last suspended. Every join must say the same of that.
     pub(super) promised_by_suspension: u64,
     /// Whether the mount knows that its lane is sealed, and has yet to be welcomed back.
@@ -40,8 +42,9 @@ pub(super) struct Writer {
 }
 
 /// The time from a mount's start, or from a revival, until its next revival.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Life(pub(super) u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Life(#[n(0)] pub(super) u64);
 
 impl Writer {
     pub(super) fn new(id: WriterId, seat: Seat) -> Self {
@@ -51,12 +54,12 @@ impl Writer {
             inodes_created: 0,
             outbox: Outbox::new(BatchId { writer: id, sequence: 1 }),
             in_flight: InFlight::default(),
-            previews: Previews::default(),
             lane: OwnLane::default(),
             retained: Holdings::default(),
             changed_files: Vec::new(),
             given_away: Vec::new(),
             unannounced: VecDeque::new(),
+            recorded_news: VecDeque::new(),
             promised_by_suspension: 0,
             is_suspended: false,
             suspensions: 0,

@@ -221,7 +221,8 @@ impl Handles {
         // Only a try shows whether a program can be inspected. Even root may be refused.
         let call = if open.writes() { open.caller.thread.waiting_call().await } else { None };
         let is_inspected = call.is_some_and(|call| call.opens_file());
-        let is_direct = open.writes_directly() || open.can_call_read();
+        let is_direct =
+            open.writes_directly() || open.can_call_read() && !self.filesystem.never_changes;
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
         let named_after = if access.writes { self.sqlite.database_of(ino).await } else { None };
         // The node counts as open before its attributes are read, so that another mount's commit is
@@ -248,30 +249,14 @@ impl Handles {
         if access.reads {
             self.filesystem.handles.note_mappable(handle);
         }
-        let (lock_owners, has_read_start, is_commit_due, created_by) = Default::default();
         let opener = access.writes.then(|| open.caller.thread.leader()).flatten();
+        let holders = Holders::new(opener, open.caller.user, open.truncates());
         let file = OpenFile {
-            ino,
-            lock_owners,
-            unfinished_unlocks: Default::default(),
-            left_open: Default::default(),
-            holders: Holders::new(opener, open.caller.user, open.truncates()).into(),
-            has_read_start,
-            has_read_header: Default::default(),
-            is_locked_as_database: Default::default(),
             named_after,
-            access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             closing: closing.into(),
-            is_polled_by_ring: false.into(),
-            open_since,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
-            is_commit_due,
-            has_write_failed: false.into(),
-            has_close_failed: false.into(),
-            created_by,
-            write_calls,
-            bypass,
+            ..OpenFile::new(ino, access, holders, open_since, (write_calls, bypass))
         };
         self.files.insert(handle, file)?;
         self.nodes.note_held(ino);

@@ -123,10 +123,38 @@ impl Nemesis<'_> {
                 kill(&chosen, strike, fate, &mut random);
                 Ok(())
             }
+            Strike::Vanish(target, length) => {
+                let chosen = self.choose(target, &mut random);
+                let switch = |on| {
+                    chosen.victims.iter().try_for_each(|victim| match on {
+                        true => network::cut(victim.index(), Remote::Everyone, Direction::Both, 0),
+                        false => network::heal(victim.index()),
+                    })
+                };
+                self.hold(strike, FaultKind::Cut, &chosen.victims, switch, || {
+                    kill(&chosen, strike, Cache::Deleted, &mut random);
+                    sleep(Duration::from_secs(length));
+                })
+            }
             Strike::Terminate(target) => {
                 for victim in self.choose(target, &mut random).victims {
                     victim.order(Order::Terminate { label: format!("{strike:?}") });
                 }
+                Ok(())
+            }
+            Strike::Upgrade(target) | Strike::Replace(target) => {
+                let (chosen, (done, finished)) =
+                    (self.choose(target, &mut random), mpsc::channel());
+                let (label, kills) = (format!("{strike:?}"), matches!(strike, Strike::Replace(_)));
+                let order = move |victim: &&Victim| {
+                    victim.order(Order::Replace {
+                        label: label.clone(),
+                        kills,
+                        _done: done.clone(),
+                    })
+                };
+                chosen.victims.iter().for_each(order);
+                finished.recv().ok();
                 Ok(())
             }
             Strike::Handover(party, blow) => self.hand_over(strike, party, blow, random),
