@@ -76,10 +76,15 @@ heading "Each close waits for the store. In a run only the output does, so 'save
 echo 'mkdir -p "$1"; for n in {1..100}; do echo "$n" >"$1/$n"; done; echo saved' >fill.sh
 export TIMEFORMAT='%2R s'
 show "time bash fill.sh editor/build/plain"
-show "time tarn run editor -- bash fill.sh editor/build/gated" || echo "(This machine allows no run.)"
+targets=tarn,run
+if ! show "time tarn run editor -- bash fill.sh editor/build/gated"; then
+    echo "(This machine allows no run.)"
+    targets=tarn
+fi
 
 heading "The main job, at its small size: resume a paused workspace on five cold mounts"
-tarn-bench resume --size small --mounts 5 --resumes 1 --endpoint "$AWS_ENDPOINT_URL" --bucket demo
+tarn-bench resume --size small --mounts 5 --resumes 1 --target "$targets" \
+    --endpoint "$AWS_ENDPOINT_URL" --bucket demo
 
 if [[ -t 0 && -t 1 ]]; then
     heading "Your turn"

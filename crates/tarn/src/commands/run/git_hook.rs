@@ -1,10 +1,12 @@
-//! Turns on `tarn fsmonitor` for every git in a run, by its environment, so that no repository's settings change.
+//! Turns on `tarn fsmonitor` and parallel checkouts for every git in a run, by its environment, so that no repository's settings change.
 
 use std::env;
 use std::ffi::OsString;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 
 const COUNT: &str = "GIT_CONFIG_COUNT";
+/// A checkout mostly waits for the daemon, which can answer several callers at once.
+const CHECKOUT_WORKERS: &str = "8";
 
 /// They add to the settings that the environment has, and replace none.
 pub(super) fn variables() -> Vec<(String, OsString)> {
@@ -16,7 +18,12 @@ pub(super) fn variables() -> Vec<(String, OsString)> {
     let keys = (0..count).map(|at| env::var_os(format!("GIT_CONFIG_KEY_{at}")));
     let Some(keys) = keys.collect::<Option<Vec<_>>>() else { return Vec::new() };
     let mut variables = Vec::new();
-    for (key, value) in [("core.fsmonitor", hook), ("core.untrackedCache", "true".into())] {
+    let settings = [
+        ("core.fsmonitor", hook),
+        ("core.untrackedCache", "true".into()),
+        ("checkout.workers", CHECKOUT_WORKERS.into()),
+    ];
+    for (key, value) in settings {
         if !keys.iter().any(|present| present.eq_ignore_ascii_case(key)) {
             variables.push((format!("GIT_CONFIG_KEY_{count}"), key.into()));
             variables.push((format!("GIT_CONFIG_VALUE_{count}"), value));
