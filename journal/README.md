@@ -46,6 +46,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
 | [How quick is a run?](run-speed.md) | A round that takes 25 s by default takes 5.7 s, where the aim was 4. |
+| [What does a round in runs wait for?](run-waits.md) | Barriers and fsyncs are raced, and the hint has what was written last. What is left is the price of a request. |
 | [How is `stat` answered without a request?](stat-table.md) | From a table in shared memory, under a deadline that the caller checks last. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 

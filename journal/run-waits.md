@@ -1,0 +1,45 @@
+# The serial waits of a round in runs
+
+A cold round on five mounts [took 5.7 s](run-speed.md), where the aim is 4 and the floor about 2.6: the tools' 1.1 s, three trips to mount, 20 fsyncs at 29 ms, seven barriers,
+three waves of reads that nothing can foretell, and the unpack's 9,000 requests. We found the waits with this log, which names each request that waited and each of the store's:
+
+    RUST_LOG=tarn=debug,tarn_store::meter=trace,tarn_fuse::dispatch=trace,tarn_chunks::reader=trace \
+        tarn-bench resume --cold-only --mounts 5 --target run --keep
+
+## What each change gains
+
+These are the waits in one traced round before and one after, on a busy machine. Load hardly changes a wait for the store.
+
+| Wait | Cause | Change | Before; after |
+| --- | --- | --- | --- |
+| 20 fsyncs | A series earns its six copies over twelve commits. | A member's fsync gets them at once. | 811; 621 ms |
+| A step's barrier | It left no sooner than 50 ms after any segment, and alone. | A leaky bucket paces only barriers. Four in a burst, and then two a second, are raced. | Up to 50 ms and a PUT of 50; a PUT of 32 |
+| The end of `status` and `commit` | Git's index is large enough to leave at once, unraced, and the barrier queued behind it. | A member's large commit waits for the barrier. | Two PUTs; one |
+| Git's ref and index | The last commit had replaced them, so no read foretold them. | The hint begins with the last 32 chunks written. | 142 ms; none |
+| The editor's first file | The hint's order of mounts was random, and only its first megabyte came early. | The first mount to read comes first, and any four reads fetch the rest. | 44; 3 ms |
+| The builders' new sources | All small files were fetched only after 650 ms of waits. | After 16 batches, the steward has the hint fetched, and the small files too if the working set has been drifting. | 950; 119 ms, over 16 jobs |
+
+A round makes about 175 PUTs in place of 125, and fetches the same 169 MB. The price of the last row is that a session which only edits, after one that built, fetches those bytes in vain.
+
+Two other changes came at the same time. [Alerts now go only to mounts that have the file open](deaths.md), which ended 470 waits of 6 ms for a round, and [the table](stat-table.md) took away 40% of the requests.
+
+Wrong guesses: leases and second copies are about 1 ms for each of 600 calls, spread over 16 jobs. The wait of 1.65 s for unknown readers is over before the first old file is rewritten, at 2.0 s or later.
+It would bind if the steps before the compile became 0.5 s quicker.
+
+## What is left
+
+FIGURES
+
+**Nearly all that is left is the price of a request.** Without followers one takes about 115 µs on that machine, since it wakes two idle processors. The profile of the daemon is flat: in `tar x`, second copies are 14%,
+`/proc` 7% and zstd 4%. We removed three needless copies (of keys, of each request's future, and in reading `/proc`), each a few percent of the profile, and did not time them alone.
+A new file's 14 or more requests cannot be fewer without [caching that leaves a hole](kernel-caching.md). Even a reader's FLUSH must stay, since only it ends `fcntl` locks.
+At the 10 µs that a followed request costs at best, a clone's 133,000 would be 3.5 times a disk.
+
+Git's parallel checkout took a clone from 6.56 s to 4.76, for 12% more of the daemon's processor time (one run each), so a run turns it on.
+
+Not built: racing the swaps that list newcomers would save about 25 ms of the mount. The gate makes one barrier at a time, so a key can wait for two PUTs, and overlapping them would cost more PUTs.
+
+## A prompt that polls `git status`
+
+`git status` holds `index.lock` while it looks for untracked files. With one a second in Django, 2 of 50 `git add`s failed on a disk, 4 in runs at one path, and **16 by default** (one run each, on a busy machine).
+In a run the hook and git's cache spare that look. Outside one, the daemon could only hold the second git until the lock had gone. But the kernel has the directory locked by then, so on one mount the holder could not remove it.
