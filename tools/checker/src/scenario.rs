@@ -49,6 +49,8 @@ pub(crate) struct Scenario {
     pub powerless: bool,
     /// The volume keeps its lanes in a second store.
     pub fast_log: bool,
+    /// The cap on the volume's requests a second, which the load is to exceed.
+    pub request_cap: Option<u32>,
     pub finale: Option<Finale>,
     /// The run fails if it never puts one of these to the test.
     pub must_test: &'static [Promise],
@@ -102,6 +104,7 @@ const USUAL: Scenario = Scenario {
         deferring: false,
         telling: false,
         preloading: false,
+        lulls: false,
         pace: 0,
     },
     writer_flags: &[""],
@@ -110,6 +113,7 @@ const USUAL: Scenario = Scenario {
     untraced: false,
     powerless: false,
     fast_log: false,
+    request_cap: None,
     finale: None,
     must_test: &[Promise::Durable, Promise::Visible, Promise::Intact, Promise::Sound],
 };
@@ -591,6 +595,17 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         must_test: &[Promise::Quotas],
         ..VARIED
     },
+    Scenario {
+        name: "lulls",
+        readers: 2,
+        read_only_mounts: 1,
+        reader_flags: &["--read-only"],
+        load: Load { lulls: true, ..USUAL.load },
+        tracks: &[&[Cleanup, Kill(Any, Kept)], &[Pause(Any, Daemon, 5), Outage("down", 5)]],
+        calm_seconds: 65,
+        ..USUAL
+    },
+    Scenario { name: "capped", tracks: &[KILLS, SHORT_PAUSES], request_cap: Some(20), ..VARIED },
     Scenario { name: "powerless", powerless: true, ..RACES },
     Scenario {
         name: "full-load",

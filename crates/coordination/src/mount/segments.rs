@@ -8,7 +8,6 @@ use tarn_host::{Moment, Task};
 use tarn_store::Created;
 
 use super::own_lane::Contents;
-use super::pacing::Role;
 use super::shared::Shared;
 use super::state::State;
 use super::writer::Writer;
@@ -22,12 +21,12 @@ impl Shared {
         writer: &mut Writer,
         batches: Vec<LooseBatch>,
         commits: usize,
-        role: Role,
+        copies: u32,
     ) {
         let lane = &mut writer.lane;
-        let copies = lane.pacing.send(now, role, lane.is_sending(), commits);
+        let previous_sent = lane.previous_sent.replace(now);
         let contents = Contents { settled_slot: lane.settled_slot(), batches };
-        self.send_segment((now, estate), writer, contents, (commits, copies));
+        self.send_segment((now, estate), writer, contents, (commits, copies), previous_sent);
     }
 
     pub(super) fn send_segment(
@@ -36,10 +35,12 @@ impl Shared {
         writer: &mut Writer,
         contents: Contents,
         (commits, copies): (usize, u32),
+        previous_sent: Option<Moment>,
     ) {
         let (slot, contents) = (writer.lane.next_slot(), Arc::new(contents));
         let entry = estate.hold(Section::Segment, slot, || &*contents);
-        let put = self.clone().put_segment(writer.id, slot, contents.clone(), copies);
+        let put =
+            self.clone().put_segment(writer.id, slot, contents.clone(), copies, previous_sent);
         writer.lane.send(now, commits, (contents, entry), Task::spawn(&self.setup.host, put));
     }
 
@@ -49,6 +50,7 @@ impl Shared {
         slot: u64,
         contents: Arc<Contents>,
         copies: u32,
+        previous_sent: Option<Moment>,
     ) {
         let object = ObjectId::Segment { writer, slot };
         let (body, batches) =
@@ -62,7 +64,7 @@ impl Shared {
         // A slot's bytes never change once sent, and nothing but a suspension or a lapse ends the trying.
         let (store, key) = (&self.setup.store, object.to_string());
         let created = loop {
-            match store.create_racing(&key, body.clone(), copies).await {
+            match store.extend_lane(&key, body.clone(), copies, previous_sent).await {
                 Ok(created) => break created,
                 Err(error) => tracing::warn!("still trying to store {object}: {error}"),
             }
