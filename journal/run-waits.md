@@ -28,16 +28,47 @@ It would bind if the steps before the compile became 0.5 s quicker.
 
 ## What is left
 
-FIGURES
+These are of all three together, on an idle virtual machine of 32 cores, built without LTO. The rows ran one after another, and not in turns with an older build. Each has too few rounds for a p99.
+
+| Median, s | mount | status | save | unpack | compile | link | test | commit | **round** | editor ready | processor |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, on another such machine | 0.27 | 0.55 | 0.84 | 0.61 | 2.14 | 0.50 | 0.55 | 0.36 | 5.7 | 0.80 | 26.4 |
+| Four rounds | 0.25 | 0.40 | 0.77 | 0.73 | 1.50 | 0.25 | 0.47 | 0.28 | **4.71** (4.70 to 4.95) | 0.64 | 24.6 |
+| Four with `--same-paths`, traced | 0.29 | 0.20 | 0.74 | 0.76 | 1.60 | 0.26 | 0.50 | 0.29 | 4.75 (4.71 to 4.78) | 0.49 (0.48 to 0.55) | 25.6 |
+| Three without followers | 0.26 | 0.90 | 0.80 | 1.27 | 1.53 | 0.36 | 0.47 | 0.45 | 5.97 (5.94 to 6.09) | 1.15 | 26.0 |
+
+The benchmark mounts at a new path each time, so git drops its cache and lists 670 directories. `--same-paths` spares that, as a platform would.
+
+| `tarn-bench tools`, s: one run on 8 cores, beside other jobs | `git clone` | `git switch` | `pnpm install` | `uv pip install` | `npm ci` | `./configure` |
+| --- | --- | --- | --- | --- | --- | --- |
+| A disk | 0.78 | 0.44 | 1.40 | 0.24 | 7.17 | 17.2 |
+| A run | 6.04 | 2.82 | 6.83 | 8.06 | 13.7 | 21.1 |
+| Ratio; the aim | **7.7**; 6 | **6.5**; 6 | 4.9; 6 | **34**; 6 | **1.9**; 1.5 | 1.2; 1.5 |
+
+On the disk, uv only links to its cache, and here it must copy. Its requests cost the daemon 150 µs each, twice as much as the others', and we have not found why.
 
 **Nearly all that is left is the price of a request.** Without followers one takes about 115 µs on that machine, since it wakes two idle processors. The profile of the daemon is flat: in `tar x`, second copies are 14%,
 `/proc` 7% and zstd 4%. We removed three needless copies (of keys, of each request's future, and in reading `/proc`), each a few percent of the profile, and did not time them alone.
 A new file's 14 or more requests cannot be fewer without [caching that leaves a hole](kernel-caching.md). Even a reader's FLUSH must stay, since only it ends `fcntl` locks.
 At the 10 µs that a followed request costs at best, a clone's 133,000 would be 3.5 times a disk.
 
+Followers answer 94% of `tar`'s requests, so tuning them gained nothing. Unpacking 1,500 files took 2.3 to 2.4 s, and 1.9 to 2.6 with a slower escort, more patience, or 300 µs of lingering.
+On a lone mount it took 1.4 s, so **second copies are 40% of the unpack's time**. Following a thread after 24 requests in place of 256 gave rounds of 4.35, 4.37 and 5.05 s. That had no control, and [had cost more on packed cores](followers.md), so we left it.
+
 Git's parallel checkout took a clone from 6.56 s to 4.76, for 12% more of the daemon's processor time (one run each), so a run turns it on.
 
 Not built: racing the swaps that list newcomers would save about 25 ms of the mount. The gate makes one barrier at a time, so a key can wait for two PUTs, and overlapping them would cost more PUTs.
+
+## Followers on packed workers
+
+Three rounds at once shared eight cores, which they saturated, three times over. Another eight cores did the same at the same time without `CAP_SYS_NICE`.
+
+| Nine rounds | Round, s | Editor ready | The daemons' processor, s |
+| --- | --- | --- | --- |
+| With followers | 13.4 (12.7 to 15.7) | 0.78 (0.74 to 1.06) | 12.4 (11.3 to 14.2) |
+| Without | 14.3 (13.2 to 16.1) | 1.35 (1.15 to 1.41) | 12.5 (10.0 to 14.1) |
+
+They win for the editor, and draw on the round and the processor. On an idle machine they save a fifth of a round, and a clone takes 6.6 s against 15.8. **So they stay.**
 
 ## A prompt that polls `git status`
 
