@@ -56,6 +56,21 @@ pub struct Totals {
     /// Packs that the last compaction would have emptied, had it not done enough already. It is at
     /// least one if that compaction left any other work for the next.
     #[n(6)] pub postponed_packs: u64,
+    /// How many of the sealed lanes have had what they left behind added to `freed_bytes`.
+    #[serde(skip)]
+    #[n(7)] pub weighed_lanes: Option<u64>,
+}
+
+impl Totals {
+    /// The sealed lanes that may have left any amount behind.
+    pub fn unweighed_lanes(&self) -> u64 {
+        self.sealed_lanes.saturating_sub(self.weighed_lanes.unwrap_or(0))
+    }
+
+    /// Counts all the sealed lanes as weighed, but for `lanes` of them.
+    pub fn leave_unweighed(&mut self, lanes: u64) {
+        self.weighed_lanes = self.sealed_lanes.checked_sub(lanes).filter(|weighed| *weighed > 0);
+    }
 }
 
 #[cfg(test)]

@@ -36,6 +36,11 @@ impl ObjectId {
     /// The directory that holds every lane.
     pub const LANES: &str = "log";
 
+    /// The directory that holds the packs which `writer` has uploaded.
+    pub fn packs_of(writer: WriterId) -> String {
+        format!("pack/{:08x}", writer.0)
+    }
+
     /// A hint whose name no copy of the volume shares.
     pub fn hint(epoch: Epoch, random: u64) -> Self {
         Self::Hint { epoch, number: random | RANDOM_HINT }

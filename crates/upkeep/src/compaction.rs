@@ -177,7 +177,7 @@ impl Compacted {
             count(&self.totals)
                 + count(&current.totals).saturating_sub(count(&self.surveyed.totals))
         };
-        let totals = Totals {
+        let mut totals = Totals {
             stored_bytes: since(|totals| totals.stored_bytes),
             freed_bytes: since(|totals| totals.freed_bytes),
             new_packs: since(|totals| totals.new_packs),
@@ -185,6 +185,7 @@ impl Compacted {
             postponed_packs: since(|totals| totals.postponed_packs),
             ..self.totals
         };
+        totals.leave_unweighed(current.totals.unweighed_lanes());
         // A hint that holds more bytes than the volume is mostly copies of deleted files.
         let mut hint = current.hint;
         let outgrown =

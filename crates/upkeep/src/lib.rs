@@ -5,7 +5,8 @@
 //! A *checkpoint* puts recent batches on top of the index, at a cost that follows their size. A
 //! *compaction* rewrites the whole index without what is dead, and is due only once enough has
 //! changed to pay for that. It starts with a *survey*, so that the steward can ask the mounts about
-//! orphans. Those who cannot checkpoint read the *tails* of the lanes instead.
+//! orphans. A *weighing* counts what a crash has leaked towards that. Those who cannot
+//! checkpoint read the *tails* of the lanes instead.
 
 mod ancestors;
 mod changed;
@@ -24,6 +25,7 @@ mod rollback;
 mod stranded;
 mod survey;
 mod tails;
+mod weighing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,6 +50,7 @@ pub use output::{Destination, Output};
 pub use pins::{Pins, list_pins};
 pub use survey::Survey;
 pub use tails::{Flaw, Tails};
+pub use weighing::Weighed;
 
 /// A new top of the index, and the objects that become garbage once it is committed.
 #[derive(Debug)]

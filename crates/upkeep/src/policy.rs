@@ -38,8 +38,8 @@ const CHUNK_COST_BYTES: u64 = 4 << 10;
 const FREED_BYTES_MIN: u64 = 8 << 20;
 const NEW_PACKS_MIN: u64 = 64;
 const UPPER_RUNS_BYTES_MIN: u64 = 512 << 10;
-/// Nobody knows how much a mount that crashed has leaked. This many count as much as any of those thresholds.
-const SEALED_LANES_MAX: u64 = 32;
+/// Besides its packs, which are weighed, a crash can leave locks, late segments and half a checkpoint.
+const SEALED_LANES_MIN: u64 = 32;
 
 /// How many of `runs` stay as they are when changes of `raw_bytes` are checkpointed in.
 ///
@@ -63,7 +63,7 @@ pub(crate) fn runs_to_keep(runs: &[Run], frozen_runs: usize, raw_bytes: u64) -> 
 
 pub(crate) fn compaction_is_due(manifest: &Manifest) -> bool {
     arrears(manifest, 0) > 0
-        || manifest.totals.sealed_lanes > 0
+        || manifest.totals.unweighed_lanes() > 0
         || manifest.totals.postponed_packs > 0
 }
 
@@ -77,7 +77,7 @@ pub(crate) fn arrears(Manifest { runs, totals, .. }: &Manifest, crashed: u64) ->
         .max(totals.new_packs / (NEW_PACKS_MIN + packs_expected))
         .max(upper_bytes / UPPER_RUNS_BYTES_MIN.max(base_bytes / 2))
         .max((levels(runs).count() / (LEVELS_MAX + 1)) as u64)
-        .max((totals.sealed_lanes + crashed) / SEALED_LANES_MAX)
+        .max((totals.sealed_lanes + crashed) / (SEALED_LANES_MIN + totals.inodes / 1000))
 }
 
 /// What is live in one pack.

@@ -351,6 +351,7 @@ impl Claim {
         }
         // These would have every fork compact at once, for work that only the parent can do.
         (manifest.totals.sealed_lanes, manifest.totals.postponed_packs) = (0, 0);
+        manifest.totals.weighed_lanes = None;
         Ok(manifest)
     }
 }

@@ -11,6 +11,7 @@ mod garbage;
 mod neglect;
 mod requests;
 mod thinning;
+mod weighing;
 
 use std::collections::BTreeSet;
 
@@ -26,6 +27,7 @@ use self::garbage::{GarbageList, slots_except};
 use self::neglect::Neglect;
 use self::requests::Requests;
 use self::thinning::Thinning;
+use self::weighing::Weighing;
 use super::job::{Action, Finished};
 use super::ledger::Ledger;
 use super::offers::Offers;
@@ -53,6 +55,7 @@ pub(super) struct Chores {
     pub(super) requests: Requests,
     pub(super) garbage: GarbageList,
     pub(super) thinning: Thinning,
+    weighing: Weighing,
     /// Whether a pass has failed since this was last cleared.
     pub(super) has_failed: bool,
 }
@@ -81,6 +84,7 @@ impl Chores {
             requests: Requests::default(),
             garbage: GarbageList::inherited(head, claim),
             thinning: Thinning::new(head),
+            weighing: Weighing::default(),
             has_failed: false,
         }
     }
@@ -108,6 +112,7 @@ impl Chores {
         self.checkpointing.is_running()
             || self.compaction.is_running()
             || self.thinning.is_running()
+            || self.weighing.is_running()
     }
 
     /// Whether a compaction is wanted now, so that the dead should not be waited for.
@@ -156,6 +161,7 @@ impl Chores {
         self.compaction.finish_asking(context);
         self.dismiss_checkpointed_members(context);
         self.thinning.start_if_due(&self.manifest, context.actions);
+        self.advance_weighing(context);
         if !self.index_is_settled() {
             return;
         }
@@ -197,6 +203,30 @@ impl Chores {
         }
     }
 
+    fn advance_weighing(&mut self, context: &mut Context) {
+        if self.index_is_settled()
+            && let Some(weighed) = self.weighing.result.take()
+        {
+            let was_due = Upkeep::arrears(&self.manifest, 0) > 0;
+            weighed.apply(&mut self.manifest.totals);
+            if !was_due && Upkeep::arrears(&self.manifest, 0) > 0 {
+                // The compaction must start from a head that has dropped these writers, or it finds no leak.
+                self.stage(Revision::keeping(self.manifest.clone()), 0, Vec::new(), context);
+            } else {
+                record_soon(context);
+            }
+        }
+        if self.weighing.is_due() {
+            let head = Head {
+                manifest: self.manifest.clone(),
+                history: Some(Box::new(self.thinning.history.clone())),
+                garbage: self.garbage.all(),
+                ..context.renewal.head().clone()
+            };
+            self.weighing.start(Box::new(head), context.actions);
+        }
+    }
+
     pub(super) fn start_checkpoint(&mut self, context: &mut Context) {
         self.checkpointing.start(self.manifest.clone(), self.compaction.frozen_runs(), context);
     }
@@ -229,6 +259,11 @@ impl Chores {
             Finished::Thinning(Err(error)) => {
                 self.thinning.failed();
                 tracing::error!("a thinning of the history failed: {error}");
+            }
+            Finished::Weighing(weighed) => {
+                let complain =
+                    |error: &_| tracing::warn!("cannot weigh what a crash left: {error}");
+                self.weighing.end(weighed.inspect_err(complain).ok());
             }
         }
     }
@@ -268,11 +303,7 @@ impl Chores {
         }
         self.manifest = manifest;
         self.stranded = &(&self.stranded - &cleared) | &stranded;
-        let revision = match context.retiring_since {
-            // A steward that is leaving records this with its last swap, and so needs no extra one.
-            Some(_) => context.renewal.record_in_time(),
-            None => context.renewal.record_promptly(),
-        };
+        let revision = record_soon(context);
         self.garbage.add(revision, Garbage { slots, objects });
         self.staged = Some(PendingRevision { revision, batches, watermarks });
         self.thinning.has_failed = false;
@@ -313,9 +344,18 @@ impl Chores {
                 // Its locks count until the head has dropped it.
                 renewal.record_promptly();
                 self.manifest.totals.sealed_lanes += 1;
+                self.weighing.waiting.push(record.writer);
                 let slots = vec![(record.writer, slots_beyond_seal(end.last_slot))];
                 self.garbage.add(revision, Garbage { slots, objects: Vec::new() });
             }
         }
+    }
+}
+
+/// A steward that is leaving records a change with its last swap, and so needs no extra one.
+fn record_soon(context: &mut Context) -> u64 {
+    match context.retiring_since {
+        Some(_) => context.renewal.record_in_time(),
+        None => context.renewal.record_promptly(),
     }
 }

@@ -181,6 +181,9 @@ impl Driver {
             Job::Thin { history, manifest } => Event::Chore(Finished::Thinning(
                 upkeep.thin(*history, &manifest).await.map(Box::new),
             )),
+            Job::Weigh { head, writers } => {
+                Event::Chore(Finished::Weighing(upkeep.weigh(&head, writers).await))
+            }
             Job::Delete { head, objects } => {
                 let deleted = upkeep.delete(&head, objects).await;
                 let complain = |error: &_| tracing::warn!("cannot delete garbage: {error}");

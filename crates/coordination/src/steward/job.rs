@@ -10,7 +10,7 @@ use tarn_format::{
     DurableBatch, Epoch, Head, History, Ino, LaneEnd, Manifest, ObjectId, Place, WriterId,
 };
 use tarn_store::Version;
-use tarn_upkeep::{Compacted, Revision, Survey, Thinned, UpkeepError};
+use tarn_upkeep::{Compacted, Revision, Survey, Thinned, UpkeepError, Weighed};
 
 use crate::head::Swap;
 use crate::lane::Slots;
@@ -83,6 +83,7 @@ pub(crate) enum Finished {
     Survey(Result<Box<Survey>, UpkeepError>),
     Compaction(Result<Box<Compacted>, UpkeepError>),
     Thinning(Result<Box<Thinned>, UpkeepError>),
+    Weighing(Result<Weighed, UpkeepError>),
 }
 
 /// Work that needs the network or the store, and reports back with an [`Event`].
@@ -135,6 +136,10 @@ pub(super) enum Job {
     Thin {
         history: Box<History>,
         manifest: Manifest,
+    },
+    Weigh {
+        head: Box<Head>,
+        writers: Vec<WriterId>,
     },
     Delete {
         head: Box<Head>,

@@ -41,6 +41,7 @@ pub(crate) fn head() -> Head {
         new_packs: 5,
         sealed_lanes: 6,
         postponed_packs: 7,
+        weighed_lanes: None,
     };
     let hint = Some(Place { object: hint, offset: 0, length: 77 });
     Head {
@@ -78,7 +79,10 @@ pub(crate) fn full_head() -> Head {
         let (method, kms_key) = ("aws:kms".to_owned(), Some(key.to_owned()));
         Some(Box::new(Cipher { method, kms_key, uses_bucket_key: Some(true) }))
     };
+    let mut manifest = head().manifest;
+    manifest.totals.weighed_lanes = Some(5);
     Head {
+        manifest,
         log: Some(FastLog { url: "s3://fast/logs".into(), nonce: 0xabc }),
         kinship: Some(Box::new(kinship)),
         stranded: [SEGMENT].into(),

@@ -148,3 +148,22 @@ async fn a_hint_goes_when_the_files_that_it_copied_have_gone() {
         world.unlink(Ino(2));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_makes_a_compaction_due_only_if_it_leaked_enough() {
+    for (leaked, is_due) in [(1 << 20, false), (9 << 20, true)] {
+        let mut world = World::new();
+        (0..12).for_each(|file| world.write(Ino(2 + file), 0, 1 << 20));
+        world.checkpoint().await;
+        let pack = ObjectId::Pack { writer: WRITER, number: 999 };
+        world.backend.overwrite(&pack.to_string(), vec![0; leaked].into());
+        world.head.members.clear();
+        world.head.manifest.totals.sealed_lanes = 1;
+        assert!(Upkeep::compaction_is_due(&world.head.manifest), "nobody knows what it leaked");
+
+        let weighed = world.upkeep.weigh(&world.head, vec![WRITER]).await.unwrap();
+        weighed.apply(&mut world.head.manifest.totals);
+        assert_eq!(world.head.manifest.totals.freed_bytes, leaked as u64);
+        assert_eq!(Upkeep::compaction_is_due(&world.head.manifest), is_due);
+    }
+}

@@ -41,3 +41,23 @@ fn a_volume_whose_sessions_are_brief_and_end_in_a_crash_stays_small() {
         assert!(largest < 11 * SESSION_BYTES, "{is_same_machine}, {pause}: {largest}");
     }
 }
+
+#[test]
+fn a_crash_that_leaked_nothing_leaves_the_oldest_run_alone() {
+    let mut oldest = Vec::new();
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        oldest.push(world.head().await.manifest.runs[0].clone());
+        make_file(&mount(world).await, "saved").await;
+        world.kill(&world.living()[0]);
+        for stay in [0, 60] {
+            make_file(&mount(world).await, &stay.to_string()).await;
+            sleep(Duration::from_secs(stay)).await;
+            world.leave(&world.living()[0]).await;
+        }
+        let head = world.head().await;
+        assert_eq!((head.members.len(), head.manifest.totals.sealed_lanes), (0, 1));
+        oldest.push(head.manifest.runs[0].clone());
+    });
+    assert_sound(&outcome);
+    assert_eq!(oldest[0], oldest[1]);
+}
