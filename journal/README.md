@@ -46,6 +46,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
 | [How quick is a run?](run-speed.md) | A round that takes 25 s by default takes 5.7 s, where the aim was 4. |
+| [How is `stat` answered without a request?](stat-table.md) | From a table in shared memory, under a deadline that the caller checks last. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
 ## The wait for a cold read
@@ -59,6 +60,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Must 25 mounts fetch the same bytes?](fetching-through-peers.md) | No: each stripe has an owner. |
 | [How do mounts share a disk cache?](disk-cache.md) | In one file, with no index and no locks. |
 | [How are large files made quicker?](large-files.md) | A small read takes one span, and compression has threads of its own. |
+| [What bounds memory on millions of files?](large-volumes.md) | The kernel forgets inodes, and an export keeps its notes on disk. |
 | [How does space come back?](sweeping.md) | By working out what is live, not by counting references. |
 
 ## The kernel
