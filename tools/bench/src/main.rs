@@ -9,6 +9,7 @@ mod delay;
 mod figures;
 mod files;
 mod fleet;
+mod forks;
 mod leftovers;
 mod machine;
 mod micro;
@@ -19,6 +20,7 @@ mod process;
 mod report;
 mod resume;
 mod seeded;
+mod size;
 mod testbed;
 mod timeline;
 mod tools;
@@ -57,6 +59,10 @@ enum Benchmark {
     Deaths(deaths::Options),
     /// Many paused volumes in one bucket, resumed at a steady rate.
     Fleet(fleet::Options),
+    /// Forks that are made, used briefly and destroyed, and what they cost their templates.
+    Forks(forks::Options),
+    /// One volume of very many files: its import, a walk, cold reads, an export, a check and a crash.
+    Size(size::Options),
     /// The main job at the fleet's peak: many rounds at once, on workers that they share.
     Peak(peak::Options),
     /// Merge the results that scripts/figures.sh saved, and write the documents' tables and plots.
@@ -105,6 +111,8 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
             Testbed::measure(testbed.on_a_bridge()?, |bed| deaths::run(bed, &options))
         }
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
+        Benchmark::Forks(options) => Testbed::measure(testbed, |bed| forks::run(bed, &options)),
+        Benchmark::Size(options) => Testbed::measure(testbed, |bed| size::run(bed, &options)),
         Benchmark::Peak(options) => Testbed::measure(testbed, |bed| peak::run(bed, &options)),
         Benchmark::Report(options) => report::run(&options),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),

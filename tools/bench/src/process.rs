@@ -22,6 +22,19 @@ pub(crate) fn output(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8_lossy(&result.stdout).into_owned())
 }
 
+/// Runs a command to its end, and returns the most memory that it held if it succeeded.
+pub(crate) fn peak_resident_mb(command: &mut Command) -> Result<f64> {
+    let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn()?;
+    let (pid, mut status) = (child.id() as i32, 0);
+    // SAFETY: zeros are a valid `rusage`, and both pointers are to live values.
+    let (reaped, usage) = unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        (libc::wait4(pid, &raw mut status, 0, &raw mut usage), usage)
+    };
+    ensure!((reaped, status) == (pid, 0), "{:?} failed", Vec::from_iter(command.get_args()));
+    Ok(usage.ru_maxrss as f64 * 1024.0 / 1e6)
+}
+
 /// Polls `ready` every millisecond, for up to a minute.
 pub(crate) fn wait_until(what: &str, mut ready: impl FnMut() -> Result<bool>) -> Result<()> {
     let start = Instant::now();
@@ -104,8 +117,17 @@ impl Drop for Daemon {
 
 /// The processor time that a process has used, without its children's.
 pub(crate) fn cpu_seconds(pid: Pid) -> Result<f64> {
-    let fields = status_fields(pid)?;
-    let ticks = fields[11].parse::<f64>()? + fields[12].parse::<f64>()?;
+    seconds_in(&status_fields(pid)?[11..])
+}
+
+/// The processor time of the commands that this program has run to their end.
+pub(crate) fn children_cpu_seconds() -> Result<f64> {
+    seconds_in(&status_fields(rustix::process::getpid())?[13..])
+}
+
+/// The sum of the first two fields, which count ticks in user space and in the kernel.
+fn seconds_in(fields: &[String]) -> Result<f64> {
+    let ticks = fields[0].parse::<f64>()? + fields[1].parse::<f64>()?;
     Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 

@@ -90,6 +90,12 @@ impl SmallFile {
         files::write(&path, self.text.as_bytes()).with_context(|| format!("cannot write {path:?}"))
     }
 
+    pub(crate) fn verify_size(&self, root: &Path) -> Result<()> {
+        let length = fs::metadata(root.join(&self.path))?.len();
+        ensure!(length == self.text.len() as u64, "{} has the wrong size", self.path);
+        Ok(())
+    }
+
     /// Reads the file, and fails unless it holds the right bytes.
     pub(crate) fn verify(&self, root: &Path) -> Result<()> {
         let path = root.join(&self.path);

@@ -1,7 +1,7 @@
 //! One host's share of the resumes, each timed from when it was due.
 
 use std::path::{Path, PathBuf};
-use std::{fs, thread};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -200,7 +200,6 @@ impl<'a> Storm<'a> {
 }
 
 fn stat_and_read(file: &SmallFile, root: &Path) -> Result<()> {
-    let length = fs::metadata(root.join(&file.path))?.len();
-    ensure!(length == file.text.len() as u64, "{} has the wrong size", file.path);
+    file.verify_size(root)?;
     file.verify(root)
 }

@@ -69,10 +69,33 @@ impl Testbed {
     }
 
     pub(crate) fn fork_volume(&self, parent: &Volume) -> Result<Volume> {
+        self.fork_url(parent, &parent.location)
+    }
+
+    pub(crate) fn fork_snapshot(&self, parent: &Volume, snapshot: &str) -> Result<Volume> {
+        self.fork_url(parent, &format!("{}@{snapshot}", parent.location))
+    }
+
+    /// A volume of Tarn's that is yet to be created.
+    pub(crate) fn name_volume(&self, target: Target) -> Result<Volume> {
+        ensure!(matches!(target, Target::Tarn | Target::Baseline), "give `tarn` or `baseline`");
+        let name = self.fresh_prefix(target.name());
+        let location = format!("s3://{}/{name}", self.store.bucket);
+        Ok(Volume { target, name, location, endpoint: self.store.endpoint.clone() })
+    }
+
+    /// `tarn VERB URL`
+    pub(crate) fn command_on(&self, verb: &str, volume: &Volume) -> Result<Command> {
+        let mut command = self.command(volume.target)?;
+        command.args([verb, &volume.location]);
+        Ok(command)
+    }
+
+    fn fork_url(&self, parent: &Volume, url: &str) -> Result<Volume> {
         ensure!(self.crew.hosts == 1, "each host would make a fork of its own");
         let name = self.fresh_prefix("fork");
         let location = parent.location.replace(&parent.name, &name);
-        output(self.command(parent.target)?.args(["fork", &parent.location, &location]))?;
+        output(self.command(parent.target)?.args(["fork", url, &location]))?;
         Ok(Volume { location, name, ..parent.clone() })
     }
 

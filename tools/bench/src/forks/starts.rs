@@ -1,0 +1,112 @@
+//! Starts from a few templates, each timed from when it was due.
+
+use std::thread;
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::parallel;
+use crate::process::{children_cpu_seconds, output};
+use crate::seeded::Seeded;
+use crate::testbed::{Testbed, Traffic, Volume};
+use crate::timeline::Timeline;
+
+const SNAPSHOT: &str = "ready";
+/// Each template has had this many of its files read, so that it has a hint.
+const HINTED_FILES: usize = 1000;
+
+#[derive(clap::Args)]
+#[group(id = "starts")]
+pub(super) struct Options {
+    /// The nth of them gets 1/n as many starts as the first.
+    #[arg(long, default_value_t = 4, value_parser = crate::at_least_one())]
+    templates: usize,
+    #[arg(long, default_value_t = 600.0)]
+    starts_per_minute: f64,
+    /// The templates get the share of the store's limits that this run has of this rate.
+    #[arg(long, default_value_t = 30_000.0)]
+    fleet_starts_per_minute: f64,
+    /// For how long starts keep arriving.
+    #[arg(long, default_value_t = 60.0)]
+    seconds: f64,
+}
+
+const STAGES: [&str; 5] = ["forked", "mounted", "has read", "unmounted", "destroyed"];
+
+pub(super) fn run(
+    testbed: &Testbed,
+    options: &Options,
+    make_template: impl Fn() -> Result<Volume> + Sync,
+) -> Result<()> {
+    let templates = parallel::all(0..options.templates, |_| prepare(testbed, make_template()?))?;
+    let traffic = || parallel::all(&templates, |it| Ok(testbed.traffic(it)?.unwrap_or_default()));
+    let (traffic_before, cpu_before) = (traffic()?, children_cpu_seconds()?);
+    scale_limits(testbed, options.starts_per_minute / options.fleet_starts_per_minute)?;
+
+    let (timeline, mut choices) =
+        (Timeline::start(), Seeded::new(testbed.workspace.seed, "starts"));
+    let lives = thread::scope(|scope| {
+        let (mut lives, mut due) = (Vec::new(), 0.0);
+        while due <= options.seconds {
+            let template = &templates[choices.zipf(templates.len())];
+            let file = choices.below(testbed.workspace.dependency_files());
+            timeline.sleep_until(due);
+            lives.push(scope.spawn(move || live(testbed, template, file, || timeline.now() - due)));
+            due += choices.gap(options.starts_per_minute / 60.0);
+        }
+        lives.into_iter().map(|it| it.join().expect("it panicked")).collect::<Result<Vec<_>>>()
+    })?;
+    scale_limits(testbed, 1.0)?;
+
+    let column = testbed.figures.column("starts from forks", templates[0].target.name());
+    for (stage, name) in STAGES.iter().enumerate() {
+        column.extend(name, "ms", lives.iter().map(|life| life.reached[stage] * 1e3));
+    }
+    let each = |row, unit, total: f64| column.add(row, unit, total / lives.len() as f64);
+    each("processor time of the commands", "ms", (children_cpu_seconds()? - cpu_before) * 1e3);
+    let daemons: f64 = lives.iter().filter_map(|life| life.daemon_cpu_seconds).sum();
+    each("and of the daemon until it has read", "ms", daemons * 1e3);
+    let used = traffic()?.into_iter().zip(traffic_before).map(|(now, before)| now - before);
+    let used = used.fold(Traffic::default(), |sum, it| sum + it);
+    each("GETs under the template's prefix", "", used.get as f64);
+    each("other requests there", "", (used.requests() - used.get) as f64);
+    each("throttled there", "", used.throttled as f64);
+    each("fetched from there", "MB", used.bytes_out as f64 / 1e6);
+    Ok(())
+}
+
+fn prepare(testbed: &Testbed, template: Volume) -> Result<Volume> {
+    let (workspace, mount) = (&testbed.workspace, testbed.mount(&template)?);
+    let mut choices = Seeded::new(workspace.seed, "hinted");
+    let files = [(); HINTED_FILES].map(|()| choices.below(workspace.dependency_files()));
+    parallel::map(&files, 16, |&index| workspace.dependency(index).verify(&mount.root))?;
+    mount.unmount()?;
+    output(testbed.command_on("snapshot", &template)?.arg(SNAPSHOT))?;
+    Ok(template)
+}
+
+/// The store has one setting for all prefixes, so each fork's own gets less than it would in the fleet.
+fn scale_limits(testbed: &Testbed, share: f64) -> Result<()> {
+    let Some(settings) = testbed.store.settings() else { return Ok(()) };
+    ["reads_per_second", "writes_per_second"].into_iter().try_for_each(|name| {
+        let scaled = (settings[name].as_f64().unwrap_or(0.0) * share).ceil() as u64;
+        testbed.store.change(&json!({ name: scaled }))
+    })
+}
+
+struct Life {
+    /// The seconds until each of the [`STAGES`].
+    reached: [f64; STAGES.len()],
+    daemon_cpu_seconds: Option<f64>,
+}
+
+fn live(testbed: &Testbed, template: &Volume, file: usize, now: impl Fn() -> f64) -> Result<Life> {
+    let (fork, forked) = (testbed.fork_snapshot(template, SNAPSHOT)?, now());
+    let (mount, mounted) = (testbed.mount(&fork)?, now());
+    testbed.workspace.dependency(file).verify(&mount.root)?;
+    let (has_read, daemon_cpu_seconds) = (now(), mount.cpu_seconds()?);
+    mount.unmount()?;
+    let unmounted = now();
+    output(testbed.command_on("destroy", &fork)?.arg("--yes"))?;
+    Ok(Life { reached: [forked, mounted, has_read, unmounted, now()], daemon_cpu_seconds })
+}
