@@ -18,6 +18,7 @@ use tarn_format::{
 };
 use tarn_store::{Listed, Object, Store, StoreError, Version};
 use tarn_upkeep::{Pins, list_pins};
+use tokio::sync::Semaphore;
 
 use crate::abandonment::is_abandoned;
 use crate::deletion::{after, delete_log, empty_log, list_doomed};
@@ -26,7 +27,8 @@ use crate::pins::holder_of;
 use crate::{Destroyed, VolumeError};
 
 const CACHE_BYTES: u64 = 64 << 20;
-const VISITS_MAX: usize = 16;
+/// A visit is two reads in turn, one of them under the template's prefix. At 50 ms each, this many use half of S3's limit there.
+const VISITS_MAX: usize = 256;
 
 /// Retires `head`, which is stored with `version`, and deletes what nobody needs.
 pub(crate) async fn retire(
@@ -186,7 +188,15 @@ async fn release(store: &Store, kinship: &Kinship) -> Result<Option<Store>, Stor
 
 /// Removes the pins of forks and mounts that have gone without doing so, because they crashed or because their
 /// keys could only read this volume. It passes over any fork that these keys may not look at.
-pub fn release_stale_pins(store: &Store) -> BoxFuture<'_, Result<(), VolumeError>> {
+pub async fn release_stale_pins(store: &Store) -> Result<(), VolumeError> {
+    visit_pins(store, &Semaphore::new(VISITS_MAX)).await
+}
+
+/// The `turns` are shared with the visits to the pins of retired forks, since each holds a connection.
+fn visit_pins<'a>(
+    store: &'a Store,
+    turns: &'a Semaphore,
+) -> BoxFuture<'a, Result<(), VolumeError>> {
     let release = async move {
         let head = read_head(store).await?.map(|stored| Head::decode_in_any_phase(&stored.bytes));
         // A retired volume waits for any pin, even one that was meant for an earlier volume of its name.
@@ -194,7 +204,7 @@ pub fn release_stale_pins(store: &Store) -> BoxFuture<'_, Result<(), VolumeError
         let Some(head) = head.and_then(Result::ok).filter(heeds_pins) else { return Ok(()) };
         let depth = depth_of(&head);
         let visit = |key| async move {
-            match release_if_stale(store, depth, key).await {
+            match release_if_stale(store, depth, key, turns).await {
                 Err(VolumeError::Store(StoreError::Refused(_)) | VolumeError::Overtaken) => Ok(()),
                 outcome => outcome,
             }
@@ -211,7 +221,13 @@ fn depth_of(head: &Head) -> usize {
 
 /// A pin is written only after its fork's claim. So if the head there is by now any other volume's,
 /// the fork has gone for good. A head that is missing or damaged proves nothing.
-async fn release_if_stale(store: &Store, depth: usize, key: PinKey) -> Result<(), VolumeError> {
+async fn release_if_stale(
+    store: &Store,
+    depth: usize,
+    key: PinKey,
+    turns: &Semaphore,
+) -> Result<(), VolumeError> {
+    let turn = turns.acquire().await;
     let Some(stored) = store.read_if_present(&key.to_string()).await? else { return Ok(()) };
     let Ok(Pin { fork: url, .. }) = Pin::decode(key, &stored.bytes) else { return Ok(()) };
     if url == store.url()? {
@@ -234,7 +250,9 @@ async fn release_if_stale(store: &Store, depth: usize, key: PinKey) -> Result<()
             }
             Phase::Forking => false,
             Phase::Retired => {
-                release_stale_pins(&fork).await?;
+                drop(turn);
+                visit_pins(&fork, turns).await?;
+                let _turn = turns.acquire().await;
                 return reclaim(&fork).await.map(drop);
             }
         },
