@@ -2,8 +2,8 @@
 
 use jiff::ZonedDateTime;
 use tarn_api::Kind;
-use tarn_store::Store;
-use tarn_volume::{Hold, Points, SnapshotName, VolumeError, open_point, open_snapshot};
+use tarn_store::{Object, Store};
+use tarn_volume::{Hold, Points, SnapshotName, VolumeError, find_snapshot, open_point};
 
 use crate::failure::Failure;
 use crate::when;
@@ -13,6 +13,8 @@ pub(crate) struct Earlier {
     pub(crate) store: Store,
     /// The snapshot's name, or the point's own time.
     pub(crate) name: String,
+    /// A snapshot's head.
+    pub(crate) seen_head: Option<Object>,
 }
 
 impl Earlier {
@@ -20,12 +22,15 @@ impl Earlier {
     pub(crate) async fn open(volume: &Store, text: &str) -> Result<Self, Failure> {
         let time = when::parse(text, &ZonedDateTime::now());
         if let Ok(name) = text.parse::<SnapshotName>() {
-            match open_snapshot(volume, &name).await {
+            match find_snapshot(volume, &name).await {
                 Err(VolumeError::NoSnapshot(_)) if time.is_ok() => {}
                 Err(error @ VolumeError::NoSnapshot(_)) => {
                     return Err(Failure::from(error).hint(when::FORMS));
                 }
-                store => return Ok(Self { store: store?, name: text.to_owned() }),
+                found => {
+                    let (store, seen_head) = found?;
+                    return Ok(Self { store, name: text.to_owned(), seen_head });
+                }
             }
         }
         let time = time.map_err(|why| {
@@ -33,7 +38,7 @@ impl Earlier {
                 .hint(when::FORMS)
         })?;
         match open_point(volume, time).await {
-            Ok((store, time)) => Ok(Self { store, name: when::show(time) }),
+            Ok((store, time)) => Ok(Self { store, name: when::show(time), seen_head: None }),
             Err(VolumeError::NoPoint) => {
                 let oldest = Points::read(volume).await?.iter().map(|point| point.time).min();
                 let (time, oldest) = (when::show(time), when::show(oldest.unwrap_or_default()));

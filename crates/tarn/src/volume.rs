@@ -10,7 +10,7 @@ use tarn_format::{Encryption, Head};
 use tarn_fs::{MountError, Setup};
 use tarn_host::{HostRef, Network};
 use tarn_s3::{PrefixUrl, S3Backend, S3Config, VolumeUrl};
-use tarn_store::{Backend, Store, StoreError};
+use tarn_store::{Backend, Object, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
 
 use crate::earlier::Earlier;
@@ -63,6 +63,8 @@ pub(crate) struct Volume {
     pub(crate) is_snapshot: bool,
     /// A point's has that point's exact time.
     pub(crate) url: String,
+    /// Its head, if that was read on the way to it.
+    pub(crate) seen_head: Option<Object>,
     endpoint: String,
 }
 
@@ -82,7 +84,14 @@ impl Volume {
             .reaching_logs(Box::new(move |log| {
                 connect_to_log(&log.directory(&volume_url), for_log.as_ref()?)
             }));
-        Ok(Self { host, store, is_snapshot: false, url: url.to_string(), endpoint })
+        Ok(Self {
+            host,
+            store,
+            is_snapshot: false,
+            url: url.to_string(),
+            seen_head: None,
+            endpoint,
+        })
     }
 
     /// The same, where `url` may also be a snapshot's or a point's, as in `s3://BUCKET/VOLUME@NAME` or `@TIME`.
@@ -130,9 +139,9 @@ impl Volume {
             Ok(Some(Err(error))) if error.needs_another_build() => Err(error.into()),
             // Keys that are confined to the parent may not look there.
             Ok(_) | Err(StoreError::Refused(_)) => {
-                let Earlier { store, name } = snapshot?;
+                let Earlier { store, name, seen_head } = snapshot?;
                 let url = format!("{}@{name}", parent.url);
-                Ok((Self { store, url, is_snapshot: true, ..literal }, answer?))
+                Ok((Self { store, url, seen_head, is_snapshot: true, ..literal }, answer?))
             }
             Err(error) => Err(error.into()),
         }

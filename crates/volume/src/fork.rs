@@ -19,8 +19,8 @@ use futures::future::{join, try_join};
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
-    Ancestor, Base, Damaged, DurableBatch, Epoch, ForkId, Head, History, Horizon, Kinship, Level,
-    Manifest, ObjectId, Phase, Pin, PinKey, WriterId,
+    Ancestor, Base, Damaged, DurableBatch, Encryption, Epoch, ForkId, Head, History, Horizon,
+    Kinship, Level, Manifest, ObjectId, Phase, Pin, PinKey, WriterId,
 };
 use tarn_host::Network;
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
@@ -47,8 +47,17 @@ pub async fn fork(
     log_url: Option<&str>,
     network: Option<&dyn Network>,
 ) -> Result<Head, VolumeError> {
-    let (mut source, (found, next_writer)) =
-        try_join(Source::read(parent), check_vacant(&target)).await?;
+    let (parent, vacancy) = try_join(Source::read(parent), Vacancy::check(target)).await?;
+    fork_into(parent, vacancy, log_url, network).await
+}
+
+/// The same, for a caller that has looked at the new URL while it was finding the parent.
+pub async fn fork_into(
+    mut source: Source,
+    Vacancy { store: target, found, next_writer }: Vacancy,
+    log_url: Option<&str>,
+    network: Option<&dyn Network>,
+) -> Result<Head, VolumeError> {
     let encryption = target.chosen_encryption().or(source.store.encryption());
     target.anticipate_encryption(encryption.clone());
     if bucket(source.store.url()?) != bucket(target.url()?) {
@@ -70,8 +79,30 @@ fn bucket(url: &str) -> Option<&str> {
     url.split('/').nth(2)
 }
 
+/// A URL that was free for a new volume.
+pub struct Vacancy {
+    store: Store,
+    found: Option<Object>,
+    next_writer: WriterId,
+}
+
+impl Vacancy {
+    /// Fails if any name that a new volume needs is taken.
+    pub async fn check(store: Store) -> Result<Self, VolumeError> {
+        let (found, next_writer) = check_vacant(&store).await?;
+        Ok(Self { store, found, next_writer })
+    }
+
+    /// The new volume gets `encryption`, as far as this process's settings choose none.
+    #[must_use]
+    pub fn or_choosing(self, encryption: Encryption) -> Self {
+        let chosen = self.store.chosen_encryption().or(encryption);
+        Self { store: self.store.choosing(chosen), ..self }
+    }
+}
+
 /// The volume to be forked, and its head as it was last read.
-pub(crate) struct Source {
+pub struct Source {
     store: Store,
     head: Head,
     stored: Object,
@@ -86,7 +117,15 @@ struct Moment {
 
 impl Source {
     pub(crate) async fn read(store: Store) -> Result<Self, VolumeError> {
-        let stored = read_head(&store).await?.ok_or(VolumeError::Missing)?;
+        Self::new(store, None).await
+    }
+
+    /// It reads the head, unless the caller has just `seen` that.
+    pub async fn new(store: Store, seen: Option<Object>) -> Result<Self, VolumeError> {
+        let stored = match seen {
+            Some(stored) => stored,
+            None => read_head(&store).await?.ok_or(VolumeError::Missing)?,
+        };
         Ok(Self { head: Head::decode(&stored.bytes)?, stored, store })
     }
 
@@ -155,7 +194,11 @@ impl Source {
             let key = PinKey { digest: pin.base.digest(), fork };
             // Nobody else has this fork's id, so the name cannot be taken.
             let _ = self.store.create(&key.to_string(), pin.encode(), Urgency::Foreground).await?;
-            let head = self.refresh().await?;
+            // Only now, since a parent that is pinned keeps its own pin even if it is destroyed.
+            let (store, head) = (self.store.clone(), self.head.clone());
+            if let (_, Some(ancestor)) = try_join(self.refresh(), lacks_pin(&store, &head)).await? {
+                return Err(VolumeError::Unpinned(ancestor));
+            }
             let (then, now) = (&head.manifest, &self.head.manifest);
             if then.runs == now.runs && then.hint == now.hint {
                 return Ok(Moment { head, tails, digest: key.digest });
@@ -289,10 +332,6 @@ impl Claim {
         let id = self.draft.fork_id();
         let (moment, version) =
             try_join(source.pin(tails, id, self.store.url()?), self.version()).await?;
-        // Only now, since a parent that is pinned keeps its own pin even if it is destroyed.
-        if let Some(ancestor) = lacks_pin(&source.store, &moment.head).await? {
-            return Err(VolumeError::Unpinned(ancestor));
-        }
         let epoch = Epoch(moment.head.epoch.0 + 1);
         let kinship = Kinship {
             id,

@@ -41,7 +41,7 @@ pub use diff::{Change, Difference, diff};
 pub use error::VolumeError;
 pub use export::{Exported, export};
 pub use first_contact::{first_contact, read_first};
-pub use fork::fork;
+pub use fork::{Source as Parent, Vacancy, fork, fork_into};
 pub use fsck::{Depth, Report, fsck};
 pub use history::{Points, open_point};
 pub use hold::Hold;
@@ -53,7 +53,9 @@ pub use retire::release_stale_pins;
 pub use rollback::rollback;
 pub use sizes::{Sizes, count_sizes, count_stored_bytes};
 pub use snapshot_name::SnapshotName;
-pub use snapshots::{ListedSnapshot, SnapshotState, list_snapshots, open_snapshot, take_snapshot};
+pub use snapshots::{
+    ListedSnapshot, SnapshotState, find_snapshot, list_snapshots, open_snapshot, take_snapshot,
+};
 pub use source::Owner;
 pub use tarn_upkeep::list_pins;
 

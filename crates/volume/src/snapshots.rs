@@ -76,9 +76,17 @@ pub async fn take_snapshot(
 
 /// The way to a snapshot, which can be read or forked like any paused volume.
 pub async fn open_snapshot(store: &Store, name: &SnapshotName) -> Result<Store, VolumeError> {
+    Ok(find_snapshot(store, name).await?.0)
+}
+
+/// The same, with the snapshot's head.
+pub async fn find_snapshot(
+    store: &Store,
+    name: &SnapshotName,
+) -> Result<(Store, Option<Object>), VolumeError> {
     match Named::read(store, name).await? {
         Some(named) if named.is_damaged => Err(VolumeError::DamagedName(name.clone())),
-        Some(named) if named.is_in_use() => Ok(named.store),
+        Some(named) if named.is_in_use() => Ok((named.store, named.head)),
         _ => Err(VolumeError::NoSnapshot(name.clone())),
     }
 }

@@ -3,7 +3,7 @@
 use serde_json::json;
 use tarn_s3::VolumeUrl;
 use tarn_store::StoreError;
-use tarn_volume::VolumeError;
+use tarn_volume::{Parent, Vacancy, VolumeError, fork_into};
 
 use crate::failure::Failure;
 use crate::output::Format;
@@ -38,20 +38,28 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 async fn fork(Args { url, new_url, log, format }: &Args) -> Result<(), Failure> {
-    let (parent, inherited) = Volume::with_later_encryption(url).await?;
     let target = Volume::at(new_url)?.store;
-    let encryption = target.chosen_encryption().or(inherited.clone());
-    let target = target.choosing(encryption);
+    let find_parent = async {
+        let (parent, inherited) = Volume::with_later_encryption(url).await?;
+        let network = parent.dialler().await;
+        // The settings are the fork's. A template whose head was marked under one tenant's key would go with that key.
+        let found = Parent::new(parent.store.choosing(inherited.clone()), parent.seen_head).await;
+        Ok::<_, Failure>((found.map_err(explain)?, inherited, network))
+    };
+    let (parent, vacancy) = tokio::join!(find_parent, Vacancy::check(target));
+    let ((parent, inherited, network), vacancy) = (parent?, vacancy.map_err(explain)?);
     let log = log.as_ref().map(VolumeUrl::to_string);
-    let network = parent.dialler().await;
-    // The settings are the fork's. A template whose head was marked under one tenant's key would go with that key.
-    let parent = parent.store.choosing(inherited);
-    match tarn_volume::fork(parent, target, log.as_deref(), network.as_deref()).await {
-        Err(error @ VolumeError::Store(StoreError::Refused(_))) => Err(Failure::from(error).hint(
-            "Both volumes must be at one endpoint, and these keys must be able to write both.",
-        )),
-        outcome => outcome.map_err(Failure::from),
-    }?;
+    let vacancy = vacancy.or_choosing(inherited);
+    fork_into(parent, vacancy, log.as_deref(), network.as_deref()).await.map_err(explain)?;
     let json = json!({ "url": new_url.to_string(), "parent": url.to_string() });
     format.confirm(json, [format!("Forked {url} to {new_url}.")])
+}
+
+fn explain(error: VolumeError) -> Failure {
+    match error {
+        VolumeError::Store(StoreError::Refused(_)) => Failure::from(error).hint(
+            "Both volumes must be at one endpoint, and these keys must be able to write both.",
+        ),
+        error => error.into(),
+    }
 }

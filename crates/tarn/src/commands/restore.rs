@@ -57,7 +57,7 @@ async fn restore(Args { path, from, replace, format }: &Args) -> Result<(), Fail
     if volume.is_snapshot {
         return Err(Failure::new("it is in a mount of a snapshot or a point, which is read-only"));
     }
-    let Earlier { store, name } = Earlier::open(&volume.store, from).await?;
+    let Earlier { store, name, .. } = Earlier::open(&volume.store, from).await?;
     let existing = if *replace { Existing::Replace } else { Existing::Refuse };
     // No file need wait for the store, since the restore ends with an fsync. Without a batch it is only slower.
     let batch = Batch::begin(mount_point::open_directory(&mount.directory)?)

@@ -37,7 +37,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 
 async fn roll_back(Args { url, to, network, format }: &Args) -> Result<(), Failure> {
     let volume = Volume::at(url)?;
-    let Earlier { store, name } = Earlier::open(&volume.store, to).await?;
+    let Earlier { store, name, .. } = Earlier::open(&volume.store, to).await?;
     let undo = when::show(tarn_volume::rollback(volume.setup(network, None).await?, store).await?);
     let text = [
         format!("Rolled {url} back to {name}."),
