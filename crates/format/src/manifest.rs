@@ -59,6 +59,9 @@ pub struct Totals {
     /// How many of the sealed lanes have had what they left behind added to `freed_bytes`.
     #[serde(skip)]
     #[n(7)] pub weighed_lanes: Option<u64>,
+    /// In a fork, how much of `stored_bytes` lies under its ancestors.
+    #[serde(skip)]
+    #[n(8)] pub inherited_bytes: Option<u64>,
 }
 
 impl Totals {

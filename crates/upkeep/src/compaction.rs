@@ -70,8 +70,11 @@ impl Upkeep {
         let runs = output.flush().await?;
 
         let spared = survey.orphans.values().flatten();
+        let inherited = kept.iter().filter(|(pack, _)| survey.head.inherits(**pack));
+        let is_fork = survey.head.kinship.as_ref().is_some_and(|it| !it.ancestors.is_empty());
         let totals = Totals {
             inodes,
+            inherited_bytes: is_fork.then(|| inherited.map(|(_, size)| **size).sum()),
             live_bytes: survey.occupancy.values().map(|live| live.bytes).sum(),
             stored_bytes: kept.iter().map(|(_, size)| **size).sum::<u64>() + output.packed_bytes(),
             // Closing an orphan writes nothing, so nothing else would bring a compaction back for

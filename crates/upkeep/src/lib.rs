@@ -127,4 +127,9 @@ impl Upkeep {
     pub fn compaction_is_due(manifest: &Manifest) -> bool {
         policy::compaction_is_due(manifest)
     }
+
+    /// Whether this is a fork that should be compacted before it is paused, even if that is not due.
+    pub fn is_wasteful_fork(manifest: &Manifest) -> bool {
+        policy::is_wasteful_fork(manifest)
+    }
 }

@@ -40,6 +40,8 @@ const NEW_PACKS_MIN: u64 = 64;
 const UPPER_RUNS_BYTES_MIN: u64 = 512 << 10;
 /// Besides its packs, which are weighed, a crash can leave locks, late segments and half a checkpoint.
 const SEALED_LANES_MIN: u64 = 32;
+/// To store less than this for a month costs less than a compaction's requests do.
+const FORK_FREED_BYTES_MIN: u64 = 1 << 20;
 
 /// How many of `runs` stay as they are when changes of `raw_bytes` are checkpointed in.
 ///
@@ -65,6 +67,15 @@ pub(crate) fn compaction_is_due(manifest: &Manifest) -> bool {
     arrears(manifest, 0) > 0
         || manifest.totals.unweighed_lanes() > 0
         || manifest.totals.postponed_packs > 0
+}
+
+/// A fork's garbage may be little beside what it has inherited, and yet most of what it stores.
+pub(crate) fn is_wasteful_fork(Manifest { runs, totals, .. }: &Manifest) -> bool {
+    let Some(inherited_bytes) = totals.inherited_bytes else { return false };
+    let own_bytes = totals.stored_bytes.saturating_sub(inherited_bytes);
+    // A compaction gives the fork its own copy of the index, and frees none of an ancestor's bytes.
+    let price = runs.iter().map(stored_bytes).sum::<u64>().max(FORK_FREED_BYTES_MIN);
+    totals.freed_bytes.min(own_bytes) >= price.max(own_bytes / 3)
 }
 
 /// A compaction costs as much as the index is large, so each threshold grows with the volume.

@@ -389,8 +389,10 @@ impl Claim {
             return Err(VolumeError::Damaged(Problem::Damaged(segment, why)));
         }
         // These would have every fork compact at once, for work that only the parent can do.
-        (manifest.totals.sealed_lanes, manifest.totals.postponed_packs) = (0, 0);
-        manifest.totals.weighed_lanes = None;
+        let totals = &mut manifest.totals;
+        (totals.sealed_lanes, totals.weighed_lanes) = (0, None);
+        (totals.freed_bytes, totals.postponed_packs) = (0, 0);
+        totals.inherited_bytes = Some(head.manifest.totals.stored_bytes);
         Ok(manifest)
     }
 }

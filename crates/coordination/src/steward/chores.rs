@@ -142,6 +142,12 @@ impl Chores {
         (is_purging || Upkeep::compaction_is_due(&self.manifest)) && !must_spare_orphans(peers)
     }
 
+    /// The same for a volume that is being closed, which may be for good.
+    pub(super) fn last_compaction_is_due(&self, peers: &Peers) -> bool {
+        self.compaction_is_due(peers)
+            || Upkeep::is_wasteful_fork(&self.manifest) && !must_spare_orphans(peers)
+    }
+
     /// Whether all the batches of a writer whose lane has ended are in the index. This is false
     /// while a checkpoint is under way, since finishing that would set the writer's watermark back
     /// to what it was.

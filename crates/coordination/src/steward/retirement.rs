@@ -172,7 +172,7 @@ impl Steward {
             return if self.renewal.head().log.is_some() { Ok(()) } else { self.say_goodbye() };
         }
         if must_checkpoint
-            || (!self.retirement().has_compacted && self.chores.compaction_is_due(&self.peers))
+            || (!self.retirement().has_compacted && self.chores.last_compaction_is_due(&self.peers))
         {
             match self.chores.index_is_settled() {
                 true if must_checkpoint => self.with_chores(Chores::start_checkpoint),

@@ -42,6 +42,7 @@ pub(crate) fn head() -> Head {
         sealed_lanes: 6,
         postponed_packs: 7,
         weighed_lanes: None,
+        inherited_bytes: None,
     };
     let hint = Some(Place { object: hint, offset: 0, length: 77 });
     Head {
@@ -81,6 +82,7 @@ pub(crate) fn full_head() -> Head {
     };
     let mut manifest = head().manifest;
     manifest.totals.weighed_lanes = Some(5);
+    manifest.totals.inherited_bytes = Some(2);
     Head {
         manifest,
         log: Some(FastLog { url: "s3://fast/logs".into(), nonce: 0xabc }),

@@ -298,3 +298,18 @@ fn a_copy_of_a_fork_is_reported_as_unpinned_and_cannot_unpin_the_original() {
     }
     assert_eq!(cold_tree(&testbed, FORK), tree);
 }
+
+#[test]
+fn a_paused_fork_keeps_little_of_what_it_has_overwritten() {
+    let testbed = testbed();
+    filled(&testbed, VOLUME);
+    tarn(&testbed, &["fork", VOLUME, FORK]);
+    let fork = mount(&testbed, FORK);
+    fork.run("for i in 1 2 3; do head -c 3M /dev/urandom > output; done");
+    let tree = fingerprint(fork.path());
+    fork.unmount();
+    let report: serde_json::Value =
+        serde_json::from_str(&tarn(&testbed, &["fsck", FORK, "--json"])).unwrap();
+    assert!(report["stored_bytes"].as_u64().unwrap() < 6 * MIB, "{report}");
+    assert_eq!(cold_tree(&testbed, FORK), tree);
+}
