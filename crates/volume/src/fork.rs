@@ -196,7 +196,9 @@ impl Source {
             let _ = self.store.create(&key.to_string(), pin.encode(), Urgency::Foreground).await?;
             // Only now, since a parent that is pinned keeps its own pin even if it is destroyed.
             let (store, head) = (self.store.clone(), self.head.clone());
-            if let (_, Some(ancestor)) = try_join(self.refresh(), lacks_pin(&store, &head)).await? {
+            let (refreshed, lacking) = join(self.refresh(), lacks_pin(&store, &head)).await;
+            refreshed?;
+            if let Some(ancestor) = lacking? {
                 return Err(VolumeError::Unpinned(ancestor));
             }
             let (then, now) = (&head.manifest, &self.head.manifest);
