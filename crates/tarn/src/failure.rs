@@ -173,6 +173,7 @@ impl From<VolumeError> for Failure {
             VolumeError::Head(error) => return error.into(),
             VolumeError::Taken(error) => return Self(Error { kind, ..Self::from(error).0 }),
             VolumeError::Local(path, error) => return Self::at(&path, error),
+            VolumeError::Scratch(_) => "Set TMPDIR to a directory with room for 300 bytes for each file.",
             VolumeError::Mount(error) => return error.into(),
             VolumeError::NoPoint | VolumeError::PointDropped => "`tarn history URL` lists its points.",
             VolumeError::FutureTime => "Check its time zone: Z is UTC, and a time with no offset is this machine's.",

@@ -45,11 +45,11 @@ pub async fn create(
     let read_source = async {
         match source {
             Some(path) => Source::walk(path).await,
-            None => Ok(Source::empty(owner, host.wall_clock_ns())),
+            None => Source::empty(owner, host.wall_clock_ns()),
         }
     };
     let (source, (found, next_writer)) = futures::try_join!(read_source, check_vacant(&store))?;
-    let Usage { bytes, inodes } = source.usage();
+    let Usage { bytes, inodes } = source.usage;
     if quota.is_some_and(|it| !it.allows_bytes(bytes as u64) || !it.allows_inodes(inodes as u64)) {
         return Err(VolumeError::OverQuota { bytes, inodes });
     }
@@ -64,7 +64,7 @@ pub async fn create(
     secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
     let claim = claim(&store, found, next_writer).await?;
     let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
-    let manifest = import(&source, quota, volume, &destination, progress).await?;
+    let manifest = import(source.into(), quota, volume, &destination, progress).await?;
     let encryption = store.encryption();
     let horizon = Horizon::before(Epoch(1), next_writer);
     let history = Some(Box::new(History::new(keep, wall_clock(store.host()), horizon)));

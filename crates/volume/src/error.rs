@@ -116,6 +116,9 @@ pub enum VolumeError {
     /// A local file could not be read or written.
     #[error("{0}: {1}")]
     Local(PathBuf, io::Error),
+    /// The notes on a large volume could not be written or read back.
+    #[error("cannot keep its notes in a temporary file: {0}")]
+    Scratch(io::Error),
 }
 
 impl From<ProbeError> for VolumeError {

@@ -6,7 +6,6 @@
 
 mod bytes;
 mod local;
-mod scratch;
 mod staging;
 mod tree;
 
@@ -20,12 +19,12 @@ use tarn_index::Gaps;
 use tarn_store::Store;
 use tarn_upkeep::check_ancestors;
 
-use self::scratch::ScratchError;
 use self::staging::Staging;
 use self::tree::{Node, Survey, Tree};
 use crate::error::At;
 use crate::head::check_same_volume;
 use crate::inode::Inode;
+use crate::scratch::ScratchError;
 use crate::stored_view::{Attempts, StoredView};
 use crate::{OnProgress, Problem, Progress, VolumeError};
 

@@ -88,13 +88,14 @@ pub async fn fsck(host: HostRef, mut store: Store, depth: Depth) -> Result<Repor
         };
         let lost = check_ancestors(&store, &view.reader, &view.head).await.err();
         report.problems.extend(lost.map(Problem::Ancestor));
-        match check_index(&view, &mut report).await {
+        match check_index(&view, depth, &mut report).await {
             Ok(references) => {
-                let unused = references.check(&store, &view, depth, &mut report).await?;
+                let unused = references.check(&store, &view, &mut report).await?;
                 kinship::check(&store, &view, unused, &mut report).await?;
             }
             // With part of the index unread, anything else that could be said would mislead.
-            Err(error) => report.problems.push(Problem::of(error)?),
+            Err(Halt::Unread(error)) => report.problems.push(Problem::of(error)?),
+            Err(Halt::Failed(error)) => return Err(error),
         }
         let problems = [&report.problems[..], &report.history_problems].concat();
         // A point is not pinned for this, since a check writes nothing.
@@ -107,8 +108,21 @@ pub async fn fsck(host: HostRef, mut store: Store, depth: Depth) -> Result<Repor
     }
 }
 
-async fn check_index(view: &StoredView, report: &mut Report) -> Result<References, ReadError> {
-    let (mut tree, mut references) = (Tree::default(), References::default());
+/// Why a pass over the index ended early.
+#[derive(Debug, thiserror::Error)]
+enum Halt {
+    #[error(transparent)]
+    Unread(#[from] ReadError),
+    #[error(transparent)]
+    Failed(#[from] VolumeError),
+}
+
+async fn check_index(
+    view: &StoredView,
+    depth: Depth,
+    report: &mut Report,
+) -> Result<References, Halt> {
+    let (mut tree, mut references) = (Tree::default(), References::new(depth));
     let mut inodes = view.inodes().await?;
     let (mut accounts, mut usage) = (Accounts::default(), Usage::default());
     while let Some(inode) = inodes.next().await? {
@@ -119,7 +133,7 @@ async fn check_index(view: &StoredView, report: &mut Report) -> Result<Reference
                 .extend(accounts.read(&key, value).err().map(|_| Problem::Undecodable(key)));
         }
         report.problems.extend(inode.undecodable.iter().cloned().map(Problem::Undecodable));
-        references.add(&inode);
+        references.add(&inode)?;
         // A mount may write to an orphan that a compaction has dropped, so the rest need not be
         // whole.
         let Some(attributes) = inode.linked() else {
@@ -132,9 +146,9 @@ async fn check_index(view: &StoredView, report: &mut Report) -> Result<Reference
         report.file_bytes = report.file_bytes.saturating_add(attributes.allocated);
         let fault = content::check(&inode, attributes).err();
         report.problems.extend(fault.map(|fault| Problem::Inode(inode.ino, fault)));
-        tree.add(&inode, attributes);
+        tree.add(&inode, attributes)?;
     }
-    report.problems.extend(tree.check());
+    report.problems.extend(tree.check()?);
     report.miscount = accounts.usage().unwrap_or(usage) - usage;
     Ok(references)
 }

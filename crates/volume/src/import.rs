@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use itertools::Itertools;
 use tarn_format::{
-    CHUNK_BYTES_MAX, ChunkId, Extent, Identity, Ino, Key, Manifest, Part, Place, Quota, QuotaKey,
-    Time, Totals, Usage, Value, VolumeId, WriterId, frame,
+    CHUNK_BYTES_MAX, ChunkId, Extent, Identity, Key, Manifest, Part, Place, Quota, QuotaKey, Time,
+    Totals, Value, VolumeId, WriterId, frame,
 };
 use tarn_upkeep::{Destination, Output};
 
-use crate::source::{Content, Cursor, Node, Origins, Source, changed};
+use crate::groups::{Groups, group_of};
+use crate::source::{Content, Cursor, Node, Origin, Origins, Source, changed};
 use crate::{OnProgress, Progress, VolumeError};
 
 /// With packs of 8 MiB and jobs of up to 2 MiB, these keep file bytes in memory under 200 MiB.
@@ -23,9 +25,8 @@ const JOBS_MAX: usize = 16;
 const FILE_COST_BYTES: u64 = 16 << 10;
 
 /// The part of a file that becomes one chunk.
-#[derive(Clone)]
 struct FilePart {
-    ino: Ino,
+    origin: Origin,
     id: ChunkId,
     /// The file's change time when the tree was walked.
     changed: Time,
@@ -34,46 +35,47 @@ struct FilePart {
 
 /// Stores everything in `source`, and returns the top of its index.
 pub(crate) async fn import(
-    source: &Source,
+    source: Arc<Source>,
     quota: Option<Quota>,
     volume: VolumeId,
     destination: &Arc<Destination>,
     on_progress: OnProgress<'_>,
 ) -> Result<Manifest, VolumeError> {
-    let inodes = source.nodes.len() as u64;
-    let bytes_total = source.nodes.iter().map(|node| node.attributes.allocated).sum();
+    let (inodes, bytes_total) = (source.inodes, source.file_bytes);
     let mut progress = Progress { inodes, bytes_done: 0, bytes_total };
     on_progress(progress);
 
-    let pieces = cut(source);
     let mut output = Output::new(destination, UPLOADS_MAX);
-    let mut places = Vec::with_capacity(pieces.len());
-    let jobs = source.files.clone().map(|(origins, root)| jobs(&pieces, origins, root));
+    let mut places = Groups::default();
+    let jobs = source.files.clone().map(|(origins, root)| jobs(&source, origins, root));
     let mut encoded = stream::iter(jobs.into_iter().flatten())
         .map(|job| tokio::task::spawn_blocking(move || job?.encode(volume)))
         .buffered(JOBS_MAX)
         .boxed();
     while let Some(frames) = encoded.next().await {
-        for frame in frames.expect("encoding does not panic")? {
-            progress.bytes_done += pieces[places.len()].length();
-            places.push(output.push_frame(&frame).await?);
+        for (piece, frame) in frames.expect("encoding does not panic")? {
+            progress.bytes_done += piece.length();
+            places.push(group_of(piece.id.number), &output.push_frame(&frame).await?)?;
         }
         on_progress(progress);
     }
-    source.check_unchanged().await?;
+    source.clone().check_unchanged().await?;
 
     let mut of_inode_zero = BTreeMap::from_iter(output.close_packs().await?);
     if let Some(quota) = quota {
         of_inode_zero.insert(QuotaKey::Limits.key(), Some(quota.encode()));
-        of_inode_zero.insert(QuotaKey::Base.key(), Some(source.usage().encode()));
+        of_inode_zero.insert(QuotaKey::Base.key(), Some(source.usage.encode()));
     }
     for (key, value) in of_inode_zero {
         output.push_entry(&key, value.as_deref()).await?;
     }
-    let mut chunks = pieces.iter().zip(places).peekable();
-    for (ino, node) in source.numbered() {
-        let own = std::iter::from_fn(|| chunks.next_if(|(piece, _)| piece.ino == ino));
-        for (key, value) in entries_of(ino, node, &own.collect::<Vec<_>>()) {
+    let (mut places, mut last_chunk) = (places.iter(), 0);
+    for node in source.nodes() {
+        let node = node?;
+        let placed = cut(&node, &mut last_chunk).into_iter().zip(&mut places);
+        let chunks: Vec<_> =
+            placed.map(|(piece, place)| place.map(|it| (piece, it))).try_collect()?;
+        for (key, value) in entries_of(&node, &chunks) {
             output.push_entry(&key, Some(&value)).await?;
         }
     }
@@ -84,29 +86,22 @@ pub(crate) async fn import(
     Ok(Manifest { runs, totals, hint: None })
 }
 
-impl Source {
-    /// What it counts as against a quota.
-    pub(crate) fn usage(&self) -> Usage {
-        self.nodes.iter().fold(Usage::default(), |sum, node| sum + Usage::of(&node.attributes))
-    }
-}
-
 impl FilePart {
     fn length(&self) -> u64 {
         self.range.end - self.range.start
     }
 }
 
-fn cut(source: &Source) -> Vec<FilePart> {
-    let mut pieces = Vec::new();
-    for (ino, node) in source.numbered() {
-        let Content::File(data) = &node.content else { continue };
-        for range in data {
-            for start in range.clone().step_by(CHUNK_BYTES_MAX) {
-                let id = ChunkId { writer: WriterId(0), number: pieces.len() as u64 + 1 };
-                let range = start..range.end.min(start + CHUNK_BYTES_MAX as u64);
-                pieces.push(FilePart { ino, id, changed: node.attributes.changed, range });
-            }
+/// The parts of `node`, whose chunks are numbered on from `last_chunk`.
+fn cut(node: &Node, last_chunk: &mut u64) -> Vec<FilePart> {
+    let Content::File(data) = &node.content else { return Vec::new() };
+    let (mut pieces, changed) = (Vec::new(), node.attributes.changed);
+    for range in data {
+        for start in range.clone().step_by(CHUNK_BYTES_MAX) {
+            *last_chunk += 1;
+            let id = ChunkId { writer: WriterId(0), number: *last_chunk };
+            let range = start..range.end.min(start + CHUNK_BYTES_MAX as u64);
+            pieces.push(FilePart { origin: node.origin.clone(), id, changed, range });
         }
     }
     pieces
@@ -121,45 +116,50 @@ struct Job {
 }
 
 fn jobs(
-    pieces: &[FilePart],
+    source: &Source,
     origins: Arc<Origins>,
     mut cursor: Cursor,
 ) -> impl Iterator<Item = Result<Job, VolumeError>> + Send {
-    let mut remaining = pieces.iter();
-    std::iter::from_fn(move || {
+    let mut last_chunk = 0;
+    let mut remaining = source.nodes().map_ok(move |node| cut(&node, &mut last_chunk)).flatten_ok();
+    let mut next = move || {
         let (mut pieces, mut bytes) = (Vec::new(), 0);
         while bytes < CHUNK_BYTES_MAX as u64
-            && let Some(piece) = remaining.next()
+            && let Some(piece) = remaining.next().transpose()?
         {
             bytes += piece.length().max(FILE_COST_BYTES);
-            pieces.push(piece.clone());
+            pieces.push(piece);
         }
-        let arrived = cursor.approach(&origins, pieces.first()?.ino);
-        Some(arrived.map(|()| Job { pieces, origins: origins.clone(), cursor: cursor.clone() }))
-    })
+        let Some(first) = pieces.first() else { return Ok(None) };
+        cursor.approach(&origins, &first.origin)?;
+        Ok(Some(Job { pieces, origins: origins.clone(), cursor: cursor.clone() }))
+    };
+    std::iter::from_fn(move || next().transpose())
 }
 
 impl Job {
-    fn encode(mut self, volume: VolumeId) -> Result<Vec<Bytes>, VolumeError> {
-        let encode_piece = |piece: &FilePart| {
-            let local = |error| VolumeError::Local(self.origins.path(piece.ino), error);
+    fn encode(mut self, volume: VolumeId) -> Result<Vec<(FilePart, Bytes)>, VolumeError> {
+        let encode_piece = |piece: FilePart| {
+            let local = |error| VolumeError::Local(self.origins.path(&piece.origin), error);
             let mut content = vec![0; piece.length() as usize];
-            let file = self.cursor.open(&self.origins, piece.ino)?;
+            let file = self.cursor.open(&self.origins, &piece.origin)?;
             let read = file.read_exact_at(&mut content, piece.range.start);
             if changed(&file.metadata().map_err(local)?) != piece.changed {
-                return Err(VolumeError::SourceChanged(self.origins.path(piece.ino)));
+                return Err(VolumeError::SourceChanged(self.origins.path(&piece.origin)));
             }
             read.map_err(local)?;
-            Ok(frame::encode(Identity::Chunk(volume, piece.id), &content))
+            let frame = frame::encode(Identity::Chunk(volume, piece.id), &content);
+            Ok((piece, frame))
         };
-        self.pieces.iter().map(encode_piece).collect()
+        self.pieces.into_iter().map(encode_piece).collect()
     }
 }
 
 /// An inode's keys and values, in order.
-fn entries_of(ino: Ino, node: &Node, chunks: &[(&FilePart, Place)]) -> Vec<(Key, Vec<u8>)> {
+fn entries_of(node: &Node, chunks: &[(FilePart, Place)]) -> Vec<(Key, Vec<u8>)> {
     let mut all = Vec::new();
-    let mut put = |part: Part<'_>, value: &[u8]| all.push((Key::new(ino, part), value.to_vec()));
+    let mut put =
+        |part: Part<'_>, value: &[u8]| all.push((Key::new(node.ino, part), value.to_vec()));
     put(Part::Attributes, &node.attributes.encode());
     for (name, value) in &node.xattrs {
         put(Part::Xattr(name), value);

@@ -16,14 +16,17 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use rustix::fs::{FileType, SeekFrom, readlinkat, seek};
 use rustix::io::Errno;
-use tarn_format::{Attributes, Entry, Ino, Kind, Time};
+use serde::{Deserialize, Serialize};
+use tarn_format::{Attributes, Entry, Ino, Kind, Time, Usage};
 
-pub(crate) use self::cursor::{Cursor, Origins};
+pub(crate) use self::cursor::{Cursor, Origin, Origins};
 use self::cursor::{LocalIdentity, identity};
 use crate::descriptor::path_of;
 use crate::error::At;
+use crate::groups::{Groups, group_of};
 use crate::{VolumeError, access_list};
 
 /// Who owns the root directory of an empty volume.
@@ -36,19 +39,33 @@ pub struct Owner {
 }
 
 /// Every inode of a tree. The first is the root, inode 1.
+#[derive(Default)]
 pub(crate) struct Source {
-    pub(crate) nodes: Vec<Node>,
+    /// Each as it was first seen: with one name, and no entries.
+    nodes: Groups<Node>,
+    /// Each with its directory.
+    entries: Groups<(Ino, Vec<u8>, Entry)>,
+    /// How many further names some inodes have.
+    further_links: BTreeMap<Ino, u32>,
+    pub(crate) inodes: u64,
+    pub(crate) file_bytes: u64,
+    /// What it counts as against a quota.
+    pub(crate) usage: Usage,
     /// The way to the files' bytes, unless the tree is an empty one that exists only in memory.
     pub(crate) files: Option<(Arc<Origins>, Cursor)>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Node {
+    pub(crate) ino: Ino,
+    pub(crate) origin: Origin,
     pub(crate) attributes: Attributes,
     /// In order of name.
     pub(crate) xattrs: Vec<(Vec<u8>, Vec<u8>)>,
     pub(crate) content: Content,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Content {
     /// The parts of a file that are not holes.
     File(Vec<Range<u64>>),
@@ -59,7 +76,7 @@ pub(crate) enum Content {
 
 impl Source {
     /// A root directory alone.
-    pub(crate) fn empty(Owner { uid, gid }: Owner, now: Time) -> Self {
+    pub(crate) fn empty(Owner { uid, gid }: Owner, now: Time) -> Result<Self, VolumeError> {
         let attributes = Attributes {
             kind: Kind::Directory,
             mode: 0o755,
@@ -76,7 +93,9 @@ impl Source {
             version: 0,
         };
         let content = Content::Directory(BTreeMap::new());
-        Self { nodes: vec![Node { attributes, xattrs: Vec::new(), content }], files: None }
+        let (mut source, origin) = (Self::default(), Origin::default());
+        source.push(&Node { ino: Ino::ROOT, origin, attributes, xattrs: Vec::new(), content })?;
+        Ok(source)
     }
 
     /// The tree at `root`.
@@ -88,28 +107,49 @@ impl Source {
 
     /// Fails unless every inode is still as the walk found it. The walk saw each at another moment,
     /// so only this shows that they ever made up one tree.
-    pub(crate) async fn check_unchanged(&self) -> Result<(), VolumeError> {
+    pub(crate) async fn check_unchanged(self: Arc<Self>) -> Result<(), VolumeError> {
         let Some((origins, mut cursor)) = self.files.clone() else { return Ok(()) };
-        // The times of a FIFO or a device move as it is used.
-        let kept = self.numbered().filter(|(_, node)| !matches!(node.content, Content::Special));
-        let found: Vec<_> = kept.map(|(ino, node)| (ino, node.fingerprint())).collect();
         let check = tokio::task::spawn_blocking(move || {
-            found.into_iter().try_for_each(|(ino, then)| {
-                let now = Fingerprint::of(&cursor.pin_again(&origins, ino)?);
-                let now = now.map_err(|error| VolumeError::Local(origins.path(ino), error))?;
-                if now == then {
-                    Ok(())
-                } else {
-                    Err(VolumeError::SourceChanged(origins.path(ino)))
+            // The times of a FIFO or a device move as it is used.
+            for node in self.nodes().filter_ok(|node| !matches!(node.content, Content::Special)) {
+                let node = node?;
+                let path = || origins.path(&node.origin);
+                let now = Fingerprint::of(&cursor.pin_again(&origins, &node.origin)?);
+                if now.map_err(|error| VolumeError::Local(path(), error))? != node.fingerprint() {
+                    return Err(VolumeError::SourceChanged(path()));
                 }
-            })
+            }
+            Ok(())
         });
         check.await.expect("the check does not panic")
     }
 
-    /// Each inode with its number.
-    pub(crate) fn numbered(&self) -> impl Iterator<Item = (Ino, &Node)> {
-        self.nodes.iter().enumerate().map(|(position, node)| (Ino(position as u64 + 1), node))
+    /// Every inode, in order of number.
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = Result<Node, VolumeError>> + Send {
+        self.nodes.keys().map(|group| self.nodes_of(group)).flatten_ok()
+    }
+
+    fn nodes_of(&self, group: u64) -> Result<Vec<Node>, VolumeError> {
+        let mut nodes = self.nodes.get(group)?;
+        let first = nodes[0].ino;
+        for (directory, name, entry) in self.entries.get(group)? {
+            let directory = &mut nodes[(directory.0 - first.0) as usize];
+            directory.attributes.links += u32::from(entry.kind == Kind::Directory);
+            if let Content::Directory(entries) = &mut directory.content {
+                entries.insert(name, entry);
+            }
+        }
+        for node in &mut nodes {
+            node.attributes.links += self.further_links.get(&node.ino).unwrap_or(&0);
+        }
+        Ok(nodes)
+    }
+
+    fn push(&mut self, node: &Node) -> Result<(), VolumeError> {
+        self.inodes += 1;
+        self.file_bytes += node.attributes.allocated;
+        self.usage += Usage::of(&node.attributes);
+        self.nodes.push(group_of(node.ino.0), node)
     }
 }
 
@@ -134,78 +174,78 @@ impl Fingerprint {
 }
 
 struct Walk {
-    nodes: Vec<Node>,
+    source: Source,
     origins: Origins,
     /// The inodes with several names.
-    shared: BTreeMap<LocalIdentity, Ino>,
+    shared: BTreeMap<LocalIdentity, Entry>,
     /// The names that are yet to be visited, each with its directory. The last is next.
     pending: Vec<(Ino, OsString)>,
-    /// The inodes that have lost an access control list.
-    without_list: Vec<Ino>,
+    /// The first inode that has lost an access control list, and how many have.
+    without_list: Option<(Origin, u64)>,
 }
 
 impl Walk {
     fn of(root: &Path) -> Result<Source, VolumeError> {
         let origins = Origins::new(root.to_owned());
         let mut walk = Self {
-            nodes: Vec::new(),
+            source: Source::default(),
             origins,
             shared: BTreeMap::new(),
             pending: Vec::new(),
-            without_list: Vec::new(),
+            without_list: None,
         };
         // The final `.` makes anything but a directory an error.
         let opened = File::open(root.join(".")).at(root)?;
-        walk.visit(Ino::ROOT, OsStr::new(""), &opened).at(root)?;
+        let (_, node) = walk.visit(Ino::ROOT, OsStr::new(""), &opened).at(root)?;
+        walk.source.push(&node.expect("the root comes first"))?;
         let start = Cursor::at_root(opened);
         let mut cursor = start.clone();
         while let Some((parent, name)) = walk.pending.pop() {
             let inode = cursor.pin(&walk.origins, parent, &name)?;
-            let entry = walk.visit(parent, &name, &inode);
-            let entry = entry.map_err(|error| {
-                VolumeError::Local(walk.origins.path(parent).join(&name), error)
+            let (entry, node) = walk.visit(parent, &name, &inode).map_err(|error| {
+                VolumeError::Local(walk.origins.path(walk.origins.of(parent)).join(&name), error)
             })?;
-            let parent = walk.node(parent);
-            parent.attributes.links += u32::from(entry.kind == Kind::Directory);
-            if let Content::Directory(entries) = &mut parent.content {
-                entries.insert(name.into_vec(), entry);
-            }
+            node.iter().try_for_each(|node| walk.source.push(node))?;
+            walk.source.entries.push(group_of(parent.0), &(parent, name.into_vec(), entry))?;
         }
-        if let Some(&first) = walk.without_list.first() {
+        if let Some((first, files)) = &walk.without_list {
             tracing::warn!(
-                files = walk.without_list.len(),
+                files,
                 first = %walk.origins.path(first).display(),
                 "access control lists are left out, so some users may lose access"
             );
         }
-        Ok(Source { nodes: walk.nodes, files: Some((Arc::new(walk.origins), start)) })
+        Ok(Source { files: Some((Arc::new(walk.origins), start)), ..walk.source })
     }
 
     /// Learns everything through `inode`, so it all describes one inode, whatever is renamed.
-    fn visit(&mut self, parent: Ino, name: &OsStr, inode: &File) -> io::Result<Entry> {
+    /// Gives no node for one that has been seen under another name.
+    fn visit(
+        &mut self,
+        parent: Ino,
+        name: &OsStr,
+        inode: &File,
+    ) -> io::Result<(Entry, Option<Node>)> {
         let metadata = inode.metadata()?;
-        if let Some(&ino) = self.shared.get(&identity(&metadata)) {
-            let attributes = &mut self.node(ino).attributes;
-            attributes.links += 1;
-            return Ok(Entry { ino, kind: attributes.kind });
+        if let Some(&entry) = self.shared.get(&identity(&metadata)) {
+            *self.source.further_links.entry(entry.ino).or_default() += 1;
+            return Ok((entry, None));
         }
-        let (ino, mut node) = (Ino(self.nodes.len() as u64 + 1), Node::read(inode, &metadata)?);
-        self.without_list.extend(node.drop_access_lists().then_some(ino));
-        let kind = node.attributes.kind;
+        let ino = Ino(self.source.inodes + 1);
+        let origin = self.origins.note(ino, parent, name, &metadata);
+        let mut node = Node::read(ino, origin, inode, &metadata)?;
+        if node.drop_access_lists() {
+            self.without_list.get_or_insert_with(|| (node.origin.clone(), 0)).1 += 1;
+        }
+        let entry = Entry { ino, kind: node.attributes.kind };
         node.attributes.parent = parent;
-        if kind == Kind::Directory {
+        if entry.kind == Kind::Directory {
             node.attributes.links = 2;
             self.pending.extend(children(inode)?.into_iter().rev().map(|name| (ino, name)));
         } else if metadata.nlink() > 1 {
-            self.shared.insert(identity(&metadata), ino);
+            self.shared.insert(identity(&metadata), entry);
         }
-        self.nodes.push(node);
-        self.origins.push(parent, name, &metadata);
-        Ok(Entry { ino, kind })
-    }
-
-    fn node(&mut self, ino: Ino) -> &mut Node {
-        &mut self.nodes[ino.0 as usize - 1]
+        Ok((entry, Some(node)))
     }
 }
 
@@ -222,7 +262,7 @@ fn children(directory: &File) -> io::Result<Vec<OsString>> {
 
 impl Node {
     /// An inode with one link, and no entries yet if it is a directory.
-    fn read(inode: &File, metadata: &Metadata) -> io::Result<Self> {
+    fn read(ino: Ino, origin: Origin, inode: &File, metadata: &Metadata) -> io::Result<Self> {
         let path = &path_of(inode.as_fd());
         let kind = kind_of(metadata)?;
         let (content, size, allocated) = match kind {
@@ -255,7 +295,7 @@ impl Node {
             parent: Ino(0),
             version: 0,
         };
-        Ok(Self { attributes, xattrs: read_xattrs(path)?, content })
+        Ok(Self { ino, origin, attributes, xattrs: read_xattrs(path)?, content })
     }
 
     fn fingerprint(&self) -> Fingerprint {

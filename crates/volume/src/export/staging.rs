@@ -22,11 +22,11 @@ use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, unlinkat};
 use rustix::process::geteuid;
 use tarn_format::Ino;
 
-use super::scratch::ScratchError;
 use super::tree::{Link, Node, Tree};
 use super::{Exported, local};
 use crate::descriptor::path_of;
 use crate::guarded_path;
+use crate::scratch::ScratchError;
 
 /// What the last attempt has left here.
 struct Filled {

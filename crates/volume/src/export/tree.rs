@@ -13,9 +13,9 @@ use tarn_format::{Attributes, Ino};
 use tarn_index::Gap;
 
 use super::Exported;
-use super::scratch::{self, ScratchError};
 use crate::error::shown_path;
 use crate::inode::Inode;
+use crate::scratch::{self, ScratchError};
 use crate::{Problem, Progress};
 
 type Result<T> = std::result::Result<T, ScratchError>;

@@ -5,26 +5,37 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tarn_format::{ChunkId, Epoch, Head, Ino, Member, ObjectId, Place, VolumeId};
 use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::find_leaks;
 
 use super::{Depth, Report, WRONG_SIZE, history};
-use crate::Problem;
+use crate::groups::Groups;
 use crate::inode::Inode;
 use crate::stored_view::{StoredView, chunk_in};
+use crate::{Problem, VolumeError};
 
 const READS_MAX: usize = 12;
 
 /// The objects that the index refers to.
-#[derive(Default)]
 pub(super) struct References {
     /// The pack table: each pack's size.
     packs: BTreeMap<ObjectId, u64>,
-    /// The chunks of linked files, by the object that holds them.
-    chunks: BTreeMap<ObjectId, Vec<UsedChunk>>,
+    /// The objects that hold the chunks of linked files.
+    holders: BTreeMap<ObjectId, Holder>,
+    /// Those chunks, if they are to be read.
+    chunks: Option<Groups<UsedChunk>>,
+    live_bytes: u64,
 }
 
+struct Holder {
+    group: u64,
+    /// Where the last of its chunks ends.
+    end: u64,
+}
+
+#[derive(Serialize, Deserialize)]
 struct UsedChunk {
     ino: Ino,
     id: ChunkId,
@@ -34,7 +45,12 @@ struct UsedChunk {
 }
 
 impl References {
-    pub(super) fn add(&mut self, inode: &Inode) {
+    pub(super) fn new(depth: Depth) -> Self {
+        let (packs, holders, live_bytes) = Default::default();
+        Self { packs, holders, chunks: (depth == Depth::Data).then(Groups::default), live_bytes }
+    }
+
+    pub(super) fn add(&mut self, inode: &Inode) -> Result<(), VolumeError> {
         self.packs.extend(inode.packs.iter().copied());
         let mut reach = BTreeMap::new();
         for (_, extent) in inode.extents.iter().filter(|_| inode.linked().is_some()) {
@@ -42,11 +58,17 @@ impl References {
             *needed = (u64::from(extent.skip) + u64::from(extent.length)).max(*needed);
         }
         for (id, bytes_needed) in reach {
-            if let Some(&place) = inode.chunks.get(&id) {
-                let chunk = UsedChunk { ino: inode.ino, id, place, bytes_needed };
-                self.chunks.entry(place.object).or_default().push(chunk);
+            let Some(&place) = inode.chunks.get(&id) else { continue };
+            let next = Holder { group: self.holders.len() as u64, end: 0 };
+            let holder = self.holders.entry(place.object).or_insert(next);
+            holder.end = holder.end.max(place.range().end);
+            self.live_bytes += u64::from(place.length);
+            if let Some(chunks) = &mut self.chunks {
+                chunks
+                    .push(holder.group, &UsedChunk { ino: inode.ino, id, place, bytes_needed })?;
             }
         }
+        Ok(())
     }
 
     /// Gives the objects that the volume holds and does not use, with their sizes.
@@ -54,9 +76,8 @@ impl References {
         &self,
         store: &Store,
         view: &StoredView,
-        depth: Depth,
         report: &mut Report,
-    ) -> Result<Vec<(ObjectId, u64)>, StoreError> {
+    ) -> Result<Vec<(ObjectId, u64)>, VolumeError> {
         let (head, mut listing) = (&view.head, store.list("", None).await?);
         let lanes = match store.list_log().await {
             Ok(lanes) => Some(lanes),
@@ -65,7 +86,7 @@ impl References {
                 report.log_trouble = Some(error.to_string());
                 None
             }
-            Err(error) => return Err(error),
+            Err(error) => return Err(error.into()),
         };
         let members = if lanes.is_some() { &head.members[..] } else { &[] };
         listing.extend(lanes.into_iter().flatten());
@@ -74,8 +95,7 @@ impl References {
             .collect();
         report.objects = sizes.len() as u64;
         report.stored_bytes = sizes.values().sum();
-        report.live_bytes =
-            self.chunks.values().flatten().map(|it| u64::from(it.place.length)).sum();
+        report.live_bytes = self.live_bytes;
 
         let garbage: BTreeSet<_> = head.garbage.iter().collect();
         let mut readable = Vec::new();
@@ -104,7 +124,7 @@ impl References {
                 Some(_) if garbage.contains(&object) => {
                     report.problems.push(Problem::Condemned(object))
                 }
-                Some(_) if self.chunks.contains_key(&object) => readable.push(object),
+                Some(_) if self.holders.contains_key(&object) => readable.push(object),
                 Some(_) => {}
             }
         }
@@ -114,7 +134,7 @@ impl References {
         let retained = history::check(store, view, &sizes, report).await?;
         let in_use = |object: &_| {
             self.packs.contains_key(object)
-                || self.chunks.contains_key(object)
+                || self.holders.contains_key(object)
                 || retained.contains(object)
         };
         // A point does not know what the rest of its volume uses.
@@ -123,9 +143,7 @@ impl References {
                 find_leaks(&Head { epoch, ..head.clone() }, &listing, in_use, &BTreeSet::new());
         }
 
-        if depth == Depth::Data {
-            self.check_data(store, head.volume, readable, &mut report.problems).await?;
-        }
+        self.check_data(store, head.volume, readable, &mut report.problems).await?;
         Ok(unused)
     }
 
@@ -135,13 +153,14 @@ impl References {
         volume: VolumeId,
         objects: Vec<ObjectId>,
         problems: &mut Vec<Problem>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), VolumeError> {
+        let Some(chunks) = &self.chunks else { return Ok(()) };
         let read = |object: ObjectId| async move {
             (object, store.read_if_present(&object.to_string()).await)
         };
         let mut bodies = stream::iter(objects).map(read).buffered(READS_MAX);
         while let Some((object, body)) = bodies.next().await {
-            let chunks = self.chunks[&object].iter();
+            let chunks = chunks.get(self.holders[&object].group)?.into_iter();
             match body? {
                 Some(Object { bytes, .. }) => {
                     problems.extend(chunks.filter_map(|chunk| chunk.check(volume, &bytes)))
@@ -162,9 +181,10 @@ impl References {
         let mut expected = BTreeMap::new();
         expected.extend(self.packs.iter().map(|(&pack, &size)| (pack, size..=size)));
         let frames = head.manifest.runs.iter().map(|run| run.contents).chain(head.manifest.hint);
-        for place in frames.chain(self.chunks.values().flatten().map(|chunk| chunk.place)) {
-            let sizes = expected.entry(place.object).or_insert(0..=u64::MAX);
-            *sizes = place.range().end.max(*sizes.start())..=*sizes.end();
+        let ends = frames.map(|place| (place.object, place.range().end));
+        for (object, end) in ends.chain(self.holders.iter().map(|(object, it)| (*object, it.end))) {
+            let sizes = expected.entry(object).or_insert(0..=u64::MAX);
+            *sizes = end.max(*sizes.start())..=*sizes.end();
         }
         for member in members {
             if let Some(end) = member.end.filter(|end| end.sealed) {

@@ -4,6 +4,7 @@
 //! A cursor holds one directory open however deep it is, and moves one name at a time. It follows no
 //! symbolic link, and checks that each step arrives at the inode that the walk found there.
 
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::iter;
@@ -13,19 +14,21 @@ use std::sync::Arc;
 
 use rustix::fs::{Mode, OFlags, openat};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use tarn_format::Ino;
 
 use crate::VolumeError;
 use crate::error::shown_path;
 
-/// Where the walk found each inode.
+/// Where the walk found each directory.
 pub(crate) struct Origins {
     root: PathBuf,
-    /// In the order of the inodes' numbers.
-    found: Vec<Origin>,
+    found: BTreeMap<Ino, Origin>,
 }
 
-struct Origin {
+/// Where the walk found one inode.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Origin {
     parent: Ino,
     name: OsString,
     depth: usize,
@@ -41,23 +44,31 @@ pub(super) fn identity(metadata: &Metadata) -> LocalIdentity {
 
 impl Origins {
     pub(super) fn new(root: PathBuf) -> Self {
-        Self { root, found: Vec::new() }
+        Self { root, found: BTreeMap::new() }
     }
 
-    /// Records the next inode. The first is the root, which is its own parent.
-    pub(super) fn push(&mut self, parent: Ino, name: &OsStr, metadata: &Metadata) {
-        let depth = if self.found.is_empty() { 0 } else { self.of(parent).depth + 1 };
-        self.found.push(Origin { parent, name: name.into(), depth, identity: identity(metadata) });
+    /// The origin of the next inode. The first is the root, which is its own parent.
+    pub(super) fn note(
+        &mut self,
+        ino: Ino,
+        parent: Ino,
+        name: &OsStr,
+        metadata: &Metadata,
+    ) -> Origin {
+        let depth = self.found.get(&parent).map_or(0, |parent| parent.depth + 1);
+        let origin = Origin { parent, name: name.into(), depth, identity: identity(metadata) };
+        self.found.extend(metadata.is_dir().then(|| (ino, origin.clone())));
+        origin
     }
 
-    /// The path of `ino`, for a message.
-    pub(crate) fn path(&self, ino: Ino) -> PathBuf {
-        let ancestors = iter::successors(Some(self.of(ino)), |it| Some(self.of(it.parent)));
+    /// The path of `inode`, for a message.
+    pub(crate) fn path(&self, inode: &Origin) -> PathBuf {
+        let ancestors = iter::successors(Some(inode), |it| Some(self.of(it.parent)));
         shown_path(&self.root, ancestors.take_while(|it| it.depth > 0).map(|it| &*it.name))
     }
 
-    fn of(&self, ino: Ino) -> &Origin {
-        &self.found[ino.0 as usize - 1]
+    pub(super) fn of(&self, directory: Ino) -> &Origin {
+        &self.found[&directory]
     }
 }
 
@@ -73,17 +84,21 @@ impl Cursor {
         Self { ino: Ino::ROOT, directory: Arc::new(root) }
     }
 
-    /// Moves to the directory that holds `ino`.
-    pub(crate) fn approach(&mut self, origins: &Origins, ino: Ino) -> Result<(), VolumeError> {
-        self.go_to(origins, origins.of(ino).parent)
+    /// Moves to the directory that holds `inode`.
+    pub(crate) fn approach(
+        &mut self,
+        origins: &Origins,
+        inode: &Origin,
+    ) -> Result<(), VolumeError> {
+        self.go_to(origins, inode.parent)
     }
 
-    /// Opens the file `ino` to read it.
-    pub(crate) fn open(&mut self, origins: &Origins, ino: Ino) -> Result<File, VolumeError> {
-        self.approach(origins, ino)?;
+    /// Opens the file `inode` to read it.
+    pub(crate) fn open(&mut self, origins: &Origins, inode: &Origin) -> Result<File, VolumeError> {
+        self.approach(origins, inode)?;
         // If a FIFO or a terminal has taken its place, opening that must have no effect.
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
-        self.open_checked(origins, &origins.of(ino).name, flags, ino)
+        self.open_checked(origins, &inode.name, flags, inode)
     }
 
     /// Takes hold of whatever has that name in `directory`, without opening its content.
@@ -95,14 +110,18 @@ impl Cursor {
     ) -> Result<File, VolumeError> {
         self.go_to(origins, directory)?;
         let pinned = self.open_here(name, OFlags::PATH);
-        pinned.map_err(|error| failure(origins.path(directory).join(name), error))
+        pinned.map_err(|error| failure(origins.path(origins.of(directory)).join(name), error))
     }
 
-    /// Takes hold of `ino` where the walk found it.
-    pub(super) fn pin_again(&mut self, origins: &Origins, ino: Ino) -> Result<File, VolumeError> {
-        self.approach(origins, ino)?;
-        let name = if ino == Ino::ROOT { OsStr::new(".") } else { &origins.of(ino).name };
-        self.open_checked(origins, name, OFlags::PATH, ino)
+    /// Takes hold of `inode` where the walk found it.
+    pub(super) fn pin_again(
+        &mut self,
+        origins: &Origins,
+        inode: &Origin,
+    ) -> Result<File, VolumeError> {
+        self.approach(origins, inode)?;
+        let name = if inode.depth == 0 { OsStr::new(".") } else { &inode.name };
+        self.open_checked(origins, name, OFlags::PATH, inode)
     }
 
     fn go_to(&mut self, origins: &Origins, mut destination: Ino) -> Result<(), VolumeError> {
@@ -119,7 +138,8 @@ impl Cursor {
     }
 
     fn step(&mut self, origins: &Origins, name: &OsStr, ino: Ino) -> Result<(), VolumeError> {
-        let directory = self.open_checked(origins, name, OFlags::PATH | OFlags::DIRECTORY, ino)?;
+        let directory =
+            self.open_checked(origins, name, OFlags::PATH | OFlags::DIRECTORY, origins.of(ino))?;
         *self = Self { ino, directory: Arc::new(directory) };
         Ok(())
     }
@@ -129,12 +149,12 @@ impl Cursor {
         origins: &Origins,
         name: &OsStr,
         flags: OFlags,
-        expected: Ino,
+        expected: &Origin,
     ) -> Result<File, VolumeError> {
         let path = || origins.path(expected);
         let opened = self.open_here(name, flags).map_err(|error| failure(path(), error))?;
         match opened.metadata() {
-            Ok(metadata) if identity(&metadata) == origins.of(expected).identity => Ok(opened),
+            Ok(metadata) if identity(&metadata) == expected.identity => Ok(opened),
             Ok(_) => Err(VolumeError::SourceChanged(path())),
             Err(error) => Err(VolumeError::Local(path(), error)),
         }

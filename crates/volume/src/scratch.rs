@@ -1,4 +1,4 @@
-//! A database for an export's own notes, so that its memory does not grow with the volume.
+//! A database for a command's own notes, so that its memory does not grow with the volume.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
@@ -12,13 +12,13 @@ const IN_MEMORY_BYTES_MAX: usize = 48 << 20;
 const CACHE_BYTES: usize = 32 << 20;
 
 /// An empty database, which moves to a nameless file in `directory` when it grows large.
-pub(super) fn database(directory: &Path) -> Result<Database, ScratchError> {
+pub(crate) fn database(directory: &Path) -> Result<Database, ScratchError> {
     let spool = Spool(Mutex::new(spooled_tempfile_in(IN_MEMORY_BYTES_MAX, directory)));
     Ok(Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(spool)?)
 }
 
 /// The notes could not be written or read back.
-pub(super) struct ScratchError(pub(super) io::Error);
+pub(crate) struct ScratchError(pub(crate) io::Error);
 
 impl<E: Into<redb::Error>> From<E> for ScratchError {
     fn from(error: E) -> Self {
