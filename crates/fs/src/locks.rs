@@ -8,6 +8,7 @@
 //! lock for the end of its work, as SQLite does after removing its journal. If the mount could still
 //! crash with that work unsaved, the next holder would find it half done.
 
+mod succession;
 mod table;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
 
+pub(crate) use self::succession::Lockers;
 pub use self::table::LockRequest;
 use self::table::Locks;
 use crate::Result;
@@ -219,7 +221,7 @@ impl FileLocks {
             self.context.mount.lapse("it could not give up a lock");
         }
         if self.context.require_writer(life).is_err() {
-            self.held.lock().remove(&(ino, request.owner));
+            self.held.note((ino, request.owner), None);
         }
         Some(committed.and(unlocked.flatten()))
     }
@@ -248,7 +250,10 @@ impl FileLocks {
         let note = |outcome: std::result::Result<_, _>| {
             outcome.map(|holding| self.held.note((ino, request.owner), holding)).err()
         };
-        Ok(self.context.mount.transact_then(attempt, note).await?.inspect(|(obstacle, _)| {
+        self.held.record_asking((ino, request.owner), true);
+        let obstacle = self.context.mount.transact_then(attempt, note).await;
+        self.held.record_asking((ino, request.owner), false);
+        Ok(obstacle?.inspect(|(obstacle, _)| {
             if obstacle.family != LockFamily::Queued {
                 self.context.mount.suspect(obstacle.writer);
             }

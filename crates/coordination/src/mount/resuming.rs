@@ -52,6 +52,7 @@ impl Writer {
         );
         self.outbox.resume_after(last);
         self.in_flight.void_after(last);
+        self.recorded_news.retain(|(sequence, _)| *sequence <= last);
         self.unannounced.retain(|(first, _)| *first <= last);
         (self.lane, self.is_suspended) = (OwnLane::after(slot), false);
         true

@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Began, Errno, Excerpt, Filesystem, Handle, Layout, Result};
@@ -200,14 +199,8 @@ impl Reads {
         {
             let cache = self.cache.clone();
             tokio::spawn(async move {
-                let (_making_room, cohort) = (making_room, cache.files.twin_room.end_cohort());
-                let forget = async |ino: Ino| {
-                    cache.notifier.drop_pages(ino.into()).await;
-                    cache.files.twins(ino, |twins| twins.forget(cohort));
-                };
-                let dirty =
-                    cache.files.inodes().into_iter().filter(|it| cache.nodes.may_be_dirty(*it));
-                join_all(dirty.map(forget)).await;
+                cache.shed_twins().await;
+                drop(making_room);
             });
         }
     }
