@@ -10,7 +10,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use futures::future::{BoxFuture, try_join};
+use futures::future::{self, BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_format::{
@@ -188,7 +188,8 @@ async fn release(store: &Store, kinship: &Kinship) -> Result<Option<Store>, Stor
 
 /// Removes the pins of forks and mounts that have gone without doing so, because they crashed or because their
 /// keys could only read this volume. It passes over any fork that these keys may not look at.
-pub async fn release_stale_pins(store: &Store) -> Result<(), VolumeError> {
+/// Returns whether it may have removed any.
+pub async fn release_stale_pins(store: &Store) -> Result<bool, VolumeError> {
     visit_pins(store, &Semaphore::new(VISITS_MAX)).await
 }
 
@@ -196,21 +197,23 @@ pub async fn release_stale_pins(store: &Store) -> Result<(), VolumeError> {
 fn visit_pins<'a>(
     store: &'a Store,
     turns: &'a Semaphore,
-) -> BoxFuture<'a, Result<(), VolumeError>> {
+) -> BoxFuture<'a, Result<bool, VolumeError>> {
     let release = async move {
         let head = read_head(store).await?.map(|stored| Head::decode_in_any_phase(&stored.bytes));
         // A retired volume waits for any pin, even one that was meant for an earlier volume of its name.
         let heeds_pins = |head: &Head| head.has_pins() || head.phase() == Phase::Retired;
-        let Some(head) = head.and_then(Result::ok).filter(heeds_pins) else { return Ok(()) };
+        let Some(head) = head.and_then(Result::ok).filter(heeds_pins) else { return Ok(false) };
         let depth = depth_of(&head);
         let visit = |key| async move {
             match release_if_stale(store, depth, key, turns).await {
-                Err(VolumeError::Store(StoreError::Refused(_)) | VolumeError::Overtaken) => Ok(()),
+                Err(VolumeError::Store(StoreError::Refused(_)) | VolumeError::Overtaken) => {
+                    Ok(false)
+                }
                 outcome => outcome,
             }
         };
         let visits = stream::iter(list_pins(store).await?).map(visit);
-        visits.buffer_unordered(VISITS_MAX).try_collect().await
+        visits.buffer_unordered(VISITS_MAX).try_fold(false, |any, it| future::ok(any || it)).await
     };
     release.boxed()
 }
@@ -226,19 +229,20 @@ async fn release_if_stale(
     depth: usize,
     key: PinKey,
     turns: &Semaphore,
-) -> Result<(), VolumeError> {
+) -> Result<bool, VolumeError> {
     let turn = turns.acquire().await;
-    let Some(stored) = store.read_if_present(&key.to_string()).await? else { return Ok(()) };
-    let Ok(Pin { fork: url, .. }) = Pin::decode(key, &stored.bytes) else { return Ok(()) };
+    let Some(stored) = store.read_if_present(&key.to_string()).await? else { return Ok(false) };
+    let Ok(Pin { fork: url, .. }) = Pin::decode(key, &stored.bytes) else { return Ok(false) };
     if url == store.url()? {
         // It is a mount's `Hold`, and so is stale once it is no longer rewritten.
         if is_abandoned(store, &key.to_string(), &stored).await? {
             store.delete(&[key.to_string()]).await?;
+            return Ok(true);
         }
-        return Ok(());
+        return Ok(false);
     }
     let fork = store.relative(&url)?;
-    let Some(stored) = read_head(&fork).await? else { return Ok(()) };
+    let Some(stored) = read_head(&fork).await? else { return Ok(false) };
     let is_stale = match Head::decode_in_any_phase(&stored.bytes) {
         // Forged heads must not lead this round in a circle.
         Ok(head) if head.fork_id() == key.fork && depth_of(&head) <= depth => false,
@@ -246,14 +250,14 @@ async fn release_if_stale(
         Ok(head) if head.fork_id() == key.fork => match head.phase() {
             Phase::Live => head.kinship.is_some_and(|it| it.pin.is_some_and(|it| it != key.digest)),
             Phase::Forking if is_abandoned(&fork, Head::KEY, &stored).await? => {
-                return retire(&fork, head, &stored.version).await.map(drop);
+                return retire(&fork, head, &stored.version).await.map(|_| true);
             }
             Phase::Forking => false,
             Phase::Retired => {
                 drop(turn);
                 visit_pins(&fork, turns).await?;
                 let _turn = turns.acquire().await;
-                return reclaim(&fork).await.map(drop);
+                return Ok(reclaim(&fork).await?.1.is_some());
             }
         },
         Ok(_) | Err(HeadError::StandIn(_)) => true,
@@ -262,7 +266,7 @@ async fn release_if_stale(
     if is_stale {
         store.delete(&[key.to_string()]).await?;
     }
-    Ok(())
+    Ok(is_stale)
 }
 
 /// Whether `store` holds a destroyed copy of a volume, and `fork` reads the original's objects.

@@ -2,6 +2,7 @@
 
 use indicatif::HumanBytes;
 use serde_json::json;
+use tarn_format::Totals;
 use tarn_fs::{Filesystem, Options};
 use tarn_s3::VolumeUrl;
 
@@ -28,17 +29,15 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         .map_err(|failure| failure.during(format!("cannot clean up {}", args.url)))
 }
 
-/// Joins the volume as one more mount, so it is safe beside any others.
 async fn collect(Args { url, network, format }: &Args) -> Result<(), Failure> {
-    let setup = Volume::at(url)?.setup(network, None).await?;
-    tarn_volume::release_stale_pins(&setup.store).await?;
-    let filesystem = Filesystem::mount(setup, Options::default()).await?;
-    let collected = filesystem.collect_garbage().await;
-    let totals = filesystem.totals();
-    collected.and(filesystem.unmount().await).map_err(|_| {
-        Failure::new("the pass did not finish")
-            .hint("Nothing that is needed was deleted. RUST_LOG=info shows what went wrong.")
-    })?;
+    let store = Volume::at(url)?.store;
+    // Few pins are stale, so the pass does not wait to hear of them.
+    let (has_released, mut totals) =
+        tokio::join!(tarn_volume::release_stale_pins(&store), pass(url, network));
+    if has_released? && totals.is_ok() {
+        totals = pass(url, network).await;
+    }
+    let totals = totals?;
     let history_bytes = Volume::at(url)?.head().await?.history.map_or(0, |history| history.bytes());
     let [live, stored, kept] =
         [totals.live_bytes, totals.stored_bytes, history_bytes].map(HumanBytes);
@@ -54,4 +53,17 @@ async fn collect(Args { url, network, format }: &Args) -> Result<(), Failure> {
             "Cleaned up {url}: {live} in use, {stored} in packs, and {kept} kept for its history."
         )],
     )
+}
+
+/// Joins the volume as one more mount, so it is safe beside any others.
+async fn pass(url: &VolumeUrl, network: &NetworkArgs) -> Result<Totals, Failure> {
+    let setup = Volume::at(url)?.setup(network, None).await?;
+    let filesystem = Filesystem::mount(setup, Options::default()).await?;
+    let collected = filesystem.collect_garbage().await;
+    let totals = filesystem.totals();
+    collected.and(filesystem.unmount().await).map_err(|_| {
+        Failure::new("the pass did not finish")
+            .hint("Nothing that is needed was deleted. RUST_LOG=info shows what went wrong.")
+    })?;
+    Ok(totals)
 }

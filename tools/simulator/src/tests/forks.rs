@@ -108,7 +108,7 @@ impl Family {
                 3 => tarn_volume::take_snapshot(store, &name, network).await?,
                 4 => tarn_volume::take_snapshot(store, &name, None).await?,
                 5 => _ = tarn_volume::delete_snapshot(store, &name).await?,
-                6 => tarn_volume::release_stale_pins(&store).await?,
+                6 => _ = tarn_volume::release_stale_pins(&store).await?,
                 _ => _ = tarn_volume::destroy(store).await?,
             }
             Ok(choice <= 2)
