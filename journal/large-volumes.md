@@ -1,43 +1,36 @@
-# Three million files: memory, and scattered reads
+# What does a volume of three million files cost?
 
-## The problem
+The figures are from `tarn-bench size --files 3000000`, with a store that takes 20 to 80 ms. Each is one run, on 32 cores at a load of 75 and over, so only
+the counts and the memory mean much. The index is 95 MB, and the packs are 544 MB.
 
-On such a volume a8b8603e's daemon took 2.1 GB after a walk, and its export 5.7 GB. A tenant that made 300,000 long symbolic links took its daemon to 784 MB. The aim for each was 512 MB.
-And 200 cold reads of scattered small files fetched 314 MB, of which the aim was a tenth.
+## A crash
 
-Every figure below is one run, on a busy machine, with a store of 20 to 80 ms. Memory is the peak resident size, and every file was checked.
+Any sealed lane made a compaction due, so the unmount after a crash rewrote the index: 100 MB in 10.6 s at a8b8603e. A crash leaves orphans, but those are counted as they are
+unlinked. It leaves locks, late segments and perhaps half a checkpoint, which are small. The one thing of unknown size is the packs that its writer uploaded and never committed.
 
-## The daemon
+| Design | |
+| --- | --- |
+| Only count crashes, against a threshold that grows with the volume | Half of a 30 GB upload could stay for thousands of crashes. Not built. |
+| Delete the dead writer's packs that the pack table lacks | Loses data: a writer may have placed live chunks in a pack that it has yet to enter there. Not built. |
+| Survey, and skip the rewrite | Still reads 95 MB. Not built. |
+| **List that writer's packs, and add those that nothing keeps to `freed_bytes`** | One LIST for each crash. If it finds any pack, also the pack table and the archive. |
 
-| MB | A walk of 3M files | 300,000 links of 4,000 random digits |
-| --- | --- | --- |
-| Before | not run again | 997 |
-| The kernel is told to forget unused inodes beyond 100,000 | 793 | 570 |
-| And the records are boxed | 446 at 900,000 files, and rising | 533 |
-| **And freed pages are given back after each shedding** | **308** | **560** |
-| In place of that, two heaps for all threads | 166 at 900,000 files | not run |
+A weighing deletes nothing, so an error in it can only move a compaction, and forks, points and suspended writers need no new argument. If the steward ends between dismissing
+a writer and recording its weight, the lane stays unweighed and is compacted for, as before. The small leavings make a compaction due after 32 crashes, and one more for every 1,000 inodes.
 
-**The walk meets its aim, and the links miss it by a tenth.** They reach 250 MB within 30,000 links, so the rest seems to be the caches and the buffers of checkpoints. The walk's floor is about 190 MB: the caches' 130, and 60 for the records.
+After a crash with 20 saved files, the next mount and unmount together now make 35 to 37 requests, fetch under 30 KB and upload as much.
 
-We expected the cap on inodes to be enough. But each thread that answers a lookup has a heap of its own, which keeps as much as it has ever held.
-Fewer heaps save the most, but every request would then share their locks, which we did not time. Giving pages back costs nothing until a tree is that large.
+## An import and a check
 
-## Export
+Both held every file in memory. They now write notes in groups of 1,024 inodes, which move to a temporary file 16 MiB at a time. A check needs each inode beside
+its names, so a name is noted in its child's group. A row of the database for each note, as an export has, was not tried, since nothing here needs a single one.
 
-An export needs the whole tree, to find what can be reached and to assemble it from the leaves up. It now keeps that in a database (redb), which moves from memory to a nameless file in the target at 48 MB.
-**Three million files took 394 MB**, and 266 s on this busy machine; we did not time the old build beside it. Its largest directory or file must still fit in memory.
-
-Reading the index again for each step would need no notes, but a compaction may delete it meanwhile. `/tmp` is often memory, or read-only.
-
-## Scattered reads: fewer bytes cost more time
-
-| A miss fetches: of the index; of a pack | MB | GETs | s |
+| Peak memory, MB | Before | Spilled notes kept in memory up to 48 MiB | Straight to the file |
 | --- | --- | --- | --- |
-| **1 MiB; 128 KiB once reads prove scattered, as now** | 249 | 269 | 16.6 |
-| The same, never listing the small files | 243 | 261 | 16.4 |
-| 128 KiB; 64 KiB | 49 | 473 | 25.7 |
-| 64 KiB; 32 KiB | 29 | 518 | 28.7 |
-| 32 KiB; 32 KiB | 19 | 549 | 29.7 |
+| `create --from` | 2,094 | 582 | CREATE |
+| `fsck` | 1,129 | 175 | FSCK |
 
-The last three rows set `block` in `chunks/src/read_ahead.rs` to constants, and read no further ahead in the index. **A tenth of the bytes is easily had, and we chose not to have it.** It takes 1.7 times as long and twice the requests,
-since a megabyte of this 100 MB index often answers a later read. A store charges for requests, and not for bytes within its region. The floor is one trip for each read, or 10 s.
+TIMES
+Directories stay in memory, since both commands walk them at random. So do an import's files with several names.
+
+In the same load a walk left the daemon at a peak of 270 MB, and an export took 432 MB. Two hundred scattered cold reads still fetched 230 and 255 MB.
