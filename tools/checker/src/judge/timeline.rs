@@ -24,8 +24,8 @@ pub(super) struct Timeline<'a> {
     history: &'a History,
     /// All but the nuisances.
     faults: Vec<&'a Fault>,
-    /// When each of a mount's failed operations began and ended.
-    failures: HashMap<SessionId, Vec<(Time, Time)>>,
+    /// Each mount's failed operations.
+    failures: HashMap<SessionId, Vec<&'a Operation>>,
 }
 
 impl<'a> Timeline<'a> {
@@ -33,7 +33,7 @@ impl<'a> Timeline<'a> {
         let faults = history.faults.iter().filter(|fault| fault.kind != FaultKind::Nuisance);
         let mut failures = HashMap::<_, Vec<_>>::new();
         for it in history.operations.iter().filter(|it| matches!(it.outcome, Outcome::Failed(_))) {
-            failures.entry(it.id.session()).or_default().push((it.start, it.end));
+            failures.entry(it.id.session()).or_default().push(it);
         }
         Self { history, faults: faults.collect(), failures }
     }
@@ -117,18 +117,20 @@ impl<'a> Timeline<'a> {
 
     /// The last operation of the same mount that had failed on the same path.
     fn failure_before(&self, failed: &Operation) -> Option<&Operation> {
-        let earlier = self.history.operations.iter().filter(|it| {
-            matches!(it.outcome, Outcome::Failed(_))
-                && (it.id.session(), &it.path) == (failed.id.session(), &failed.path)
-                && it.start < failed.start
-        });
+        let earlier = self
+            .failures_beside(failed)
+            .filter(|it| it.start < failed.start && it.path == failed.path);
         earlier.max_by_key(|it| it.start)
     }
 
     /// Whether the operation's mount failed a call during `pause`, or just after it.
     fn has_failed_at(&self, pause: &Fault, operation: &Operation) -> bool {
-        let mut failures = self.failures.get(&operation.id.session()).into_iter().flatten();
-        failures.any(|(start, end)| pause.began <= *end && *start <= pause.ended + LAPSE_SHOWING)
+        self.failures_beside(operation)
+            .any(|it| pause.began <= it.end && it.start <= pause.ended + LAPSE_SHOWING)
+    }
+
+    fn failures_beside(&self, operation: &Operation) -> impl Iterator<Item = &'a Operation> {
+        self.failures.get(&operation.id.session()).into_iter().flatten().copied()
     }
 
     /// Whether the operation's own daemon may have been paused for long, at some time from `since` to its end.
