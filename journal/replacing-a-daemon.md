@@ -25,6 +25,17 @@ changes under way do not drain in 450 ms, it lets go and tries later. The new bu
 | Record each request, to answer it exactly once | It costs every call. A change that comes again after a kill fails instead. |
 | Restart every daemon | Killing a daemon is how scripts end a mount and free its locks. |
 
+## What it costs
+
+From one run of `tests/reproducers/replacement_costs.py`, on a busy machine, with a store that takes 20 to 80 ms.
+
+| | Steward | Another mount |
+| --- | --- | --- |
+| The longest wait at an upgrade: median and worst of nine | 246 and 402 ms | 161 and 516 ms |
+| The same at a kill | 211 and 476 ms | 148 and 272 ms |
+
+An idle mount and its sentinel have 3 MB of their own, with `--restart` or without. With it, a lone daemon took 14% more processor time over 5,000 small files, and 31% more in a profiled run. No one function accounts for that.
+
 ## Databases
 
 A kill takes the unsynced end of SQLite's log, but not its index in the mapped `-shm` file, which then points past that end. A crash of a machine takes the locks too, which is how SQLite knows to recover.
