@@ -9,6 +9,7 @@ mod delay;
 mod figures;
 mod files;
 mod fleet;
+mod idle;
 mod leftovers;
 mod machine;
 mod micro;
@@ -57,6 +58,8 @@ enum Benchmark {
     Deaths(deaths::Options),
     /// Many paused volumes in one bucket, resumed at a steady rate.
     Fleet(fleet::Options),
+    /// Many mounts on one worker, each left idle after a task: their memory, requests and next call.
+    Idle(idle::Options),
     /// The main job at the fleet's peak: many rounds at once, on workers that they share.
     Peak(peak::Options),
     /// Merge the results that scripts/figures.sh saved, and write the documents' tables and plots.
@@ -105,6 +108,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
             Testbed::measure(testbed.on_a_bridge()?, |bed| deaths::run(bed, &options))
         }
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
+        Benchmark::Idle(options) => Testbed::measure(testbed, |bed| idle::run(bed, &options)),
         Benchmark::Peak(options) => Testbed::measure(testbed, |bed| peak::run(bed, &options)),
         Benchmark::Report(options) => report::run(&options),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),

@@ -3,6 +3,7 @@
 mod commits;
 mod copies;
 mod deaths;
+mod dormancy;
 mod double_faults;
 mod fast_log;
 mod fitness;
