@@ -24,6 +24,7 @@ fn a_paused_volume_stays_paused() {
     Steward   none: the volume is paused
     Files     2 with directories, 0 B (0 B as stored), at the last checkpoint
     Stored    [the index] under its prefix
+    History   0 B of that
     ");
     let status = testbed.status("s3://b/v");
     assert_eq!(json!([status["steward"], status["mounts"], status["epoch"]]), json!([null, [], 0]));
