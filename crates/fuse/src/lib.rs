@@ -53,6 +53,7 @@ mod timing;
 mod twins;
 mod write_calls;
 
+pub use namespace::shedding::Held;
 pub use tarn_linux::bequest::{Bequest, Deposit};
 pub use tarn_linux::mount::{MountOptions, Place};
 pub use tarn_linux::mount_lock::MountLock;

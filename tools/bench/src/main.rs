@@ -10,6 +10,7 @@ mod figures;
 mod files;
 mod fleet;
 mod forks;
+mod idle;
 mod leftovers;
 mod machine;
 mod micro;
@@ -63,6 +64,8 @@ enum Benchmark {
     Forks(forks::Options),
     /// One volume of very many files: its import, a walk, cold reads, an export, a check and a crash.
     Size(size::Options),
+    /// Many mounts on one worker, each left idle after a task: their memory, requests and next call.
+    Idle(idle::Options),
     /// The main job at the fleet's peak: many rounds at once, on workers that they share.
     Peak(peak::Options),
     /// Merge the results that scripts/figures.sh saved, and write the documents' tables and plots.
@@ -113,6 +116,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
         Benchmark::Forks(options) => Testbed::measure(testbed, |bed| forks::run(bed, &options)),
         Benchmark::Size(options) => Testbed::measure(testbed, |bed| size::run(bed, &options)),
+        Benchmark::Idle(options) => Testbed::measure(testbed, |bed| idle::run(bed, &options)),
         Benchmark::Peak(options) => Testbed::measure(testbed, |bed| peak::run(bed, &options)),
         Benchmark::Report(options) => report::run(&options),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),

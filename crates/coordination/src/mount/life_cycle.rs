@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
-use super::state::State;
+use super::state::{Dormancy, State};
 use super::succession::GENERATION_SHIFT;
 use super::ticker;
 use super::{callers, conversion, supervisor, will};
@@ -71,7 +71,6 @@ impl Mount {
             signals,
             in_use: Registry::default(),
             nameless: Default::default(),
-            secret: head.secret,
             executor: Default::default(),
             // Names start at random, because a copy of the volume has the same writer ids, and a
             // shared disk cache may already hold the copy's objects.
@@ -79,6 +78,9 @@ impl Mount {
             next_name: AtomicU64::new(host.random() >> 32),
         });
         shared.inherit(had_stakes)?;
+        if shared.state.read().secret != head.secret {
+            return Err(MountError::Overslept);
+        }
         let generation = shared.state.read().generation;
         shared.next_name.fetch_add(generation << GENERATION_SHIFT, Ordering::Relaxed);
         let tasks = [
@@ -122,10 +124,11 @@ impl Mount {
     pub async fn leave(&self) -> Result<(), Unavailable> {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {
-            state.is_leaving = true;
-            state.view.tell_replica(|replica| replica.void_all());
-            self.shared.liveness.lock().begin_leaving();
-            self.shared.dispatch(state);
+            if state.is_dormant() {
+                // It goes on leaving, and nothing wakes it any more.
+                state.dormancy = Dormancy::Woken;
+            }
+            self.shared.begin_leaving(state);
             match &state.session {
                 Some(session) if session.hosts_steward => CLOSE_DEADLINE,
                 _ if self.shared.setup.may_store => LEAVE_DEADLINE,
@@ -133,8 +136,6 @@ impl Mount {
                 _ => READ_LEASE,
             }
         });
-        self.shared.quicken.notify_one();
-        self.shared.rearm.notify_one();
         if timeout(CLOSE_DEADLINE, self.await_goodbye(deadline)).await != Ok(true) {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
             if self.depends_on_fast_log() {
@@ -172,6 +173,7 @@ impl Mount {
 
     /// Has the steward checkpoint, compact and delete now, and waits for it.
     pub async fn collect_garbage(&self) -> Result<(), Unavailable> {
+        self.wake().await?;
         let (done, outcome) = oneshot::channel();
         self.shared.with_state(|state| {
             state.collections.push(done);
@@ -189,7 +191,7 @@ impl Mount {
     /// Gives up the right to write, and with it every lock, unless this mount is leaving anyway.
     pub fn lapse(&self, reason: &str) {
         self.shared.with_state(|state| {
-            if state.lapse.is_none() && !state.is_leaving {
+            if state.lapse.is_none() && !state.is_leaving_for_good() {
                 self.shared.lapse(state, reason);
             }
         });

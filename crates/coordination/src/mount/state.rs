@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_estate::Estate;
 use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
-use tarn_host::{Moment, Task};
+use tarn_host::{Moment, Secret, Task};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::budget::Budget;
 use super::bursts::Bursts;
 use super::deputy::Kept;
 use super::holdings::Holdings;
@@ -37,6 +38,20 @@ pub(super) enum Revivals {
     #[n(2)] Always,
 }
 
+/// Where a mount is in falling asleep and waking (see `dormancy.rs`).
+#[derive(Clone, Copy)]
+pub(super) enum Dormancy {
+    /// It has never slept.
+    Awake,
+    /// It is leaving in order to sleep. An operation has been waiting since `roused_at`.
+    Leaving {
+        roused_at: Option<Moment>,
+    },
+    Asleep,
+    /// It has slept, so anything may have been done to the volume since it first read the head.
+    Woken,
+}
+
 /// The last life in which an inode lost changes.
 #[derive(Clone, Encode, Decode)]
 #[rustfmt::skip]
@@ -49,6 +64,8 @@ pub(super) struct State {
     /// The time when the lock was taken.
     pub(super) now: Moment,
     pub(super) view: View,
+    /// As in the first head that this mount read, in whichever process.
+    pub(super) secret: Secret,
     pub(super) writer: Option<Writer>,
     pub(super) session: Option<Session>,
     /// What a read-only mount has instead of a session while no steward is at work.
@@ -76,6 +93,8 @@ pub(super) struct State {
     pub(super) missing: BTreeSet<WriterId>,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
+    /// Present if the volume's requests are capped.
+    pub(super) budget: Option<Budget>,
 
     /// When this mount last changed anything.
     pub(super) changed_at: Option<Moment>,
@@ -96,7 +115,9 @@ pub(super) struct State {
     pub(super) took_office_unseated: bool,
     /// The last commits are being made, which comes before leaving.
     pub(super) is_unmounting: bool,
+    /// It is leaving or has left, either for good or to sleep.
     pub(super) is_leaving: bool,
+    pub(super) dormancy: Dormancy,
 
     pub(super) liveness: Arc<Mutex<Liveness>>,
     /// When a transaction last ran.
@@ -150,6 +171,7 @@ impl State {
         Self {
             now,
             view: View::new(reader, &head.manifest),
+            secret: head.secret,
             writer: None,
             session: None,
             polling: None,
@@ -166,6 +188,7 @@ impl State {
             dead: BTreeSet::new(),
             missing: BTreeSet::new(),
             shares_lane: false,
+            budget: None,
             changed_at: None,
             lapse: None,
             lost: BTreeMap::new(),
@@ -178,6 +201,7 @@ impl State {
             took_office_unseated: false,
             is_unmounting: false,
             is_leaving: false,
+            dormancy: Dormancy::Awake,
             used_at: now,
             liveness: Arc::new(Mutex::new(Liveness::new(now))),
             requests_made: 0,
@@ -231,7 +255,8 @@ impl State {
 
     /// Whether this mount may answer from what it knows.
     pub(super) fn has_read_lease(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
+        !self.is_dormant()
+            && self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
     }
 
     pub(super) fn is_in_touch(&self) -> bool {
@@ -240,6 +265,29 @@ impl State {
 
     pub(super) fn is_mounting(&self) -> bool {
         self.liveness.lock().is_mounting()
+    }
+
+    /// Whether this mount is asleep, or falling asleep.
+    pub(super) fn is_dormant(&self) -> bool {
+        matches!(self.dormancy, Dormancy::Leaving { .. } | Dormancy::Asleep)
+    }
+
+    pub(super) fn is_leaving_for_good(&self) -> bool {
+        self.is_leaving && !self.is_dormant()
+    }
+
+    pub(super) fn has_woken(&self) -> bool {
+        matches!(self.dormancy, Dormancy::Woken)
+    }
+
+    /// Whether it has slept, and has not been served since.
+    pub(super) fn is_waking(&self) -> bool {
+        self.has_woken() && self.is_mounting()
+    }
+
+    /// Whether it cannot wake, for a reason that is no outage.
+    pub(super) fn is_turned_away(&self) -> bool {
+        self.mount_failure.as_ref().is_some_and(MountError::is_lasting) && self.is_waking()
     }
 
     pub(super) fn is_served(&self) -> bool {
