@@ -78,7 +78,7 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
     fn spill(&mut self) -> Result<(), ScratchError> {
         let database = match &mut self.database {
             Some(database) => database,
-            none => none.insert(scratch::database_spooling(0, &env::temp_dir())?),
+            none => none.insert(scratch::database(&env::temp_dir())?),
         };
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(STRETCHES)?;

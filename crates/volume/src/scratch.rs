@@ -13,12 +13,7 @@ const CACHE_BYTES: usize = 32 << 20;
 
 /// An empty database, which moves to a nameless file in `directory` when it grows large.
 pub(crate) fn database(directory: &Path) -> Result<Database, ScratchError> {
-    database_spooling(IN_MEMORY_BYTES_MAX, directory)
-}
-
-/// The same, where large is over `bytes`.
-pub(crate) fn database_spooling(bytes: usize, directory: &Path) -> Result<Database, ScratchError> {
-    let spool = Spool(Mutex::new(spooled_tempfile_in(bytes, directory)));
+    let spool = Spool(Mutex::new(spooled_tempfile_in(IN_MEMORY_BYTES_MAX, directory)));
     Ok(Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(spool)?)
 }
 
