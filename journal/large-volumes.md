@@ -25,12 +25,13 @@ After a crash with 20 saved files, the next mount and unmount together now make 
 Both held every file in memory. They now write notes in groups of 1,024 inodes, which move to a temporary file 16 MiB at a time. A check needs each inode beside
 its names, so a name is noted in its child's group. A row of the database for each note, as an export has, was not tried, since nothing here needs a single one.
 
-| Peak memory, MB | Before | Spilled notes kept in memory up to 48 MiB | Straight to the file |
+| Peak memory, MB | Before | **Spilled notes kept in memory up to 48 MiB** | Straight to the file (`475d7a1d`) |
 | --- | --- | --- | --- |
-| `create --from` | 2,094 | 582 | CREATE |
-| `fsck` | 1,129 | 175 | FSCK |
+| `create --from` | 2,094 | 582 | 570 |
+| `fsck` | 1,129 | 175 | 177 |
 
-TIMES
+The last gained nothing and needs a temporary directory sooner, so it was undone. With a million files the two take 365 and 123 MB. An import's buffers all have limits, but no larger tree
+was tried, so its peak has not been seen to level off. It took 74 s before and 88 to 108 after, and a check 13 s and then 15 to 38, under loads that differed as much.
 Directories stay in memory, since both commands walk them at random. So do an import's files with several names.
 
 In the same load a walk left the daemon at a peak of 270 MB, and an export took 432 MB. Two hundred scattered cold reads still fetched 230 and 255 MB.
