@@ -45,7 +45,7 @@ The benchmark mounts at a new path each time, so git drops its cache and lists 6
 | A run | 6.04 | 2.82 | 6.83 | 8.06 | 13.7 | 21.1 |
 | Ratio; the aim | **7.7**; 6 | **6.5**; 6 | 4.9; 6 | **34**; 6 | **1.9**; 1.5 | 1.2; 1.5 |
 
-On the disk, uv only links to its cache, and here it must copy. Its requests cost the daemon 150 µs each, twice as much as the others', and we have not found why.
+On the disk, uv only links to its cache, and here it must copy. Its requests cost the daemon 150 µs each, twice as much as the others', and we have not found why. On a machine too busy for followers they cost 40 µs, so followers may lose against its many threads.
 
 **Nearly all that is left is the price of a request.** Without followers one takes about 115 µs on that machine, since it wakes two idle processors. The profile of the daemon is flat: in `tar x`, second copies are 14%,
 `/proc` 7% and zstd 4%. We removed three needless copies (of keys, of each request's future, and in reading `/proc`), each a few percent of the profile, and did not time them alone.
@@ -58,6 +58,7 @@ On a lone mount it took 1.4 s, so **second copies are 40% of the unpack's time**
 Git's parallel checkout took a clone from 6.56 s to 4.76, for 12% more of the daemon's processor time (one run each), so a run turns it on.
 
 Not built: racing the swaps that list newcomers would save about 25 ms of the mount. The gate makes one barrier at a time, so a key can wait for two PUTs, and overlapping them would cost more PUTs.
+During an install, on a busy machine, the p99 of 200 echoes went from 170 to 137 ms on a terminal, and from 150 to 144 by TCP. A PUT took 52 ms, and 78 at worst.
 
 ## Followers on packed workers
 
