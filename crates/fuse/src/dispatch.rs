@@ -174,6 +174,7 @@ impl Dispatcher {
     /// Returns the reply, if there is one to send now.
     fn start(self: &Arc<Self>, request: Request<'_>, caller: Caller) -> Result<Option<Reply>> {
         let heading = Heading::of(&request);
+        tracing::trace!(target: "req", kind = ?heading.kind, n=heading.node.0, t=heading.thread.0); //TRACE
         scope(self, |scope| Exchange { scope, heading, caller }.decode_and_start(request))
     }
 
@@ -216,7 +217,8 @@ impl<'a> Exchange<'a> {
             heading.is_part_of_call.then(|| dispatcher.queues.start_of(heading, arrival, nodes));
         let party = dispatcher.party_of(heading, self.caller);
         let is_lasting = filesystem.never_changes && !self.caller.is_own();
-        let work = work.map_ok(T::into).map(move |outcome| match is_lasting {
+        // Boxed first, since each wrapper below would copy all of it.
+        let work = Box::pin(work).map_ok(T::into).map(move |outcome| match is_lasting {
             true => make_lasting(heading, outcome),
             false => outcome,
         });
@@ -246,6 +248,7 @@ impl<'a> Exchange<'a> {
                 Some(Err(errno)) => Err(errno),
                 _ => work.await,
             };
+            tracing::trace!(kind = ?heading.kind, ?heading.node, ?heading.thread, took = ?stopwatch.elapsed(), "a request has waited");
             drop(stopwatch);
             // SQLite's reads time out with ENOLCK.
             let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));

@@ -13,6 +13,7 @@ mod export;
 mod first_contact;
 mod fork;
 mod fsck;
+mod groups;
 pub mod guarded_path;
 mod head;
 mod history;
@@ -27,6 +28,7 @@ mod rekey;
 mod restore;
 mod retire;
 mod rollback;
+mod scratch;
 mod sizes;
 mod snapshot_name;
 mod snapshots;
@@ -41,7 +43,7 @@ pub use diff::{Change, Difference, diff};
 pub use error::VolumeError;
 pub use export::{Exported, export};
 pub use first_contact::{first_contact, read_first};
-pub use fork::fork;
+pub use fork::{Source as Parent, Vacancy, fork, fork_into};
 pub use fsck::{Depth, Report, fsck};
 pub use history::{Points, open_point};
 pub use hold::Hold;
@@ -53,7 +55,9 @@ pub use retire::release_stale_pins;
 pub use rollback::rollback;
 pub use sizes::{Sizes, count_sizes, count_stored_bytes};
 pub use snapshot_name::SnapshotName;
-pub use snapshots::{ListedSnapshot, SnapshotState, list_snapshots, open_snapshot, take_snapshot};
+pub use snapshots::{
+    ListedSnapshot, SnapshotState, find_snapshot, list_snapshots, open_snapshot, take_snapshot,
+};
 pub use source::Owner;
 pub use tarn_upkeep::list_pins;
 
