@@ -42,7 +42,7 @@ pub enum MountError {
     MembersBehind(Vec<String>),
     /// A command that needs the volume to be paused has been run while this mount was dormant.
     #[error(
-        "the volume was replaced, rolled back or given another log while this mount slept, so it must be mounted again"
+        "the volume was destroyed, rolled back or given another log while this mount slept, so it must be mounted again"
     )]
     Overslept,
     /// This process was to carry on from another, and cannot.
@@ -56,11 +56,12 @@ pub enum MountError {
 impl MountError {
     /// Whether waiting is unlikely to help.
     pub(crate) fn is_lasting(&self) -> bool {
-        use MountError::*;
-        matches!(
-            self,
-            NoVolume | Full | OtherProtocol(_) | Overslept | Head(HeadError::UnspokenLevel(_))
-        )
+        self.is_final() || matches!(self, Self::NoVolume | Self::Full | Self::OtherProtocol(_))
+    }
+
+    /// Whether only another process can do better.
+    pub(crate) fn is_final(&self) -> bool {
+        matches!(self, Self::Overslept | Self::Head(HeadError::UnspokenLevel(_)))
     }
 }
 

@@ -159,6 +159,7 @@ impl Observer {
                         send(client, changes.into_iter().map(Notice::from)).await?;
                     }
                 }
+                Err(_) if self.filesystem.vitals().is_left_behind => return Ok(()),
                 Err(error) => {
                     tracing::warn!("a watcher cannot read the names, and will try again: {error}");
                     tokio::time::sleep(WATCH_RETRY).await;

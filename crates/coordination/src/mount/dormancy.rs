@@ -18,7 +18,7 @@ use crate::election::Event;
 use crate::head::{self, Precedence};
 use crate::message::{Roster, Watermark};
 use crate::timing::{GRACE, LEAVE_DEADLINE};
-use crate::{Unavailable, steward};
+use crate::{MountError, Unavailable, steward};
 
 /// What must be true of a mount for it to fall asleep.
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +109,18 @@ impl Shared {
         self.rearm.notify_one();
     }
 
+    /// Why this mount can never wake, once it has tried to.
+    pub(super) fn why_left_behind(&self, state: &State) -> Option<MountError> {
+        let has_slept = !matches!(state.dormancy, Dormancy::Awake);
+        let superseded = self.setup.store.is_superseded().then_some(MountError::Overslept);
+        state
+            .mount_failure
+            .clone()
+            .filter(MountError::is_final)
+            .or(superseded)
+            .filter(|_| has_slept)
+    }
+
     fn may_sleep(&self, state: &State, Idleness { unused_for, spared }: Idleness) -> bool {
         let has_nothing_to_do = match &state.writer {
             _ if state.polling.is_some() => state.unstored() == 0,
@@ -159,9 +171,11 @@ impl Shared {
         self.liveness.lock().start_afresh(state.now);
         state.view.switch_index(&self.setup);
         state.taps.clear();
+        state.fell_asleep_at = state.now;
         (state.dormancy, state.kept, state.shares_lane) =
             (Dormancy::Asleep, Kept::default(), false);
-        (state.read_lease_max, state.read_leases_end, state.mount_failure) = (None, None, None);
+        (state.read_lease_max, state.read_leases_end) = (None, None);
+        state.mount_failure.take_if(|failure| !failure.is_final());
         state.record_writer();
         self.signal(Signal::Dormant);
     }

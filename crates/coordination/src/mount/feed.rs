@@ -144,8 +144,11 @@ impl State {
         let checkpointed = welcome.watermarks.iter();
         let checkpointed =
             checkpointed.map(|it| BatchId { writer: it.writer, sequence: it.sequence });
-        // A feed that began during a sleep has only to tell what follows the first answer.
-        if !self.is_waking() {
+        if self.is_waking() {
+            // The gap is dated from the start of the sleep, so that a watch whose own call has woken the mount has missed nothing.
+            let gap = Some(self.now - self.fell_asleep_at);
+            self.taps.retain(|tap| tap.tell(Fed::Resumption { gap }));
+        } else {
             self.taps.clear();
         }
         if !welcome.keeps_view {

@@ -118,6 +118,7 @@ pub(super) struct State {
     /// It is leaving or has left, either for good or to sleep.
     pub(super) is_leaving: bool,
     pub(super) dormancy: Dormancy,
+    pub(super) fell_asleep_at: Moment,
 
     pub(super) liveness: Arc<Mutex<Liveness>>,
     /// When a transaction last ran.
@@ -204,6 +205,7 @@ impl State {
             is_unmounting: false,
             is_leaving: false,
             dormancy: Dormancy::Awake,
+            fell_asleep_at: now,
             used_at: now,
             liveness: Arc::new(Mutex::new(Liveness::new(now))),
             requests_made: 0,

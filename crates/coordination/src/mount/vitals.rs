@@ -19,6 +19,9 @@ pub struct Vitals {
     /// Whether it has left the volume until its next call.
     #[serde(default)]
     pub is_dormant: bool,
+    /// Whether it has found that it can never wake. That counts as a lapse.
+    #[serde(default)]
+    pub is_left_behind: bool,
     /// Whether it hosts the steward.
     pub is_steward: bool,
     /// Why it refuses writes.
@@ -42,12 +45,14 @@ impl Mount {
     pub fn vitals(&self) -> Vitals {
         let (reads, store) = (self.shared.reader.counters(), self.shared.setup.store.usage());
         let is_dormant = |state: &State| matches!(state.dormancy, Dormancy::Asleep);
+        let left_behind = self.shared.why_left_behind(&self.shared.state.read());
         self.shared.with_state(|state| Vitals {
             writer: state.writer_id(),
-            is_served: state.is_served() || is_dormant(state),
+            is_served: state.is_served() || (is_dormant(state) && left_behind.is_none()),
+            is_left_behind: left_behind.is_some(),
             is_dormant: is_dormant(state),
             is_steward: state.session.as_ref().is_some_and(|session| session.hosts_steward),
-            lapse: state.lapse.clone(),
+            lapse: left_behind.map(|why| why.to_string()).or_else(|| state.lapse.clone()),
             revivals: state.life.0,
             undurable_bytes: state.writer.as_ref().map_or(0, |it| it.outbox.bytes() as u64),
             lease_requests: state.requests_made,

@@ -71,6 +71,7 @@ fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
     let entry = mount_point::find_around(directory)?;
     let volume: Result<VolumeStatus, String> = Daemon::connect(&entry)?.ask(Question::Status)?;
     let Sample { vitals, .. } = Daemon::connect(&entry)?.ask(Question::Sample)?;
+    require_not_left_behind(&vitals)?;
     let volume = volume.map_err(|failure| {
         Failure::relayed(&failure).hint(format!("This mount is {}.", describe_mount(&vitals)))
     })?;
@@ -167,11 +168,20 @@ fn describe_sizes(sizes: &Sizes) -> [(&'static str, String); 3] {
     ]
 }
 
+/// Whatever is now at such a mount's URL is not its volume.
+pub(super) fn require_not_left_behind(vitals: &Vitals) -> Result<(), Failure> {
+    match vitals.lapse.as_ref().filter(|_| vitals.is_left_behind) {
+        Some(why) => Err(Failure::new(why).hint("Unmount it first.")),
+        None => Ok(()),
+    }
+}
+
 pub(super) fn describe_mount(vitals: &Vitals) -> String {
     let nobody = if vitals.is_dormant { "dormant" } else { "unregistered" };
     let mut parts = vec![vitals.writer.map_or(nobody.into(), |id| format!("writer {id}"))];
     parts.extend(vitals.is_steward.then(|| "the steward".into()));
-    parts.extend((!vitals.is_served).then(|| "waiting for a steward or the store".into()));
+    let is_waiting = !vitals.is_served && !vitals.is_left_behind;
+    parts.extend(is_waiting.then(|| "waiting for a steward or the store".into()));
     parts.extend((vitals.revivals > 0).then(|| format!("back from lapse {}", vitals.revivals)));
     parts.extend(vitals.lapse.iter().map(|reason| format!("LAPSED because {reason}")));
     parts.join(", ")

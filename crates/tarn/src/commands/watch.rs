@@ -5,10 +5,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use super::status::require_not_left_behind;
 use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::mount_point;
-use crate::observer::{Notice, Question, Subject};
+use crate::observer::{Notice, Question, Sample, Subject};
 
 const RECONNECTION_PAUSE: Duration = Duration::from_millis(50);
 
@@ -36,10 +37,15 @@ pub(crate) fn run(Args { dir, json }: Args) -> Result<(), Failure> {
 
 fn watch(directory: &Path, json: bool) -> Result<(), Failure> {
     let mount = mount_point::find(directory)?;
+    let check = || match Daemon::connect(&mount).and_then(|it| it.ask(Question::Sample)) {
+        Ok(Sample { vitals, .. }) => require_not_left_behind(&vitals),
+        Err(_) => Ok(()),
+    };
     // A daemon that hangs up may only have been replaced.
     let heirs = std::iter::from_fn(|| {
         std::thread::sleep(RECONNECTION_PAUSE);
         mount_point::find(directory).ok().filter(|present| *present == mount)?;
+        check().ok()?;
         Daemon::connect(&mount).and_then(|daemon| daemon.follow(Question::Watch)).ok()
     });
     let later =
@@ -54,6 +60,7 @@ fn watch(directory: &Path, json: bool) -> Result<(), Failure> {
             return Ok(());
         }
     }
+    check()?;
     Err(Failure::new("the mount has ended"))
 }
 
