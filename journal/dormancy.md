@@ -56,3 +56,18 @@ other 1.9 from being given back. So the roofline is about 3.1 with a heap that c
 
 An executable that is not position-independent shares those constants. But a daemon that runs as root and parses what tenants send would then have its code at a known address, so that is not the default.
 A small program of its own for the sentinel would save 0.8, and starting the daemon afresh as it falls asleep about 1.9. Neither was built.
+
+### With 1,000 mounts
+
+One run of each build on 32 otherwise idle cores, without LTO, of `tarn-bench idle --size small --files 6000 --seed 3838 --mounts 1000 --at-once 64`. Fifty more mounts, for the last column, ran beside a8b8603e's.
+
+| | a8b8603e | b94ab51c | the same, not position-independent |
+| --- | --- | --- | --- |
+| anonymous MB: median, p99, most | 4.76, 16.9, 19.7 | 5.54, 7.43, 9.76 | 3.69, and at most 5.26 |
+| requests of all, a second | 167 | 0 | |
+| cores of all | 0.72 | 0.11 | |
+| the next call, ms: median, most | 97, 2,480 | 103, 164 | |
+| then a rewrite in place, ms: median, most | 187, 3,153 | 1,666, 1,698 | |
+
+So the median has **risen** since a8b8603e, and only the tail has fallen. It is also 0.56 above the 4.98 that was measured before daemons could have heirs; the cause was not found.
+The whole run took 2,856 s of processor against 1,558, nearly all of it outside the idle minute, and that was not looked into either.
