@@ -220,7 +220,9 @@ impl Spiller {
     }
 
     fn start(&self, file: &OpenFile, pack: ObjectId, chunks: Vec<Arc<Spilled>>) -> Upload {
-        let is_streaming = file.staged.lock().uploads.len() >= PACKS_KEPT_IN_MEMORY;
+        // What is spilled to make room in memory must not come back there as a cached copy.
+        let spares_memory = file.staged.lock().uploads.len() >= PACKS_KEPT_IN_MEMORY
+            || self.usage.bytes.load(Ordering::Relaxed) > TOTAL_MEMORY_HIGH / 2;
         let is_stuck = self.uploads.available_permits() == 0 && file.staged.lock().is_out_of_touch;
         let parking = self.parking.get().filter(|_| is_stuck);
         let (store, reader) = (self.store.clone(), self.context.mount.reader().clone());
@@ -269,7 +271,7 @@ impl Spiller {
             match created {
                 Ok(Created::Won) => {
                     let size = body.len() as u64;
-                    match is_streaming {
+                    match spares_memory {
                         true => reader.remember_on_disk(pack, body),
                         false => reader.remember(pack, body),
                     }
