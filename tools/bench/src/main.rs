@@ -9,6 +9,7 @@ mod delay;
 mod figures;
 mod files;
 mod fleet;
+mod forks;
 mod idle;
 mod leftovers;
 mod machine;
@@ -20,6 +21,7 @@ mod process;
 mod report;
 mod resume;
 mod seeded;
+mod size;
 mod testbed;
 mod timeline;
 mod tools;
@@ -58,6 +60,10 @@ enum Benchmark {
     Deaths(deaths::Options),
     /// Many paused volumes in one bucket, resumed at a steady rate.
     Fleet(fleet::Options),
+    /// Forks that are made, used briefly and destroyed, and what they cost their templates.
+    Forks(forks::Options),
+    /// One volume of very many files: its import, a walk, cold reads, an export, a check and a crash.
+    Size(size::Options),
     /// Many mounts on one worker, each left idle after a task: their memory, requests and next call.
     Idle(idle::Options),
     /// The main job at the fleet's peak: many rounds at once, on workers that they share.
@@ -108,6 +114,8 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
             Testbed::measure(testbed.on_a_bridge()?, |bed| deaths::run(bed, &options))
         }
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
+        Benchmark::Forks(options) => Testbed::measure(testbed, |bed| forks::run(bed, &options)),
+        Benchmark::Size(options) => Testbed::measure(testbed, |bed| size::run(bed, &options)),
         Benchmark::Idle(options) => Testbed::measure(testbed, |bed| idle::run(bed, &options)),
         Benchmark::Peak(options) => Testbed::measure(testbed, |bed| peak::run(bed, &options)),
         Benchmark::Report(options) => report::run(&options),

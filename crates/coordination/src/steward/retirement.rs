@@ -168,7 +168,8 @@ impl Steward {
             let head = self.renewal.head();
             let object = ObjectId::hint(head.epoch, head.nonce);
             let previous = self.chores.manifest().trusted_hint();
-            let job = self.actions.start(Job::SaveHint { object, previous });
+            let tail = self.ledger.tail().to_vec();
+            let job = self.actions.start(Job::SaveHint { object, previous, tail });
             self.retirement().hint = Hint::Saving(job);
         }
         if self.chores.is_working() || !self.offers.is_empty() {
@@ -181,7 +182,7 @@ impl Steward {
             return if self.renewal.head().log.is_some() { Ok(()) } else { self.say_goodbye() };
         }
         if must_checkpoint
-            || (!self.retirement().has_compacted && self.chores.compaction_is_due(&self.peers))
+            || (!self.retirement().has_compacted && self.chores.last_compaction_is_due(&self.peers))
         {
             match self.chores.index_is_settled() {
                 true if must_checkpoint => self.with_chores(Chores::start_checkpoint),
