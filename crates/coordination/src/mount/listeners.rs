@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use tarn_format::{Batch, BatchId, DurableBatch, Ino, Key, KeyRange, WriterId};
 use tarn_host::Moment;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::message::Missed;
 
 /// How far a feed's reader may fall behind.
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
@@ -25,6 +28,23 @@ pub struct Alert {
     pub is_loss: bool,
     pub(super) _heeded: oneshot::Sender<()>,
 }
+
+/// What comes out of a feed.
+pub enum Fed {
+    /// A batch, and how much later it comes than if the feed had not been paused.
+    Batch(Arc<Batch>, Duration),
+    /// The volume is busy, and nobody here has an [`Interest`]. Batches are held back from now on.
+    Pause,
+    /// The batches that were held back come next.
+    Resumption {
+        /// How long ago the last was that will never come, if there is one.
+        gap: Option<Duration>,
+    },
+}
+
+/// While this is held, its mount is sent every batch.
+#[derive(Clone, Default)]
+pub struct Interest(pub(super) Arc<()>);
 
 /// A copy of some keys, which is read without asking the mount. Each method is called with the mount locked, and
 /// must have taken effect when it returns.
@@ -48,11 +68,11 @@ pub trait Replica: Send + Sync {
 pub struct FeedPosition(#[n(0)] BTreeMap<WriterId, u64>);
 
 /// The reader's end of a feed.
-pub(super) type Batches = mpsc::UnboundedReceiver<(Arc<Batch>, OwnedSemaphorePermit)>;
+pub(super) type Batches = mpsc::UnboundedReceiver<(Fed, OwnedSemaphorePermit)>;
 
 /// The mount's end of a feed.
 pub(super) struct Tap {
-    batches: mpsc::UnboundedSender<(Arc<Batch>, OwnedSemaphorePermit)>,
+    batches: mpsc::UnboundedSender<(Fed, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
 }
 
@@ -67,7 +87,7 @@ impl FeedPosition {
 }
 
 impl Tap {
-    pub(super) fn new(batches: mpsc::UnboundedSender<(Arc<Batch>, OwnedSemaphorePermit)>) -> Self {
+    pub(super) fn new(batches: mpsc::UnboundedSender<(Fed, OwnedSemaphorePermit)>) -> Self {
         Self { batches, room: Arc::new(Semaphore::new(BACKLOG_BYTES_MAX)) }
     }
 
@@ -77,11 +97,20 @@ impl Tap {
 
     /// False if the feed is over.
     pub(super) fn pass(&self, batches: &[DurableBatch]) -> bool {
-        batches.iter().all(|DurableBatch { batch, .. }| {
-            let bytes = batch.metadata_size() + batch.changes.len() * CHANGE_BYTES;
-            let room =
-                self.room.clone().try_acquire_many_owned(bytes.min(BACKLOG_BYTES_MAX) as u32);
-            room.is_ok_and(|room| self.batches.send((batch.clone(), room)).is_ok())
-        })
+        batches.iter().all(|durable| self.tell(Fed::Batch(durable.batch.clone(), Duration::ZERO)))
+    }
+
+    pub(super) fn pass_missed(&self, Missed { batches, gap }: &Missed) -> bool {
+        self.tell(Fed::Resumption { gap: *gap })
+            && batches.iter().all(|(age, it)| self.tell(Fed::Batch(it.batch.clone(), *age)))
+    }
+
+    pub(super) fn tell(&self, fed: Fed) -> bool {
+        let bytes = match &fed {
+            Fed::Batch(batch, _) => batch.metadata_size() + batch.changes.len() * CHANGE_BYTES,
+            _ => CHANGE_BYTES,
+        };
+        let room = self.room.clone().try_acquire_many_owned(bytes.min(BACKLOG_BYTES_MAX) as u32);
+        room.is_ok_and(|room| self.batches.send((fed, room)).is_ok())
     }
 }
