@@ -23,7 +23,7 @@ mod verdict;
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::history::{History, Operation, OperationId};
+use crate::history::{Action, Commit, History, Lock, Operation, OperationId};
 use timeline::Timeline;
 pub(crate) use verdict::{Promise, Verdict};
 
@@ -34,6 +34,8 @@ struct Case<'a> {
     by_id: HashMap<OperationId, &'a Operation>,
     /// Each list is in order of start.
     by_path: BTreeMap<&'a str, Vec<&'a Operation>>,
+    /// The operations whose close ends an `fcntl` lock.
+    unlocking_closes: Vec<&'a Operation>,
 }
 
 pub(crate) fn judge(history: &History) -> Verdict {
@@ -44,7 +46,11 @@ pub(crate) fn judge(history: &History) -> Verdict {
     }
     let timeline = Timeline::new(history);
     by_path.values_mut().for_each(|operations| blind::set_aside(&timeline, operations));
-    let case = Case { history, timeline, by_id, by_path };
+    let closes_while_locked = |it: &&Operation| {
+        matches!(it.action, Action::Update { lock: Lock::Fcntl, commit: Commit::Fsync, .. })
+    };
+    let unlocking_closes = history.operations.iter().filter(closes_while_locked).collect();
+    let case = Case { history, timeline, by_id, by_path, unlocking_closes };
     let mut verdict = Verdict::new(history);
     contents::check(&case, &mut verdict);
     appends::check(&case, &mut verdict);

@@ -1,7 +1,8 @@
 //! Rules for files that are truncated and written in place, by one thread of each mount.
 //!
 //! A rewrite is one commit, unless another mount's rewrite recalls the file's token between two of its calls.
-//! Their calls then interleave, as on a local disk. A read that overlaps a rewrite may mix two versions.
+//! Their calls then interleave, as on a local disk. One without `O_TRUNC` is also committed, as far as it has got, by a close
+//! that ends an `fcntl` lock of its process. A read that overlaps a rewrite may mix two versions.
 
 use std::collections::HashSet;
 
@@ -16,7 +17,7 @@ const GRACE: Time = SECOND;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
     let writes: Vec<_> = operations.iter().copied().filter(|it| it.action.is_change()).collect();
-    let recalled: Vec<_> = writes.iter().copied().filter(|it| may_be_split(case, it)).collect();
+    let divisible: Vec<_> = writes.iter().copied().filter(|it| may_be_split(case, it)).collect();
     let (mut reads, mut mixtures_seen) = (Vec::new(), HashSet::new());
     for reader in operations {
         let Some(pieces) = pieces_read(reader) else { continue };
@@ -26,7 +27,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
         let met: Vec<_> = writes.iter().copied().filter(is_met).collect();
         // Changes that have lost their token are not committed over a later truncation.
         let split: Vec<_> =
-            recalled.iter().copied().filter(is_met).filter(|it| it.end >= since).collect();
+            divisible.iter().copied().filter(is_met).filter(|it| it.end >= since).collect();
         let first = pieces.first().and_then(|piece| writer(case, piece));
         let may_be_emptied = |it: &&Operation| {
             shape(it).is_some_and(|it| it.shrink == Shrink::OnOpen) && it.settled() >= reader.start
@@ -66,8 +67,22 @@ fn shape(write: &Operation) -> Option<Shape> {
     Some(Shape { size, end: size + hole, written: shrink.length_written(size, hole), shrink })
 }
 
-/// Whether a recall may have committed some of its calls without the rest.
+/// Whether some of its calls may have been committed without the rest.
 fn may_be_split(case: &Case, write: &Operation) -> bool {
+    may_be_recalled(case, write) || may_be_handed_over(case, write)
+}
+
+/// A lock's next holder must find what the last holder's process wrote, unless that would publish half of an `O_TRUNC` rewrite.
+fn may_be_handed_over(case: &Case, write: &Operation) -> bool {
+    let process = |it: &Operation| (it.id.session(), it.id.batch());
+    shape(write).is_some_and(|it| it.shrink != Shrink::OnOpen)
+        && case
+            .unlocking_closes
+            .iter()
+            .any(|it| process(it) == process(write) && it.overlaps(write))
+}
+
+fn may_be_recalled(case: &Case, write: &Operation) -> bool {
     // A mount that has died or given up may have asked for the token just before.
     let is_rival = |it: &&Operation| {
         it.action.is_change()

@@ -52,6 +52,43 @@ fn only_rewrites_that_overlap_may_interleave_and_only_by_whole_calls() {
 }
 
 #[test]
+fn only_the_end_of_its_own_process_fcntl_lock_shows_a_rewrite_before_it_is_shrunk() {
+    const WRITTEN: u64 = 32 + 4_112;
+    let is_wrong = |(node, lock, lock_overlaps), read_overlaps, length| {
+        let mut story = Story::new(Mode::default());
+        let update =
+            Action::Update { slot: 0, size: SIZE, lock, mapped: false, commit: Commit::Fsync };
+        story.add(node, "locked", update, Outcome::Contents(vec![]));
+        story.rewind(if lock_overlaps { 2 } else { 0 });
+        let new = story.done(0, "f", rewrite(32, 0));
+        story.rewind(if read_overlaps { 2 } else { 0 });
+        story.read(2, "f", &[part(new, 0, length)]);
+        story.broken(0).contains(&Intact)
+    };
+    let own = (0, Lock::Fcntl, true);
+    assert!(!is_wrong(own, true, WRITTEN));
+    assert!(is_wrong(own, false, WRITTEN), "the rewrite has been closed");
+    assert!(is_wrong(own, true, WRITTEN + 16), "it never wrote so much");
+    for other in [(1, Lock::Fcntl, true), (0, Lock::Flock, true), (0, Lock::Fcntl, false)] {
+        assert!(is_wrong(other, true, WRITTEN), "{other:?}");
+    }
+}
+
+#[test]
+fn the_end_of_an_fcntl_lock_never_shows_a_file_that_another_thread_has_emptied() {
+    assert_breaks(&[Visible], |story, wrong| {
+        let (lock, commit) = (Lock::Fcntl, Commit::Fsync);
+        let old = story.done(0, "f", rewrite(SIZE, 0));
+        let update = Action::Update { slot: 0, size: SIZE, lock, mapped: false, commit };
+        story.add(0, "locked", update, Outcome::Contents(vec![]));
+        story.rewind(2);
+        story.done(0, "f", Action::Rewrite { size: 32, hole: 0, shrink: Shrink::OnOpen, commit });
+        story.rewind(2);
+        story.read(2, "f", &if wrong { vec![] } else { vec![whole(old)] });
+    });
+}
+
+#[test]
 fn only_its_own_mounts_sigterm_commits_a_rewrite_before_it_is_shrunk() {
     const WRITTEN: u64 = 32 + 4_112;
     let tell = |(label, node, delay): (&str, u32, i64), outcome, length, old_end| {
