@@ -2,7 +2,7 @@
 # Shows that the simulator can fail: removes one rule at a time from a copy of HEAD, and expects
 # the test that is named with it to fail, or else any other. With a pattern, only the rules whose
 # names match it. With --check it runs no tests, and only makes sure that each rule can still be
-# found in the code.
+# found in the working tree.
 #
 #     tools/simulator/sabotage.sh [--check] [PATTERN]
 set -euo pipefail
@@ -15,11 +15,12 @@ if [[ ${1:-} == --check ]]; then
 fi
 pattern=${1:-.}
 work=$PWD/target/simulator-sabotage
-$only_checks && work+=-check
-rm -rf "$work/source"
-mkdir -p "$work/source"
-git archive HEAD | tar --extract --touch --directory "$work/source"
-cd "$work/source"
+if ! $only_checks; then
+    rm -rf "$work/source"
+    mkdir -p "$work/source"
+    git archive HEAD | tar --extract --touch --directory "$work/source"
+    cd "$work/source"
+fi
 missed=0
 
 export CARGO_TARGET_DIR=$work/build CARGO_INCREMENTAL=1 CARGO_PROFILE_DEV_DEBUG=false
@@ -34,17 +35,23 @@ is_caught() {
     [[ $failed ]] && echo "caught  $1: by ${judges:-its script}, in $failed"
 }
 
+# changes SED-EXPRESSION FILE...: whether it would change any of them.
+changes() {
+    ! cmp --quiet <(sed --null-data "$@") <(sed --null-data '' "${@:2}")
+}
+
 # without NAME TEST CRATE SED-EXPRESSION
 without() {
     [[ $1 =~ $pattern ]] || return 0
-    local file changed=()
-    while read -r file; do
-        sed --null-data "$4" "$file" | cmp --quiet - "$file" || changed+=("$file")
-    done < <(find "crates/$3/src" -name '*.rs')
-    if ((${#changed[@]} == 0)); then
+    local file files changed=()
+    mapfile -t files < <(find "crates/$3/src" -name '*.rs')
+    if ! changes "$4" "${files[@]}"; then
         echo "STALE   $1: it is no longer in crates/$3"
         missed=1
     elif ! $only_checks; then
+        for file in "${files[@]}"; do
+            if changes "$4" "$file"; then changed+=("$file"); fi
+        done
         sed --in-place=.sound --null-data "$4" "${changed[@]}"
         if ! is_caught "$1" "$2" && ! is_caught "$1" ::; then
             echo "MISSED  $1: see $work/${1// /-}.txt"
@@ -72,7 +79,7 @@ without "the long silent are no rivals" outnumber \
 without "a starved mount's link is not judged" mounts_are_starved \
     coordination 's/if heartbeat.is_starved {/if false {/'
 without "slots are acknowledged in order" sealing_the_shared_lane \
-    coordination 's/for stored in lane.land(/batches.iter().filter(|it| outbox.remove(it.batch.id)).for_each(|it| state.view.apply_durable(it)); &/'
+    coordination 's/{ lane, ..\(.*\)\(let settled = lane.land(\)/{ lane, outbox, ..\1batches.iter().filter(|it| outbox.remove(it.batch.id)).for_each(|it| state.view.apply_durable(it)); \2/'
 without "a grant follows the offers that wrote its keys" an_offered_batch \
     coordination 's/peer.carry(offers);/drop(offers);/'
 without "a carried batch is stored" a_carried_batch \
@@ -98,7 +105,7 @@ without "a newcomer waits to be listed" no_seal_is_made \
 without "only committed garbage is deleted" random_plans \
     coordination 's/lot.revision <= head.revision/lot.revision <= head.revision + 9/'
 without "an open orphan is spared" an_open_orphan \
-    coordination 's/inodes.open.contains_key(ino)/inodes.open.contains_key(ino) \& false/'
+    coordination 's/inodes.may_be_open(ino)/& \& false/'
 without "a lease runs out" a_long_pause \
     coordination 's/state.now - before > LEASE/state.now - before > 2 * LEASE/'
 without "a sealed lock holder lapses" only_if_it_holds_a_write_lease \

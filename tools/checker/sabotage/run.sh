@@ -1,15 +1,32 @@
 #!/bin/bash
 # Shows that the checker can fail: builds HEAD with each patch here, which breaks the promise that
 # its name starts with, and expects the verdict on that promise to be BROKEN, or else the lines that
-# the patch `Expects`. Needs root.
+# the patch `Expects`. Needs root. With --check it builds nothing, and only makes sure that each patch
+# still applies to the working tree.
 #
-#     tools/checker/sabotage/run.sh [PATCH...]
+#     tools/checker/sabotage/run.sh [--check] [PATCH...]
 set -euo pipefail
 
+only_checks=false
+if [[ ${1:-} == --check ]]; then
+    only_checks=true
+    shift
+fi
 here=$(dirname "$(realpath "$0")")
 mapfile -t patches < <(if (($#)); then realpath "$@"; else ls "$here"/*.patch; fi)
 cd "$here/../../.."
 work=$PWD/target/sabotage
+
+if $only_checks; then
+    stale=0
+    for patch in "${patches[@]}"; do
+        if ! patch --dry-run --force --quiet --strip 1 <"$patch"; then
+            echo "STALE   $patch"
+            stale=1
+        fi
+    done
+    exit $stale
+fi
 
 cargo build --quiet --package tarn-checker
 rm -rf "$work/source" "$work/evidence"
