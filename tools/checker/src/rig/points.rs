@@ -45,7 +45,9 @@ pub(super) fn watch(
             if is_answered && times(volume).is_ok_and(|later| later.contains(time)) {
                 let first = trees.entry(time.clone()).or_insert(tree.clone());
                 let detail = format!("the point of {time} had {first:?}, and now has {tree:?}");
-                recorder.inspection(Subject::Point, tree.is_ok() && *first == tree, detail);
+                let is_kept =
+                    matches!((first, &tree), (Ok(first), Ok(tree)) if is_same_tree(first, tree));
+                recorder.inspection(Subject::Point, is_kept, detail);
             }
         }
     }
@@ -66,7 +68,7 @@ pub(super) fn roll_back_and_forth(surveyor: &Machine, recorder: &Recorder) -> Re
     let found = tree_of(volume).unwrap_or_else(|error| format!("{error:#}"));
     recorder.inspection(
         Subject::Point,
-        found == wanted,
+        is_same_tree(&wanted, &found),
         format!("a rollback to {wanted} left {found}"),
     );
     volume.run(
@@ -77,6 +79,19 @@ pub(super) fn roll_back_and_forth(surveyor: &Machine, recorder: &Recorder) -> Re
     survey(surveyor)
 }
 
+/// Compares two of fsck's summaries. No path leads to an orphan, so a compaction may drop those without making a new point.
+fn is_same_tree(earlier: &str, later: &str) -> bool {
+    fn split(summary: &str) -> Option<(&str, u64)> {
+        let (tree, orphans) = summary.strip_suffix(" orphans")?.rsplit_once(", ")?;
+        Some((tree, orphans.replace(',', "").parse().ok()?))
+    }
+    split(earlier).zip(split(later)).is_some_and(
+        |((tree, orphans), (later_tree, later_orphans))| {
+            tree == later_tree && later_orphans <= orphans
+        },
+    )
+}
+
 fn at(volume: &Volume, time: &str) -> Volume {
     Volume { url: format!("{}@{time}", volume.url), ..volume.clone() }
 }
@@ -85,4 +100,19 @@ fn times(volume: &Volume) -> Result<Vec<String>> {
     let report: Value = serde_json::from_str(&volume.run("history", &["--json"])?)?;
     let points = report["points"].as_array().context("the history lists no points")?;
     Ok(points.iter().filter_map(|point| Some(point["time"].as_str()?.to_owned())).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_point_may_lose_orphans_and_nothing_else() {
+        let is_same = |later| {
+            super::is_same_tree("Tree: 5 files (1 KiB), 2 directories, 1,185 orphans", later)
+        };
+        assert!(is_same("Tree: 5 files (1 KiB), 2 directories, 1,185 orphans"));
+        assert!(is_same("Tree: 5 files (1 KiB), 2 directories, 0 orphans"));
+        assert!(!is_same("Tree: 5 files (1 KiB), 2 directories, 1,186 orphans"));
+        assert!(!is_same("Tree: 4 files (1 KiB), 2 directories, 1,185 orphans"));
+        assert!(!is_same("fsck showed no tree"));
+    }
 }
