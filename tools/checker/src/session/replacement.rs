@@ -4,6 +4,7 @@ use std::fs;
 use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
+use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 
 use super::{PATIENCE, Session};
@@ -37,7 +38,8 @@ impl Session<'_> {
 
     /// Kills the daemon, and first any sentinel that would replace it.
     pub(super) fn kill_for_good(&mut self) {
-        if self.machine.mount_flags.iter().any(|flag| flag == "--restart") {
+        let kills_sentinel = self.machine.mount_flags.iter().any(|flag| flag == "--restart");
+        if kills_sentinel {
             let children =
                 fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.daemon_id()));
             let children = children.unwrap_or_default();
@@ -48,6 +50,11 @@ impl Session<'_> {
         }
         self.heir.inspect(|heir| process::signal(*heir, Signal::KILL));
         self.daemon.kill().ok();
+        if kills_sentinel {
+            // Nobody is left to end the connection, which a thread in a notification can keep open for ever.
+            // This is the documented remedy. It ends the connection even if programs keep the mount busy.
+            unmount(self.machine.mount_point(), UnmountFlags::FORCE).ok();
+        }
     }
 
     pub(super) fn await_exit(&mut self, limit: Duration) -> Option<ExitStatus> {
