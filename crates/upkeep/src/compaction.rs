@@ -70,8 +70,11 @@ impl Upkeep {
         let runs = output.flush().await?;
 
         let spared = survey.orphans.values().flatten();
+        let inherited = kept.iter().filter(|(pack, _)| survey.head.inherits(**pack));
+        let is_fork = survey.head.kinship.as_ref().is_some_and(|it| !it.ancestors.is_empty());
         let totals = Totals {
             inodes,
+            inherited_bytes: is_fork.then(|| inherited.map(|(_, size)| **size).sum()),
             live_bytes: survey.occupancy.values().map(|live| live.bytes).sum(),
             stored_bytes: kept.iter().map(|(_, size)| **size).sum::<u64>() + output.packed_bytes(),
             // Closing an orphan writes nothing, so nothing else would bring a compaction back for
@@ -177,7 +180,7 @@ impl Compacted {
             count(&self.totals)
                 + count(&current.totals).saturating_sub(count(&self.surveyed.totals))
         };
-        let totals = Totals {
+        let mut totals = Totals {
             stored_bytes: since(|totals| totals.stored_bytes),
             freed_bytes: since(|totals| totals.freed_bytes),
             new_packs: since(|totals| totals.new_packs),
@@ -185,6 +188,7 @@ impl Compacted {
             postponed_packs: since(|totals| totals.postponed_packs),
             ..self.totals
         };
+        totals.leave_unweighed(current.totals.unweighed_lanes());
         // A hint that holds more bytes than the volume is mostly copies of deleted files.
         let mut hint = current.hint;
         let outgrown =
