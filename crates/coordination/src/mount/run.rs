@@ -379,11 +379,12 @@ impl Shared {
         writer.inodes_created += effects.inodes_created;
         writer.changed_files.extend(effects.changed_file);
         writer.given_away.extend(effects.given_away);
+        writer.has_news_for_all |= effects.has_news_for_all;
         writer.outbox.append(state.now, record);
         if state.estate.is_kept() {
             let (files, given_away) =
                 (Vec::from_iter(effects.changed_file), Vec::from_iter(effects.given_away));
-            let news = News { files, given_away };
+            let news = News { files, given_away, is_for_all: effects.has_news_for_all };
             let estate = state.estate.clone();
             let _whole = estate.together();
             writer.record_news(&estate, batch.sequence, news);
@@ -540,7 +541,7 @@ impl State {
         };
         self.requests_made += 1;
         let (request, (granted, grant)) = (self.requests_made, oneshot::channel());
-        session.sender.send(&ToSteward::Acquire { request, claims: claims.clone(), turn });
+        session.sender.send_now(&ToSteward::Acquire { request, claims: claims.clone(), turn });
         session.requests.insert(
             request,
             Request {

@@ -72,6 +72,7 @@ impl Mount {
             let gathered = news.entry(writer.outbox.gathered_from()).or_default();
             gathered.files.extend(&writer.changed_files);
             gathered.given_away.extend(&writer.given_away);
+            gathered.is_for_all |= writer.has_news_for_all;
             let _whole = state.estate.together();
             writer.recorded_news.clear();
             news.into_iter()
