@@ -29,6 +29,7 @@ pub(super) struct Writer {
     pub(super) changed_files: Vec<Ino>,
     /// The inodes whose owners or modes they change, and that other mounts may have open.
     pub(super) given_away: Vec<Ino>,
+    pub(super) has_news_for_all: bool,
     /// The news that not every mount has had, each with the first batch that it is about.
     pub(super) unannounced: VecDeque<(u64, News)>,
     /// The estate's entries for that news and for the gathered changes', each with its batch.
@@ -58,6 +59,7 @@ impl Writer {
             retained: Holdings::default(),
             changed_files: Vec::new(),
             given_away: Vec::new(),
+            has_news_for_all: false,
             unannounced: VecDeque::new(),
             recorded_news: VecDeque::new(),
             promised_by_suspension: 0,
