@@ -17,7 +17,10 @@ on a busy machine took 58 to 175, with a median of 109.
 **The steward sleeps last.** A handover would stall the mounts that are at work, and save no request. It also waits until no checkpoint or compaction is left, since a call that came during its retirement
 would wait for those. If leaving keeps a call waiting for 10 s all the same, the mount gives its id up as if it had crashed.
 
-**Fifty seconds.** Sleeping and waking cost about as many PUTs as half a minute awake, and caches were dropped after a minute already.
+**Fifty-five seconds.** Sleeping and waking cost about as many PUTs as half a minute awake, and caches were dropped after a minute already.
+
+**Waking needs the store.** A member that is cut off from the store alone can still close small files through its steward, but a dormant mount cannot read the head. At fifty seconds `kept-writes-without-a-store-fail-other-closes` failed,
+probably for that reason. The longer time does not mend it. Dialling the last steward beside the read would, and has not been built.
 
 ## What a newcomer's path did not cover
 

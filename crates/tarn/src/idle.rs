@@ -14,8 +14,8 @@ use crate::runtime;
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A minute: longer than a worker waits for another in the middle of a build.
 const CHECKS_TO_SHED: u32 = 12;
-/// So a mount is asleep within that minute too.
-const UNUSED_TO_SLEEP: Duration = CHECK_INTERVAL.saturating_mul(CHECKS_TO_SHED - 2);
+/// So a mount falls asleep by the end of that minute too.
+const UNUSED_TO_SLEEP: Duration = CHECK_INTERVAL.saturating_mul(CHECKS_TO_SHED - 1);
 /// The thread that read the kernel's answers to the shedding has ended by then.
 const CHECKS_TO_LAST_TRIM: u32 = 20;
 
