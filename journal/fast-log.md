@@ -50,9 +50,10 @@ The other read guards against two things: a log that was emptied before the comm
 | --- | --- |
 | Read while the PUT is on its way, and nothing more | It catches the first, and not the second. |
 | Make each slot ahead of time, and commit by `If-Match` | It needs no clock, but twice the PUTs, and every reader, sealer and sweeper of lanes must learn a third kind of slot. Where ETags are digests, a late copy of the placeholder can land in the emptied bucket and let the commit through. Not built. |
-| **Read meanwhile, and have the sealer look later** | Chosen. It adds no request, and changes nothing that is stored. |
+| Read meanwhile, and have the sealer look later | Built (58492209, 14ada57a, 8094faee), and undone. It adds no request, and changes nothing that is stored, but needs clocks. |
+| **Read once, after the PUT** | Chosen in the end. |
 
-A sealer concludes that slot n ends a lane only after slot n - 1 has landed, and so after that left its writer. It then waits 150 ms and reads the anchor. A writer does without a read after its PUT only if slot n has landed within
+The third worked as follows, and the figures below are its own. A sealer concludes that slot n ends a lane only after slot n - 1 has landed, and so after that left its writer. It then waits 150 ms and reads the anchor. A writer does without a read after its PUT only if slot n has landed within
 100 ms of the same moment. If that PUT found the seal deleted, the anchor had gone before the sealer's read, so the sealer fails and nobody acts on the seal. That is the same as a log lost just after the commit. Any later or slower commit reads afterwards, as before.
 
 **This rests on the rates of two clocks**, as read leases do. A false success needs them to differ by half, *and* the log to be emptied between one commit's read and its PUT. A recovery takes 150 ms longer.
@@ -62,13 +63,17 @@ one after the seal has gone and the other runs beside the listing. A recovery no
 
 Milliseconds for each of `tar`'s 200 files on one mount of a busy machine, in three alternating runs, where a write takes 7.2:
 
-| | a8b8603e | Now |
+| | a8b8603e | Reading meanwhile |
 | --- | --- | --- |
 | With the local store's old timer | 22.1 (20.4 to 22.4) | 12.8 (12.7 to 13.6) |
 | With [its exact one](between-two-puts.md) | 20.5 (18.3 to 20.6) | 12.0 (11.8 to 12.9) |
 
 [The main job](between-two-puts.md#the-round), with the two builds side by side and the same store program, went from 15.8 s (15.5 to 16.4) to 12.9 (12.2 to 13.3), and its `tar` from 8.4 to 5.6. That is 0.82, and the aim of 0.6 was missed.
 The phases other than saving and unpacking take 7 s, mostly of processor time, and 520 writes take 3.7. So no change to a commit can get below 10.7 s on those eight cores.
+
+**Why it was undone.** A machine whose clock does not count a freeze wakes up believing that its last segment has only just left. If the log is then emptied between its read and its PUT, a sealed writer's
+`fsync` succeeds. That is remote, but the read after the PUT exists for that very moment, and the fourth promise had rested on no clock. A PUT can be held up for any time, so no read that is sent before
+its reply can stand in. The price is one read of the log for each commit. Committing by `If-Match` is the only way that we know to save it.
 
 ## Copies of a volume
 

@@ -4,6 +4,6 @@
 
 **Cause.** The anchor is empty, and the client confirms that of any object whose ETag is no digest, since a seal is empty too.
 
-**Fix.** The anchor is exempt, and [the other read has left the path](../fast-log.md#taking-the-anchor-off-a-commits-path).
+**Fix.** The anchor is exempt. [The other read stays](../fast-log.md#taking-the-anchor-off-a-commits-path).
 
 **Test.** `fast-log-anchor-is-read-twice`.

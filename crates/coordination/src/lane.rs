@@ -119,7 +119,6 @@ impl Lane {
                 slots.extend(self.fill(free.collect()).await?);
             }
         };
-        self.store.confirm_seal(&self.object(end).to_string()).await.map_err(ReadError::Store)?;
         slots.split_off(&end);
         let stored = |(slot, segment): (u64, Option<Segment>)| {
             Some(Stored { slot, batches: segment?.batches })
@@ -130,7 +129,7 @@ impl Lane {
     /// The size of what each slot holds, from slot `first`.
     async fn list(&self, first: u64) -> Result<BTreeMap<u64, u64>, ReadError> {
         let after = self.object(first - 1).to_string();
-        let listing = self.store.list_to_seal(&ObjectId::lane_prefix(self.writer), &after).await;
+        let listing = self.store.list(&ObjectId::lane_prefix(self.writer), Some(&after)).await;
         let slot = |key: &str| match ObjectId::parse(key)? {
             ObjectId::Segment { slot, .. } => Some(slot),
             _ => None,
@@ -153,7 +152,7 @@ impl Lane {
             tokio::time::sleep(timing::ROUND).await;
         }
         self.visit(slots, |key| async move {
-            Ok(match self.store.create_seal(&key).await? {
+            Ok(match self.store.create(&key, Bytes::new(), Urgency::Foreground).await? {
                 Created::Won => Bytes::new(),
                 Created::Taken(body) => body,
             })

@@ -7,10 +7,6 @@
 //! The protocol concludes things from what a lane does *not* hold: that it ends here, or that nobody
 //! has sealed it. A bucket that has been emptied would give the same answers. So each such answer is
 //! followed by a look at the log's anchor, and is an error if that has gone.
-//!
-//! A commit that closely follows another looks *while* its PUT is on its way. That would miss a seal which
-//! is deleted between the look and the PUT, so the sealer looks instead: it waits until the time for such a
-//! commit has passed, and acts on its seal only if the anchor is still there (`journal/fast-log.md`).
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,10 +26,6 @@ use crate::{
 
 /// How long to wait for a log that has never answered, or that the caller can do without.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(4);
-/// A segment closely follows the one before if it has landed within this time of that one's leaving.
-pub(crate) const SUCCESSION: Duration = Duration::from_millis(100);
-/// The same by a sealer's clock, which may run half as fast again.
-pub(crate) const SUCCESSION_MAX: Duration = Duration::from_millis(150);
 
 /// Gives the way to a log's directory, or says what is wrong with the settings for it.
 pub type ConnectToLog = dyn Fn(&FastLog) -> Result<Arc<dyn Backend>, String> + Send + Sync;

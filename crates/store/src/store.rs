@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, try_join};
 use tarn_format::{Encryption, FastLog, Head, ObjectId, VolumeId};
-use tarn_host::{HostRef, Moment};
+use tarn_host::HostRef;
 
 use crate::bucket::{self, Bucket};
 use crate::encryption::{Ciphers, Holder};
-use crate::fast_log::{LogState, SUCCESSION, SUCCESSION_MAX};
+use crate::fast_log::LogState;
 use crate::relatives::Relatives;
 use crate::{
     Backend, ConnectToLog, ConnectToVolume, Created, Health, Listed, Listing, Object, Page,
@@ -143,50 +143,6 @@ impl Store {
     ) -> Result<Created, StoreError> {
         let created = self.bucket_of(key)?.race_to_create(key, body, copies_max).await?;
         self.log.confirm_absence(&self.main, key).await.map(|()| created)
-    }
-
-    /// [`Self::create_racing`], for a lane's next segment. The one in the slot before it, if any, left no
-    /// sooner than `previous_sent`.
-    pub async fn extend_lane(
-        &self,
-        key: &str,
-        body: Bytes,
-        copies_max: u32,
-        previous_sent: Option<Moment>,
-    ) -> Result<Created, StoreError> {
-        let follows_closely =
-            || previous_sent.is_some_and(|at| self.host().now() - at < SUCCESSION);
-        if !follows_closely() {
-            return self.create_racing(key, body, copies_max).await;
-        }
-        let create = async {
-            let created = self.bucket_of(key)?.race_to_create(key, body, copies_max).await?;
-            if !follows_closely() {
-                self.log.confirm_absence(&self.main, key).await?;
-            }
-            Ok(created)
-        };
-        Ok(try_join(create, self.log.confirm_absence(&self.main, key)).await?.0)
-    }
-
-    /// [`Self::list`], of a lane. Where that ends is not certain before [`Self::confirm_seal`].
-    pub async fn list_to_seal(&self, lane: &str, after: &str) -> Result<Vec<Listed>, StoreError> {
-        let bucket = self.bucket_of(lane)?;
-        let checked = self.log.confirm_absence(&self.main, lane);
-        Ok(try_join(bucket.list(lane, Some(after)), checked).await?.0)
-    }
-
-    /// Creates a seal unless its slot is taken. The outcome proves nothing before [`Self::confirm_seal`].
-    pub async fn create_seal(&self, key: &str) -> Result<Created, StoreError> {
-        self.bucket_of(key)?.create(key, Bytes::new(), Urgency::Foreground).await
-    }
-
-    /// To be called between finding that a lane ends in the seal at `key`, and acting on that.
-    pub async fn confirm_seal(&self, key: &str) -> Result<(), StoreError> {
-        if self.log.holds(key) {
-            tokio::time::sleep(SUCCESSION_MAX).await;
-        }
-        self.log.confirm_absence(&self.main, key).await
     }
 
     /// Replaces an object if it still has `version`, and returns what it then holds, if anything.

@@ -23,8 +23,6 @@ pub(super) struct OwnLane {
     settled_slot: u64,
     /// The PUTs for the slots after `settled_slot`, in order.
     in_flight: VecDeque<Flight>,
-    /// When the last segment first left, unless there is none or it is a predecessor's.
-    pub(super) previous_sent: Option<Moment>,
     pub(super) pacing: Pacing,
     /// Settled slots that are not known to be checkpointed, for the next steward.
     uncheckpointed: VecDeque<Stored>,

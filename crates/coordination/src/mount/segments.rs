@@ -23,10 +23,8 @@ impl Shared {
         commits: usize,
         copies: u32,
     ) {
-        let lane = &mut writer.lane;
-        let previous_sent = lane.previous_sent.replace(now);
-        let contents = Contents { settled_slot: lane.settled_slot(), batches };
-        self.send_segment((now, estate), writer, contents, (commits, copies), previous_sent);
+        let contents = Contents { settled_slot: writer.lane.settled_slot(), batches };
+        self.send_segment((now, estate), writer, contents, (commits, copies));
     }
 
     pub(super) fn send_segment(
@@ -35,12 +33,10 @@ impl Shared {
         writer: &mut Writer,
         contents: Contents,
         (commits, copies): (usize, u32),
-        previous_sent: Option<Moment>,
     ) {
         let (slot, contents) = (writer.lane.next_slot(), Arc::new(contents));
         let entry = estate.hold(Section::Segment, slot, || &*contents);
-        let put =
-            self.clone().put_segment(writer.id, slot, contents.clone(), copies, previous_sent);
+        let put = self.clone().put_segment(writer.id, slot, contents.clone(), copies);
         writer.lane.send(now, commits, (contents, entry), Task::spawn(&self.setup.host, put));
     }
 
@@ -50,7 +46,6 @@ impl Shared {
         slot: u64,
         contents: Arc<Contents>,
         copies: u32,
-        previous_sent: Option<Moment>,
     ) {
         let object = ObjectId::Segment { writer, slot };
         let (body, batches) =
@@ -64,7 +59,7 @@ impl Shared {
         // A slot's bytes never change once sent, and nothing but a suspension or a lapse ends the trying.
         let (store, key) = (&self.setup.store, object.to_string());
         let created = loop {
-            match store.extend_lane(&key, body.clone(), copies, previous_sent).await {
+            match store.create_racing(&key, body.clone(), copies).await {
                 Ok(created) => break created,
                 Err(error) => tracing::warn!("still trying to store {object}: {error}"),
             }

@@ -171,7 +171,7 @@ impl Shared {
         let mut in_lane = BTreeSet::new();
         for contents in segments.into_values() {
             in_lane.extend(contents.batches.iter().map(|loose| loose.batch.id));
-            self.send_segment((now, estate), &mut writer, contents, (1, 1), None);
+            self.send_segment((now, estate), &mut writer, contents, (1, 1));
         }
         writer.outbox.closed_mut().for_each(|it| it.in_lane = in_lane.contains(&it.loose.batch.id));
         for (id @ Id(sequence, _), news) in news {

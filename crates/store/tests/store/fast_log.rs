@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tarn_format::{FastLog, Head, Manifest, VolumeId};
 use tarn_store::Urgency::Foreground;
 use tarn_store::{Backend, Created, Store, StoreError};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::script::Fate::{Answered, Delayed};
 use crate::script::{Scripted, scripted};
@@ -29,19 +29,18 @@ async fn with_log() -> (Store, Arc<Scripted>) {
 
 /// The segment is too large to be hedged, so it lands just when its script says.
 async fn commit(store: &Store) -> Result<Created, StoreError> {
-    store.extend_lane(SLOT, Bytes::from_static(&[0; 3 << 20]), 1, Some(store.host().now())).await
+    store.create_racing(SLOT, Bytes::from_static(&[0; 3 << 20]), 1).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_in_a_series_reads_the_anchor_while_its_segment_is_on_the_way() {
+async fn a_commit_that_lands_in_an_emptied_log_fails_however_quick_it_was() {
     let (store, log) = with_log().await;
-    log.script.lock().push_back(Answered(7));
-    let began = Instant::now();
-    assert_eq!(commit(&store).await.unwrap(), Created::Won);
-    assert_eq!(began.elapsed(), Duration::from_millis(7));
-
-    log.objects.delete(&[FastLog::ANCHOR.into(), SLOT.into()]).await.unwrap();
-    assert!(matches!(commit(&store).await, Err(StoreError::LogLost(_))));
+    log.script.lock().push_back(Delayed(7));
+    let empty = async {
+        sleep(Duration::from_millis(5)).await;
+        log.objects.delete(&[FastLog::ANCHOR.into()]).await.unwrap();
+    };
+    assert!(matches!(tokio::join!(commit(&store), empty).0, Err(StoreError::LogLost(_))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -53,8 +52,7 @@ async fn a_commit_and_a_seal_of_one_slot_never_both_stand_whenever_the_log_is_em
             log.script.lock().push_back(Delayed(lands_ms));
             let seal = async {
                 sleep(Duration::from_millis(2)).await;
-                let sealed = store.create_seal(SLOT).await?;
-                store.confirm_seal(SLOT).await.map(|()| sealed)
+                store.create(SLOT, Bytes::new(), Foreground).await
             };
             let empty = async {
                 sleep(Duration::from_millis(emptied_ms)).await;
