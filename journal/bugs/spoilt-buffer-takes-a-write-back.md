@@ -24,7 +24,7 @@ What a killed thread cannot pin is the kernel's shared page of zeros, and not a 
 | Option | Outcome |
 | --- | --- |
 | Ask `pagemap` whether the page is the program's own | Chosen. Such a page is treated like any other, and of 200 kills none tore a write of such zeros. It is asked after our read, whose pin undoes the sharing of a `fork`. |
-| For the other pages, look for a sign that the call has returned | Chosen too, until the tripwire replaced it. If no piece has come after 4 ms, and the thread has gone or its `syscw` has risen while its program lives, the call is kept. A second look after 20 ms confirms that. |
+| For the other pages, look for a sign that the call has returned | Chosen too, and still used where there is no tripwire. If no piece has come after 4 ms, and the thread has gone or its `syscw` has risen while its program lives, the call is kept. A second look after 20 ms confirms that. |
 | Give the program a page of its own, by a `process_vm_writev` that pins and copies nothing | Not built. It cannot reach read-only memory, and with huge pages could make a whole buffer resident. |
 | Hold the reply until it is certain | No use. The kernel pins the next piece only after the reply, and the kill or the `munmap` can always come in between. |
 
@@ -34,14 +34,15 @@ is also a read of `io`, and a timer. We did not time those.
 
 **Untouched memory.** If the program ended before those two looks, a kill and a spoilt buffer still looked alike (`spoilt-untouched-memory-takes-a-write-back`). Every sign so far had been a guess at one fact: whether the thread came back
 to its program, and so could learn a count. The processor can record that. Before a piece that is followed by untouched memory is answered, the daemon lays a *tripwire*: a counting breakpoint, from `perf_event_open`, on the
-instruction after the system call. Its count outlives the thread. The two looks and their timers are gone, and **a call is now taken back only on a sign of a kill**.
+instruction after the system call. Its count outlives the thread. With one, **a call is taken back only on a sign of a kill**.
 
 | Option | Outcome |
 | --- | --- |
 | A tripwire before untouched memory | Chosen. On a busy machine, laying one took 5 to 22 µs and closing it 14 to 106. The first took 30 ms, we suppose because the kernel turns its hooks on for a machine's first counter. |
 | A tripwire for every call of several pieces | Not built. It would replace the missing numbers too, but any large write could meet those 30 ms, and a daemon that may not have one would tear far more. |
 | Fetch and stage the whole call first | Not built. A spoilt call would leave more than it returned. |
-| Without a tripwire, keep the old guess | No. To take back bytes that a call has counted is a loss, while a disk tears a killed call too. So a daemon that is refused the breakpoint, or a user's 257th unfinished call, now keeps the pieces. |
+| Without a tripwire, keep the pieces | Built (5cf63908), since a disk tears a killed call too, and undone. It broke a promise that a8b8603e kept, for real programs, under a seccomp filter or a strict `kernel.perf_event_paranoid`. |
+| Without a tripwire, keep the old guess | Chosen. Such a daemon is as it was: `killed-write-is-torn-without-breakpoints` holds, and `spoilt-memory-takes-a-write-back-without-breakpoints` is open. |
 
 A missing number names no caller. So without a tripwire the old mistake remains if another caller on the mount is killed with a request still queued, between the spoilt call and its close.
 It also remains if the buffer took over 2 s to be paged in and was spoilt just then. We have seen neither.

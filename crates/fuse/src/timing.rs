@@ -68,6 +68,10 @@ pub(crate) const GATHERING: Duration = Duration::from_secs(1);
 pub(crate) const LULL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often it looks whether the threads that take the kernel's lock are all in use.
 pub(crate) const CROWD_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a call may take to send its next piece, before the daemon looks whether it has returned.
+pub(crate) const SEQUEL_PATIENCE: Duration = Duration::from_millis(4);
+/// How long after that it makes sure that the program is not on its way out.
+pub(crate) const SECOND_LOOK_DELAY: Duration = Duration::from_millis(20);
 /// How long the end of a call waits for a look that is still paging its buffer in.
 pub(crate) const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.

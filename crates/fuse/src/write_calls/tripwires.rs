@@ -32,8 +32,8 @@ impl Default for Tripwires {
 }
 
 impl Tripwires {
-    /// Lays one for the call that `writer` is making, unless that has one. It must be waiting for our reply.
-    pub(super) async fn lay(&self, looks: &Looks, ino: Ino, writer: Thread) {
+    /// Lays one for the call that `writer` is making, unless that has one, and says whether it now has. It must be waiting for our reply.
+    pub(super) async fn lay(&self, looks: &Looks, ino: Ino, writer: Thread) -> bool {
         let earlier = self.laid.lock().remove(&ino);
         let mut laid = earlier
             .and_then(|mut it| (it.writer == writer && it.tripwire.is_intact()).then_some(it));
@@ -43,7 +43,7 @@ impl Tripwires {
             let tripwire = looks.at(writer, move || Tripwire::lay(writer)).await;
             laid = tripwire.map(|tripwire| Laid { writer, tripwire, _share });
         }
-        self.laid.lock().extend(laid.map(|laid| (ino, laid)));
+        laid.map(|laid| self.laid.lock().insert(ino, laid)).is_some()
     }
 
     /// Removes the file's tripwire, and returns it if it is `writer`'s.

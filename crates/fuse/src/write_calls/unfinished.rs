@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::intent::Source;
 use super::oversight::{LateLook, Oversight};
-use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL};
+use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL, SECOND_LOOK_DELAY};
 
 const LOOKS_MAX: usize = 500;
 /// How many looks a missing request is given to turn up, since another thread may be reading it.
@@ -47,6 +47,11 @@ pub(super) enum Outlook {
     Unknown,
     /// Its next bytes were at a good address.
     CouldGoOn(RequestMark),
+    /// The same, but they may be on the shared page of zeros, which a killed thread cannot pin, and no tripwire could be laid.
+    Untouched {
+        /// How many calls its thread had finished.
+        calls_before: Option<u64>,
+    },
     /// Its thread had been killed, and so could never learn a count.
     Killed,
 }
@@ -119,11 +124,38 @@ impl Unfinished {
         writer: Thread,
         may_be_untouched: bool,
     ) -> Self {
-        if may_be_untouched {
-            oversight.tripwires.lay(&oversight.looks, self.ino, writer).await;
-        }
-        let outlook = Outlook::CouldGoOn(oversight.missing_requests.mark());
+        let is_traceless =
+            may_be_untouched && !oversight.tripwires.lay(&oversight.looks, self.ino, writer).await;
+        let outlook = match is_traceless {
+            true => Outlook::Untouched { calls_before: writer.finished_writes() },
+            false => Outlook::CouldGoOn(oversight.missing_requests.mark()),
+        };
         Self { outlook: if writer.is_being_killed() { Outlook::Killed } else { outlook }, ..self }
+    }
+
+    /// Its number among its thread's calls, if a kill would now leave no trace in the kernel's requests.
+    pub(super) fn number_if_traceless(self) -> Option<u64> {
+        let Outlook::Untouched { calls_before } = self.outlook else { return None };
+        calls_before
+    }
+
+    /// Whether the call is seen to be over, and its program still to live. No kill has ended it then.
+    pub(super) async fn is_outlived(self, oversight: &Arc<Oversight>, writer: Thread) -> bool {
+        let look = move || {
+            let calls_before = self.number_if_traceless()?;
+            let is_over = writer.finished_writes() > Some(calls_before) || writer.is_gone();
+            let lives = || match self.fate_of(writer) {
+                Fate::Gone => self.fate_of(self.leader) == Fate::Alive,
+                fate => fate == Fate::Alive,
+            };
+            (is_over && lives()).then_some(())
+        };
+        if oversight.looks.for_user(self.user, look).await.is_none() {
+            return false;
+        }
+        // One look can straddle an `exec`, or fall between the taking of a signal and the flag that shows it.
+        sleep(SECOND_LOOK_DELAY).await;
+        oversight.looks.for_user(self.user, look).await.is_some()
     }
 
     /// The bytes of the next piece. `writer` must be waiting for our reply. Like the kernel, this waits for
@@ -216,7 +248,7 @@ impl Unfinished {
     }
 
     /// A killed thread still queues its next piece if it can pin it, and the kernel then withdraws that.
-    /// One whose buffer has gone bad since our look queues nothing, and returns a short count. So in doubt a call is kept.
+    /// One whose buffer has gone bad since our look queues nothing, and returns a short count.
     async fn requests_allow_a_kill(self, oversight: &Arc<Oversight>) -> bool {
         let Outlook::CouldGoOn(mark) = self.outlook else { return true };
         for _ in 0..ARRIVAL_LOOKS {
