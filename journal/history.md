@@ -39,6 +39,9 @@ History saves the listings of pins that deleting each replaced run took. No call
 - **A stalled mount that has lost nothing comes back as a new writer**, with a kernel full of inodes from the undone tree. So a process refuses any head with a rollback that its first did not have.
 - **The quota is in the index**, so a rollback would have undone the platform's last change to it. It is carried over. If the target had none, counting it reads the whole index.
 - **Dropping the points does not remove a secret.** Its chunk stays in a pack that is two thirds live, and in the hint. A purge therefore compacts thoroughly.
+- **Nor did that remove one that was overwritten or cut off**, since a chunk was hollowed only if that saved an eighth. The index does not know a chunk's length, so a purge now reads every pack that seems full. To rewrite them all
+  would be simpler, but would double what a volume with a snapshot stores. Caches tell a hollowed chunk by its length, so one that comes out as long as before is padded. The times below are from before this.
+- **`restore --replace` emptied any filesystem that was mounted below the path**, as it removed the old tree. No history has those files, so it now refuses.
 
 ## A diff
 

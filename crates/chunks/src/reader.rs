@@ -48,7 +48,7 @@ struct Shared {
     volume: VolumeId,
     fetcher: Arc<Fetcher>,
     /// The kernel reads a chunk in pieces. This is by id and stored length, so it outlives a move
-    /// by upkeep, yet never gives a hollowed (and so shorter) chunk to a reader of the whole one.
+    /// by upkeep, yet never gives a hollowed chunk, whose length differs, to a reader of the whole one.
     decoded: Mutex<Lru<(ChunkId, u32)>>,
     peeks: Peeks,
     read_ahead: Mutex<ReadAhead>,

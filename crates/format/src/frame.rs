@@ -52,6 +52,26 @@ pub struct Damaged(pub &'static str);
 pub fn encode(identity: Identity, content: &[u8]) -> Bytes {
     let compressed = compress(content).filter(|bytes| bytes.len() < content.len() / 16 * 15);
     let (codec, body) = compressed.as_deref().map_or((PLAIN, content), |bytes| (ZSTD, bytes));
+    wrap(identity, codec, body)
+}
+
+/// The same, but the frame's length is never `taken`.
+pub fn encode_unlike(identity: Identity, content: &[u8], taken: usize) -> Bytes {
+    let frame = encode(identity, content);
+    if frame.len() != taken {
+        return frame;
+    }
+    let compress =
+        |bytes| COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("it makes room");
+    let mut body = compress(content);
+    // `plain_offset` would take a body of the content's own length for a plain one.
+    while [taken - 1 - CHECKSUM_BYTES, content.len()].contains(&body.len()) {
+        body.extend(compress(&[]));
+    }
+    wrap(identity, ZSTD, &body)
+}
+
+fn wrap(identity: Identity, codec: u8, body: &[u8]) -> Bytes {
     let mut frame = Vec::with_capacity(1 + body.len() + CHECKSUM_BYTES);
     frame.push(codec);
     frame.extend_from_slice(body);

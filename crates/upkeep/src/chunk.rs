@@ -41,7 +41,30 @@ impl LiveChunk {
             return Ok(stored);
         }
         let identity = Identity::Chunk(volume, self.id);
+        let kept = self.used_of(&frame::decode(identity, &stored)?)?;
+        // Caches tell the two apart by their length. The old one will be deleted, so the new one is
+        // read back first.
+        let hollowed = frame::encode(identity, &kept);
+        let is_sound = || frame::decode(identity, &hollowed).is_ok_and(|content| content == kept);
+        Ok(if hollowed.len() < stored.len() && is_sound() { hollowed } else { stored })
+    }
+
+    /// The same for a purge, which leaves no unused byte even if that saves no space.
+    pub(crate) fn scrub(&self, volume: VolumeId, stored: Bytes) -> Result<Bytes, Damaged> {
+        let identity = Identity::Chunk(volume, self.id);
         let content = frame::decode(identity, &stored)?;
+        let kept = self.used_of(&content)?;
+        if kept == content {
+            return Ok(stored);
+        }
+        let hollowed = frame::encode_unlike(identity, &kept, stored.len());
+        match frame::decode(identity, &hollowed)? == kept {
+            true => Ok(hollowed),
+            false => Err(Damaged("a hollowed chunk does not read back")),
+        }
+    }
+
+    fn used_of(&self, content: &[u8]) -> Result<Vec<u8>, Damaged> {
         let mut kept = Vec::new();
         for part in &self.used {
             let bytes =
@@ -49,10 +72,6 @@ impl LiveChunk {
             kept.resize(kept.len().max(part.end), 0);
             kept[part.clone()].copy_from_slice(bytes);
         }
-        // Caches tell the two apart by their length. The old one will be deleted, so the new one is
-        // read back first.
-        let hollowed = frame::encode(identity, &kept);
-        let is_sound = || frame::decode(identity, &hollowed).is_ok_and(|content| content == kept);
-        Ok(if hollowed.len() < stored.len() && is_sound() { hollowed } else { stored })
+        Ok(kept)
     }
 }

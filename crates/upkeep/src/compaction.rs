@@ -38,7 +38,7 @@ impl Upkeep {
         let purging = survey.head.history.as_ref().filter(|it| it.purge == Some(Purge::Scrubbing));
         let scrubbed_for = purging.map(|history| history.purges);
         let (emptied, postponed_packs) = match scrubbed_for {
-            Some(_) => (policy::packs_to_scrub(self.movable_packs(&survey)), 0),
+            Some(_) => (self.packs_to_scrub(&survey, &condemned).await?, 0),
             None => policy::packs_to_empty(self.movable_packs(&survey)),
         };
         let emptied = BTreeSet::from_iter(emptied);
@@ -58,8 +58,9 @@ impl Upkeep {
         changes.extend(survey.recount());
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
         let chunks = chunks_in(&self.reader, &emptied, &survey.head, &condemned).await?;
+        let hollow = if scrubbed_for.is_some() { LiveChunk::scrub } else { LiveChunk::hollow };
         for load in moving::loads(&chunks) {
-            let fetched = moving::fetch(&self.reader, load).await;
+            let fetched = moving::fetch_with(&self.reader, load, hollow).await;
             let fetched = fetched.inspect_err(|error| self.avoid_next_time(error))?;
             moving::pack(fetched, &mut output, &mut changes).await?;
         }
@@ -92,10 +93,32 @@ impl Upkeep {
             totals,
             garbage,
             new_packs,
-            scrubbed_for,
+            scrubbed_for: scrubbed_for.filter(|_| !has_more),
             cleared,
             output,
         })
+    }
+
+    /// The packs that hold any byte which no file uses. The index has no chunk's length, so only reading one tells.
+    async fn packs_to_scrub(
+        &self,
+        survey: &Survey,
+        condemned: &BTreeSet<Ino>,
+    ) -> Result<Vec<ObjectId>, UpkeepError> {
+        let (mut tainted, mut full) = (BTreeSet::new(), BTreeSet::new());
+        for pack in self.movable_packs(survey) {
+            if pack.live.bytes < pack.size { &mut tainted } else { &mut full }.insert(pack.object);
+        }
+        let chunks = chunks_in(&self.reader, &full, &survey.head, condemned).await?;
+        for load in moving::loads(&chunks) {
+            let fetched = moving::fetch_with(&self.reader, load, LiveChunk::scrub).await;
+            for (chunk, frame) in fetched.inspect_err(|error| self.avoid_next_time(error))? {
+                if frame.len() != chunk.place.length as usize {
+                    tainted.insert(chunk.place.object);
+                }
+            }
+        }
+        Ok(Vec::from_iter(tainted))
     }
 
     fn movable_packs(&self, survey: &Survey) -> Vec<LivePack> {

@@ -6,7 +6,7 @@ use std::slice;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Key, ObjectId, Part, Place, Value};
+use tarn_format::{Damaged, Key, ObjectId, Part, Place, Value, VolumeId};
 use tarn_store::Urgency;
 use tokio::task::coop::consume_budget;
 
@@ -50,9 +50,18 @@ pub(crate) async fn fetch(
     reader: &Reader,
     load: &[LiveChunk],
 ) -> Result<Vec<(LiveChunk, Bytes)>, ReadError> {
+    fetch_with(reader, load, LiveChunk::hollow).await
+}
+
+/// The same, where `hollow` makes that frame from the stored one.
+pub(crate) async fn fetch_with(
+    reader: &Reader,
+    load: &[LiveChunk],
+    hollow: fn(&LiveChunk, VolumeId, Bytes) -> Result<Bytes, Damaged>,
+) -> Result<Vec<(LiveChunk, Bytes)>, ReadError> {
     let wanted: Vec<_> = load.iter().map(|chunk| (chunk.id, chunk.place)).collect();
     let frames = reader.frames(&wanted, Urgency::Background).await?;
-    let hollow = |(chunk, frame): (&LiveChunk, _)| match chunk.hollow(reader.volume(), frame) {
+    let hollow = |(chunk, frame): (&LiveChunk, _)| match hollow(chunk, reader.volume(), frame) {
         Ok(frame) => Ok((chunk.clone(), frame)),
         Err(why) => Err(ReadError::Damaged(chunk.place.object, why)),
     };

@@ -112,11 +112,6 @@ impl LivePack {
     }
 }
 
-/// The packs that a purge empties.
-pub(crate) fn packs_to_scrub(packs: Vec<LivePack>) -> Vec<ObjectId> {
-    packs.into_iter().filter(|pack| pack.live.bytes < pack.size).map(|pack| pack.object).collect()
-}
-
 /// The packs to empty now, the emptiest first, and how many more must wait for another compaction.
 pub(crate) fn packs_to_empty(mut packs: Vec<LivePack>) -> (Vec<ObjectId>, u64) {
     packs.retain(|pack| pack.size < PACK_BYTES_MIN || pack.live_percent() < LIVE_PERCENT_MIN);

@@ -35,7 +35,7 @@ pub(crate) struct Args {
     /// The most that they may keep, as in 50GB, or `default`: twice the volume's largest size among them, plus 1 GB
     #[arg(long, value_name = "SIZE", value_parser = parse_limit)]
     limit: Option<Limit>,
-    /// Drop every earlier point, and rid the store of deleted files' bytes
+    /// Drop every earlier point, and rid the store of deleted and overwritten bytes
     #[arg(long)]
     purge: bool,
     /// Do not ask before purging

@@ -6,8 +6,9 @@ use std::path::{self, Component, Path, PathBuf};
 
 use indicatif::HumanBytes;
 use serde_json::json;
+use tarn_api::Kind;
 use tarn_format::Ino;
-use tarn_fuse::Batch;
+use tarn_fuse::{Batch, mount_points};
 use tarn_s3::VolumeUrl;
 use tarn_volume::{Existing, Exported};
 
@@ -50,6 +51,12 @@ async fn restore(Args { path, from, replace, format }: &Args) -> Result<(), Fail
     if (root.ino(), root.dev()) != (Ino::ROOT.0, directory.metadata()?.dev()) {
         return Err(Failure::new("it is not in a mount of a whole volume")
             .hint("Give its path under the directory that `tarn mount` was given."));
+    }
+    // Removing the old tree would empty that filesystem, of which no point has a copy.
+    let is_below = |point: &PathBuf| *replace && *point != path && point.starts_with(&path);
+    if let Some(point) = mount_points()?.into_iter().find(is_below) {
+        return Err(Failure::of(Kind::Busy, format!("{} is a mount point", point.display()))
+            .hint("Nothing has changed. Unmount it, or restore the paths beside it."));
     }
     let inner = path.strip_prefix(&mount.directory).map_err(Failure::new)?;
     let url: VolumeUrl = mount.source.parse().map_err(Failure::new)?;
