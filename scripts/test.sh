@@ -33,7 +33,7 @@ if (($(nproc) >= 16)); then
     isolate 15m "${checker[@]}"
 else
     # Side by side they would starve each other, which is not the fault that they are about.
-    for scenario in calm kills zombie pauses cuts store damage readers variety flags handovers imports blackouts batches logs stalls fast-log runs upgrades replacements; do
+    for scenario in calm kills zombie pauses cuts store damage readers variety flags handovers imports blackouts batches logs stalls fast-log runs tables history upgrades replacements; do
         isolate 10m "${checker[@]}" --mounts 4 "$scenario"
     done
 fi

@@ -149,7 +149,7 @@ class Run:
             os.utime(home / f"seed/attributes/{key}", ns=(1, 1))
         if fast := options.profile == "fast-log":
             rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log-store", "--profile", "express")
-        rig.start("--from", home / "seed", *["--log", "s3://logs/v"] * fast)
+        rig.start("--keep", "off", "--from", home / "seed", *["--log", "s3://logs/v"] * fast)
         self.stores = [rig.env["AWS_ENDPOINT_URL"]] + [rig.env.get("TARN_LOG_ENDPOINT_URL")] * fast  # the last one takes the commits
         for name in [node.name for node in self.nodes] + [self.guest.name, "tools"]:
             rig.host(name)

@@ -70,7 +70,7 @@ const CLOSE_LOG: &str = "os.write(log, b'after'); os.fsync(log); os.close(log)";
 #[test]
 fn a_mount_comes_back_with_its_open_files_its_locks_and_its_unsaved_changes() {
     for victim_is_steward in [false, true] {
-        let testbed = Testbed::with_volume(TARN);
+        let testbed = Testbed::without_history(TARN);
         let mut mounts = testbed.mounts::<2>();
         if victim_is_steward {
             mounts.reverse();

@@ -11,7 +11,7 @@ TIMEOUT = 420
 def run(rig):
     print("seed", seed := int(os.environ.get("SEED", random.randrange(10**6))))
     chance = random.Random(seed)
-    rig.start(latency="5-25")
+    rig.start("--keep", "off", latency="5-25")
     volumes, doomed, names = {rig.url: {}}, [], iter(range(10**6))
 
     def read(top):

@@ -8,7 +8,7 @@ LIMIT = 30 << 20
 
 
 def run(rig):
-    rig.start("--quota", LIMIT)
+    rig.start("--keep", "off", "--quota", LIMIT)
     tops = [rig.mount(name) for name in "abc"]
 
     def fill(top, prefix=""):

@@ -50,6 +50,11 @@ impl Testbed {
         Self::with_volume_made_with(tarn, &[])
     }
 
+    /// The same with no history, which would keep whatever a cleanup wrongly gave up.
+    pub fn without_history(tarn: &str) -> Self {
+        Self::with_volume_made_with(tarn, &["--keep", "off"])
+    }
+
     /// The same, with `flags` for `tarn create`.
     pub fn with_volume_made_with(tarn: &str, flags: &[&str]) -> Self {
         if env::var_os("TARN_TEST_FAST_LOG").is_some() {

@@ -41,7 +41,7 @@ pub(crate) enum Watched {
 pub(crate) fn withstand(attack: Attack, scale: Scale, watched: Watched) {
     let started = Instant::now();
     let note = |stage: &str| eprintln!("{:6.1} s: {stage}", started.elapsed().as_secs_f32());
-    let testbed = Testbed::with_volume(TARN);
+    let testbed = Testbed::without_history(TARN);
     let [steward, member] = testbed.mounts();
     let mounts = [&member, &steward];
     steward.run(&format!("install -d -m 1777 {SHARED}"));

@@ -18,7 +18,7 @@ const MIB: u64 = 1 << 20;
 
 /// With no history, so that nothing but what a test is about keeps an object.
 fn testbed() -> Testbed {
-    Testbed::with_volume_made_with(TARN, &["--keep", "off"])
+    Testbed::without_history(TARN)
 }
 
 /// Bytes that do not compress.

@@ -28,7 +28,7 @@ use tarn_testbed::Testbed;
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
 fn testbed() -> Testbed {
-    Testbed::with_volume(TARN)
+    Testbed::without_history(TARN)
 }
 
 /// Opens a file for reading and writing, creating it if need be.

@@ -87,7 +87,7 @@ impl Change {
 /// Runs `test` on a mount that is the steward and on one that is not, each with another mount beside it.
 fn in_both_roles(change: Change, test: impl Fn(&Testbed, &mut Mount<'_>, &Mount<'_>)) {
     for is_steward in [true, false] {
-        let testbed = Testbed::with_volume(TARN);
+        let testbed = Testbed::without_history(TARN);
         let mut mounts = [change.mount(&testbed), change.mount(&testbed)];
         mounts.rotate_left(usize::from(!is_steward));
         let [here, there] = &mut mounts;
