@@ -535,3 +535,30 @@ We compared the body of every Rust test with that of 58f9eee7, by name, and read
 | A run's length is no longer counted among the checker's waits | **As strict.** Those figures are only reported. A run that hangs is still a violation. |
 | Promises 54, 141, 142 and 147 gained exceptions | **Looser promises.** They name open bugs and documented limits. |
 | `mypy` skips a crate's tests | **Right.** It was never meant for tests. |
+
+## From b8319bb8: history, deaths, upgrades and tables
+
+A reader who wrote none of them read the changes to existing tests, judges and promises, and ran both builds where a scene had changed.
+
+### What fell short
+
+| Change | Finding | What we did |
+| --- | --- | --- |
+| Promise 14 excepted a daemon that is refused `perf_event_open` | **A regression.** Under a seccomp filter 7 of 120 killed writes were torn, and none at b8319bb8. | Such a daemon [has the old rule again](bugs/spoilt-buffer-takes-a-write-back.md), and the exception is gone. Its old bug is listed again too. |
+| The fast log read its anchor beside the PUT | **A weakening**, though no test changed. The fencing of a sealed writer rested on clocks, and the manual had gained an exception. | [Undone](fast-log.md#taking-the-anchor-off-a-commits-path). The test of that overlap became one that it would fail. |
+| Tests that rely on deletion have `--keep off` | Right, but **incomplete**. `listing-answered-200-with-an-error` and `snapshot-mount-unprotected-after-short-outage` had it on a volume that they never use, so a history kept what they watch for. `read-only-open-file-reclaimed-at-unmount`, the POSIX suite, the siege, a test of stalls, those of succession, and the promises' `record`, `family` and `full` lacked it. | They have it. Forks still keep a day, so a fork's own cleanup is tested less than it was. |
+| The checker's list for small machines | It lacked `history` and `tables`. | Added. |
+
+### What stands
+
+| Change | Why |
+| --- | --- |
+| A write waits 31.6 s for a token, and `blind-write-replaces-appends-after-a-truncation` now has the store down | The old script's cut lasted as long as the write, so it had become a longer fault. With cuts of 10, 20 and 27 s both builds saved the write, and with 35 s both failed the close. `cut-outlasts-a-writes-wait-for-its-token` keeps the old fault. |
+| Previews are gone, with three sabotages, and a lookup's time is not judged | GETATTR, the bulk `stat` and the tables each take the lease on a directory's names. But the simulator now does that for itself, so it cannot see the adapter forget. `directory-keeps-its-old-time` checks five kinds of real mount, and holds. Only `AT_STATX_DONT_SYNC`, which promise 2 excepts, can show a lookup's time. |
+| Three cases show their reader closed ports | It would now wait for paused writers, which is stricter. They still poll, and assert what they did. |
+| A steward falls idle before it is cut off for 5 s | The rule changed: a busy one is replaced, and the changelog says so. |
+| A power loss for a kill, a second scene for the slow sealer, a writer marked as harmed, a last second of sleep | Each keeps a scene or its evidence in reach. That writer is really muted, and its calls must still succeed. |
+| Promises 11 and 54, the judge of tokens, the kernel model's excuse, exit statuses | Stricter, or as exact. |
+| Promise 35 speaks of the live tree | History changes that rule, and 174 bounds the rest. |
+| Promise 141 refers to the run's limits | Closing a socket is now held. `shutdown` is newly admitted, and was not held before. |
+| The checker excuses the next failure on a path after a replaced daemon's | Only in the new scenarios. It is wider than promise 159, since that call need not be an fsync. |

@@ -82,3 +82,16 @@ None of these stands, by the standard above. We reread `fuse_direct_io`, `fuse_d
 | Promise 23 excepts a ring's `O_TRUNC` in a process with registered files | **Weaker**, even for ordinary descriptors, and no case shows it. It is what a disk does, and it keeps the first promise, which ranks higher. |
 | Promise 53 excepts a living holder's unfinished rewrite of another file | **Weaker than it had become, but not than a8b8603e**, where only an exit committed other files. |
 | `statx-dont-sync-is-stale` holds | **Only the mode was mended.** `statx-dont-sync-shows-an-old-link-count` is listed for the rest. |
+
+## A second appeal
+
+We ran each listed case on Linux 7.3, and reread `fuse_update_get_attr`, `fuse_direct_io`, `fuse_direct_write_iter` and `fuse_file_write_iter`. No case ends. The standard is the same: where only a choice of Tarn's makes a script fail, it is not impossible.
+
+| Case | Proposed | Verdict |
+| --- | --- | --- |
+| `untraced-rename-onto-a-moved-parent-gives-eisdir` | A refusal, and no wrong answer | **Accepted, and still open**, as `hang-or-lapse`. The call must fail anyway, now gives `ESTALE`, and changes nothing. `untraced-rename-onto-a-moved-parent-is-refused` must hold, so `EISDIR` cannot come back unseen. |
+| `read-only-mount-outwaits-a-cut-off-writer` | Impossible | **Refused.** The reader indeed cannot tell the cut from a crash, nor the writer from an outage. But the proof starts from a rename that has returned with no second copy, and a lone writer knows that it has none. It could wait for the store. That would be far slower, and we would not do it. |
+| `untraced-synchronous-write-is-short` | Impossible | **Refused.** One flag does govern reads and writes, and `RWF_DSYNC` does not show at the open. But that a `read` through the pages must be wrong was neither run nor proved: the verdict that it leans on is of `sendfile`, which sends no request, and a daemon could admit one mount to such a file, as for SQLite. The kind stays, since a program that ignores the count sees no error. |
+| `direct-read-into-mapping-lost` | Impossible, with another script | **Refused.** The listed script has no fault, and to swap it for one with a pause would hide that. The other script pauses the daemon 0.3 s after it has filled the pages, by when it could have had them in a pipe, as its proposer grants. |
+| `statx-dont-sync-shows-an-old-link-count` | Impossible as a class | **Refused for this script.** The flag does skip the request, whatever has been invalidated, so nothing can help on a mount that is cut off. This script has no cut. |
+| `getcwd-in-a-watched-parent-shows-a-made-up-name` | None | Still a wrong answer. |
