@@ -41,6 +41,9 @@ History saves the listings of pins that deleting each replaced run took. No call
 - **Dropping the points does not remove a secret.** Its chunk stays in a pack that is two thirds live, and in the hint. A purge therefore compacts thoroughly.
 - **Nor did that remove one that was overwritten or cut off**, since a chunk was hollowed only if that saved an eighth. The index does not know a chunk's length, so a purge now reads every pack that seems full. To rewrite them all
   would be simpler, but would double what a volume with a snapshot stores. Caches tell a hollowed chunk by its length, so one that comes out as long as before is padded. The times below are from before this.
+- **A purge reported success with the secret still stored** if a mount had the removed file open, was stopped, or had just vanished, since such files are spared. To leave the purge pending would read the whole volume at every
+  compaction until then. So it needs the volume to itself, as the manual had always advised.
+- **The last seconds before a crash get their point only when the volume is recovered.** A time in between names the point before them. Dating it by the age of the head would mend that, and is not built.
 - **`restore --replace` emptied any filesystem that was mounted below the path**, as it removed the old tree. No history has those files, so it now refuses.
 
 ## A diff

@@ -55,6 +55,7 @@ pub use sizes::{Sizes, count_sizes, count_stored_bytes};
 pub use snapshot_name::SnapshotName;
 pub use snapshots::{ListedSnapshot, SnapshotState, list_snapshots, open_snapshot, take_snapshot};
 pub use source::Owner;
+pub use stored_view::current_head;
 pub use tarn_upkeep::list_pins;
 
 /// How far a copy into or out of a volume has got.

@@ -125,6 +125,7 @@ impl Attempts {
     }
 }
 
-pub(crate) async fn current_head(store: &Store) -> Result<Head, VolumeError> {
+/// The head as it is stored now.
+pub async fn current_head(store: &Store) -> Result<Head, VolumeError> {
     Ok(Head::decode(&read_head(store).await?.ok_or(VolumeError::Missing)?.bytes)?)
 }

@@ -6,21 +6,24 @@ use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanDuration};
 use jiff::SignedDuration;
 use serde_json::json;
-use tarn_coordination::{Mount, Retention};
+use tarn_coordination::{Mount, Retention, Timing};
 use tarn_format::{History, Point};
 use tarn_s3::VolumeUrl;
-use tarn_volume::Points;
+use tarn_store::Store;
+use tarn_volume::{Points, VolumeError};
 
 use crate::failure::Failure;
 use crate::output::Format;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{consent, runtime, when};
 
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 #[command(after_help = "\
 A volume keeps a point for about every ten seconds in which it changed, and thins them with age.
 A point can be mounted, exported and forked as s3://BUCKET/VOLUME@TIME. See also `tarn diff`,
-`tarn restore` and `tarn rollback`. This works whether or not the volume is mounted.
+`tarn restore` and `tarn rollback`. Only a purge needs the volume to be unmounted.
 
 Examples:
   tarn history s3://workspaces/ws-42
@@ -87,18 +90,45 @@ async fn change(args: &Args) -> Result<Option<usize>, Failure> {
     if args.purge {
         tarn_volume::release_stale_pins(&store).await?;
     }
+    let address = setup.network.address();
     let mount = Mount::start(setup).await?;
-    let collect = async || {
-        if args.purge { mount.collect_garbage().await.map_err(|_| unfinished()) } else { Ok(()) }
+    let changed = match args.purge {
+        true => purge(&mount, &store, &address, retention).await,
+        false => mount.retain(retention).await.map_err(Failure::from),
     };
-    let changed = async {
-        // The first collection puts the latest deletions in the index, so that the purge finds their bytes dead.
-        collect().await?;
-        mount.retain(retention).await?;
-        collect().await
-    };
-    changed.await.and(mount.leave().await.map_err(|_| unfinished()))?;
+    changed.and(mount.leave().await.map_err(|_| unfinished()))?;
     Ok(if args.purge { Some(tarn_volume::list_pins(&store).await?.len()) } else { None })
+}
+
+/// Another mount may have a removed file open, and one that is silent has them all kept. So `mount`, which is at `address`, must be alone.
+async fn purge(
+    mount: &Mount,
+    store: &Store,
+    address: &str,
+    retention: Retention,
+) -> Result<(), Failure> {
+    let collect = async || mount.collect_garbage().await.map_err(|_| unfinished());
+    let mut patience = 2 * Timing::LEASE;
+    // This seals the lanes of the dead, and puts the latest deletions in the index.
+    collect().await?;
+    let next_writer = loop {
+        let head = tarn_volume::current_head(store).await?;
+        if head.members.len() <= 1 {
+            break head.next_writer;
+        }
+        if head.live_members().count() > 1 || patience.is_zero() {
+            let addresses = head.members.into_iter().map(|member| member.address);
+            return Err(VolumeError::Mounted(addresses.filter(|it| it != address).collect()).into());
+        }
+        tokio::time::sleep(LOOK_INTERVAL).await;
+        patience = patience.saturating_sub(LOOK_INTERVAL);
+    };
+    mount.retain(retention).await?;
+    collect().await?;
+    match tarn_volume::current_head(store).await?.next_writer == next_writer {
+        true => Ok(()),
+        false => Err(VolumeError::Overtaken.into()),
+    }
 }
 
 fn unfinished() -> Failure {

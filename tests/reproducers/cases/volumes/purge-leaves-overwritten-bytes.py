@@ -2,6 +2,8 @@
 import os
 import random
 
+TIMEOUT = 400
+
 
 def overwrite(path, _length):
     with open(path, "r+b") as file:
