@@ -12,8 +12,16 @@ use smallvec::SmallVec;
 use crate::{ChunkId, Ino, ObjectId, Seat, WriterId};
 
 /// An inode number (big-endian), a tag and a suffix, compared as bytes.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq, Hash)]
 pub struct Key(SmallVec<[u8; 32]>);
+
+/// A `SmallVec` clones itself a byte at a time.
+impl Clone for Key {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
 
 /// The keys from `start` up to but not including `end`.
 pub type KeyRange = Range<Key>;
@@ -80,7 +88,7 @@ impl Key {
         let mut key = Self::tagged(ino, part.tag());
         match part {
             Part::Attributes | Part::Generation | Part::Target | Part::Locks => {}
-            Part::Tally(seat) => key.0.push(seat.0),
+            Part::Tally(seat) => key.0.extend(seat.to_suffix()),
             Part::Xattr(name) | Part::Entry(name) => key.0.extend_from_slice(name),
             Part::Extent(end) => key.0.extend_from_slice(&end.to_be_bytes()),
             Part::LaterExtent(generation, end) => {
@@ -151,7 +159,7 @@ impl Key {
     pub fn part(&self) -> Option<Part<'_>> {
         Some(match self.0.get(8..)? {
             [0] => Part::Attributes,
-            [1, seat] => Part::Tally(Seat(*seat)),
+            [1, seat @ ..] => Part::Tally(Seat::from_suffix(seat)?),
             [2, name @ ..] => Part::Xattr(name),
             [3] => Part::Generation,
             [3, LATER, rest @ ..] if rest.len() == 16 => {

@@ -62,9 +62,9 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Call, CallerId, Executor, Expense, Feed, FeedPosition, Learnt, Leases,
-    Mark, MountError, MountState, Mounted, Party, Replica, Setup, Suspension, Tenure, Timing,
-    Vitals, VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
+    Alert, Alerts, Began, Call, CallerId, Executor, Expense, Fed, Feed, FeedPosition, Interest,
+    Learnt, Leases, Mark, MountError, MountState, Mounted, Party, Replica, Setup, Suspension,
+    Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_estate::Estate;
 use tarn_format::Totals;

@@ -1,7 +1,7 @@
 //! Following every mount's changes.
 //!
-//! The steward already tells every mount of every durable batch, once and in causal order. So a
-//! feed takes no lease, makes no request, and costs the other mounts nothing.
+//! The steward tells a mount of every durable batch, once and in causal order, so a feed takes no lease. Under load
+//! it does that only for a mount that has an [`Interest`], and the feeds of the others pause.
 
 use std::sync::{Arc, Weak};
 
@@ -12,11 +12,11 @@ use tarn_index::Merge;
 use tarn_store::StoreError;
 use tokio::sync::mpsc;
 
-use super::listeners::{Batches, FeedPosition, Tap};
+use super::listeners::{Batches, Fed, FeedPosition, Interest, Tap};
 use super::shared::{Mount, Shared};
 use super::state::State;
 use super::withheld::Mark;
-use crate::message::Welcome;
+use crate::message::{ToSteward, Welcome};
 
 /// Durable batches, with none left out. It ends rather than skip one.
 pub struct Feed {
@@ -24,6 +24,7 @@ pub struct Feed {
     /// This mount's id, which cannot change while the feed lasts. A dormant mount has yet to be given it.
     writer: Option<WriterId>,
     shared: Weak<Shared>,
+    _interest: Option<Interest>,
 }
 
 impl Mount {
@@ -46,10 +47,12 @@ impl Mount {
         &self,
         find: fn(&State) -> Option<Mark>,
     ) -> Result<(Merge, Feed), ReadError> {
+        let interest = self.take_interest().await;
         let (mut feed, runs, changes, mark) = self.shared.with_state(|state| {
             let mark = find(state);
             (self.tap(state), state.view.index.runs(), state.view.uncheckpointed(), mark)
         });
+        feed._interest = Some(interest);
         if let Some(mark) = mark
             && self.await_mark(mark).await.is_err()
         {
@@ -59,7 +62,18 @@ impl Mount {
         Ok((Merge::open(&self.shared.reader, &runs, changes).await?, feed))
     }
 
-    /// The batches that become durable from now on.
+    /// Returns once no feed is paused, or the link is lost, after which they all end.
+    pub async fn take_interest(&self) -> Interest {
+        let interest = self.shared.state.read().interest.clone();
+        let has_all = |state: &mut State| {
+            state.say_if_all_is_wanted();
+            state.session.as_ref().is_none_or(|session| !session.is_selective).then_some(())
+        };
+        self.shared.until(has_all).await;
+        interest
+    }
+
+    /// The batches that become durable from now on. It pauses unless somebody has an interest.
     pub fn feed(&self) -> Feed {
         self.shared.with_state(|state| self.tap(state))
     }
@@ -89,17 +103,35 @@ impl Mount {
     fn tap(&self, state: &mut State) -> Feed {
         let (sender, batches) = mpsc::unbounded_channel();
         state.taps.retain(Tap::is_open);
-        state.taps.push(Tap::new(sender));
+        let tap = Tap::new(sender);
+        if state.session.as_ref().is_some_and(|session| session.is_selective) {
+            tap.tell(Fed::Pause);
+        }
+        state.taps.push(tap);
         self.shared.progress.notify_waiters();
         self.feed_of(state, batches)
     }
 
     fn feed_of(&self, state: &State, batches: Batches) -> Feed {
-        Feed { batches, writer: state.writer_id(), shared: Arc::downgrade(&self.shared) }
+        Feed {
+            batches,
+            writer: state.writer_id(),
+            shared: Arc::downgrade(&self.shared),
+            _interest: None,
+        }
     }
 }
 
 impl State {
+    pub(super) fn say_if_all_is_wanted(&mut self) {
+        // An heir has yet to find its predecessor's watches.
+        let is_wanted = Arc::strong_count(&self.interest.0) > 1 || self.followed.is_some();
+        if let Some(session) = self.session.as_mut().filter(|it| it.wants_all != is_wanted) {
+            session.wants_all = is_wanted;
+            session.sender.send(&ToSteward::WantsAll(is_wanted));
+        }
+    }
+
     pub(super) fn record_followed(&self) {
         match &self.followed {
             Some(position) => self.estate.put(Section::Followed, (), || position),
@@ -139,9 +171,20 @@ impl State {
 impl Feed {
     /// The next batch; `None` if some were missed, through slowness or a change of link.
     pub async fn next(&mut self) -> Option<Arc<Batch>> {
-        let (batch, _) = self.batches.recv().await?;
+        loop {
+            match self.receive().await? {
+                Fed::Batch(batch, _) => return Some(batch),
+                Fed::Pause | Fed::Resumption { gap: None } => {}
+                Fed::Resumption { gap: Some(_) } => self.batches = mpsc::unbounded_channel().1,
+            }
+        }
+    }
+
+    /// The same for a reader that has no interest, and so must know of pauses.
+    pub async fn receive(&mut self) -> Option<Fed> {
+        let (fed, _) = self.batches.recv().await?;
         self.writer = self.writer.or_else(|| self.shared.upgrade()?.state.read().writer_id());
-        Some(batch)
+        Some(fed)
     }
 
     /// Whether this mount made `batch`.

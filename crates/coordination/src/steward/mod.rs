@@ -11,10 +11,10 @@
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, the [`strays`] of earlier terms, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
-//! | The log | the [`ledger`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
+//! | The log | the [`ledger`] with its [`omissions`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
 //!
-//! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, and
+//! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, [`selection`] decides who hears of it, and
 //! [`authority`] and [`retirement`] keep and end its term. [`membership`] moves each writer through
 //! [`admission`], [`eviction`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`].
 //! The members decide how far the volume's [`level`] can rise.
@@ -35,6 +35,7 @@ mod level;
 mod long_read_leases;
 mod membership;
 mod offers;
+mod omissions;
 mod outgoing;
 mod peer;
 mod peers;
@@ -45,6 +46,8 @@ mod renewal;
 mod resumption;
 mod retirement;
 mod rounds;
+mod seats;
+mod selection;
 mod status;
 mod strays;
 mod suspension;
@@ -57,6 +60,7 @@ mod unknown_readers;
 mod vacated;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tarn_format::{Level, WriterId};
 use tarn_host::Moment;
@@ -134,6 +138,8 @@ struct Steward {
     commit_tempo: u32,
     actions: Actions,
     wakes_at: Moment,
+    /// When it last did all that was due, and not only passed leases and news.
+    reviewed_at: Moment,
     /// When the last pause ended that was long enough for a mount to give up on this steward.
     stalled_until: Moment,
 
@@ -149,6 +155,8 @@ struct Steward {
     strays: Strays,
     /// Whether the roster that was last sent said that there may be strays.
     has_strays: bool,
+    /// Mounts come and go in crowds, and each roster costs the square of their number. So one tells of all.
+    has_new_roster: bool,
     unknown_readers: UnknownReaders,
     retirement: Option<Retirement>,
     handover: Handover,
@@ -190,6 +198,7 @@ impl Steward {
             commit_tempo,
             actions: Actions::default(),
             wakes_at: now,
+            reviewed_at: now,
             stalled_until: Moment::default(),
             quorum_check: QuorumCheck::default(),
             fitness: Fitness::new(now, claim),
@@ -199,6 +208,7 @@ impl Steward {
             replaced_revision: current.head.revision.saturating_sub(1),
             strays: Strays::new(claim.inherited_read_lease, current.head.stray_read_lease),
             has_strays: false,
+            has_new_roster: false,
             unknown_readers: UnknownReaders::new(now, claim),
             retirement: None,
             handover: Handover::new(claim, luck),
@@ -246,8 +256,9 @@ impl Steward {
         if self.now - self.wakes_at + timing::HICCUP / 2 > timing::PATIENCE {
             self.stalled_until = self.now;
         }
-        let mut are_all_copies = None;
+        let (mut are_all_copies, mut are_all_routine) = (None, true);
         for event in events {
+            are_all_routine &= event.is_routine();
             *are_all_copies.get_or_insert(true) &= event.is_about_copies();
             self.handle_event(event)?;
         }
@@ -255,11 +266,34 @@ impl Steward {
         if are_all_copies == Some(true) && self.now < self.wakes_at {
             return Ok(());
         }
+        // A review looks at every mount, which a busy steward cannot afford for each message.
+        let review_at = self.reviewed_at + self.review_interval();
+        if are_all_routine && self.is_busy() && self.is_settled() && self.now < review_at {
+            self.pass_leases();
+            self.advance_rounds();
+            self.wakes_at = self.next_round_at().unwrap_or(review_at).min(review_at);
+            return Ok(());
+        }
+        self.reviewed_at = self.now;
         self.advance()?;
         self.appoint_deputy();
+        self.advance_selection();
         self.peers.flush_deferred(self.now);
         self.wakes_at = self.next_check();
         Ok(())
+    }
+
+    fn is_busy(&self) -> bool {
+        self.traffic.shares_lane()
+    }
+
+    /// Whether the term is neither beginning nor ending.
+    fn is_settled(&self) -> bool {
+        self.recovery.is_none() && self.retirement.is_none() && !self.handover.has_successor()
+    }
+
+    fn review_interval(&self) -> Duration {
+        (timing::REVIEW_PER_MOUNT * self.peers.len() as u32).min(timing::ROUND)
     }
 
     fn poll_action(&mut self) -> Option<Action> {
@@ -324,6 +358,7 @@ impl Steward {
     }
 
     fn advance(&mut self) -> Result<(), End> {
+        self.broadcast_new_roster();
         if self.handover.has_successor() {
             self.advance_leases();
             self.advance_rounds();
@@ -337,6 +372,7 @@ impl Steward {
         }
         if !self.is_closing_volume() {
             self.advance_membership()?;
+            self.broadcast_new_roster();
             if self.recovery.is_none() {
                 self.advance_leases();
                 self.advance_rounds();

@@ -20,7 +20,7 @@ pub(crate) fn head() -> Head {
     let [.., run, hint] = objects();
     let member = |number: u32, end| Member {
         writer: WriterId(number),
-        seat: Seat(number as u8 + 10),
+        seat: Seat(number as u16 + 10),
         address: format!("192.0.2.{number}:7000"),
         checkpointed_slot: 290,
         checkpointed_sequence: 280,
@@ -41,6 +41,8 @@ pub(crate) fn head() -> Head {
         new_packs: 5,
         sealed_lanes: 6,
         postponed_packs: 7,
+        weighed_lanes: None,
+        inherited_bytes: None,
     };
     let hint = Some(Place { object: hint, offset: 0, length: 77 });
     Head {
@@ -78,7 +80,11 @@ pub(crate) fn full_head() -> Head {
         let (method, kms_key) = ("aws:kms".to_owned(), Some(key.to_owned()));
         Some(Box::new(Cipher { method, kms_key, uses_bucket_key: Some(true) }))
     };
+    let mut manifest = head().manifest;
+    manifest.totals.weighed_lanes = Some(5);
+    manifest.totals.inherited_bytes = Some(2);
     Head {
+        manifest,
         log: Some(FastLog { url: "s3://fast/logs".into(), nonce: 0xabc }),
         kinship: Some(Box::new(kinship)),
         stranded: [SEGMENT].into(),

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::replace;
 
 use tarn_chunks::ReadError;
-use tarn_coordination::{Feed, FeedPosition, InUse};
+use tarn_coordination::{Feed, FeedPosition, InUse, Interest};
 use tarn_format::{Attributes, Batch, Entry, Ino, Key, Kind, Part, Value};
 
 use super::{Changes, NameTable, is_name};
@@ -81,6 +81,11 @@ impl Changes {
     /// The same, from where a predecessor had got to. It also returns whether some batches since then are missing.
     pub fn resume_feed(&self) -> (Feed, bool) {
         self.context.mount.resume_feed()
+    }
+
+    /// Keeps every [`Feed`] from pausing. Those that have paused resume first.
+    pub async fn take_interest(&self) -> Interest {
+        self.context.mount.take_interest().await
     }
 
     /// Where a feed is once it has given all that it has now.
