@@ -119,10 +119,10 @@ impl Supervisor {
     /// Fails if this mount must not act on `head`.
     fn take_in(&mut self, head: &Head) -> Result<(), MountError> {
         let shared = &self.shared;
-        if head.volume != shared.reader.volume() {
-            return Err(MountError::NoVolume);
-        } else if shared.with_state(|state| state.has_woken() && head.secret != state.secret) {
+        if shared.with_state(|state| state.has_woken() && head.secret != state.secret) {
             return Err(MountError::Overslept);
+        } else if head.volume != shared.reader.volume() {
+            return Err(MountError::NoVolume);
         }
         let has_slept = std::mem::take(&mut self.has_slept);
         let missing = has_slept.then(|| will::missing_here(&*shared.setup.network, head));
