@@ -25,11 +25,7 @@ pub(crate) fn look(errand: Errand, mount: &Path, tarn: &Path) -> Result<()> {
     let counter = File::open(COUNTER)?;
     match sign {
         Sign::Lookup => poll(|last| Ok(last + u8::from(fs::exists((last + 1).to_string())?))),
-        Sign::Listing => poll(|_| {
-            let mut entries = fs::read_dir(".")?;
-            entries
-                .try_fold(0, |most, it| Ok(number_in(&it?.file_name().to_string_lossy()).max(most)))
-        }),
+        Sign::Listing => poll(|_| highest_listed()),
         Sign::Size => poll(|_| Ok(counter.metadata()?.len() as u8)),
         Sign::Read => poll(|_| {
             let mut byte = [0];
@@ -61,6 +57,11 @@ fn poll(mut count: impl FnMut(u8) -> io::Result<u8>) -> Result<()> {
     }
 }
 
+fn highest_listed() -> io::Result<u8> {
+    let mut entries = fs::read_dir(".")?;
+    entries.try_fold(0, |most, it| Ok(number_in(&it?.file_name().to_string_lossy()).max(most)))
+}
+
 /// The last name of a path, or 0 if that is no number.
 fn number_in(path: &str) -> u8 {
     path.rsplit('/').next().and_then(|name| name.parse().ok()).unwrap_or(0)
@@ -87,6 +88,8 @@ fn watch_by_command(errand: Errand, mount: &Path, tarn: &Path) -> Result<()> {
         let event: serde_json::Value = serde_json::from_str(&line?)?;
         match event["path"].as_str() {
             Some(path) if !path.starts_with(&(errand.signs() + "/")) => {}
+            // Changes may have gone unreported, as when the daemon is replaced.
+            None if event["event"] == "rescan" => println!("{}", highest_listed()?),
             path => println!("{}", number_in(path.unwrap_or(""))),
         }
     }

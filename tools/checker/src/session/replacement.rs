@@ -52,7 +52,7 @@ impl Session<'_> {
         self.daemon.kill().ok();
         if kills_sentinel {
             // Nobody is left to end the connection, which a thread in a notification can keep open for ever.
-            // This is the documented remedy. It ends the connection even if programs keep the mount busy.
+            // This aborts it, even if programs keep the mount busy.
             unmount(self.machine.mount_point(), UnmountFlags::FORCE).ok();
         }
     }
