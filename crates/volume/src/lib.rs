@@ -59,6 +59,7 @@ pub use snapshots::{
     ListedSnapshot, SnapshotState, find_snapshot, list_snapshots, open_snapshot, take_snapshot,
 };
 pub use source::Owner;
+pub use stored_view::current_head;
 pub use tarn_upkeep::list_pins;
 
 /// How far a copy into or out of a volume has got.
