@@ -104,6 +104,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How do 70 cores of load fit on 32?](storm-on-one-machine.md) | Replay their requests, and keep real what is being timed. |
 | [What does an idle mount cost?](idle-memory.md) | Little, once it gives its caches and its heap back. |
 | [How can an idle volume be silent?](dormancy.md) | Its mounts leave, and join again at their next call. |
+| [Do sleeping, silent and selective mounts stand up to a user?](sleep-trials.md) | No wrong byte or loss was found, but three faults of waking. |
 | [What happens when many rounds share their workers?](packed-workers.md) | Builds meet and set the p99, since a round takes over twice a local disk's processor time. An idle mount is four tasks. |
 | [Does a busy steward leak?](steward-memory.md) | No: the allocator keeps what each thread has freed. |
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |

@@ -20,7 +20,7 @@ would wait for those. If leaving keeps a call waiting for 10 s all the same, the
 **Fifty-five seconds.** Sleeping and waking cost about as many PUTs as half a minute awake, and caches were dropped after a minute already.
 
 **Waking needs the store.** A member that is cut off from the store alone can still close small files through its steward, but a dormant mount cannot read the head. At fifty seconds `kept-writes-without-a-store-fail-other-closes` failed,
-probably for that reason. The longer time does not mend it. Dialling the last steward beside the read would, and has not been built.
+probably for that reason. The longer time does not mend it, so such a member now [stays awake](sleep-trials.md).
 
 ## What a newcomer's path did not cover
 

@@ -17,7 +17,7 @@ use super::state::{Dormancy, State};
 use crate::election::Event;
 use crate::head::{self, Precedence};
 use crate::message::{Roster, Watermark};
-use crate::timing::{GRACE, LEAVE_DEADLINE};
+use crate::timing::{COMPLAINT, GRACE, LEAVE_DEADLINE};
 use crate::{MountError, Unavailable, steward};
 
 /// What must be true of a mount for it to fall asleep.
@@ -33,14 +33,20 @@ impl Mount {
     /// Whether it is time to [fall asleep](Self::fall_asleep). A steward's mount is the last to, so that no mount which
     /// is at work has to sit through a handover, and no call through a compaction.
     pub async fn is_sleepy(&self, idleness: Idleness) -> bool {
-        let hosts_steward = self.shared.with_state(|state| {
-            let hosts_steward = state.session.as_ref().is_some_and(|it| it.hosts_steward);
-            self.shared.may_sleep(state, idleness).then_some(hosts_steward)
+        let shared = &self.shared;
+        let (may_sleep, hosts_steward) = shared.with_state(|state| {
+            (shared.may_sleep(state, idleness), state.session.as_ref().map(|it| it.hosts_steward))
         });
-        let Some(true) = hosts_steward else { return hosts_steward.is_some() };
-        let (question, answer) = oneshot::channel();
-        self.shared.tell_steward(steward::Event::IsAtRest(question));
-        answer.await.unwrap_or(false)
+        match hosts_steward.filter(|_| may_sleep) {
+            None => may_sleep,
+            // A member that is cut off from the store can still work through its steward, but could not wake.
+            Some(false) => head::read(&shared.setup, Precedence::Last, COMPLAINT).await.is_ok(),
+            Some(true) => {
+                let (question, answer) = oneshot::channel();
+                shared.tell_steward(steward::Event::IsAtRest(question));
+                answer.await.unwrap_or(false)
+            }
+        }
     }
 
     /// Begins to fall asleep, unless this mount has been used meanwhile. No compaction will ask it which orphans it holds,
