@@ -562,3 +562,18 @@ A reader who wrote none of them read the changes to existing tests, judges and p
 | Promise 35 speaks of the live tree | History changes that rule, and 174 bounds the rest. |
 | Promise 141 refers to the run's limits | Closing a socket is now held. `shutdown` is newly admitted, and was not held before. |
 | The checker excuses the next failure on a path after a replaced daemon's | Only in the new scenarios. It is wider than promise 159, since that call need not be an fsync. |
+
+### What came later
+
+| Change | Judgement |
+| --- | --- |
+| Threads that queue for one of the kernel's locks are a burst | **Too wide.** With a keeper 5 ms away, one thread that changed a directory every 20 ms had the exception of promise 129. The second copy's design allows that only within 2 ms of the mount's last change, which is now required too. |
+| There are 1,024 seats, so `retries-keep-128-lost-mounts-listed` no longer fills them | **It had lost its scene.** The simulator now fills every seat, and allows one try where the case allows two. |
+| A lookup's count of a directory's links is not judged | Loosened after a failure, but sound for the same reason as its time. A removed directory's is still judged, and `directory-keeps-its-old-time` now checks counts too, though not under load. |
+| A directory's time is judged as of the `stat`'s beginning | That is what promise 2 says. |
+| The seal of an id that a sleeping mount has given up is no fault | Sound: such a mount has nothing open, and the other judges still require its changes. But the judge takes the mount's own word, so it would miss one that gave up too readily. |
+| A rewrite without `O_TRUNC` may be split by its process's `fcntl` unlock | The judge was wrong, by promise 53. Two tests pin how narrow the excuse is. |
+| A point may lose orphans | No path leads to one. |
+| The rig aborts a mount whose daemon and sentinel it has killed | Promise 79 has always excepted that. |
+| Promises 10 and 121, the line for history in `tarn status`, the specimens | Stricter, or as exact. |
+| Promise 156 has no judge | Honest: the old test only printed the time. |

@@ -54,6 +54,7 @@ Renames had a median of 1,855 ms and other changes 17 to 29, where a8b8603e took
 **The roofline.** A mount makes 96 renames a second at four times the load, and 240 at ten. So each may hold the lock for 10 ms, or 4. With hashed names that must cover a round trip for the new name as well.
 
 Threads that take turns at one of those locks now count as a burst once their waits fill an eighth of the time. In the same run, renames then took 8.2 ms. The price is that of any burst: a cut can lose their last 20 ms.
+The rule was [narrowed](changed-tests.md#what-came-later) after the runs in this section, and has not been timed since.
 
 It was not enough for 25 mounts. The builds took turns on 32 otherwise idle cores, for 10 s each, and every answer was right. Each cell lists every run.
 

@@ -12,6 +12,6 @@ The next one would give them up at once if the head had stood for 30 s, but each
 
 **Cost.** Such a mount takes about 40 s, and 55 s to fail.
 
-**Test.** `retries-keep-128-lost-mounts-listed`.
+**Test.** `retries-keep-128-lost-mounts-listed`. Now that there are 1,024 seats, only the simulator's `a_volume_can_be_mounted_though_every_seat_is_a_vanished_mounts` fills them.
 
 **Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. Four newcomers that retried side by side all mounted, within 40 s each. With 128 living mounts and a paused steward, a newcomer was refused after 25 s, and no write waited for over 2 s.

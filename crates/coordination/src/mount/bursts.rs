@@ -69,6 +69,10 @@ pub(super) struct Bursts {
     queues: BTreeMap<Queue, (Moment, CallerId)>,
     /// The last wait for the keeper.
     round_trip: Duration,
+    /// When any thread last made a change, or ended its wait for one.
+    last_busy: Moment,
+    /// How long after that the latest change came.
+    pause: Duration,
 }
 
 #[derive(Default)]
@@ -113,7 +117,7 @@ impl Queue {
 }
 
 impl Bursts {
-    /// Whether `queue` has waited for all the time that it may. If not, this counts one more wait.
+    /// Whether `queue` has waited for all the time that it may, and the mount has made no pause. If not, this counts one more wait.
     pub(super) fn is_crowded(&mut self, now: Moment, queue: Option<Queue>) -> bool {
         let Some((queue, caller)) = queue.zip(CALLER.try_with(|it| *it).ok()) else { return false };
         if self.queues.len() >= CALLERS_MAX {
@@ -127,12 +131,13 @@ impl Bursts {
         if level <= QUEUE_CAPACITY {
             *empty_at = now + level;
         }
-        level > QUEUE_CAPACITY
+        level > QUEUE_CAPACITY && self.pause <= BURST_GAP
     }
 
     /// Counts a change by the present caller, and returns whether it is one of a burst.
     pub(super) fn count(&mut self, now: Moment, subject: Subject) -> bool {
         let Ok(caller) = CALLER.try_with(|caller| *caller) else { return false };
+        self.pause = now - std::mem::replace(&mut self.last_busy, now);
         if self.callers.len() >= CALLERS_MAX {
             self.callers.retain(|_, caller| caller.bucket_between_closes.empty_at > now);
         }
@@ -150,6 +155,7 @@ impl Bursts {
     /// The present caller's wait for its keeper is no pause of its own.
     pub(super) fn excuse_keeper(&mut self, began: Moment, now: Moment) {
         self.round_trip = (now - began).min(ROUND_TRIP_MAX);
+        self.last_busy = now;
         if let Some(caller) = self.present() {
             caller.bucket.excuse(began, now);
             caller.bucket_between_closes.excuse(began, now);
@@ -220,6 +226,18 @@ mod tests {
         assert_eq!(waits_of_1000(8, |_| Queue::Renames), 1000);
         assert_eq!(waits_of_1000(2, |turn| Queue::Directory(Ino(turn % 4))), 1000);
         assert!((250..300).contains(&waits_of_1000(2, |_| Queue::Renames)));
+    }
+
+    #[test]
+    fn a_distant_keeper_makes_no_burst_of_changes_that_are_far_apart() {
+        let mut bursts = Bursts::default();
+        for now in (1..1000).map(|turn| Moment(Duration::from_millis(turn * 20))) {
+            CALLER.sync_scope(CallerId(1), || {
+                assert!(!bursts.count(now, Subject::Other));
+                assert!(!bursts.is_crowded(now, Some(Queue::Renames)));
+                bursts.excuse_keeper(now, now + ROUND_TRIP_MAX);
+            });
+        }
     }
 
     #[test]

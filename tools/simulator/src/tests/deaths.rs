@@ -163,6 +163,21 @@ fn a_volume_whose_machines_have_vanished_is_soon_read_on_another() {
     }
 }
 
+/// Each try rewrites the head, so one that gave up too soon would start the next one's wait afresh.
+#[test]
+fn a_volume_can_be_mounted_though_every_seat_is_a_vanished_mounts() {
+    assert_sound(&simulate(&Plan::calm(), 0, async |world| {
+        let steward = super::mount(world).await;
+        let ino = make_file(&steward, "file").await;
+        let others = (1..tarn_format::Seat::COUNT).map(|_| super::mount(world));
+        let others = futures::future::join_all(others).await;
+        others.iter().chain([&steward]).for_each(|client| vanish(world, client));
+        let node = world.add_node(Role::Writer, Some("elsewhere:1".into()));
+        let client = world.mount(&node).await.unwrap().unwrap();
+        workload::read(&client, ino).await.unwrap();
+    }));
+}
+
 /// Its machine still answers, and it has a change to lose.
 #[test]
 fn a_newcomer_still_waits_for_a_lone_steward_that_is_only_stopped() {
