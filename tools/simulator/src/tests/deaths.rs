@@ -167,14 +167,18 @@ fn a_volume_whose_machines_have_vanished_is_soon_read_on_another() {
 #[test]
 fn a_volume_can_be_mounted_though_every_seat_is_a_vanished_mounts() {
     assert_sound(&simulate(&Plan::calm(), 0, async |world| {
-        let steward = super::mount(world).await;
+        let steward = mount(world).await;
         let ino = make_file(&steward, "file").await;
-        let others = (1..tarn_format::Seat::COUNT).map(|_| super::mount(world));
+        let others = (1..tarn_format::Seat::COUNT).map(|_| mount(world));
         let others = futures::future::join_all(others).await;
         others.iter().chain([&steward]).for_each(|client| vanish(world, client));
         let node = world.add_node(Role::Writer, Some("elsewhere:1".into()));
+        // A newcomer without a seat has a longer limit than the judge of progress knows.
+        crate::chronicle::record(node.process.id, crate::history::Fact::Harmed);
+        let began = Instant::now();
         let client = world.mount(&node).await.unwrap().unwrap();
         workload::read(&client, ino).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(55));
     }));
 }
 
