@@ -1,16 +1,16 @@
 //! Getting the table that suits this process, and giving it up.
 //!
 //! The daemon chooses it, by the process's credentials and namespaces. A child may have others, so it asks again.
-//! A new table is mapped over the old one, so a thread that is still reading finds only that the generation has changed.
 
 use core::ffi::CStr;
 use core::ptr::null_mut;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
-use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
+use core::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64};
 
 use tarn_table::{FOLDER, Request, Table};
 
-use crate::kernel::{self, AT_FDCWD, Credentials};
+use crate::kernel::{self, AT_FDCWD, Credentials, Place};
+use crate::window::{self, Window};
 
 /// After a try that got no table, so many calls go by before the next.
 const CALLS_BETWEEN_TRIES: u32 = 256;
@@ -21,15 +21,16 @@ const ATTACHING: u64 = 1;
 
 /// Leads to one of the constants above, or else the [`state_for`] the credentials that the table is for. A child finds `DETACHED`.
 static STATE: AtomicPtr<AtomicU64> = AtomicPtr::new(null_mut());
-static ADDRESS: AtomicUsize = AtomicUsize::new(0);
+/// The mount from which the table has come.
+static MOUNT: AtomicU64 = AtomicU64::new(0);
 static CALLS_TO_SKIP: AtomicU32 = AtomicU32::new(0);
 /// Most opens succeed, so a table would only cost a program that makes no more than these.
 static OPENS_TO_SKIP: AtomicU32 = AtomicU32::new(16);
-static IS_RETIRED: AtomicBool = AtomicBool::new(false);
 
 /// One call's use of the table.
 pub(crate) struct Reading {
     pub(crate) table: Table<'static>,
+    window: Window,
     generation: u64,
     state: u64,
 }
@@ -37,15 +38,29 @@ pub(crate) struct Reading {
 impl Reading {
     /// Begins to read the table that this process has, if that is still kept.
     pub(crate) fn begin() -> Option<Self> {
-        // SAFETY: it is null, or a table has been mapped there for good.
-        let table = Table(unsafe { (ADDRESS.load(SeqCst) as *const [_; _]).as_ref() }?);
+        let window = Window::open()?;
+        let table = window.table()?;
         let (generation, state) = (table.generation(), state()?.load(SeqCst));
-        (state > ATTACHING && table.is_kept()).then_some(Self { table, generation, state })
+        (state > ATTACHING && table.is_kept()).then_some(Self { table, window, generation, state })
     }
 
     /// Whether all that has been read was true.
     pub(crate) fn confirm(&self) -> bool {
-        self.table.confirm(self.generation, kernel::now)
+        self.table.confirm(self.generation, kernel::now) && self.window.is_unchanged()
+    }
+
+    /// Whether the table is of the filesystem that `place` is in.
+    pub(crate) fn covers(&self, root: &CStr, place: Place) -> bool {
+        // Once its mount has gone, the number can go to another filesystem before the daemon has noticed.
+        let mount = MOUNT.load(SeqCst);
+        if self.table.identity().device != place.device {
+            return false;
+        }
+        let is_mounted = place.mount == mount || is_at(root, mount);
+        if !is_mounted {
+            self.detach();
+        }
+        is_mounted
     }
 
     /// The calling thread's credentials, if the table is for those.
@@ -91,6 +106,7 @@ pub(crate) fn attach(root: &CStr, device: (u32, u32), is_for_open: bool) -> Opti
         return None;
     }
     let outcome = map(root).unwrap_or_else(|| {
+        window::blank();
         CALLS_TO_SKIP.store(CALLS_BETWEEN_TRIES, Relaxed);
         DETACHED
     });
@@ -100,23 +116,22 @@ pub(crate) fn attach(root: &CStr, device: (u32, u32), is_for_open: bool) -> Opti
 
 #[inline(never)]
 fn map(root: &CStr) -> Option<u64> {
+    let (window, mount) = (Window::open()?, kernel::place(AT_FDCWD, root)?.mount);
     let (state, mut path) = (state_for(&kernel::credentials()?), [0; 128]);
     kernel::get_attribute(root, Request::Attach.encode(&mut [0; _])?, &mut path).then_some(())?;
-    let path =
-        CStr::from_bytes_until_nul(&path).ok().filter(|_| path.starts_with(FOLDER.as_bytes()))?;
-    // SAFETY: only the thread that is attaching sets the address.
-    ADDRESS.store(unsafe { kernel::map_table(path, ADDRESS.load(SeqCst)) }?, SeqCst);
+    let name = CStr::from_bytes_until_nul(&path).ok();
+    let shown = name.filter(|_| path.starts_with(FOLDER.as_bytes())).and_then(|it| window.show(it));
+    // The path is the right to read the table, which this process may later give up.
+    // SAFETY: it is our own array.
+    unsafe { (&raw mut path).write_volatile([0; _]) };
+    MOUNT.store(mount, SeqCst);
     // Another thread's `setuid` changes this one's credentials too.
-    (state_for(&kernel::credentials()?) == state).then_some(state)
+    (shown.is_some() && is_at(root, mount) && state_for(&kernel::credentials()?) == state)
+        .then_some(state)
 }
 
-/// From now on this program and its forks make only real calls.
-pub(crate) fn retire() {
-    IS_RETIRED.store(true, SeqCst);
-}
-
-pub(crate) fn is_retired() -> bool {
-    IS_RETIRED.load(SeqCst)
+fn is_at(root: &CStr, mount: u64) -> bool {
+    kernel::place(AT_FDCWD, root).is_some_and(|it| it.mount == mount)
 }
 
 fn state() -> Option<&'static AtomicU64> {

@@ -6,6 +6,8 @@
 /// - `answer` gives the result, or `None` for the real call.
 /// - `otherwise` is the system call to make if the C library is too old to have the function. A program may look for it by name.
 /// - `never_waits` says whether a call that has been interrupted is made again.
+/// - `sends` names the socket and the flags of a call that is then made again, if it need not wait.
+/// - `last` is done after the real call.
 ///
 /// A variadic function is declared with all the arguments that it can have, which this architecture passes in the same way.
 macro_rules! stand_in {
@@ -14,7 +16,7 @@ macro_rules! stand_in {
     };
     ($name:ident ($($argument:ident: $type:ty),*) -> $result:ty, {
         $(first: $first:expr,)? $(answer: $answer:expr,)? $(otherwise: ($($call:expr),+),)?
-        $(never_waits: $never_waits:expr,)?
+        $(never_waits: $never_waits:expr,)? $(sends: ($socket:ident, $flags:ident),)? $(last: $last:expr,)?
     }) => {
         #[unsafe(no_mangle)]
         #[allow(unused_variables, unreachable_code, reason = "each part of the body is optional")]
@@ -32,9 +34,12 @@ macro_rules! stand_in {
                     $(return $crate::calls::errno::result_of($crate::kernel::system_call!($($call),+));)?
                     return $crate::calls::errno::fail($crate::calls::errno::ENOSYS) as $result;
                 }
-                let call = || core::mem::transmute::<usize, Real>(real)($($argument),*);
+                let call = |$($flags: core::ffi::c_int)?| core::mem::transmute::<usize, Real>(real)($($argument),*);
                 $(return $crate::calls::errno::despite_signals(call, || $never_waits);)?
-                call()
+                $(return $crate::calls::supervised::send($socket, $flags, call);)?
+                let result = call($($flags)?);
+                $($last;)?
+                result
             }
         }
     };

@@ -1,12 +1,13 @@
-//! The two variables that turn this library on.
+//! The variables that turn this library on.
 
 use core::ffi::{CStr, c_char, c_int};
 use core::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use core::sync::atomic::{AtomicU8, AtomicUsize};
+use core::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
 
 /// A copy of `TARN_TABLE`, since programs overwrite their environment to set their titles.
 static ROOT: [AtomicU8; 512] = [const { AtomicU8::new(0) }; _];
 static ROOT_BYTES: AtomicUsize = AtomicUsize::new(0);
+static HARMLESS_FILTERS: AtomicU32 = AtomicU32::new(0);
 
 unsafe extern "C" {
     static environ: *const *mut c_char;
@@ -23,6 +24,15 @@ unsafe extern "C" fn note_root(_: c_int, _: usize, variables: *const *mut c_char
         ROOT.iter().zip(&*root).for_each(|(copy, byte)| copy.store(*byte, Relaxed));
         ROOT_BYTES.store(root.len(), Release);
     }
+    // SAFETY: the same.
+    let digits = unsafe { value(variables, b"TARN_TABLE_FILTERS=") }.unwrap_or_default();
+    let count = str::from_utf8(digits).ok().and_then(|it| it.parse().ok());
+    HARMLESS_FILTERS.store(count.unwrap_or(0), Relaxed);
+}
+
+/// How many seccomp filters are known to spare this library's system calls.
+pub(crate) fn harmless_filters() -> u32 {
+    HARMLESS_FILTERS.load(Relaxed)
 }
 
 /// The path of the mount.

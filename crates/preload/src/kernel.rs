@@ -13,11 +13,17 @@ pub(crate) const AT_SYMLINK_NOFOLLOW: c_int = 0x100;
 pub(crate) const AT_NO_AUTOMOUNT: c_int = 0x800;
 pub(crate) const AT_EMPTY_PATH: c_int = 0x1000;
 const PAGE_BYTES: usize = 4096;
+const O_CLOEXEC: usize = 0o2000000;
+const PROT_READ: usize = 1;
+const MAP_FIXED: usize = 0x10;
+const PRIVATE_ANONYMOUS: usize = 0x22;
 
 pub(crate) mod number {
+    pub(super) const READ: usize = 0;
     pub(super) const CLOSE: usize = 3;
     pub(crate) const FSTAT: usize = 5;
     pub(super) const MMAP: usize = 9;
+    pub(super) const MUNMAP: usize = 11;
     pub(super) const MADVISE: usize = 28;
     pub(super) const GETCWD: usize = 79;
     pub(super) const GETGROUPS: usize = 115;
@@ -26,6 +32,9 @@ pub(crate) mod number {
     pub(crate) const SETFSUID: usize = 122;
     pub(crate) const SETFSGID: usize = 123;
     pub(super) const CAPGET: usize = 125;
+    /// `setuid`, `setgid`, `setreuid`, `setregid`, `setgroups`, `setresuid`, `setresgid` and `capset`.
+    pub(crate) const SETTING_CREDENTIALS: [usize; 8] = [105, 106, 113, 114, 116, 117, 119, 126];
+    pub(crate) const MLOCKALL: usize = 151;
     pub(crate) const PIVOT_ROOT: usize = 155;
     pub(crate) const PRCTL: usize = 157;
     pub(crate) const CHROOT: usize = 161;
@@ -235,10 +244,7 @@ pub(crate) fn get_attribute(path: &CStr, name: &CStr, value: &mut [u8]) -> bool 
 ///
 /// `over` must be 0, or the address of a table, which is then replaced.
 pub(crate) unsafe fn map_table(path: &CStr, over: usize) -> Option<usize> {
-    const O_CLOEXEC: usize = 0o2000000;
-    const PROT_READ: usize = 1;
     const MAP_SHARED: usize = 1;
-    const MAP_FIXED: usize = 0x10;
     const MADV_DONTDUMP: usize = 16;
     let flags = if over == 0 { MAP_SHARED } else { MAP_SHARED | MAP_FIXED };
     // SAFETY: the descriptor is our own, and so is whatever the mapping replaces.
@@ -254,10 +260,44 @@ pub(crate) unsafe fn map_table(path: &CStr, over: usize) -> Option<usize> {
     }
 }
 
+/// # Safety
+///
+/// A table must be mapped at `address`.
+pub(crate) unsafe fn blank_table(address: usize) {
+    let flags = PRIVATE_ANONYMOUS | MAP_FIXED;
+    // SAFETY: see above.
+    unsafe { system_call!(number::MMAP, address, Table::BYTES, PROT_READ, flags, -1isize) };
+}
+
+/// # Safety
+///
+/// The same, and nobody may read there again.
+pub(crate) unsafe fn unmap_table(address: usize) {
+    // SAFETY: see above.
+    unsafe { system_call!(number::MUNMAP, address, Table::BYTES) };
+}
+
+/// Passes each byte of a file to `take`.
+pub(crate) fn read_file(path: &CStr, mut take: impl FnMut(u8)) -> Option<()> {
+    let mut buffer = [0u8; 512];
+    // SAFETY: it reads a string and keeps within the buffer, and the descriptor is our own.
+    unsafe {
+        let file = system_call!(number::OPENAT, AT_FDCWD, path.as_ptr(), O_CLOEXEC);
+        let file = usize::try_from(file).ok()?;
+        loop {
+            let count = system_call!(number::READ, file, &raw mut buffer, buffer.len());
+            if count <= 0 {
+                system_call!(number::CLOSE, file);
+                return (count == 0).then_some(());
+            }
+            buffer.iter().take(count as usize).copied().for_each(&mut take);
+        }
+    }
+}
+
 /// A new word, which is zero now and in every child.
 pub(crate) fn word_wiped_on_fork() -> Option<*mut AtomicU64> {
     const READ_WRITE: usize = 3;
-    const PRIVATE_ANONYMOUS: usize = 0x22;
     const MADV_WIPEONFORK: usize = 18;
     // SAFETY: the page is new.
     unsafe {

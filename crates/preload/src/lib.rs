@@ -10,6 +10,8 @@
 //! | `calls` | The functions of the C library that it stands in for. |
 //! | `walk` | Following a path through the table. |
 //! | `attachment` | Getting the table that suits this process, and giving it up. |
+//! | `window` | The addresses at which it is mapped. |
+//! | `sandbox` | Whether the program could suffer for our system calls. |
 //! | `mounts` | What is mounted inside the tree. |
 //! | `environment` | Which mount it serves. |
 //! | `next` | Finding the real functions. |
@@ -24,7 +26,9 @@ mod environment;
 mod kernel;
 mod mounts;
 mod next;
+mod sandbox;
 mod walk;
+mod window;
 
 #[cfg(panic = "abort")]
 #[panic_handler]

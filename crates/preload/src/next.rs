@@ -74,9 +74,7 @@ impl Next {
 /// The search ends at the C library. The objects up to there are never unloaded, so it needs no lock.
 #[inline(never)]
 fn find(name: &str) -> Option<(usize, bool)> {
-    // SAFETY: the loader has filled it in before any code runs.
-    let objects = successors(unsafe { _r_debug.first }, |object| object.next);
-    for object in objects.skip_while(|it| it.dynamic != &raw const _DYNAMIC).skip(1) {
+    for object in objects().skip_while(|it| it.dynamic != &raw const _DYNAMIC).skip(1) {
         let is_c_library = object.function("gnu_get_libc_version").is_some();
         match object.function(name) {
             None if !is_c_library => {}
@@ -84,6 +82,17 @@ fn find(name: &str) -> Option<(usize, bool)> {
         }
     }
     None
+}
+
+/// Whether the kernel's own library has been loaded. An emulator hides it, in order to see every call.
+pub(crate) fn has_vdso() -> bool {
+    let mut earlier = objects().take_while(|it| it.dynamic != &raw const _DYNAMIC);
+    earlier.any(|it| it.function("__vdso_clock_gettime").is_some())
+}
+
+fn objects() -> impl Iterator<Item = &'static Object> {
+    // SAFETY: the loader has filled it in before any code runs.
+    successors(unsafe { _r_debug.first }, |object| object.next)
 }
 
 impl Object {

@@ -8,9 +8,9 @@ use core::ffi::{CStr, c_char, c_int};
 use tarn_table::{Inode, Name, Stat};
 
 use crate::attachment::{self, Reading};
-use crate::environment;
 use crate::kernel::{self, AT_EMPTY_PATH, AT_FDCWD, AT_SYMLINK_NOFOLLOW, Place};
 use crate::mounts::MountPoints;
+use crate::{environment, sandbox};
 
 const DIRECTORY: u64 = 0o040000;
 const LINK: u64 = 0o120000;
@@ -42,13 +42,8 @@ struct Walk<'a> {
     entry: Option<(u64, &'a [u8])>,
     /// Whether a directory on the way is closed to anybody.
     is_private: bool,
-    /// Whether it has gone above its start.
+    /// Whether it has followed a `..`.
     has_climbed: bool,
-}
-
-/// The path of the mount, unless this program may only make real calls.
-pub(crate) fn root_in_use() -> Option<&'static CStr> {
-    environment::root().filter(|_| !attachment::is_retired())
 }
 
 /// Where `path` leads from `at`. Of the `flags`, it heeds those that are imported above.
@@ -62,30 +57,31 @@ pub(crate) unsafe fn resolve(
     flags: c_int,
     need: Need,
 ) -> Option<Answer> {
-    let root = root_in_use().filter(|_| !path.is_null())?;
+    let root = environment::root().filter(|_| !path.is_null())?;
     // SAFETY: see above.
     let whole = unsafe { CStr::from_ptr(path) }.to_bytes();
     if whole.len() > PATH_BYTES_MAX {
         return None;
     }
+    let is_of_descriptor = flags & AT_EMPTY_PATH != 0 && need == Need::Attributes;
     let (start, path) = match whole {
-        [] if flags & AT_EMPTY_PATH != 0 && need == Need::Attributes => return describe(at),
-        [] => return None,
+        [] => return is_of_descriptor.then(|| describe(root, at))?,
         [b'/', ..] => {
             let rest = whole.strip_prefix(root.to_bytes())?;
             // Other calls on the root itself may send no request, and must not wait for a daemon that has stalled.
             (rest.starts_with(b"/") || rest.is_empty() && need == Need::Attributes).then_some(())?;
-            (kernel::place(AT_FDCWD, root)?, rest)
+            (root, rest)
         }
-        _ => (kernel::place(at, c"")?, whole),
+        _ => (c"", whole),
     };
+    let start = sandbox::allows_calls().then(|| kernel::place(at, start))??;
     // Disks have other major numbers.
     if start.device.0 != 0 {
         return None;
     }
     let reading = Reading::begin()
         .or_else(|| attachment::attach(root, start.device, need == Need::Absence))?;
-    if reading.table.identity().device != start.device {
+    if !reading.covers(root, start) {
         return None;
     }
     let (ino, entry, is_private, has_climbed) = (start.ino, None, false, false);
@@ -100,10 +96,10 @@ pub(crate) unsafe fn resolve(
 }
 
 /// The attributes of a descriptor's inode. The real call is one request, so this makes none.
-fn describe(descriptor: c_int) -> Option<Answer> {
-    let (reading, place) = (Reading::begin()?, kernel::place(descriptor, c"")?);
-    let table = Some(reading.table).filter(|table| table.identity().device == place.device)?;
-    let inode = table.inode(place.ino).filter(|inode| inode.is(Inode::WHOLE))?;
+fn describe(root: &CStr, descriptor: c_int) -> Option<Answer> {
+    let reading = Reading::begin().filter(|_| sandbox::allows_calls())?;
+    let place = kernel::place(descriptor, c"").filter(|place| reading.covers(root, *place))?;
+    let inode = reading.table.inode(place.ino).filter(|inode| inode.is(Inode::WHOLE))?;
     reading.confirm().then_some(Answer::Found(place, inode.stat))
 }
 
@@ -114,7 +110,7 @@ pub(crate) fn names_in(path: &[u8]) -> impl Iterator<Item = &[u8]> {
 impl<'a> Walk<'a> {
     /// Returns whether `path` leads anywhere.
     fn follow(&mut self, path: &'a [u8], follows_links: bool) -> Option<bool> {
-        let (mut kind, mut depth) = (DIRECTORY, 0usize);
+        let mut kind = DIRECTORY;
         for name in names_in(path) {
             if kind != DIRECTORY || name.len() > NAME_BYTES_MAX {
                 return None;
@@ -122,8 +118,7 @@ impl<'a> Walk<'a> {
             if let b"." | b".." = name {
                 let parent = self.search(b"", |directory| Some(directory.parent))?;
                 if name == b".." {
-                    self.has_climbed |= depth == 0;
-                    depth = depth.saturating_sub(1);
+                    self.has_climbed = true;
                     self.ino =
                         (self.ino != self.reading.table.identity().root).then_some(parent)?;
                 }
@@ -137,7 +132,7 @@ impl<'a> Walk<'a> {
                 return Some(false);
             }
             self.entry = (found.kind != DIRECTORY).then_some((ino, name));
-            (self.ino, kind, depth) = (found.ino, found.kind, depth + 1);
+            (self.ino, kind) = (found.ino, found.kind);
         }
         let goes_on = kind != DIRECTORY && path.ends_with(b"/") || kind == LINK && follows_links;
         (!goes_on).then_some(true)
@@ -188,6 +183,7 @@ impl<'a> Walk<'a> {
     fn confirm(&self, path: &[u8], need: Need) -> Option<()> {
         let mounts = MountPoints::within(self.start.mount)?;
         // `..` stops at the process's root and leaves a mount at the mount's, so neither may be below the table's root.
+        // It also enters whatever is mounted on the directory that it comes to, whose name need not be in the path.
         let could_climb = || {
             let expected = (self.start.mount, self.reading.table.identity().root);
             let root = kernel::place(AT_FDCWD, self.root);

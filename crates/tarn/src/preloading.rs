@@ -5,6 +5,7 @@
 //! kept in a temporary directory, where somebody else could later take its place.
 
 mod empty_library;
+mod filters;
 
 use std::ffi::OsString;
 use std::fs::{self, Permissions};
@@ -41,6 +42,11 @@ pub(crate) fn variables(directory: &Path) -> io::Result<Vec<(&'static str, OsStr
         libraries.push(install()?.join("$PLATFORM").join(LIBRARY));
     }
     Ok(vec![(PRELOAD, libraries), (ROOT, root_above(directory)?.into())])
+}
+
+/// The variable that tells the library how many seccomp filters it need not fear: this process's, and so many `more`.
+pub(crate) fn harmless_filters(more: u32) -> [(&'static str, String); 1] {
+    [("TARN_TABLE_FILTERS", (filters::count_harmless() + more).to_string())]
 }
 
 fn root_above(directory: &Path) -> io::Result<PathBuf> {

@@ -35,10 +35,11 @@ pub(super) struct Debt {
 
 impl Published {
     pub(super) fn new(audience: Audience, mount: &MountEntry) -> io::Result<Self> {
-        let mut random = [0u64; 3];
+        let mut random = [0u64; 5];
         getrandom(random.as_mut_bytes(), GetRandomFlags::empty())?;
-        let [folder, secret @ ..] = random;
-        let name = format!("{:016x}{:016x}", secret[0], secret[1]);
+        // The name is not the secret, of which a reader's memory keeps traces after it has given up its rights.
+        let [folder, first, second, secret @ ..] = random;
+        let name = format!("{first:016x}{second:016x}");
         let mut memory =
             SharedMemory::new(format!("{FOLDER}{folder:016x}").into(), &name, Table::BYTES)?;
         memory.reserve(Writer::EMPTY_BYTES)?;

@@ -1,21 +1,29 @@
 //! The calls by which a program confines itself in a way that no cheap system call would show.
 //!
 //! A new namespace changes its ids or its clock, and a filter may kill it for our system calls. So it makes only real
-//! calls from then on. The next program that it executes starts afresh.
+//! calls from then on. The next program that it executes [looks for itself](crate::sandbox).
 
 use core::ffi::{c_char, c_int};
 
 use super::stat::answer_statx;
-use crate::attachment::retire;
 use crate::environment::stop_preloading;
 use crate::kernel::heed_file_ids;
 use crate::kernel::number::*;
+use crate::sandbox::retire;
+use crate::window;
 
 stand_in!(unshare(flags: usize) -> c_int, {
     first: note(UNSHARE, flags),
 });
 stand_in!([setfsuid, setfsgid](value: c_int) -> c_int, {
     first: heed_file_ids(),
+});
+// The table may hold what the process can no longer see.
+stand_in!([setuid, setgid, setreuid, setregid, setgroups, setresuid, setresgid, capset](first: usize, second: usize, third: usize) -> c_int, {
+    last: window::blank(),
+});
+stand_in!(mlockall(flags: c_int) -> c_int, {
+    first: note(MLOCKALL, 0),
 });
 stand_in!(setns(namespace: c_int, kind: c_int) -> c_int, {
     first: retire(),
@@ -36,6 +44,7 @@ stand_in!(syscall(number: usize, first: usize, second: usize, third: usize, four
         .then(|| answer_statx(first as _, second as _, third as _, fourth as _, fifth as _))
         .flatten()
         .map(|result| result as isize),
+    last: SETTING_CREDENTIALS.contains(&number).then(window::blank),
 });
 
 fn note(number: usize, first: usize) {
@@ -48,6 +57,11 @@ fn note(number: usize, first: usize) {
         (UNSHARE | SETNS | SECCOMP, _) | (PRCTL, PR_SET_SECCOMP | PR_SET_NO_NEW_PRIVS) => retire(),
         (SETFSUID | SETFSGID, _) => heed_file_ids(),
         (CHROOT | PIVOT_ROOT, _) => stop_preloading(),
+        // A table alone is larger than the usual limit on locked memory.
+        (MLOCKALL, _) => {
+            retire();
+            window::close();
+        }
         _ => {}
     }
 }

@@ -3,12 +3,18 @@
 use core::ffi::c_int;
 
 pub(super) const ENOENT: c_int = 2;
-const EINTR: c_int = 4;
+pub(super) const EINTR: c_int = 4;
+pub(super) const EAGAIN: c_int = 11;
 pub(super) const EINVAL: c_int = 22;
 pub(super) const ENOSYS: c_int = 38;
 
 unsafe extern "C" {
     safe fn __errno_location() -> *mut c_int;
+}
+
+pub(super) fn errno() -> c_int {
+    // SAFETY: it is the calling thread's own.
+    unsafe { *__errno_location() }
 }
 
 pub(super) fn fail(errno: c_int) -> c_int {
@@ -22,8 +28,6 @@ pub(super) fn despite_signals<T: PartialEq + From<i8>>(
     call: impl Fn() -> T,
     may_repeat: impl Fn() -> bool,
 ) -> T {
-    // SAFETY: it is the calling thread's own.
-    let errno = || unsafe { *__errno_location() };
     let before = errno();
     loop {
         match call() {

@@ -6,7 +6,8 @@ use core::ptr::null_mut;
 use super::errno::{ENOENT, fail};
 use crate::kernel::{self, AT_FDCWD};
 use crate::next::Next;
-use crate::walk::{Answer, Need, names_in, resolve, root_in_use};
+use crate::walk::{Answer, Need, names_in, resolve};
+use crate::{environment, sandbox};
 
 /// Longer paths are left to the real call.
 const PATH_BYTES_MAX: usize = 1024;
@@ -23,7 +24,7 @@ stand_in!(canonicalize_file_name(path: *const c_char) -> *mut c_char, {
 /// `path` must be null or a string, and `out` null or have room for any path.
 unsafe fn answer(path: *const c_char, out: *mut c_char) -> Option<*mut c_char> {
     static STRDUP: Next = Next::new();
-    let root = root_in_use().filter(|_| !path.is_null())?;
+    let root = environment::root().filter(|_| !path.is_null())?;
     // SAFETY: see above. Both arrays end with a zero.
     unsafe {
         let whole = absolute(root, CStr::from_ptr(path).to_bytes())?;
@@ -52,7 +53,9 @@ fn absolute(root: &CStr, path: &[u8]) -> Option<[u8; PATH_BYTES_MAX + 1]> {
         path.strip_prefix(root.to_bytes()).is_some_and(|rest| matches!(rest, [] | [b'/', ..]))
     };
     let start = match path.first()? {
-        b'/' => (is_in_root(path) && kernel::has_no_link(root)).then_some(0)?,
+        b'/' if !is_in_root(path) => return None,
+        _ if !sandbox::allows_calls() => return None,
+        b'/' => kernel::has_no_link(root).then_some(0)?,
         _ => {
             let length = kernel::working_directory(&mut whole).filter(|it| is_in_root(it))?.len();
             *whole.get_mut(length)? = b'/';

@@ -3,9 +3,11 @@
 //! Each waits for the keeper to take it, and a signal in that moment fails it with EINTR before it has done anything.
 //! Programs do not expect that of a call that never waits, so it is made again, as if the signal had come just before it.
 
+use core::cell::Cell;
 use core::ffi::c_int;
 
-use crate::kernel::sockets::{POLLIN, POLLOUT, is_datagram, is_nonblocking, is_ready};
+use super::errno::{EAGAIN, EINTR, despite_signals, errno, fail};
+use crate::kernel::sockets::{is_datagram, is_nonblocking, is_readable};
 
 stand_in!(raise(signal: c_int) -> c_int, {
     never_waits: true,
@@ -20,19 +22,30 @@ stand_in!(connect(socket: c_int, address: usize, length: u32) -> c_int, {
     never_waits: is_nonblocking(socket) || is_datagram(socket),
 });
 stand_in!([accept, accept4](socket: c_int, address: usize, length: usize, flags: c_int) -> c_int, {
-    never_waits: is_nonblocking(socket) || is_ready(socket, POLLIN),
+    never_waits: is_nonblocking(socket) || is_readable(socket),
 });
 stand_in!(sendmsg(socket: c_int, message: usize, flags: c_int) -> isize, {
-    never_waits: sends_at_once(socket, flags),
+    sends: (socket, flags),
 });
 stand_in!(sendmmsg(socket: c_int, messages: usize, count: u32, flags: c_int) -> c_int, {
-    never_waits: sends_at_once(socket, flags),
+    sends: (socket, flags),
 });
 stand_in!(sendto(socket: c_int, bytes: usize, count: usize, flags: c_int, address: usize, length: u32) -> isize, {
-    never_waits: sends_at_once(socket, flags),
+    sends: (socket, flags),
 });
 
-fn sends_at_once(socket: c_int, flags: c_int) -> bool {
+/// Only trying shows whether a send would wait, since `poll` knows nothing of a datagram's receiver.
+fn send<T: PartialEq + From<i8>>(socket: c_int, flags: c_int, call: impl Fn(c_int) -> T) -> T {
     const MSG_DONTWAIT: c_int = 0x40;
-    flags & MSG_DONTWAIT != 0 || is_nonblocking(socket) || is_ready(socket, POLLOUT)
+    let tries = Cell::new(0);
+    let attempt = || match tries.replace(tries.get() + 1) {
+        0 => call(flags),
+        _ => call(flags | MSG_DONTWAIT),
+    };
+    let result = despite_signals(attempt, || true);
+    let lacks_room = tries.get() > 1 && result == T::from(-1) && errno() == EAGAIN;
+    if lacks_room && flags & MSG_DONTWAIT == 0 && !is_nonblocking(socket) {
+        fail(EINTR);
+    }
+    result
 }

@@ -7,8 +7,7 @@ use super::system_call;
 const POLL: usize = 7;
 const GETSOCKOPT: usize = 55;
 const FCNTL: usize = 72;
-pub(crate) const POLLIN: c_int = 1;
-pub(crate) const POLLOUT: c_int = 4;
+const POLLIN: c_int = 1;
 
 pub(crate) fn is_nonblocking(socket: c_int) -> bool {
     const F_GETFL: usize = 3;
@@ -31,8 +30,8 @@ pub(crate) fn is_datagram(socket: c_int) -> bool {
 }
 
 /// A `poll` that finds something is never interrupted.
-pub(crate) fn is_ready(socket: c_int, events: c_int) -> bool {
-    let mut entry = [socket, events];
+pub(crate) fn is_readable(socket: c_int) -> bool {
+    let mut entry = [socket, POLLIN];
     // SAFETY: that is the layout of one `pollfd`.
     unsafe { system_call!(POLL, &raw mut entry, 1, 0) == 1 }
 }

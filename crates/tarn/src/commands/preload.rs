@@ -32,5 +32,6 @@ pub(crate) fn run(Args { dir, command: words }: Args) -> ! {
     let variables = preloading::variables(&wrapper.path).unwrap_or_else(|error| {
         wrapper.refuse(Failure::from(error).during("cannot install the library"))
     });
-    wrapper.cannot_run(wrapper.command().envs(variables).exec())
+    wrapper
+        .cannot_run(wrapper.command().envs(variables).envs(preloading::harmless_filters(0)).exec())
 }

@@ -62,22 +62,23 @@ pub(crate) fn run(Args { dir, user, pass_fd, pass_socket, command: words }: Args
     let device = format!("{}:{}", mount.stx_dev_major, mount.stx_dev_minor);
     // Without the library, programs are only slower.
     let preloading = preloading::variables(&wrapper.path).unwrap_or_default();
-    let prepared = || {
+    let prepared = |own_filters| {
         let mut command = wrapper.command();
         command
             .envs(git_hook::variables())
             .envs(preloading.clone())
+            .envs(preloading::harmless_filters(own_filters))
             .envs(user.iter().flat_map(|user| user.variables.clone()));
         command
     };
-    let ungated = || as_user(prepared(), user.as_ref());
+    let ungated = || as_user(prepared(0), user.as_ref());
     if env::var(INSIDE).is_ok_and(|outer| outer == device) {
         wrapper.cannot_run(ungated().exec());
     }
     let run = wrapper
         .begin(Run::begin)
         .unwrap_or_else(|reason| wrapper.run_with_durable_closes(ungated(), reason));
-    let mut command = prepared();
+    let mut command = prepared(1);
     join_before_exec(command.env(INSIDE, &device), run.joiner());
     let absolute = |path: &PathBuf| {
         std::path::absolute(path).unwrap_or_else(|error| wrapper.refuse(Failure::at(path, error)))

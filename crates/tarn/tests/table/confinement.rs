@@ -18,7 +18,8 @@ fn a_table_has_nothing_that_its_readers_may_not_see() {
         for path in ['closed/open/secret-1', 'closed/absent', 'closed/.', 'masked/secret-3', 'masked']:
             compare(path)
         assert is_answered('shown/one') and is_answered('unlisted/guessed')
-        secret = os.path.basename(table_path())
+        header = memoryview(open(table_path(), 'rb').read(64)).cast('Q')
+        secret = f'{header[5]:016x}{header[6]:016x}'
         for ino in os.environ['below'].split():
             os.getxattr('.', f'system.tarn.table1.{secret}{int(ino):016x}any')
         assert table_has('sibling') and not any(table_has(f'secret-{n}') for n in '123')
