@@ -149,6 +149,17 @@ impl Deposit {
         Self::from_files(&mut numbers.map_while(take_over))
     }
 
+    /// The same one, by duplicates of its descriptors.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        let (sender, receiver) = (self.sender.try_clone()?, self.receiver.try_clone()?);
+        Ok(Self { sender, receiver, words: self.words.try_clone()? })
+    }
+
+    /// Whether another heir has failed to start before the calling one.
+    pub fn has_seen_failure(&self) -> bool {
+        self.get(Word::Attempts) > 1
+    }
+
     pub(crate) fn from_files(files: &mut impl Iterator<Item = File>) -> Option<Self> {
         Some(Self {
             sender: files.next()?.into(),
@@ -190,6 +201,14 @@ impl Deposit {
     /// Takes back any bequest.
     pub fn withdraw(&self) {
         while self.withdraw_one() {}
+    }
+
+    /// Has no heir follow the calling one, unless that is a new build's. The old one may then still store what had returned.
+    pub fn give_up(&self) {
+        let is_upgrade = |bequest: Bequest| bequest.names.contains_key(Bequest::NEW_PROGRAM);
+        if self.has_seen_failure() || !self.read().ok().flatten().is_some_and(is_upgrade) {
+            self.withdraw();
+        }
     }
 
     fn withdraw_one(&self) -> bool {

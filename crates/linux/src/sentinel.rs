@@ -14,6 +14,7 @@
 mod list;
 mod refusal;
 mod replacement;
+mod signals;
 mod sweep;
 mod watch;
 
@@ -33,6 +34,7 @@ use rustix::time::{
 };
 
 use self::list::List;
+pub use self::signals::admit_stop_signals;
 pub use self::watch::serve_if_sentinel;
 use crate::bequest::{Deposit, Word, keep_open_in};
 use crate::dentry::NodeId;

@@ -76,8 +76,12 @@ pub(crate) fn for_agent(directory: &Path) -> Result<PathBuf, Failure> {
 
 /// Whether a program has a file open or works in the volume, through any copy of the mount. The kernel
 /// itself refuses an unmount only for those that use this one, and a container has its own.
-pub(crate) fn is_used_anywhere(entry: &MountEntry) -> bool {
-    Daemon::connect(entry).is_ok_and(Daemon::has_open_files) || entry.has_occupants()
+///
+/// A daemon that has `been_silent` is not waited for again.
+pub(crate) fn is_used_anywhere(entry: &MountEntry, been_silent: &mut bool) -> bool {
+    let answer = (!*been_silent).then(|| Daemon::connect(entry).ok()?.has_open_files()).flatten();
+    *been_silent = answer.is_none();
+    answer == Some(true) || entry.has_occupants()
 }
 
 /// Opens a directory, through which to ask something of the mount that it is in.

@@ -18,10 +18,14 @@ impl PidFile {
     pub(crate) fn at(path: PathBuf) -> Result<Self, Failure> {
         let folder = path.parent().unwrap_or(&path);
         let found = guarded_path::directory(folder, None);
-        found
-            .and_then(|found| Ok(access(path_of(&found), Access::WRITE_OK)?))
+        let found = found
+            .and_then(|found| Ok(access(path_of(&found), Access::WRITE_OK).map(|()| found)?))
             .map_err(|error| Failure::at(folder, error).hint("Choose another --pid-file."))?;
-        Ok(Self(path))
+        // The directory before a `..` may be gone by the time that an heir writes the file.
+        match path.file_name().filter(|_| path.iter().any(|name| name == "..")) {
+            Some(name) => Ok(Self(fs::read_link(path_of(&found))?.join(name))),
+            None => Ok(Self(path)),
+        }
     }
 
     /// By renaming, so that a script which polls for the file never reads half of it.

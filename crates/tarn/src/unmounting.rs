@@ -24,7 +24,7 @@ pub(crate) fn lock(resolved: &Path) -> Result<MountLock, Failure> {
 pub(crate) fn unmount_when_idle(
     entry: &MountEntry,
     mut held: MountLock,
-    is_used: fn(&MountEntry) -> bool,
+    mut is_used: impl FnMut(&MountEntry) -> bool,
 ) -> Result<(), Failure> {
     let id = mount_id(&entry.directory);
     for _ in 0..=BUSY_RETRIES {

@@ -1,15 +1,16 @@
 //! Starting an heir, for a daemon that has left a [bequest](crate::bequest).
 
 use std::fs::{self, File};
+use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::Child;
 use std::thread::sleep;
 use std::time::Duration;
-use std::{io, mem, ptr};
 
 use rustix::process::{Pid, getppid};
 
+use super::signals::hold_stop_signals;
 use crate::bequest::{Bequest, Deposit, Word};
 use crate::notifier::message_to_resend;
 
@@ -55,14 +56,7 @@ fn start(mut bequest: Bequest, deposit: &Deposit, is_first: bool) -> io::Result<
     command.stdout(log.try_clone()?).stderr(log);
     deposit.pass_to(&mut command);
     // SAFETY: it makes one system call.
-    unsafe { command.pre_exec(unblock_signals) }.spawn()
-}
-
-/// A sentinel blocks some, and its child would inherit that.
-fn unblock_signals() -> io::Result<()> {
-    // SAFETY: all zeros are the empty set, which it only reads.
-    unsafe { libc::sigprocmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut()) };
-    Ok(())
+    unsafe { command.pre_exec(hold_stop_signals) }.spawn()
 }
 
 /// Waits until no thread of `daemon` can read another request, which nobody would ever answer. Some may be stuck

@@ -4,15 +4,16 @@ use std::fs::File;
 use std::mem::offset_of;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::time::Duration;
-use std::{env, io, mem, process, ptr, thread};
+use std::{env, io, process, ptr, thread};
 
-use libc::{SIGCONT, SIGHUP, SIGINT, SIGTERM, c_int};
+use libc::{SIGCONT, SIGHUP, SIGINT, SIGTERM};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, FdFlags, fcntl_setfd, retry_on_intr};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
 use super::refusal::refuse_requests_during;
 use super::replacement::replace;
+use super::signals::set_of;
 use super::sweep::{HoldUps, Sweep};
 use super::{NAME, list};
 use crate::bequest::Deposit;
@@ -118,13 +119,4 @@ fn take_signal(signals: &OwnedFd) -> io::Result<Option<Pid>> {
     };
     let sender = info[offset_of!(libc::signalfd_siginfo, ssi_pid)..].first_chunk();
     Ok(sender.and_then(|bytes| Pid::from_raw(i32::from_ne_bytes(*bytes))))
-}
-
-fn set_of(signals: &[c_int]) -> libc::sigset_t {
-    // SAFETY: all zeros are the empty set, and adding to it writes nothing else.
-    unsafe {
-        let mut set = mem::zeroed();
-        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut set, *signal));
-        set
-    }
 }

@@ -10,9 +10,11 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytesize::ByteSize;
+use futures::FutureExt;
 use rustix::fs::{Mode, fchmod};
 use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
@@ -203,10 +205,14 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 
 async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Result<(), Failure> {
     let cannot_mount = |failure: Failure| failure.during(format!("cannot mount {}", args.url));
-    let stop = stop_signal().map_err(cannot_mount)?;
+    let mut stop = pin!(stop_signal().map_err(cannot_mount)?);
     let is_heir = deposit.is_some();
+    let started = start(args, deposit.as_ref().map(Deposit::try_clone).transpose()?).await;
+    // The next heir would not know that this one was asked to stop.
+    let is_last = started.is_err() && stop.as_mut().now_or_never().is_some();
+    deposit.filter(|_| is_last).inspect(Deposit::give_up);
     let Started { mount, filesystem, store, control, metrics, pid_file, hold, bequest } =
-        start(args, deposit).await.map_err(cannot_mount)?;
+        started.map_err(cannot_mount)?;
     let (entry, directory) = (mount.entry().clone(), mount.entry().directory.clone());
     // If the mount was cleared away after the kill, the file may be its replacement's by now.
     let pid_file = pid_file.filter(|_| !is_heir || mount.place().is_connected());
@@ -457,6 +463,7 @@ fn stop_signal() -> Result<impl Future<Output = ()>, Failure> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut hang_up = signal(SignalKind::hangup())?;
+    tarn_fuse::admit_stop_signals();
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}

@@ -58,7 +58,9 @@ fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
             .hint("To stop the daemon, name the directory that it was started on."));
     }
     let (daemon, to_ask) = (daemon?.watch_for_exit()?, Daemon::connect(&entry)?);
-    unmounting::unmount_when_idle(&entry, lock, mount_point::is_used_anywhere)?;
+    let mut been_silent = false;
+    let is_used = |entry: &_| mount_point::is_used_anywhere(entry, &mut been_silent);
+    unmounting::unmount_when_idle(&entry, lock, is_used)?;
     // In another mount namespace, that may have been only a copy or a bind mount.
     to_ask.vacate(&entry.directory)?;
     Ok(Some(daemon))

@@ -65,9 +65,9 @@ impl Daemon {
     }
 
     /// Whether it says that a program has a file open. One that is paused says nothing.
-    pub(crate) fn has_open_files(self) -> bool {
+    pub(crate) fn has_open_files(self) -> Option<bool> {
         let _ = self.stream.set_read_timeout(Some(IDLENESS_PATIENCE));
-        self.follow::<bool>(Question::IsIdle).is_ok_and(|mut answers| answers.next() == Some(false))
+        self.follow::<bool>(Question::IsIdle).ok()?.next().map(|is_idle| !is_idle)
     }
 
     /// The answers to `question`, for as long as they come.

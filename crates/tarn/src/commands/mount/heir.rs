@@ -29,13 +29,19 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
     let cache_dir = cache.map(|held| guarded_path::path_of(&ManuallyDrop::new(held)));
     let options = args.mount_options(&volume);
     let (twins, parking) = scratch_files(cache_dir.as_deref(), &options);
+    let is_retry = deposit.has_seen_failure();
     let connection = (bequest.take(Bequest::DEVICE)?, deposit);
     let mount = Mount::inherit(particulars.identity(), connection, options, twins)?;
     let sockets = (bequest.take(PORT)?, bequest.take(PRESENCE)?);
+    let pid_file = particulars.pid_file().map(PidFile);
+    // Heirs may go on failing for minutes, and scripts must be able to stop them.
+    if let Some(pid_file) = pid_file.as_ref().filter(|_| is_retry && mount.place().is_connected()) {
+        _ = pid_file.write();
+    }
     Ok(Prepared {
         control: Control::serve(bequest.take(CONTROL)?, mount.place())?,
         metrics: bequest.take(METRICS).ok().map(TcpListener::from_std).transpose()?,
-        pid_file: particulars.pid_file().map(PidFile),
+        pid_file,
         network: TlsNetwork::inherit(volume.url.clone(), particulars.address, sockets)?,
         may_store: Some(particulars.may_store),
         mount,
