@@ -11,6 +11,7 @@ use tarn_format::{
 };
 use tarn_store::Version;
 use tarn_upkeep::{Compacted, Revision, Survey, Thinned, UpkeepError};
+use tokio::sync::oneshot;
 
 use crate::head::Swap;
 use crate::lane::Slots;
@@ -20,6 +21,8 @@ use crate::message::{Join, Receiver, Sender, Stored, ToSteward, Watermark};
 pub(crate) enum Event {
     Applied(Applicant),
     Status(Sender),
+    /// Its own mount would like to fall asleep.
+    IsAtRest(oneshot::Sender<bool>),
     /// Somebody wants to be told when the index holds these segments.
     Checkpoint(Vec<ObjectId>, Sender),
     /// A message on a peer's link, or its end. Links are numbered so that old ones can be ignored.
