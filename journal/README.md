@@ -95,7 +95,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | The question | The answer |
 | --- | --- |
 | [How can two releases share a volume?](tagged-format.md) | Numbered fields, and a level that rises only on command. |
-| [Do the table and the replacing of daemons survive a stranger?](probing-tables-and-heirs.md) | Their protocols did. Twelve faults at their edges were found, and eleven mended. |
+| [Do the table and the replacing of daemons survive a stranger?](probing-tables-and-heirs.md) | Their protocols did. Thirteen faults at their edges were found, and twelve mended. |
 | [How is a daemon replaced under a mount in use?](replacing-a-daemon.md) | Its sentinel starts an heir, which resumes from a record in shared memory. An upgrade is a well-timed death. |
 | [What happens when the store cannot keep up?](overload.md) | Those who hold leases ask first, and newcomers wait. |
 | [And when it does not say so?](swamped-store.md) | Never copy a reply that is arriving, and hang up on a 500. |

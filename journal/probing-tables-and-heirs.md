@@ -20,7 +20,7 @@ Taking `TARN_TABLE` out of the environment when a filter is installed would have
 By reading we also found that a thread could read across two replacements of the table, the second of which brought back the first's generation. The process now counts its replacements.
 
 **What held.** About 6,600 random changes on two mounts gave no answer unlike the real call's, in a run or out of one. They had staged writes, mappings, `fallocate`, `O_TMPFILE`, exchanges, hard links, extended attributes and owners,
-and were asked about by path and by descriptor. `fakeroot`, `bwrap`, `gdb`, `strace`, `node`, `su`, `unshare` and `findmnt` gave the same output with the library as without. We did not try `sudo`, a run of `cargo`, or a lapse.
+and were asked about by path and by descriptor. `fakeroot`, `bwrap`, `gdb`, `strace`, `node`, `su`, `unshare` and `findmnt` gave the same output with the library as without. Answers were right after a lapse, and `cargo` and `make` missed no edit. We did not try `sudo`.
 
 ## Heirs
 
@@ -30,9 +30,8 @@ and were asked about by path and by descriptor. `fakeroot`, `bwrap`, `gdb`, `str
 | `mount-without-a-daemon-cannot-be-stopped` | In an outage each heir failed, forgot any SIGTERM, and wrote no pid file. | One that was asked to stop takes back the bequest, and each after the first writes the file at once. |
 | The same | `tarn umount` of a busy mount waited half a second for a silent daemon at each of its 200 tries. | It waits once. |
 | `heir-loses-a-relative-pid-file` | The path went through the first daemon's working directory. | It is resolved. |
+| `kill-in-an-outage-lapses-a-lone-writer` | Heirs that failed left no trace, so the outage counted as a pause, and a `mkdir` that had returned was lost. | Each records that it was running. |
 | `call-outwaits-deadline-while-no-heir-starts` | An heir reads no request until it has joined. | **Open.** The head would have to be in the estate, and locks be inherited later. Ending the mount after 40 s would keep the deadline, at a higher price. |
-
-In that last case a lone writer also lapses, and loses a `mkdir` that had returned, although neither the kill nor the outage would alone have cost it anything.
 
 **What held.** Appends of up to 1.5 MB, a counter under `flock`, SQLite, a mapping and renames ran on two mounts through about 60 upgrades and 70 kills, with the library loaded.
 No upgrade gave an error, and no record was torn, doubled, or lost after its fsync. These held too:

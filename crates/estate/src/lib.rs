@@ -96,6 +96,12 @@ impl Estate {
         Ok(self.take(section)?.into_values().next())
     }
 
+    /// The same, which leaves it to be taken.
+    pub fn peek_one<T: for<'a> Decode<'a, ()>>(&self, section: Section) -> Option<T> {
+        let left = self.0.inheritance.as_ref()?.lock();
+        minicbor::decode(&left.get(&(section as u8))?.first()?.1).ok()
+    }
+
     /// Begins to keep it, if it is not kept yet. Every part must then record all that it has.
     pub fn begin(&self) -> io::Result<()> {
         let keeping = self.0.keeping.lock();

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
 use super::state::{Dormancy, State};
-use super::succession::GENERATION_SHIFT;
+use super::succession::{GENERATION_SHIFT, record_attempt};
 use super::ticker;
 use super::{callers, conversion, supervisor, will};
 use crate::message::ToSteward;
@@ -40,6 +40,7 @@ impl Mount {
         estate: Estate,
         had_stakes: bool,
     ) -> Result<Self, MountError> {
+        record_attempt(&estate, setup.host.now());
         let sighting = conversion::read_usable_head(&setup).await?;
         let head = &sighting.0.head.clone();
         if setup.may_store || !head.is_all_checkpointed() {

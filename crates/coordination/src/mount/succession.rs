@@ -21,6 +21,7 @@ use super::state::{EarlierLoss, Revivals, State};
 use super::writer::{Life, Writer};
 use crate::message::Stored;
 use crate::news::News;
+use crate::timing::LEASE;
 
 /// Each heir counts its links and names its objects from a higher multiple of two to this power.
 pub(super) const GENERATION_SHIFT: u32 = 40;
@@ -56,6 +57,14 @@ struct WriterRecord {
     #[n(7)] running_at: Duration,
     #[n(8)] changed_at: Option<Duration>,
     #[n(9)] answered_at: Duration,
+}
+
+/// Records that an heir was running `now`, in case it cannot reach the store. An outage must not count as a pause.
+pub(super) fn record_attempt(estate: &Estate, now: Moment) {
+    let record = estate.peek_one::<WriterRecord>(Section::Writer);
+    if let Some(record) = record.filter(|it| now - Moment(it.running_at) <= LEASE) {
+        estate.put(Section::Writer, (), || WriterRecord { running_at: now.0, ..record });
+    }
 }
 
 impl Mount {
