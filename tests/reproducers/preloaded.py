@@ -4,7 +4,7 @@ import subprocess
 
 def expect_no_difference(rig, mount, *command, prefix=()):
     def outcome(*launcher):
-        done = subprocess.run([*prefix, *launcher, *command], cwd=mount, capture_output=True, text=True, timeout=60)
+        done = subprocess.run([*prefix, *launcher, *command], cwd=mount, capture_output=True, text=True, timeout=60, check=False)
         return done.returncode, done.stdout[-200:], done.stderr[-200:]
 
     plain = outcome()

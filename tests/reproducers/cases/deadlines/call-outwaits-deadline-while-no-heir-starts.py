@@ -13,4 +13,4 @@ def run(rig):
     mount = rig.mount("a", "--restart")
     rig.control(down=True)
     os.kill(rig.pids["a"], signal.SIGKILL)
-    rig.expect(subprocess.run(["timeout", "60", "stat", mount / "file"]).returncode != 124, "a stat was still waiting after 60 s")
+    rig.expect(subprocess.run(["timeout", "60", "stat", mount / "file"], check=False).returncode != 124, "a stat was still waiting after 60 s")
