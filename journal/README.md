@@ -16,6 +16,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Must a lease wait for the store before it moves?](carrying-batches.md) | No: the next holder stores the changes too. |
 | [A log for each mount, or one for all?](shared-lane.md) | One each, until they are busy. |
 | [What does one more mount cost, and what gives way at eight times the load?](many-mounts.md) | Wake-ups for news that nobody awaited; then round trips for names, and batches carried by everybody. |
+| [How can a mount pay for what it uses, and what limits a busy workspace?](fan-out.md) | By excerpts ahead of each grant. The limit is the kernel's one lock for renames, and the target is missed. |
 | [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
 | [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
 | [How do inode numbers fit in 32 bits?](inode-numbers.md) | In blocks that follow from the writer's id. |
@@ -47,6 +48,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
 | [How quick is a run?](run-speed.md) | A round that takes 25 s by default takes 5.7 s, where the aim was 4. |
+| [What does a round in runs wait for?](run-waits.md) | Barriers and fsyncs are raced, and the hint has what was written last. What is left is the price of a request. |
 | [How is `stat` answered without a request?](stat-table.md) | From a table in shared memory, under a deadline that the caller checks last. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
@@ -114,6 +116,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |
 | [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
 | [Who says how a volume is encrypted?](remembered-encryption.md) | Its head, and not each mount's settings. |
+| [What do three million files cost?](large-volumes.md) | A crash is weighed and not compacted for, and commands keep their notes in a file. |
+| [What do 30,000 forks a minute cost?](many-forks.md) | Six round trips each, and 8 to 13 reads under the template's prefix. |
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
 | [How can a volume go back to any recent moment?](history.md) | The head keeps the manifests that it replaces, and what they need is not yet garbage. |
 | [How is a quota counted when nobody asks before writing?](quotas.md) | Each seat tallies its own changes, in the batch that makes them. |

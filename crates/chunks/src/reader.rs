@@ -48,7 +48,7 @@ struct Shared {
     volume: VolumeId,
     fetcher: Arc<Fetcher>,
     /// The kernel reads a chunk in pieces. This is by id and stored length, so it outlives a move
-    /// by upkeep, yet never gives a hollowed (and so shorter) chunk to a reader of the whole one.
+    /// by upkeep, yet never gives a hollowed chunk, whose length differs, to a reader of the whole one.
     decoded: Mutex<Lru<(ChunkId, u32)>>,
     peeks: Peeks,
     read_ahead: Mutex<ReadAhead>,
@@ -88,7 +88,7 @@ impl Reader {
             decoded: Mutex::new(Lru::new(decoded_bytes)),
             peeks: Peeks::default(),
             read_ahead: Mutex::default(),
-            recorder: Mutex::new(Recorder::new(host.random())),
+            recorder: Mutex::new(Recorder::new(host.random() as u8)),
             collector: Mutex::default(),
             guide: Mutex::default(),
             hint_on_its_way: Mutex::default(),
@@ -159,7 +159,7 @@ impl Reader {
     }
 
     async fn content(&self, id: ChunkId, place: Place, has_kin: bool) -> Result<Bytes, ReadError> {
-        self.shared.recorder.lock().record(id, place);
+        self.shared.recorder.lock().record(id, place, &self.shared.tasks.host);
         if let Some(content) = self.shared.decoded.lock().get(&(id, place.length)) {
             return Ok(content);
         }

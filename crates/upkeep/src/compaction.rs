@@ -38,7 +38,7 @@ impl Upkeep {
         let purging = survey.head.history.as_ref().filter(|it| it.purge == Some(Purge::Scrubbing));
         let scrubbed_for = purging.map(|history| history.purges);
         let (emptied, postponed_packs) = match scrubbed_for {
-            Some(_) => (policy::packs_to_scrub(self.movable_packs(&survey)), 0),
+            Some(_) => (self.packs_to_scrub(&survey, &condemned).await?, 0),
             None => policy::packs_to_empty(self.movable_packs(&survey)),
         };
         let emptied = BTreeSet::from_iter(emptied);
@@ -58,8 +58,9 @@ impl Upkeep {
         changes.extend(survey.recount());
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
         let chunks = chunks_in(&self.reader, &emptied, &survey.head, &condemned).await?;
+        let hollow = if scrubbed_for.is_some() { LiveChunk::scrub } else { LiveChunk::hollow };
         for load in moving::loads(&chunks) {
-            let fetched = moving::fetch(&self.reader, load).await;
+            let fetched = moving::fetch_with(&self.reader, load, hollow).await;
             let fetched = fetched.inspect_err(|error| self.avoid_next_time(error))?;
             moving::pack(fetched, &mut output, &mut changes).await?;
         }
@@ -70,8 +71,11 @@ impl Upkeep {
         let runs = output.flush().await?;
 
         let spared = survey.orphans.values().flatten();
+        let inherited = kept.iter().filter(|(pack, _)| survey.head.inherits(**pack));
+        let is_fork = survey.head.kinship.as_ref().is_some_and(|it| !it.ancestors.is_empty());
         let totals = Totals {
             inodes,
+            inherited_bytes: is_fork.then(|| inherited.map(|(_, size)| **size).sum()),
             live_bytes: survey.occupancy.values().map(|live| live.bytes).sum(),
             stored_bytes: kept.iter().map(|(_, size)| **size).sum::<u64>() + output.packed_bytes(),
             // Closing an orphan writes nothing, so nothing else would bring a compaction back for
@@ -92,10 +96,32 @@ impl Upkeep {
             totals,
             garbage,
             new_packs,
-            scrubbed_for,
+            scrubbed_for: scrubbed_for.filter(|_| !has_more),
             cleared,
             output,
         })
+    }
+
+    /// The packs that hold any byte which no file uses. The index has no chunk's length, so only reading one tells.
+    async fn packs_to_scrub(
+        &self,
+        survey: &Survey,
+        condemned: &BTreeSet<Ino>,
+    ) -> Result<Vec<ObjectId>, UpkeepError> {
+        let (mut tainted, mut full) = (BTreeSet::new(), BTreeSet::new());
+        for pack in self.movable_packs(survey) {
+            if pack.live.bytes < pack.size { &mut tainted } else { &mut full }.insert(pack.object);
+        }
+        let chunks = chunks_in(&self.reader, &full, &survey.head, condemned).await?;
+        for load in moving::loads(&chunks) {
+            let fetched = moving::fetch_with(&self.reader, load, LiveChunk::scrub).await;
+            for (chunk, frame) in fetched.inspect_err(|error| self.avoid_next_time(error))? {
+                if frame.len() != chunk.place.length as usize {
+                    tainted.insert(chunk.place.object);
+                }
+            }
+        }
+        Ok(Vec::from_iter(tainted))
     }
 
     fn movable_packs(&self, survey: &Survey) -> Vec<LivePack> {
@@ -177,7 +203,7 @@ impl Compacted {
             count(&self.totals)
                 + count(&current.totals).saturating_sub(count(&self.surveyed.totals))
         };
-        let totals = Totals {
+        let mut totals = Totals {
             stored_bytes: since(|totals| totals.stored_bytes),
             freed_bytes: since(|totals| totals.freed_bytes),
             new_packs: since(|totals| totals.new_packs),
@@ -185,6 +211,7 @@ impl Compacted {
             postponed_packs: since(|totals| totals.postponed_packs),
             ..self.totals
         };
+        totals.leave_unweighed(current.totals.unweighed_lanes());
         // A hint that holds more bytes than the volume is mostly copies of deleted files.
         let mut hint = current.hint;
         let outgrown =

@@ -38,8 +38,10 @@ const CHUNK_COST_BYTES: u64 = 4 << 10;
 const FREED_BYTES_MIN: u64 = 8 << 20;
 const NEW_PACKS_MIN: u64 = 64;
 const UPPER_RUNS_BYTES_MIN: u64 = 512 << 10;
-/// Nobody knows how much a mount that crashed has leaked. This many count as much as any of those thresholds.
-const SEALED_LANES_MAX: u64 = 32;
+/// Besides its packs, which are weighed, a crash can leave locks, late segments and half a checkpoint.
+const SEALED_LANES_MIN: u64 = 32;
+/// To store less than this for a month costs less than a compaction's requests do.
+const FORK_FREED_BYTES_MIN: u64 = 1 << 20;
 
 /// How many of `runs` stay as they are when changes of `raw_bytes` are checkpointed in.
 ///
@@ -63,8 +65,17 @@ pub(crate) fn runs_to_keep(runs: &[Run], frozen_runs: usize, raw_bytes: u64) -> 
 
 pub(crate) fn compaction_is_due(manifest: &Manifest) -> bool {
     arrears(manifest, 0) > 0
-        || manifest.totals.sealed_lanes > 0
+        || manifest.totals.unweighed_lanes() > 0
         || manifest.totals.postponed_packs > 0
+}
+
+/// A fork's garbage may be little beside what it has inherited, and yet most of what it stores.
+pub(crate) fn is_wasteful_fork(Manifest { runs, totals, .. }: &Manifest) -> bool {
+    let Some(inherited_bytes) = totals.inherited_bytes else { return false };
+    let own_bytes = totals.stored_bytes.saturating_sub(inherited_bytes);
+    // A compaction gives the fork its own copy of the index, and frees none of an ancestor's bytes.
+    let price = runs.iter().map(stored_bytes).sum::<u64>().max(FORK_FREED_BYTES_MIN);
+    totals.freed_bytes.min(own_bytes) >= price.max(own_bytes / 3)
 }
 
 /// A compaction costs as much as the index is large, so each threshold grows with the volume.
@@ -77,7 +88,7 @@ pub(crate) fn arrears(Manifest { runs, totals, .. }: &Manifest, crashed: u64) ->
         .max(totals.new_packs / (NEW_PACKS_MIN + packs_expected))
         .max(upper_bytes / UPPER_RUNS_BYTES_MIN.max(base_bytes / 2))
         .max((levels(runs).count() / (LEVELS_MAX + 1)) as u64)
-        .max((totals.sealed_lanes + crashed) / SEALED_LANES_MAX)
+        .max((totals.sealed_lanes + crashed) / (SEALED_LANES_MIN + totals.inodes / 1000))
 }
 
 /// What is live in one pack.
@@ -110,11 +121,6 @@ impl LivePack {
     fn live_percent(&self) -> u64 {
         self.live.bytes * 100 / self.size.max(1)
     }
-}
-
-/// The packs that a purge empties.
-pub(crate) fn packs_to_scrub(packs: Vec<LivePack>) -> Vec<ObjectId> {
-    packs.into_iter().filter(|pack| pack.live.bytes < pack.size).map(|pack| pack.object).collect()
 }
 
 /// The packs to empty now, the emptiest first, and how many more must wait for another compaction.

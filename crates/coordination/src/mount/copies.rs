@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use tarn_format::BatchId;
 
-use super::bursts::Subject;
+use super::bursts::{Queue, Subject};
 use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
 use super::session::Copies;
 use super::state::State;
+use super::withheld::Party;
 use crate::keeper::Keeper;
 use crate::lease::{Lease, Mode};
 use crate::message::{Keep, ToMount, ToSteward, WeakSender};
@@ -49,13 +50,17 @@ impl State {
     ) -> Option<Flight> {
         self.close_open_batch();
         let is_answered = self.session.as_ref()?.copies.lag(self.now) < BURST_LEAD;
-        if self.bursts.count(self.now, subject) && is_answered && self.send_copies(Urge::Routine) {
+        let is_burst = self.bursts.count(self.now, subject)
+            || self.bursts.is_crowded(self.now, Queue::of(&leases));
+        if is_burst && is_answered && self.send_copies(Urge::Routine) {
             return None;
         }
         let writer = self.writer.as_mut()?;
         let flight = Flight { batch, ticket: writer.outbox.last_own_ticket, began: self.now };
-        if writer.outbox.closed().next_back().is_some_and(|last| last.bytes > OFFER_BYTES_MAX) {
-            // It is worth a PUT of its own, and a close must not wait for the two transfers in turn.
+        if writer.outbox.closed().next_back().is_some_and(|last| last.bytes > OFFER_BYTES_MAX)
+            && !Party::current().is_member()
+        {
+            // It is worth a PUT of its own, and a durable close must not wait for the two transfers in turn.
             writer.outbox.close_within(self.now, Duration::ZERO);
         }
         let written = leases.into_iter().filter(|lease| lease.mode == Mode::Exclusive);

@@ -89,7 +89,7 @@ impl Mount {
             Task::spawn(&host, callers::answer_callers(shared.clone())),
             Task::spawn(&host, ticker::beat(shared.clone())),
             Task::spawn(&host, ticker::tick(shared.clone())),
-            Task::spawn(&host, shared.clone().fetch_small_files()),
+            Task::spawn(&host, shared.clone().fetch_ahead()),
         ];
         let mount = Self { shared, _tasks: tasks };
         let joined = mount.shared.until(|state| match &state.mount_failure {
@@ -278,7 +278,7 @@ async fn give_up_mounting(shared: &Shared) -> MountError {
     match setup.store.setbacks() > setbacks {
         true => MountError::StoreUnreachable("it is throttling requests, or swamped".into()),
         false => MountError::Stuck(
-            "the volume's earlier mounts could not be recovered, or it has 128 already".into(),
+            "the volume's earlier mounts could not be recovered, or it has no seat left".into(),
         ),
     }
 }

@@ -81,6 +81,7 @@ impl Mount {
             let gathered = news.entry(writer.outbox.gathered_from()).or_default();
             gathered.files.extend(&writer.changed_files);
             gathered.given_away.extend(&writer.given_away);
+            gathered.is_for_all |= writer.has_news_for_all;
             let _whole = state.estate.together();
             writer.recorded_news.clear();
             news.into_iter()
@@ -180,7 +181,7 @@ impl Shared {
         let mut in_lane = BTreeSet::new();
         for contents in segments.into_values() {
             in_lane.extend(contents.batches.iter().map(|loose| loose.batch.id));
-            self.send_segment((now, estate), &mut writer, contents, (1, 1), None);
+            self.send_segment((now, estate), &mut writer, contents, (1, 1));
         }
         writer.outbox.closed_mut().for_each(|it| it.in_lane = in_lane.contains(&it.loose.batch.id));
         for (id @ Id(sequence, _), news) in news {
