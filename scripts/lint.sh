@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Checks formats, lints and types, having installed the tools.
+# Checks formats, lints and types, having installed the tools, and that the deliberate bugs still fit the code.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/require.sh
 
-require git:git shellcheck:shellcheck python3:python3 /usr/share/doc/python3-venv:python3-venv
+require git:git patch:patch shellcheck:shellcheck python3:python3 /usr/share/doc/python3-venv:python3-venv
 require_python ruff==0.17.9 mypy==2.5.0
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
@@ -19,5 +19,7 @@ cargo fmt --all --check
 written_in sh bash | xargs shellcheck --external-sources
 written_in py python3 | xargs ruff check --quiet --no-cache
 written_in py python3 | sed -E '/(^|\/)tests\//d' | xargs --no-run-if-empty mypy --strict --cache-dir target/mypy
+tools/checker/sabotage/run.sh --check
+tools/simulator/sabotage.sh --check
 cargo clippy --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS="-D warnings" cargo doc --locked --workspace --no-deps --document-private-items

@@ -105,7 +105,7 @@ without "a newcomer waits to be listed" no_seal_is_made \
 without "only committed garbage is deleted" random_plans \
     coordination 's/lot.revision <= head.revision/lot.revision <= head.revision + 9/'
 without "an open orphan is spared" an_open_orphan \
-    coordination 's/inodes.may_be_open(ino)/& \& false/'
+    coordination 's/inodes.may_be_open(ino)/& \& false/g'
 without "a lease runs out" a_long_pause \
     coordination 's/state.now - before > LEASE/state.now - before > 2 * LEASE/'
 without "a sealed lock holder lapses" only_if_it_holds_a_write_lease \
