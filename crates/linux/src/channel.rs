@@ -11,11 +11,13 @@ use rustix::event::{EventfdFlags, eventfd};
 use zerocopy::IntoBytes;
 
 use crate::intake::Intake;
+use crate::shutter::Shutter;
 
 /// A connection to the kernel. A `Reply` is dropped only once it has been sent.
 pub struct Channel<Reply> {
     pub(crate) device: File,
-    pub(crate) intake: Intake,
+    intake: Intake,
+    shutter: Shutter,
     /// The answers to requests that had to wait. A reader thread sends them, because the kernel can
     /// block the thread that sends a reply, and the runtime's few threads must stay free to renew
     /// the mount's leases.
@@ -39,8 +41,9 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
     /// Takes a connection whose first request has been answered.
     pub fn new(device: File) -> io::Result<Self> {
         let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
-        let (intake, late_answers, changes_under_way) = Default::default();
-        Ok(Self { device, intake, late_answers, changes_under_way, late_count: eventfd(0, flags)? })
+        let (intake, shutter, late_answers, changes_under_way) = Default::default();
+        let late_count = eventfd(0, flags)?;
+        Ok(Self { device, intake, shutter, late_answers, changes_under_way, late_count })
     }
 
     /// The descriptor through which requests are read.
@@ -61,6 +64,17 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
     /// Whether any is counted.
     pub fn has_changes_under_way(&self) -> bool {
         self.changes_under_way.load(SeqCst) > 0
+    }
+
+    /// Lets no request be read and no reply be sent until [`Self::reopen`]. Returns false if one is still on its way
+    /// after a short wait, so that this process's end could fail it.
+    pub fn shut(&self) -> bool {
+        self.shutter.shut()
+    }
+
+    /// Undoes that, whatever it has returned.
+    pub fn reopen(&self) {
+        self.shutter.open();
     }
 
     /// The server must call this once for each RELEASE.
@@ -90,6 +104,11 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
         self.late_answers.pop()
     }
 
+    /// Reads a request into the spare room of `buffer`, which is empty.
+    pub(crate) fn read(&self, buffer: &mut Vec<u8>) -> rustix::io::Result<usize> {
+        self.shutter.pass(|| self.intake.read(&self.device, buffer))
+    }
+
     pub(crate) fn send(&self, Answer { id: unique, outcome, ends_change }: Answer<Reply>) {
         let (error, body) = match &outcome {
             Ok(reply) => (0, reply.as_ref()),
@@ -97,7 +116,8 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
         };
         let len = (size_of::<fuse_out_header>() + body.len()) as u32;
         let header = fuse_out_header { len, error, unique };
-        match (&self.device).write_vectored(&[header.as_bytes(), body].map(IoSlice::new)) {
+        let parts = [header.as_bytes(), body].map(IoSlice::new);
+        match self.shutter.pass(|| (&self.device).write_vectored(&parts)) {
             // Its caller has been killed, or the connection has ended.
             Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENODEV)) => {}
             Err(error) => tracing::error!(%error, "the kernel refused a reply"),

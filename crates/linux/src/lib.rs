@@ -29,4 +29,5 @@ pub mod scope;
 pub mod sentinel;
 pub mod sharded;
 pub mod shared_memory;
+mod shutter;
 pub mod threads;

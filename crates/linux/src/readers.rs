@@ -201,7 +201,7 @@ impl<S: Server> Readers<S> {
         buffer.clear();
         // Only the pages that a request fills are ever touched.
         buffer.reserve(REQUEST_BYTES_MAX);
-        match self.server.channel().intake.read(self.device(), buffer) {
+        match self.server.channel().read(buffer) {
             Ok(_) => Ok(true),
             Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => Ok(false),
             Err(Errno::NODEV | Errno::CONNABORTED) => Err(Ended),

@@ -48,7 +48,8 @@ enum Passage {
     Nothing,
 }
 
-/// While this lasts no change is under way, and no write is staged. Dropping it lets the daemon go on.
+/// While this lasts no change is under way, no write is staged, and the mount answers nothing.
+/// Dropping it lets the daemon go on.
 pub struct Drained(Arc<Dispatcher>);
 
 impl Holding {
@@ -143,11 +144,10 @@ impl Dispatcher {
         };
         let commits = unsaved().into_iter().map(|file| tokio::spawn(commit(cache.clone(), file)));
         timeout_at(began + HOLD_MAX, join_all(commits)).await.ok()?;
-        unsaved().is_empty().then(|| {
-            cache.filesystem.succession.bequeath();
-            self.predecessor.record_this_daemon(true);
-            drained
-        })
+        unsaved().is_empty().then_some(())?;
+        cache.filesystem.succession.bequeath();
+        self.predecessor.record_this_daemon(true);
+        self.channel.shut().then_some(drained)
     }
 }
 
@@ -155,6 +155,7 @@ impl Drop for Drained {
     fn drop(&mut self) {
         let Self(dispatcher) = self;
         dispatcher.predecessor.record_this_daemon(false);
+        dispatcher.channel.reopen();
         dispatcher.holding.is_on.store(false, SeqCst);
         let held = dispatcher.holding.held.lock().take();
         for bytes in held.into_iter().flat_map(|held| held.requests) {
