@@ -1,5 +1,6 @@
 //! The life of a handle: open, the waiting half of close, fsync and release.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::inode::{Stat, require_file};
 use crate::locks::FileLocks;
+use crate::lost_pages::Discards;
 use crate::names::Made;
 use crate::open::OpenHandle;
 use crate::quota::Quotas;
@@ -148,6 +150,17 @@ impl Handles {
         if let Some(file) = self.context.open.file(ino) {
             file.page_fills.fetch_add(1, Ordering::Relaxed);
         }
+    }
+
+    /// Call it before reading the bytes for [`Self::admit_pages`].
+    pub fn discards(&self, ino: Ino) -> Discards {
+        self.context.open.file(ino).map(|it| it.lost_pages.lock().discards()).unwrap_or_default()
+    }
+
+    /// Whether the kernel may be given the pages of `bytes`, which it may not if writes have been discarded `since`.
+    /// If so, it must keep no older copy of them.
+    pub fn admit_pages(&self, ino: Ino, bytes: Range<u64>, since: Discards) -> bool {
+        self.context.open.file(ino).is_none_or(|it| it.lost_pages.lock().note_read(bytes, since))
     }
 
     /// Whether a read has found the file of `handle` damaged, and not only out of reach.

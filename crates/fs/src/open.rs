@@ -16,6 +16,7 @@ use crate::account::Account;
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
+use crate::lost_pages::LostPages;
 use crate::openers::Openers;
 use crate::staged::Staged;
 use crate::streams::Stream;
@@ -33,6 +34,8 @@ pub(crate) struct OpenFile {
     pub(crate) round: AtomicU64,
     /// How often the kernel has filled pages of the file.
     pub(crate) page_fills: AtomicU64,
+    /// The lock of `staged` comes first.
+    pub(crate) lost_pages: Mutex<LostPages>,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
     written_back: Mutex<Option<(u64, u64)>>,
     /// The committed file as this mount last saw it. The lock of `staged` comes first.
@@ -303,6 +306,7 @@ impl OpenFiles {
                 turn: Default::default(),
                 round: AtomicU64::new(1),
                 page_fills: AtomicU64::new(0),
+                lost_pages: Mutex::default(),
                 written_back: Mutex::default(),
                 seen: Mutex::new(seen),
                 rewriter: Mutex::default(),

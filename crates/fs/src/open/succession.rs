@@ -126,6 +126,10 @@ impl OpenFiles {
         for Id(ino, _) in left.unsaved.keys() {
             tracing::error!("inode {ino} has lost writes with the last daemon");
             self.losses.note(Ino(*ino));
+            if let Some(file) = self.file(Ino(*ino)) {
+                // The estate does not say where they were.
+                file.lost_pages.lock().note_discard(Some(0..u64::MAX));
+            }
         }
         self.losses.record(&self.estate);
         left.unsaved.into_keys().for_each(|id| self.estate.remove(Section::Unsaved, id));

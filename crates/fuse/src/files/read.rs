@@ -142,7 +142,7 @@ impl Reads {
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let mut has_size_risen = false;
         loop {
-            let mark = self.nodes.mark();
+            let (mark, discards) = (self.nodes.mark(), self.filesystem.handles.discards(ino));
             let bytes = self.excerpt(handle, read).await?.bytes;
             if self.cache.withholds_pages() && !self.files.get(handle)?.access.executes() {
                 if self.cache.is_stopping() {
@@ -167,6 +167,9 @@ impl Reads {
                 continue;
             }
             if bytes.len().next_multiple_of(page_size()) >= length as usize {
+                if !self.filesystem.handles.admit_pages(ino, read.bytes(), discards) {
+                    continue;
+                }
                 let twinned = self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));
                 self.make_room_for_twins();
                 twinned.transpose()?;
