@@ -8,7 +8,8 @@
 The write was then thrown away, and the bytes that differed from it were laid over the file without it. That was prevented only if the page came through a handle which had itself lost
 writes, and the kernel sends it through whichever was mapped last. The heir of a killed daemon did the same. b8319bb8 has the bug too, so judging stores by their values did not bring it.
 
-The first run's logs were not kept. So that this was its cause is inferred, from the bytes and from the time of the cut.
+The first run's logs were not kept. So that this was its cause is inferred, from the bytes and from the time of the cut. A harsher copy of that load, with 16 programs on one mapped file and only
+such cuts, showed the same kind of record once in 96 cuts. With the fix it showed none in 140, and five write-backs were refused.
 
 **Fix.** A discard notes the pages that can show its writes, and each stays noted until the kernel reads it again. Stores to such a page are refused, and reported as any refused page is,
 unless its twin is just what the file has now. An heir does not know where the lost writes were, and notes the whole file.
