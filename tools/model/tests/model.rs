@@ -4,8 +4,18 @@ use clap::ValueEnum;
 use tarn_model::{Promise, Rule, SCENARIOS, Scenario, check};
 
 #[test]
-fn every_small_scenario_keeps_the_promises_and_reaches_its_milestones() {
-    for scenario in SCENARIOS.iter().filter(|scenario| !scenario.is_large) {
+fn half_of_the_small_scenarios_keep_the_promises_and_reach_their_milestones() {
+    check_every_other_small_scenario(0);
+}
+
+#[test]
+fn so_do_the_other_small_scenarios() {
+    check_every_other_small_scenario(1);
+}
+
+/// Together they are the suite's longest test, so the halves run side by side.
+fn check_every_other_small_scenario(first: usize) {
+    for scenario in SCENARIOS.iter().filter(|scenario| !scenario.is_large).skip(first).step_by(2) {
         let outcome = check(scenario, None, Promise::value_variants(), 4);
         assert!(outcome.counterexample.is_none(), "{}: {outcome:#?}", scenario.name);
         assert_eq!(outcome.missed, [], "{}", scenario.name);
