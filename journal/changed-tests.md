@@ -577,3 +577,9 @@ A reader who wrote none of them read the changes to existing tests, judges and p
 | The rig aborts a mount whose daemon and sentinel it has killed | Promise 79 has always excepted that. |
 | Promises 10 and 121, the line for history in `tarn status`, the specimens | Stricter, or as exact. |
 | Promise 156 has no judge | Honest: the old test only printed the time. |
+
+## A judge that demanded more than was promised
+
+`contested-files-outlast-faults` failed when a conflict discarded a write, its program was given `EIO`, and its later append through a new descriptor was saved. That is the documented rule, and was at a8b8603e:
+a loss stops only the descriptors that made the lost writes. The judge demanded order across all of a program's descriptors. It still does, unless that program was given `EIO`, and then demands it for each descriptor.
+So it is looser in that one case. Its load, faults and seed are unchanged.

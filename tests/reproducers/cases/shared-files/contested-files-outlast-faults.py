@@ -17,8 +17,8 @@ TIMEOUT = 600
 MOUNTS, PROGRAMS, FAULTS = "abcd", 3, 8
 CELL, CELLS, FILES, PERIOD = 512, 48, 4, 3
 KINDS = ["write", "write", "write at the end", "append", "append", "cut", "hole", "rewrite"]
-# A call, with the cells that it names, and when its close or fsync succeeded.
-Call = collections.namedtuple("Call", "id kind first end began ended confirmed session")
+# A call, with the cells that it names, and when its close or fsync succeeded. Calls through one descriptor have the same route.
+Call = collections.namedtuple("Call", "id kind first end began ended confirmed session route has_met_eio", defaults=[False])
 
 
 def cells(id, count):
@@ -51,10 +51,10 @@ def session(path, number, chance, ids, note):
             if kind == "store" and first >= size:
                 continue
             if kind == "rewrite":
-                note("call", next(ids), "cut", 0, 0)
+                note("call", next(ids), "cut", 0, 0, id)
                 others.append(os.open(path, os.O_WRONLY | os.O_TRUNC))
                 note("returned")
-            note("call", id, kind if kind in ("append", "cut", "hole") else "write", first, count)
+            note("call", id, kind if kind in ("append", "cut", "hole") else "write", first, count, id if kind in ("append", "rewrite", "store") else 0)
             if kind == "append":
                 others.append(os.open(path, os.O_WRONLY | os.O_APPEND))
                 assert os.write(others[-1], cells(id, count)) == count * CELL
@@ -142,8 +142,8 @@ def load(rig):
                 opened, name, mine = at, facts[0], []
                 calls[name].append(mine)
             elif event == "call":
-                id, kind, first, count = facts
-                mine.append(Call(id, kind, first, math.inf if kind == "cut" else first + count, at, math.inf, math.inf, id // 10))
+                id, kind, first, count, route = facts
+                mine.append(Call(id, kind, first, math.inf if kind == "cut" else first + count, at, math.inf, math.inf, id // 10, route))
             elif event == "returned" or (event == "failed" and mine and mine[-1].ended == math.inf):
                 mine[-1] = mine[-1]._replace(ended=at)
             elif event == "confirmed":
@@ -151,6 +151,7 @@ def load(rig):
             elif event == "read":
                 reads.append((name, opened, at, list(map(tuple, facts[0]))))
             if event == "failed":
+                mine[:] = [call._replace(has_met_eio=facts[0].startswith("OSError(5,")) for call in mine]
                 failures.append((record.name.split(".")[1], name, opened, at, facts[0]))
     return {name: [call for mine in sessions for call in mine] for name, sessions in calls.items()}, reads, failures
 
@@ -163,10 +164,12 @@ def flaws(calls, began, ended, found, is_last):
         if id and not (id in by_id and seen[id, index] == 1 and (by_id[id].kind == "append" or by_id[id].first + index == place)):
             yield f"cell {place} is garbled, repeated or out of place: {id, index}"
             return
-    # A call that has outlasted every mount has brought with it those that came before it in its session.
+    # A call that has outlasted every mount has brought with it those that came before it in its session. But a loss
+    # that is reported stops only the descriptor whose writes were lost.
     survivors = [by_id[id] for id in {id for id, _ in found if id and is_last}]
     for call in calls:
-        if call.confirmed > began and not any(it.session == call.session and it.began >= call.began for it in survivors):
+        followers = [it for it in survivors if it.session == call.session and it.began >= call.began]
+        if call.confirmed > began and not any(it.route == call.route or not call.has_met_eio for it in followers):
             continue
         later = [it for it in calls if it.ended > call.began and it.kind != "append" and it is not call]
         if call.kind == "append":
