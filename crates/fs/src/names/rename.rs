@@ -49,7 +49,7 @@ impl Names {
             let attempt = self.context.change(|transaction, now| {
                 let source: Entry = transaction.get(&from)?.ok_or(Errno(libc::ENOENT))?;
                 let target: Option<Entry> = transaction.get(&to)?;
-                replaced = target;
+                replaced = target.filter(|target| target.ino != source.ino);
                 let exchanged = target.filter(|_| mode == RenameMode::Exchange);
                 if !may_move(source.ino, exchanged.map(|entry| entry.ino)) {
                     return Ok(Attempt::Declined);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tarn_format::{Ino, Kind};
+use tarn_format::{Ino, Kind, Quota};
 use tarn_fs::{Errno, RenameMode, Timing};
 use tokio::time::sleep;
 
@@ -76,6 +76,21 @@ fn a_file_that_is_replaced_between_lookup_and_open_is_opened_or_stale() {
         assert_eq!(workload::read(&reader, old).await, Ok(()));
         writer.call(Call::CollectGarbage).await.unwrap();
         assert_eq!(workload::read(&reader, old).await, Err(Errno(libc::ESTALE)));
+    });
+    assert_sound(&outcome);
+}
+
+/// It orphans nothing, so it has no reason to wait for the quota while its answer grows old.
+#[test]
+fn a_rename_onto_itself_looks_for_no_orphan_to_charge() {
+    let quota = Some(Quota { bytes: Some(1 << 30), inodes: None });
+    let outcome = simulate(&Plan { quota, ..Plan::calm() }, 0, async |world| {
+        make_file(&mount(world).await, "file").await;
+        let (newcomer, name) = (mount(world).await, (Ino::ROOT, "file".to_owned()));
+        newcomer.find(Call::Lookup(name.clone())).await.unwrap();
+        let began = chronicle::position().1;
+        newcomer.call(Call::Rename(name.clone(), name, RenameMode::Replace)).await.unwrap();
+        assert_eq!(chronicle::position().1, began, "it waited for the store");
     });
     assert_sound(&outcome);
 }
