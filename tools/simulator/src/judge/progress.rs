@@ -53,13 +53,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                     continue;
                 }
                 // It could only have answered wrongly, until it had a steward again.
-                let mut own = chronicle.history[returned.began.0..position]
+                let own = chronicle.history[returned.began.0..position]
                     .iter()
                     .filter(|it| it.process == event.process);
-                let began_at = match own.any(|it| matches!(it.fact, Fact::Withheld)) {
-                    true => own.find(|it| matches!(it.fact, Fact::Joined(_))).map(|it| it.at),
-                    false => Some(returned.began.1),
-                };
+                let began_at = own.fold(Some(returned.began.1), |since, it| match it.fact {
+                    Fact::Withheld => None,
+                    Fact::Joined(_) => since.or(Some(it.at)),
+                    _ => since,
+                });
                 let Some(began_at) = began_at else { continue };
                 let may_queue = matches!(returned.call, Call::Lock(..) | Call::CollectGarbage);
                 let ended_at = returned.ended.map_or(event.at, |(_, at)| at);
