@@ -17,8 +17,8 @@ use super::state::{Dormancy, State};
 use crate::election::Event;
 use crate::head::{self, Precedence};
 use crate::message::{Roster, Watermark};
-use crate::timing::{GRACE, LEAVE_DEADLINE};
-use crate::{Unavailable, steward};
+use crate::timing::{COMPLAINT, GRACE, LEAVE_DEADLINE};
+use crate::{MountError, Unavailable, steward};
 
 /// What must be true of a mount for it to fall asleep.
 #[derive(Clone, Copy, Debug)]
@@ -33,14 +33,20 @@ impl Mount {
     /// Whether it is time to [fall asleep](Self::fall_asleep). A steward's mount is the last to, so that no mount which
     /// is at work has to sit through a handover, and no call through a compaction.
     pub async fn is_sleepy(&self, idleness: Idleness) -> bool {
-        let hosts_steward = self.shared.with_state(|state| {
-            let hosts_steward = state.session.as_ref().is_some_and(|it| it.hosts_steward);
-            self.shared.may_sleep(state, idleness).then_some(hosts_steward)
+        let shared = &self.shared;
+        let (may_sleep, hosts_steward) = shared.with_state(|state| {
+            (shared.may_sleep(state, idleness), state.session.as_ref().map(|it| it.hosts_steward))
         });
-        let Some(true) = hosts_steward else { return hosts_steward.is_some() };
-        let (question, answer) = oneshot::channel();
-        self.shared.tell_steward(steward::Event::IsAtRest(question));
-        answer.await.unwrap_or(false)
+        match hosts_steward.filter(|_| may_sleep) {
+            None => may_sleep,
+            // A member that is cut off from the store can still work through its steward, but could not wake.
+            Some(false) => head::read(&shared.setup, Precedence::Last, COMPLAINT).await.is_ok(),
+            Some(true) => {
+                let (question, answer) = oneshot::channel();
+                shared.tell_steward(steward::Event::IsAtRest(question));
+                answer.await.unwrap_or(false)
+            }
+        }
     }
 
     /// Begins to fall asleep, unless this mount has been used meanwhile. No compaction will ask it which orphans it holds,
@@ -109,6 +115,18 @@ impl Shared {
         self.rearm.notify_one();
     }
 
+    /// Why this mount can never wake, once it has tried to.
+    pub(super) fn why_left_behind(&self, state: &State) -> Option<MountError> {
+        let has_slept = !matches!(state.dormancy, Dormancy::Awake);
+        let superseded = self.setup.store.is_superseded().then_some(MountError::Overslept);
+        state
+            .mount_failure
+            .clone()
+            .filter(MountError::is_final)
+            .or(superseded)
+            .filter(|_| has_slept)
+    }
+
     fn may_sleep(&self, state: &State, Idleness { unused_for, spared }: Idleness) -> bool {
         let has_nothing_to_do = match &state.writer {
             _ if state.polling.is_some() => state.unstored() == 0,
@@ -159,9 +177,11 @@ impl Shared {
         self.liveness.lock().start_afresh(state.now);
         state.view.switch_index(&self.setup);
         state.taps.clear();
+        state.fell_asleep_at = state.now;
         (state.dormancy, state.kept, state.shares_lane) =
             (Dormancy::Asleep, Kept::default(), false);
-        (state.read_lease_max, state.read_leases_end, state.mount_failure) = (None, None, None);
+        (state.read_lease_max, state.read_leases_end) = (None, None);
+        state.mount_failure.take_if(|failure| !failure.is_final());
         state.record_writer();
         self.signal(Signal::Dormant);
     }
