@@ -56,11 +56,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 let own = chronicle.history[returned.began.0..position]
                     .iter()
                     .filter(|it| it.process == event.process);
-                let began_at = own.fold(Some(returned.began.1), |since, it| match it.fact {
-                    Fact::Withheld => None,
-                    Fact::Joined(_) => since.or(Some(it.at)),
-                    _ => since,
-                });
+                let mut began_at = Some(returned.began.1);
+                for it in own {
+                    match it.fact {
+                        Fact::Withheld => began_at = None,
+                        Fact::Joined(_) => began_at = began_at.or(Some(it.at)),
+                        _ => {}
+                    }
+                }
                 let Some(began_at) = began_at else { continue };
                 let may_queue = matches!(returned.call, Call::Lock(..) | Call::CollectGarbage);
                 let ended_at = returned.ended.map_or(event.at, |(_, at)| at);
