@@ -44,8 +44,8 @@ idle PUTs, and having it poll for a newcomer's note a GET as often. To take over
 
 ## Figures
 
-`tarn-bench deaths --target tarn,baseline --seed 7717 --store-flag=--no-sync`, with 50 healthy mounts. The machine was busy, with a load of 80 to 170 on 32 cores, and each load ran once, so
-these want repeating on an idle one. Machines vanished for 14 s and not 30, since each kept one of the 128 seats for 30 s.
+`tarn-bench deaths --target tarn,baseline --seed 7717 --store-flag=--no-sync`, with 50 healthy mounts. The machine was busy, with a load of 80 to 170 on 32 cores, and each load ran once.
+[Later runs](#three-times-each) had a worse tail. Machines vanished for 14 s and not 30, since each kept one of the 128 seats for 30 s.
 
 | | a8b8603e | 2340345b |
 | --- | ---: | ---: |
@@ -57,3 +57,29 @@ these want repeating on an idle one. Machines vanished for 14 s and not 30, sinc
 | The same 35 s later | 1.86 to 1.95 | 0.47 to 0.62 |
 
 Only the two ways of passing were measured apart from the rest.
+
+### Three times each
+
+These are of release builds with LTO, taking turns, with 23343817 first and serving both stores. Each load had eight pinned cores of a virtual machine of 32, whose other cores ran the other loads, and at first
+[two rounds with a fast log](fast-log.md#figures). Each run had 50 healthy mounts and 63 to 65 deaths. Every answer was right.
+
+    tarn-bench deaths killed --seconds 14 --target tarn,baseline --baseline OLD --store-flag=--no-sync --seed 52111    # to 52113
+    tarn-bench deaths vanished --seconds 14 ... --seed 52121    # to 52123
+    tarn-bench deaths resume ... --seed 52106
+
+| ms | Kills: a8b8603e | 23343817 | Vanishings: a8b8603e | 23343817 |
+| --- | --- | --- | --- | --- |
+| A calm close: median | 56; 56; 54 | 56; 58; 56 | 59; 54; 51 | 55; 52; 56 |
+| Its p99 | 91; 98; 85 | 94; 271; 99 | 96; 92; 86 | 92; 89; 85 |
+| A close amid deaths: median | 1,179; 1,141; 1,150 | 57; 57; 55 | 1,095; 1,134; 1,091 | 57; 55; 58 |
+| Its p99 | 1,571; 1,554; 1,568 | **1,019**; 203; 131 | 1,572; 1,578; 1,558 | **1,479**; 130; **811** |
+| Reading a source: p99 | 1,322; 1,366; 1,304 | 204; 93; 24 | 1,292; 1,348; 1,312 | 21; 68; 46 |
+| Reading a hot file: p99 | 1,488; 1,350; 1,320 | 243; 108; 83 | 2,241; 1,703; 2,312 | 97; 172; 198 |
+| Reading another's file: p99 | 1,387; 1,229; 1,278 | 231; 186; 77 | 1,328; 1,692; 1,671 | 553; 858; 1,549 |
+| Replacing a hot file: median | 1,581; 1,381; 1,343 | 65; 55; 56 | 2,811; 2,853; 2,848 | 83; 63; 84 |
+| The longest operation | 3,112; 2,810; 2,888 | 1,801; 559; 319 | 6,329; 4,905; 4,716 | 1,768; 3,372; 3,009 |
+| A doomed worker's mount: median and p99 of 210 | 132 and 275 | 161 and 609 | 124 and 1,460 | 144 and 584 |
+
+The first read after a crash took 2.15, 2.15 and 2.24 s, against 9.66, 9.69 and 9.66. After 35 s it took 0.47, 0.52 and 0.59, against 1.82, 1.89 and 1.90.
+
+**The medians repeat, but the single run's p99 does not.** In three runs of six, a close's p99 was 0.8 to 1.5 s. Two of those were the first runs, beside the fast log's imports, but the third was the last. We have not found the cause.

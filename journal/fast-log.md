@@ -100,3 +100,11 @@ a fast log makes 100 commits a second, and would have been moved to a lane slowe
 
 The main job went from 27.8 s to 12.4 on one mount, for a fifteenth of the price ([all the runs](earlier-figures.md#with-a-fast-log)). We had aimed at a third of the
 time, which is 9.3 s, and missed. The closes did become three times quicker, but they had been only two thirds of the round.
+
+With the anchor read once, after each PUT, a round takes 0.95 of a8b8603e's time, where the aim was 0.6. This is `tarn-bench resume --cold-only --mounts 5 --target fast-log --resumes 3 --seed 52105`.
+Both are release builds with LTO, and 23343817 served both stores. They ran at the same time and not in turns, on eight pinned cores each, while [the loads of deaths](deaths.md#three-times-each) had the other 16. Every answer was right.
+
+| | Round, s | save | unpack | Editor ready | The daemons' processor | PUTs | GETs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a8b8603e | 15.0; 16.1; 15.2 | 0.33; 0.34; 0.35 | 8.36; 8.54; 8.29 | 0.89; 1.27; 1.13 | 13.9; 16.0; 14.3 | 1,174; 1,197; 1,171 | 2,209; 2,267; 2,231 |
+| 23343817 | 13.1; 14.5; 14.4 | 0.29; 0.30; 0.32 | 7.04; 7.03; 7.13 | 0.92; 1.09; 1.48 | 14.8; 18.5; 17.4 | 1,159; 1,163; 1,166 | 1,149; 1,182; 1,190 |

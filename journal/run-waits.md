@@ -45,7 +45,7 @@ The benchmark mounts at a new path each time, so git drops its cache and lists 6
 | A run | 6.04 | 2.82 | 6.83 | 8.06 | 13.7 | 21.1 |
 | Ratio; the aim | **7.7**; 6 | **6.5**; 6 | 4.9; 6 | **34**; 6 | **1.9**; 1.5 | 1.2; 1.5 |
 
-On the disk, uv only links to its cache, and here it must copy. Its requests cost the daemon 150 µs each, twice as much as the others', and we have not found why. On a machine too busy for followers they cost 40 µs, so followers may lose against its many threads.
+That build was d34118d7 with the followers' constants made settable, and none set. On the disk, uv only links to its cache, and here it must copy. Its requests cost the daemon 150 µs each, twice as much as the others', and we have not found why. On a machine too busy for followers they cost 40 µs, so followers may lose against its many threads.
 
 **Nearly all that is left is the price of a request.** Without followers one takes about 115 µs on that machine, since it wakes two idle processors. The profile of the daemon is flat: in `tar x`, second copies are 14%,
 `/proc` 7% and zstd 4%. We removed three needless copies (of keys, of each request's future, and in reading `/proc`), each a few percent of the profile, and did not time them alone.
@@ -59,6 +59,44 @@ Git's parallel checkout took a clone from 6.56 s to 4.76, for 12% more of the da
 
 Not built: racing the swaps that list newcomers would save about 25 ms of the mount. The gate makes one barrier at a time, so a key can wait for two PUTs, and overlapping them would cost more PUTs.
 During an install, on a busy machine, the p99 of 200 echoes went from 170 to 137 ms on a terminal, and from 150 to 144 by TCP. A PUT took 52 ms, and 78 at worst.
+
+## A hundred rounds
+
+These are of 23343817 and a8b8603e, both release builds with LTO, on one idle virtual machine of 32 cores (AMD EPYC). The newer build served every store, and its `tarn-bench` drove both.
+The commands ran in this order, and the targets of each took turns. No round is left out, and every answer was right.
+
+    tarn-bench resume --cold-only --mounts 5 --target run --resumes 50 --seed 52101
+    tarn-bench resume --cold-only --mounts 5 --target tarn,baseline --baseline OLD --resumes 3 --seed 52102
+    tarn-bench resume --cold-only --mounts 5 --target run --resumes 50 --seed 52103
+    tarn-bench resume --cold-only --mounts 1,5,25 --target run,disk --resumes 3 --seed 52104
+
+| 100 rounds in runs, s | mount | status | save | unpack | compile | link | test | commit | **round** | editor ready | processor | the daemons' | PUTs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Least | 0.21 | 0.33 | 0.65 | 0.53 | 1.39 | 0.21 | 0.38 | 0.23 | 4.19 | 0.59 | 21.9 | 6.83 | 151 |
+| Median | 0.27 | 0.42 | 0.73 | 0.64 | 1.55 | 0.25 | 0.44 | 0.29 | **4.58** | 0.68 | 24.4 | 7.80 | 176 |
+| p99 | 0.33 | 0.50 | 0.82 | 0.85 | 1.74 | 0.31 | 0.52 | 0.36 | **5.08** | 0.79 | 26.9 | 8.63 | 183 |
+| Worst | 0.34 | 0.50 | 0.82 | 0.85 | 1.77 | 0.33 | 0.55 | 0.37 | 5.11 | 0.80 | 26.9 | 8.69 | 184 |
+
+Not one met the aim of 4 s. In order, they took:
+
+    4.63 4.37 4.35 4.23 4.60 4.33 4.42 4.32 4.60 4.90 4.66 4.83 4.85 4.75 4.51 4.46 4.35 4.35 4.34 4.54 4.36 4.58 4.46 4.58 4.61
+    4.87 4.73 4.95 4.84 4.68 4.52 4.54 4.90 4.93 4.55 4.60 4.63 4.63 4.85 4.71 4.55 4.43 4.19 4.23 4.26 4.34 4.29 4.42 4.39 4.42
+    4.78 4.41 4.46 4.50 4.49 4.57 4.49 4.52 4.57 4.60 5.08 5.03 4.66 4.55 4.80 5.11 5.06 5.07 4.91 4.89 4.86 4.90 4.87 4.91 4.76
+    4.98 4.94 4.87 5.02 4.83 5.00 4.63 4.76 4.68 4.52 4.47 4.42 4.64 4.52 4.28 4.47 4.60 4.65 4.47 4.64 4.45 4.22 4.27 4.43 4.25
+
+| Three rounds each | Round, s | Editor ready | The machine's processor | The daemons' | PUTs |
+| --- | --- | --- | --- | --- | --- |
+| By default on 5 mounts | 23.3; 23.3; 23.3 | 0.88; 0.82; 0.91 | 38.8; 38.3; 40.8 | 15.5; 15.4; 16.4 | 4,382; 4,295; 4,451 |
+| The same at a8b8603e | 22.6; 24.0; 23.1 | 0.93; 1.02; 0.92 | 39.2; 40.7; 37.9 | 13.7; 15.7; 14.7 | 4,389; 4,432; 4,294 |
+| A run on 1 | 4.97; 5.15; 5.24 | 0.59; 0.58; 0.54 | 18.9; 20.0; 19.6 | 4.52; 4.77; 4.77 | 151; 156; 159 |
+| A disk | 1.88; 1.84; 1.80 | 0.03; 0.02; 0.02 | 13.6; 13.3; 13.1 | | |
+| Runs on 5 | 4.36; 4.55; 4.28 | 0.56; 0.61; 0.59 | 23.4; 23.6; 22.8 | 7.37; 7.48; 7.17 | 176; 177; 169 |
+| A disk | 1.06; 1.01; 1.09 | 0.02; 0.02; 0.03 | 13.9; 13.5; 14.1 | | |
+| Runs on 25 | 4.01; 3.96; 3.97 | 0.70; 0.77; 0.77 | 31.8; 30.6; 30.5 | 12.3; 11.6; 11.9 | 211; 213; 203 |
+| A disk | 0.68; 0.67; 0.69 | 0.02; 0.03; 0.03 | 16.0; 15.4; 15.8 | | |
+
+By default the round, its processor time and its PUTs are all within a8b8603e's range. The unpack is still most of it: 16.2, 16.1 and 16.1 s, against 15.5, 16.2 and 15.9.
+The editor was ready 0.1 s later in the series of fifty than in that of three. We have not looked for the cause.
 
 ## Followers on packed workers
 
