@@ -583,3 +583,5 @@ A reader who wrote none of them read the changes to existing tests, judges and p
 `contested-files-outlast-faults` failed when a conflict discarded a write, its program was given `EIO`, and its later append through a new descriptor was saved. That is the documented rule, and was at a8b8603e:
 a loss stops only the descriptors that made the lost writes. The judge demanded order across all of a program's descriptors. It still does, unless that program was given `EIO`, and then demands it for each descriptor.
 So it is looser in that one case. Its load, faults and seed are unchanged.
+
+Somebody else has read that change, and accepts it: every confirmed call is still required. So with the split of the model's small scenarios into two tests, which between them check each as before.

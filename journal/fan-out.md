@@ -37,7 +37,7 @@ It would fill a core at **no more than eight times the load**, which is an extra
 - **A `chmod` alerted every mount**, which was a second fan-out. A regular file's now goes only to those that have it open.
 
 `tools/model/tests/selection.rs` breaks without any of its six rules. The simulator passed 4,000 fresh seeds at 0f8a0f11: 2,000 with a patch that made mounts always selective, 1,000 with one that switched every second, and 1,000 as it is.
-With such a patch on earlier builds, 373 reproducers gave their usual verdicts. An earlier build failed one seed, 932000231, on the time of a directory whose `stat` had begun before the change. We take that for the judge's fault.
+With such a patch on earlier builds, 373 reproducers gave their usual verdicts. An earlier build failed one seed, 932000231, on the time of a directory whose `stat` had begun before the change. We take that for [the judge's fault](promise-checks.md#four-more-failures).
 
 **Not measured:** a selective mount is sent the whole tail by a new steward, so a change of steward under load costs more than it did.
 

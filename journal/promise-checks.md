@@ -614,3 +614,78 @@ But for `run-kills`, each failure is an error on a mount that no fault had touch
 
 Two of the runs of 58f9eee7 for comparison failed in other ways. `powerless` (580022) showed an empty file amid rewrites, as `rewrite-that-is-slow-to-begin-is-cut-short` did.
 `partial-cuts` (144616) showed a write without the truncation that followed it. Probably another thread's close had ended an `fcntl` lock, which still commits its process's other files (53). The checker does not allow for that.
+
+## Runs with heirs, tables, history and dormant mounts
+
+Release builds without link-time optimisation, each run once with nothing allowed, at a load average of 80 to 970. The promise check itself never lagged. `load`, `relay` and `aside/` were not run.
+**No confirmed data was lost, and no wrong answer was new.** Six mistakes of the checks themselves are mended.
+
+f9199b2f already has dormant mounts. a0464afb adds [selective ones](fan-out.md), the weighing after a crash and the speed work on runs. 261c08ba adds fixes to heirs and tables, dc115897 one to bursts, and 1b834b3e three to dormancy.
+These loads may be too light to make a mount selective, so the *selective* build had `DELIVERIES_MAX` at 20, and not 20,000.
+
+| Commit | Profile | Seed | Operations | Broken at the root |
+| --- | --- | --- | ---: | --- |
+| f9199b2f | `fast-log` | 774385 | 218,416 | 67: one unlock |
+| | `overlaps` | 252325 | 220,734 | none |
+| | `mixed` | 574552 | 364,895 | 67: one unlock |
+| | `keepers` | 303913 | 353,738 | none |
+| | `flags` | 532282 | 244,535 | 67: one unlock |
+| | `rough` | 488801 | 257,641 | none |
+| | `wires` | 538857 | 167,180 | none |
+| | `last-calls` | 736861 | 197,623 | none |
+| a0464afb, selective | `races` | 127386 | 85,054 | none |
+| | `aimed` | 313823 | 152,604 | none |
+| 261c08ba | `overlaps` | 337577 | 187,473 | none |
+| | `fast-log` | 995924 | 239,317 | 67: three unlocks |
+| | `flags` | 896744 | 250,714 | 13, by the judge's mistake; 67: one `msync` |
+| | `mixed` | 696173 | 367,147 | 67: three unlocks |
+| dc115897 | `keepers` | 550151 | 466,659 | none |
+| | `last-calls` | 519474 | 196,840 | none |
+| | `rough` | 701112 | 273,442 | none |
+| | `wires` | 305761 | 162,581 | none |
+| 1b834b3e | `lapses` | 221359 | 71,047 | none |
+| | `aimed` | 886481 | 146,857 | none |
+| | `races` | 954553 | 89,343 | none |
+| | `short` | 609315 | 156,751 | none |
+
+- **67.** Each call waited in an outage or a cut of 50 s. Both kinds are in the known issues.
+- **13.** SIGTERM committed a file, as 80 says. Its program then punched a hole, which a stopping daemon accepts though it refuses writes, read the file through a mapping, and got `EIO` from its close.
+  The judge allowed only the states after the last two steps. It now also allows the one before such a `fallocate`, and the kept history then breaks only 67.
+
+### The checker's scenarios
+
+| Commit | Passed, with its seed | Failed |
+| --- | --- | --- |
+| f9199b2f | `capped` 592723, `crashes` 568095, `deaths` 644047, `fast-log-changes` 759544, `fast-log-lapses` 987746, `long-pauses` 591698, `lost-logs` 328751, `lulls` 155453, `replaced-runs` 953392, `replaced-tables` 546970, `run-kills` 812568, `upgraded-batches` 504352, `upgraded-races` 390489, `varied-tables` 532169, `watched-crowds` 404846 | `history` 713921, `races` 255941, `troubled-replacements` 108975, `upgraded-runs` 728404 |
+| a0464afb, selective | `crowds` 292180, `deaths` 831320, `history` 720964, `moved-names` 515825, `upgraded-runs` 920513, `varied-tables` 764907, `watched` 434720 | |
+| 261c08ba | `deaths` 987586, `lulls` 539905, `replaced-tables` 189122, `troubled-replacements` 494977 | |
+| dc115897 | `capped` 719617, `forks` 710219, `read-only-keys` 574018, `replaced-runs` 636214, `run-stalls` 418174, `upgraded-runs` 517973 | `upgraded-races` 931163 |
+| 1b834b3e | `async-close` 634114, `interruptions` 375718, `lulls` 848717, `upgraded-batches` 396018 | |
+
+Two failures are the kernel's, which `semantics.md` describes and the judge rejects. No rule was changed for them.
+
+- **`races`.** Two calls of `sendfile` gave `EINTR` on the file that keeps being shrunk.
+- **`upgraded-races`** is `sendfile-zeros-in-last-page`: 960 zeros, from a growing log's old end to the end of that page. No daemon was replaced within 2 s of it.
+
+The other three were the checker's own mistakes.
+
+- **`history`.** A point's 1,185 orphans became none, with the same files, bytes and directories. A compaction makes no new point, so the latest gets the compacted index. The count may now fall, but not rise.
+- **`troubled-replacements`.** Two mounts hung as they were killed. To kill a daemon that has `--restart`, the rig kills its sentinel too, which is the exception of 79. No stack was taken, so the cause is inferred from that. The rig now aborts the connection after such a kill, and after no other.
+- **`upgraded-runs`.** `tarn watch` did not name a file that was closed 53 ms before its daemon handed over. It says `rescan` then, which the observer ignored. That now lists the directory.
+
+### Four more failures
+
+- **Half a rewrite, in `varied-tables` with seed 2, at 0c2f705b.** Three reads found a `write` without the `ftruncate` that followed it, while that rewrite was under way and had no rival. Another thread of its process was in an update that closes a file with an `fcntl` lock, and such a close commits the process's other files (53).
+  Tarn could spare other threads' writes, but then a program with a pool of threads would hand over nothing. A disk shows the same state, and 23 covers only `O_TRUNC`. So the judge was wrong.
+  It now allows this for a rewrite without `O_TRUNC` that overlaps such an update by its own process. `replacements` once gave the same verdict, but its history was not kept.
+- **`EIO` on an untouched mount, in an earlier `troubled-replacements` with three mounts.** The steward could not send to its peers, its successor was killed, and it took over again. So the only other mount was in effect cut off, was suspended, and lost a contended write. The judge does not excuse that, and has not been changed.
+- **The simulator's seed 932000231** failed on a `stat` that had begun before the change, which 2 does not cover. 5c8d7ed1 has since mended the judge for just that. The failing build was not kept. The seed passes at dc115897.
+- **Its seed 425165204, with `--contested`.** A read-only mount rightly waited while both writers were paused. They were paused twice during one call, and the judge excused only the first wait. It now excuses each, and those 500 seeds pass.
+
+That was the only failure in 6,000 fresh seeds at dc115897, with 13 million calls: 3,000 from 827509000, 1,500 with `--sleepy` from 824553000, 1,000 with `--fast-log` from 329121000, and 500 with `--contested` from 425165000.
+At a0464afb, 300 from 658783000 passed, and 300 with `--sleepy` from 780852000.
+
+Three deliberate bugs no longer fitted the code, which `scripts/lint.sh` now checks. `run-unix` is caught again, with 18 leaks. The simulator's two were tried in one build, in which both of their tests fail.
+
+**The promise check's self-test does not pass** with seed 223556, at dc115897. It catches 72 of its 75 doctored histories, and two found no place. The last, of a moved directory's `..`, is caught under 2 and not 11, since that move had been synced.
+The history itself broke 64 once: SQLite's `fsync` failed on a mount that had lapsed 17 s earlier, and rejoined. That fits 78, by which the first `fsync` of whatever lost a change fails, but was not traced further.
