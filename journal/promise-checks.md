@@ -688,4 +688,4 @@ At a0464afb, 300 from 658783000 passed, and 300 with `--sleepy` from 780852000.
 Three deliberate bugs no longer fitted the code, which `scripts/lint.sh` now checks. `run-unix` is caught again, with 18 leaks. The simulator's two were tried in one build, in which both of their tests fail.
 
 **The promise check's self-test does not pass** with seed 223556, at dc115897. It catches 72 of its 75 doctored histories, and two found no place. The last, of a moved directory's `..`, is caught under 2 and not 11, since that move had been synced.
-The history itself broke 64 once: SQLite's `fsync` failed on a mount that had lapsed 17 s earlier, and rejoined. That fits 78, by which the first `fsync` of whatever lost a change fails, but was not traced further.
+The history itself broke 64 once: SQLite's `fsync` failed on a mount that had lapsed 17 s earlier, and rejoined. It was that mount's first transaction on that database since the one that the lapse had failed, and the next succeeded. So it fits 78, which the judge does not allow for here.
