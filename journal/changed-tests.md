@@ -585,3 +585,8 @@ a loss stops only the descriptors that made the lost writes. The judge demanded 
 So it is looser in that one case. Its load, faults and seed are unchanged.
 
 Somebody else has read that change, and accepts it: every confirmed call is still required. So with the split of the model's small scenarios into two tests, which between them check each as before.
+
+## Three more corrections of judges
+
+A reviewer who did not write them read and accepted these. The checker's watcher lists its directory when `tarn watch` says `rescan`, as the manual tells users to.
+The promise check allows SIGTERM's commit to fall just before a `fallocate` that ended after the signal. The simulator times a read-only mount's call from the end of its last wait for silent writers, and not its first.
