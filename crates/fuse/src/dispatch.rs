@@ -174,7 +174,6 @@ impl Dispatcher {
     /// Returns the reply, if there is one to send now.
     fn start(self: &Arc<Self>, request: Request<'_>, caller: Caller) -> Result<Option<Reply>> {
         let heading = Heading::of(&request);
-        tracing::trace!(target: "req", kind = ?heading.kind, n=heading.node.0, t=heading.thread.0); //TRACE
         scope(self, |scope| Exchange { scope, heading, caller }.decode_and_start(request))
     }
 
