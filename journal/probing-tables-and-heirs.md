@@ -30,7 +30,7 @@ and were asked about by path and by descriptor. `fakeroot`, `bwrap`, `gdb`, `str
 | `mount-without-a-daemon-cannot-be-stopped` | In an outage each heir failed, forgot any SIGTERM, and wrote no pid file. | One that was asked to stop takes back the bequest, and each after the first writes the file at once. |
 | The same | `tarn umount` of a busy mount waited half a second for a silent daemon at each of its 200 tries. | It waits once. |
 | `heir-loses-a-relative-pid-file` | The path went through the first daemon's working directory. | It is resolved. |
-| `kill-in-an-outage-lapses-a-lone-writer` | Heirs that failed left no trace, so the outage counted as a pause, and a `mkdir` that had returned was lost. | Each records that it was running. |
+| `kill-in-an-outage-lapses-a-lone-writer` | Heirs that failed left no trace, so the outage counted as a pause, and a `mkdir` that had returned was lost. | Each keeps recording that it is running. Doing so only at its start failed 3 runs of 7, since the last two attempts together can outlast the lease. |
 | `call-outwaits-deadline-while-no-heir-starts` | An heir reads no request until it has joined. | **Open.** The head would have to be in the estate, and locks be inherited later. Ending the mount after 40 s would keep the deadline, at a higher price. |
 
 **What held.** Appends of up to 1.5 MB, a counter under `flock`, SQLite, a mapping and renames ran on two mounts through about 60 upgrades and 70 kills, with the library loaded.

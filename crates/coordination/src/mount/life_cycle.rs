@@ -40,8 +40,9 @@ impl Mount {
         estate: Estate,
         had_stakes: bool,
     ) -> Result<Self, MountError> {
-        record_attempt(&estate, setup.host.now());
-        let sighting = conversion::read_usable_head(&setup).await?;
+        let contact = conversion::read_usable_head(&setup);
+        let (sighting, running_at) = record_attempt(&estate, &setup.host, contact).await;
+        let sighting = sighting?;
         let head = &sighting.0.head.clone();
         if setup.may_store || !head.is_all_checkpointed() {
             // Check this before registering: once a mount is listed in the head, its lane must be
@@ -79,6 +80,9 @@ impl Mount {
             next_name: AtomicU64::new(host.random() >> 32),
         });
         shared.inherit(had_stakes)?;
+        if let Some(running_at) = running_at {
+            shared.state.write().now = running_at;
+        }
         if shared.state.read().secret != head.secret {
             return Err(MountError::Overslept);
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::{BatchId, Ino, LooseBatch, Seat, WriterId};
-use tarn_host::{Moment, Secret};
+use tarn_host::{HostRef, Moment, Secret};
 
 use super::in_use::Stake;
 use super::outbox::{Loss, Outbox};
@@ -21,7 +21,7 @@ use super::state::{EarlierLoss, Revivals, State};
 use super::writer::{Life, Writer};
 use crate::message::Stored;
 use crate::news::News;
-use crate::timing::LEASE;
+use crate::timing::{HEARTBEAT, LEASE};
 
 /// Each heir counts its links and names its objects from a higher multiple of two to this power.
 pub(super) const GENERATION_SHIFT: u32 = 40;
@@ -59,12 +59,28 @@ struct WriterRecord {
     #[n(9)] answered_at: Duration,
 }
 
-/// Records that an heir was running `now`, in case it cannot reach the store. An outage must not count as a pause.
-pub(super) fn record_attempt(estate: &Estate, now: Moment) {
-    let record = estate.peek_one::<WriterRecord>(Section::Writer);
-    if let Some(record) = record.filter(|it| now - Moment(it.running_at) <= LEASE) {
-        estate.put(Section::Writer, (), || WriterRecord { running_at: now.0, ..record });
-    }
+/// Waits for an heir's first `contact` with the store, and keeps recording that the heir is running, since an outage must
+/// not count as a pause. Also returns the last such moment. It stops after a pause that outlasts the write lease.
+pub(super) async fn record_attempt<T>(
+    estate: &Estate,
+    host: &HostRef,
+    contact: impl Future<Output = T>,
+) -> (T, Option<Moment>) {
+    let mut running_at = None;
+    let recording = async {
+        let record = || estate.peek_one::<WriterRecord>(Section::Writer);
+        while let (Some(record), now) = (record(), host.now())
+            && now - running_at.unwrap_or(Moment(record.running_at)) <= LEASE
+        {
+            estate.put(Section::Writer, (), || WriterRecord { running_at: now.0, ..record });
+            running_at = Some(now);
+            tokio::time::sleep(HEARTBEAT).await;
+        }
+        std::future::pending().await
+    };
+    let outcome =
+        tokio::select! { biased; never = recording => never, outcome = contact => outcome };
+    (outcome, running_at)
 }
 
 impl Mount {
