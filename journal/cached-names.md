@@ -86,3 +86,8 @@ What would remove those requests is a deadline for the whole connection, which t
 
 A profile of `git status` is now flat. The kernel takes two thirds of the daemon's time. The largest entries that we could remove are the lock on the connection's list of open
 requests, at about a tenth, which would need a descriptor for each follower, and the count of references to the index's hottest block, at a twentieth. We left both.
+
+**Moving or removing a directory holds up other mounts that were just using it.** Their calls that pass through its parent wait for up to 30 ms.
+If a thread on such a mount has looked the directory up and has not slept since, they can wait for another 50 ms for each call that is changing
+that parent. With a daemon that may not inspect its callers' system calls, that wait is 4 to 10 s, and can end in `ESTALE`. A rename of that directory
+on that mount waits until the thread sleeps, if another mount moves the directory again before the rename has been answered. We have not seen that last case.

@@ -120,3 +120,13 @@ a read lease, since a successor deletes nothing until those have ended.
 took that to be only an error. The test that was to show so found that the second mount's fsync returned success, since it had nothing left to wait for. Now a mount
 notes which of its open files it had carried when it was suspended, and their close and fsync check that they exist. Having that mount make the file
 again would need the maker's premises, and the maker would then conflict with its own change.
+
+## The waits that are left
+
+- **If most mounts are cut off from the steward at once, the rest wait for 4 to 5 s.** The steward cannot tell that it is not the one that is cut off,
+  and so stands aside for 3.5 s before it suspends anybody. Two runs of the checker's `long-stalls` measured 3.8 and 4.6 s, on a busy machine.
+- **A partition that cuts the steward and one other mount off from the rest can hold the rest up for about 4 s**, if those two still reach
+  the store. That other mount may be the first to replace the steward, and must then be replaced in its turn.
+- **If the steward and another mount stop together and only one is left, it waits for about 3 s.** With nobody else to answer it, it
+  cannot tell that it is not itself cut off, and so gives the other mount its full time.
+- **On files that all mounts share, an operation of several calls can take up to 3.3 s beside a stalled mount**, though no single call took over 2.4 s ([the runs](last-check-on-machines.md)).

@@ -77,3 +77,11 @@ now puts such a welcome off until the checkpoint that every writer is already wa
 
 Its test then failed in another way. With every writer idle, the steward swapped the head only every six seconds, so the waiting newcomer took it for dead, took over, and suspended the id that it had itself been given. A mount
 that awaits its welcome now keeps the steward renewing. A `tarn gc` was once suspended during such a flood on real mounts, and this may have been why, but that run was not traced.
+
+## Extreme loads that are still slow
+
+- **A flood of metadata makes compaction slow.** The hostile test `full::tiny_and_huge_xattrs` builds an index of 1 GB, which a debug build takes about four minutes
+  to compact, and the test takes eighteen. While several mounts flood a volume at once, a mount that joins may have to wait for the next checkpoint.
+- **A compaction rewrites the whole index, so its time grows with the volume.** With seven million fragments, `tarn gc` ran for over 200 s in a debug build on a busy machine.
+- **Thousands of waiters for one lock slow a mount down.** With 5,000 of them, other users' work that takes
+  about 60 ms took up to 1.9 s on a busy machine (`full::many_waiters_for_locks` in `crates/tarn/tests/hostile/`).

@@ -689,3 +689,17 @@ Three deliberate bugs no longer fitted the code, which `scripts/lint.sh` now che
 
 **The promise check's self-test does not pass** with seed 223556, at dc115897. It catches 72 of its 75 doctored histories, and two found no place. The last, of a moved directory's `..`, is caught under 2 and not 11, since that move had been synced.
 The history itself broke 64 once: SQLite's `fsync` failed on a mount that had lapsed 17 s earlier, and rejoined. It was that mount's first transaction on that database since the one that the lapse had failed, and the next succeeded. So it fits 78, which the judge does not allow for here.
+
+## The checks as they stood at d99948a6
+
+Each check was run by somebody who wrote none of the code, on one busy machine with Linux 7.3. None lost confirmed data.
+
+| Check | What ran | Result |
+| --- | --- | --- |
+| [The promise check](#runs-with-heirs-tables-history-and-dormant-mounts) | 12 profiles, which is all but `load`, once each with a fresh seed, at 261c08ba, dc115897 or 1b834b3e. | **Three failed:** six unlocks and an `msync` outwaited their 40 s without a store, which is a known issue. One of them also met a mistake of the judge. The self-test scored 72 of 75, and its own run had one unexcused `EIO` after a rejoin. |
+| [The history checker](#the-checkers-scenarios) | 41 runs of 27 scenarios, from f9199b2f on, and 15 of them at those three commits. Most older scenarios outside the short set last ran [at b927807c or before](#the-scenarios-outside-the-short-set), when seven of 40 failed. | 36 passed. **Five failed:** `sendfile` gave `EINTR` in one and zeros from a last page in another, and three were the checker's own mistakes. |
+| [The simulator](#four-more-failures) | 6,000 fresh seeds, at dc115897: 13 million calls. | **One failed**, by a mistake of its judge. |
+| [Outside suites](outside-suites.md) | All six, and 191 generic tests of xfstests, at 4d50c3d3 or e98e1a1a. | All passed. |
+| Upgrades | Volumes that a8b8603e wrote, paused and crashed, with forks and a fast log. | They read and write right. |
+
+The runs on separate machines and on other stores are [of earlier commits](checks-at-a8b8603e.md).

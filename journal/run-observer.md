@@ -38,7 +38,7 @@ No bug made an unrelated channel leak. Watches on *another* mount have never bee
 - [An accepted connection could be dropped](bugs/closing-a-listener-drops-what-it-accepted.md).
 - About 80 probes of rarer channels found three leaks that were not yet documented as such or were worth closing: `listen` on a Unix socket, `getcwd`, and a descriptor in a datagram. The last is open.
 - Thirty scripts were run inside and outside a run and compared, and forty things were typed at a terminal. git, ssh and its agent, npm, pip, make, vim, gdb and Java were the same.
-  A lock on an inherited file excluded nobody, and such a file is now refused. The other differences are in [the known issues](../docs/known-issues.md#inside-a-run) and [the network's limits](../docs/run-network.md).
+  A lock on an inherited file excluded nobody, and such a file is now refused. The other differences are in [the known issues](../docs/known-issues.md#inside-a-run) and [the network's limits](../crates/gate/README.md#the-network).
 
 ## Where it was wrong
 

@@ -14,12 +14,12 @@ a name that has since been lost (`fs/src/lookups.rs`). The kernel starts a call 
 
 **Cost.** A few more reads in a call that is being sent back anyway.
 
-**What is left** takes a true race: the stalled mount comes back, or takes the path away, in the middle of the call. `ESTALE` is then the safe answer, as [for any call that must be checked twice](../../docs/semantics.md#other-differences-from-a-local-filesystem).
+**What is left** takes a true race: the stalled mount comes back, or takes the path away, in the middle of the call. `ESTALE` is then the safe answer, as [for any call that must be checked twice](../../docs/semantics.md#calls-that-the-daemon-cannot-inspect).
 
 **Test.** `unseen-root-is-sent-back-twice-after-a-stall` and `unseen-root-is-sent-back-for-anothers-link`.
 
 **Rerun.** `relay` with mostly renames and seed 296628 still gave one `ESTALE` in 99,300 calls with the first half of the fix, and none in 131,310 with both.
 
 **Attacked.** Both cases fail on 0c457dc2, and hold at a92076ba. With mostly renames, and pauses, cuts and cleanups, `relay` gave three such `ESTALE` in 23,558 calls at 36ff6e0c, and none in 22,310 at a92076ba. Nor did 50,796 more calls under all its faults.
-One `mkdir` there gave `ESTALE` for `EEXIST`, which is [a listed difference](../../docs/semantics.md#other-differences-from-a-local-filesystem) that `relay` does not excuse.
+One `mkdir` there gave `ESTALE` for `EEXIST`, which is [a listed difference](../../docs/semantics.md#calls-that-the-daemon-cannot-inspect) that `relay` does not excuse.
 `df` was too high at 36ff6e0c, which lacks [the fix for renamed files](removal-of-a-renamed-file-frees-no-quota.md), and right in all three runs with it.
