@@ -5,13 +5,25 @@ Entries say what was true when they were written; [the docs](../docs/architectur
 true now. With time for only three, read [carrying batches](carrying-batches.md),
 [racing commits](racing-commits.md) and [kernel caching](kernel-caching.md).
 
-Before any code, we read [what other systems did](prior-art.md).
+Before any code, we read [what other systems did](prior-art.md). In the tables below, **Replaced** or **Partly replaced** marks a design that the code no longer follows.
+
+## The decisions since a8b8603e
+
+Patching had made more bugs than it mended, so these remove causes first, and then add to what is left.
+
+| Aim | Start with | Then |
+| --- | --- | --- |
+| End whole classes of bugs | [The write token](write-token.md), [the second copy](second-copy.md) | [Unseen callers](unseen-callers.md), [the split of `fuse`](split-of-fuse.md), [the mirror](mirror.md), [what no daemon can mend](verdicts.md) |
+| Closes that do not wait | [`tarn run`](run.md) | Its [volume](run-volume.md), [network](run-network.md), [test](run-observer.md) and [speed](run-waits.md), and [`stat` without a request](stat-table.md) |
+| A large fleet | [Dying workers](deaths.md), [silent idle mounts](dormancy.md) | [Busy volumes](fan-out.md), [large ones](large-volumes.md), [many forks](many-forks.md), [a cap on requests](request-cap.md) |
+| Running it as a platform | [Replacing a daemon](replacing-a-daemon.md) | [Two releases on one volume](tagged-format.md), [the agent](agent.md) |
+| Looking after data | [History](history.md) | [Remembered encryption](remembered-encryption.md) |
 
 ## Many writers, one tree
 
 | The question | The answer |
 | --- | --- |
-| [How do mounts hear of each other's changes?](star-topology.md) | Through the steward, down the same link as their leases. |
+| [How do mounts hear of each other's changes?](star-topology.md) | Through the steward, down the same link as their leases. **Partly replaced:** under load each is sent [only what it needs](fan-out.md). |
 | [How much does a lease cover?](lease-sizes.md) | Whatever its holder is not using. |
 | [Must a lease wait for the store before it moves?](carrying-batches.md) | No: the next holder stores the changes too. |
 | [A log for each mount, or one for all?](shared-lane.md) | One each, until they are busy. |
@@ -23,8 +35,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What may a caller do that the daemon cannot see?](unseen-callers.md) | Read, and nothing else. |
 | [What happens when two mounts write one file?](write-token.md) | They take turns by a token, and nothing is merged. |
 | [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
-| [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
-| [How does a takeover fit into four seconds?](quicker-takeovers.md) | The waits stay, and the work around them shrinks. |
+| [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. **Partly replaced:** the waits are [shorter](going-on-in-time.md), and a sentinel's word [ends them](deaths.md). |
+| [How does a takeover fit into four seconds?](quicker-takeovers.md) | The waits stay, and the work around them shrinks. **Partly replaced** by [shorter waits](going-on-in-time.md). |
 | [Must a mount store everything before it joins a new steward?](joining-without-the-store.md) | No: it brings its batches along. |
 | [When is a steward that still gets through replaced?](fitness.md) | When most of its links keep stalling, or the store is quick for another mount. |
 | [Whom does a dead mount hold up?](deaths.md) | Only the calls that need its leases or its open files, and hardly those if its death is certain. |
@@ -63,7 +75,6 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Must 25 mounts fetch the same bytes?](fetching-through-peers.md) | No: each stripe has an owner. |
 | [How do mounts share a disk cache?](disk-cache.md) | In one file, with no index and no locks. |
 | [How are large files made quicker?](large-files.md) | A small read takes one span, and compression has threads of its own. |
-| [What bounds memory on millions of files?](large-volumes.md) | The kernel forgets inodes, and an export keeps its notes on disk. |
 | [How does space come back?](sweeping.md) | By working out what is live, not by counting references. |
 
 ## The kernel
@@ -78,17 +89,17 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Who commits what no close will follow?](changes-that-no-close-follows.md) | The request that brings it, before it is answered. |
 | [And what does it answer without asking?](telling-the-kernel.md) | `sendfile` and mappings, so a close waits until it has been told. |
 | [What if the daemon cannot reach an inode, or start a thread?](reaching-inodes.md) | It goes the way that its caller went, waits, or fails the call. |
-| [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. The merge that it describes has been replaced by [the write token](write-token.md). |
+| [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. **Partly replaced:** [the write token](write-token.md) ended its merging. |
 | [Should the daemon check permissions?](who-checks-permissions.md) | No: it would halve the requests, but could not be as strict as the kernel. |
 | [Can the kernel cache the names of directories after all?](cached-names.md) | Yes, behind the request for their parent's attributes. |
 | [Should a `chmod` ever wait for the store?](chmod-after-close.md) | Only the one with which a linker finishes a program. |
 | [How cheap can a request be?](followers.md) | About 8 µs, if it is answered on its caller's processor. |
-| [Where does a quick operation's time go?](round-trips.md) | Into waking up. The daemon used to poll after each reply. |
-| [And when twenty threads ask at once?](couriers.md) | Other threads used to send the replies, until followers replaced them. |
+| [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon polls after each reply. **Replaced** by [followers](followers.md). |
+| [And when twenty threads ask at once?](couriers.md) | Other threads send the replies. **Replaced** by [followers](followers.md). |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
-| [How does the kernel follow a directory that another mount moves?](a-node-for-each-place.md) | It does not: the directory gets a new node. |
+| [How does the kernel follow a directory that another mount moves?](a-node-for-each-place.md) | It does not: the directory gets a new node. **Partly replaced:** that now serves only [until the old one has been moved](bugs/dot-dot-is-old-parent.md). |
 | [What becomes of a node that cannot follow?](ends-of-moved-directories.md) | It keeps its true name, and its watches are told by the replay. |
-| [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. |
+| [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. **Partly replaced:** [the write token](write-token.md) now orders truncations. |
 | [Can `syncfs` be made to save?](syncfs.md) | By posing as a disk, which does more harm. Newer kernels pass it on. |
 | [When is a log that stays open committed?](open-logs.md) | A second after an append, between two calls. |
 
@@ -117,7 +128,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |
 | [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
 | [Who says how a volume is encrypted?](remembered-encryption.md) | Its head, and not each mount's settings. |
-| [What do three million files cost?](large-volumes.md) | A crash is weighed and not compacted for, and commands keep their notes in a file. |
+| [What do three million files cost?](large-volumes.md) | The kernel forgets inodes, a crash is weighed and not compacted for, and commands keep their notes in a file. |
 | [What do 30,000 forks a minute cost?](many-forks.md) | Six round trips each, and 8 to 13 reads under the template's prefix. |
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
 | [How can a volume go back to any recent moment?](history.md) | The head keeps the manifests that it replaces, and what they need is not yet garbage. |
@@ -125,7 +136,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How are a volume's requests capped without failing a call?](request-cap.md) | Calls wait before they begin, for a debt that the steward adds up. |
 | [How are a hostile user's trees copied in and out?](export-and-import.md) | Through descriptors, and a file gets its name only once it is whole. |
 | [What stops one user from ruining a volume?](limits.md) | Limits at the call, work in pages, and reading back whatever is written. |
-| [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. **Replaced** by the next. |
+| [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. **Partly replaced:** with [a second copy](second-copy.md), no change is made again. |
 | [How can the others go on without a stalled mount, and not without its changes?](second-copy.md) | A second mount has each change before it returns, and locks outlast a stall. This replaced the redo. |
 | [How soon can the others go on, and what else made them wait?](going-on-in-time.md) | A read lease of 1.6 s, and one wait for all who fall silent with the steward. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and through an old descriptor only if that has lost nothing. |
@@ -136,7 +147,7 @@ Before any code, we read [what other systems did](prior-art.md).
   [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
 - The bugs, by what found them: [simulation](bugs-found-by-simulation.md),
   [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
-- [One file for each bug](bugs) that a hunt round the protocol found, or an attack on its fix, and [what the fixes cost](cost-of-the-fixes.md).
+- [One file for each bug](bugs) that a hunt round the protocol found, or [an attack on its fix](hunt-through-the-fixes.md), and [what the fixes cost](cost-of-the-fixes.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
@@ -144,4 +155,4 @@ Before any code, we read [what other systems did](prior-art.md).
 - [A second look](changed-tests.md) at every test that was changed after it failed.
 - [The outside suites](outside-suites.md) after the split of `fuse` and `tarn run`, and reproducers on Linux 6.18.
 - [The renaming](renaming.md) of private words to the field's terms, with a table that translates the older entries.
-- [Splitting the large types](structure.md), and four crates that were not adopted.
+- [Splitting the large types](structure.md), and four crates that were not adopted. **Partly replaced** by [the split of `fuse`](split-of-fuse.md).
