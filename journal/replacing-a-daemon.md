@@ -53,5 +53,5 @@ So the locks on a file stop being usable when one of their holders has lost writ
 ## An heir that came late
 
 At 3d40e0c5 the checker's `replacements` failed once with seed 1, beside the reproducers. All four daemons were killed together. Three heirs had joined within 2 s, and the fourth came after 10.5 s.
-The others had suspended its mount and used its keys, so it lapsed and said so. No other promise was broken. By its process id it was started late, so we suspect the sentinel's wait for the old daemon's threads.
-Four more runs passed, while we watched for a daemon that was slow to die and saw none. The cause is not known, and the scenario is unchanged.
+The others had suspended its mount and used its keys, so it lapsed and said so. No other promise was broken.
+[A follower that starves as it dies](bugs/starved-follower-delays-an-heir.md) gives just that, and the sentinel now prevents it.

@@ -9,7 +9,7 @@
 mod escort;
 mod followers;
 mod post;
-mod scheduling;
+pub(crate) mod scheduling;
 mod whereabouts;
 
 use std::fs::File;

@@ -11,6 +11,7 @@
 //! If the daemon has left a [bequest](crate::bequest), the sentinel does neither, and starts an heir. That posts a sentinel
 //! of its own, which relieves this one.
 
+mod dying;
 mod list;
 mod refusal;
 mod replacement;

@@ -35,7 +35,8 @@ pub(super) fn reset_scheduling() {
     restore(gettid());
 }
 
-pub(super) fn restore(thread: Pid) {
+/// The same for any thread of the daemon. A sentinel has the same usual ones, so it may call this too.
+pub(crate) fn restore(thread: Pid) {
     if class_of(thread) == libc::SCHED_IDLE && class_of(getpid()) == libc::SCHED_OTHER {
         set_class(thread, libc::SCHED_OTHER);
     }

@@ -1,6 +1,6 @@
 //! Starting an heir, for a daemon that has left a [bequest](crate::bequest).
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
@@ -8,15 +8,14 @@ use std::process::Child;
 use std::thread::sleep;
 use std::time::Duration;
 
-use rustix::process::{Pid, getppid};
+use rustix::process::Pid;
 
+use super::dying::outlast;
 use super::signals::hold_stop_signals;
 use crate::bequest::{Bequest, Deposit, Word};
 use crate::notifier::message_to_resend;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(2);
-/// A daemon whose threads have all been stuck for so many looks counts as having ended.
-const STILL_LOOKS: u32 = 25;
 /// An heir that cannot reach the store takes 4 s or more to fail, so these outlast an outage of several minutes.
 const ATTEMPTS_MAX: u32 = 50;
 /// The pause before an attempt grows by this much with each.
@@ -57,20 +56,4 @@ fn start(mut bequest: Bequest, deposit: &Deposit, is_first: bool) -> io::Result<
     deposit.pass_to(&mut command);
     // SAFETY: it makes one system call.
     unsafe { command.pre_exec(hold_stop_signals) }.spawn()
-}
-
-/// Waits until no thread of `daemon` can read another request, which nobody would ever answer. Some may be stuck
-/// in the kernel until the heir answers, so its end cannot be waited for.
-fn outlast(daemon: Pid) {
-    let is_running = |thread: fs::DirEntry| {
-        let status = fs::read_to_string(thread.path().join("status"));
-        status.is_ok_and(|status| status.contains("\nState:\tR"))
-    };
-    let mut still_looks = 0;
-    while getppid() == Some(daemon) && still_looks < STILL_LOOKS {
-        let threads = fs::read_dir(format!("/proc/{daemon}/task"));
-        let is_still = !threads.into_iter().flatten().flatten().any(is_running);
-        still_looks = if is_still { still_looks + 1 } else { 0 };
-        sleep(LOOK_INTERVAL);
-    }
 }

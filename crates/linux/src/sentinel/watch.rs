@@ -11,6 +11,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, FdFlags, fcntl_setfd, retry_on_intr};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
+use super::dying::hasten;
 use super::refusal::refuse_requests_during;
 use super::replacement::replace;
 use super::signals::set_of;
@@ -47,6 +48,7 @@ pub fn serve_if_sentinel(execute: fn(File)) {
     if watch(daemon, &timer, || drop(sweep(HoldUps::GoRound))).is_err() {
         process::exit(1);
     }
+    hasten(daemon);
     // An heir has died before this took over from the sentinel that started it.
     if deposit.is_relieved() {
         process::exit(0);
