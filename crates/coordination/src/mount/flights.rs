@@ -15,6 +15,8 @@ pub(super) struct InFlight {
     pub(super) ended: u64,
     /// Whether a transaction is waiting for the next to end.
     pub(super) is_awaited: bool,
+    /// The calls up to this ticket may have stopped counting on the keeper, and wait as for the store.
+    last_late: u64,
 }
 
 struct Call {
@@ -44,6 +46,14 @@ impl InFlight {
 
     pub(super) fn last_ticket(&self) -> u64 {
         self.calls.last_key_value().map_or(0, |(ticket, _)| *ticket)
+    }
+
+    pub(super) fn note_late(&mut self) {
+        self.last_late = self.last_late.max(self.last_ticket());
+    }
+
+    pub(super) fn has_late(&self) -> bool {
+        self.calls.first_key_value().is_some_and(|(ticket, _)| *ticket <= self.last_late)
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -85,7 +85,7 @@ impl Shared {
         let mut landing = Landing { shared: self, flight, value: Some(value), finish };
         let mut check = |state: &mut State| state.is_decided(flight).then(|| landing.end(state));
         if !self.state.read().is_keeper_late()
-            && let Ok(outcome) = timeout(MOMENT, self.until(&mut check)).await
+            && let Ok(outcome) = timeout(MOMENT, self.until_kept(&mut check)).await
         {
             return outcome;
         }
@@ -102,6 +102,17 @@ impl Shared {
         self.wait(check).await?
     }
 
+    /// Like [`Self::until`], but also looks at each of the keeper's answers.
+    async fn until_kept<T>(&self, mut check: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.kept.notified() => {}
+                value = self.until(&mut check) => return value,
+            }
+        }
+    }
+
     fn turn_to_store(self: &Arc<Self>, state: &mut State) {
         if let Keeper::At { writer: keeper, .. } = state.keeper()
             && keeper != state.roster.steward
@@ -109,6 +120,7 @@ impl Shared {
             state.send(&ToSteward::Suspect(keeper));
         }
         self.close_batch(state);
+        state.writer.iter_mut().for_each(|writer| writer.in_flight.note_late());
         state.writer.iter_mut().for_each(|writer| _ = writer.outbox.send_by(state.now));
         self.dispatch(state);
     }

@@ -69,6 +69,7 @@ impl Mount {
             reader,
             progress: Notify::new(),
             rearm: Notify::new(),
+            kept: Notify::new(),
             quicken: Notify::new(),
             signals,
             in_use: Registry::default(),

@@ -43,6 +43,8 @@ pub(super) struct Shared {
     pub(super) liveness: Arc<Mutex<Liveness>>,
     /// Signalled whenever something that an operation may be waiting for has changed.
     pub(super) progress: Notify,
+    /// Signalled by the keeper's answers, which come too often to wake every close that is waiting for the store.
+    pub(super) kept: Notify,
     /// Wakes the ticker when one of its deadlines has moved closer.
     pub(super) rearm: Notify,
     /// Wakes the task that sends heartbeats when its next one has become due sooner.

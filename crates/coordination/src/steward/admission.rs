@@ -7,6 +7,7 @@ use super::job::{Applicant, Job};
 use super::level::admits;
 use super::outgoing::Outgoing;
 use super::peer::{Demand, Peer, PeerLink, Standing};
+use super::receipts::Receipts;
 use super::{End, Steward};
 use crate::election::enrol;
 use crate::message::{Join, ToMount, Watermark, Welcome};
@@ -104,7 +105,14 @@ impl Steward {
         self.offer_kept(writer);
         self.links_opened += 1;
         let (number, now) = (self.links_opened, self.now);
-        let listener = self.actions.start(Job::Listen { writer, link: number, receiver });
+        let (answers, receipts) = (sender.downgrade(), Receipts::default());
+        let listener = self.actions.start(Job::Listen {
+            writer,
+            link: number,
+            receiver,
+            answers,
+            receipts: receipts.clone(),
+        });
         if is_host {
             self.peers.host = Some(writer);
         } else if let Some(recovery) = &mut self.recovery {
@@ -118,7 +126,12 @@ impl Steward {
             accounted_for: true,
             last_join: join.number,
             progress: join.progress,
-            link: Some(PeerLink { number, outgoing: Outgoing::new(sender), _listener: listener }),
+            link: Some(PeerLink {
+                number,
+                outgoing: Outgoing::new(sender),
+                receipts,
+                _listener: listener,
+            }),
             heartbeat: Some((join.heartbeat, now)),
             lapse: join.lapse,
             may_store: join.may_store,

@@ -6,21 +6,21 @@ use tarn_chunks::Reader;
 use tarn_format::{Epoch, WriterId};
 use tarn_host::{Channel, DialError, HostRef, Network, Task};
 use tarn_upkeep::{Revision, Upkeep};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 
 use super::job::{Action, Event, Finished, Job, Summoned, Wanted};
 use super::{End, Facts, Steward, Term};
 use crate::head::{self, Precedence, Swap};
 use crate::lane::{Lane, Mandate};
-use crate::message::{Greeting, Whereabouts, split};
+use crate::message::{Greeting, ToMount, ToSteward, Whereabouts, split};
 use crate::{Setup, timing};
 
 const EVENTS_AT_ONCE: usize = 256;
 
 /// A running steward. Dropping this stops it dead, which to the others is a crash.
 pub(crate) struct StewardHandle {
-    events: mpsc::UnboundedSender<Event>,
+    events: Mailbox,
     _task: Task,
 }
 
@@ -34,7 +34,26 @@ struct Driver {
     upkeep: Upkeep,
     epoch: Epoch,
     mandate: Mandate,
-    events: mpsc::UnboundedSender<Event>,
+    events: Mailbox,
+}
+
+/// The steward's one queue of events.
+#[derive(Clone)]
+struct Mailbox {
+    queue: mpsc::UnboundedSender<Event>,
+    bell: Arc<Notify>,
+}
+
+impl Mailbox {
+    fn send(&self, event: Event) {
+        self.leave(event);
+        self.bell.notify_waiters();
+    }
+
+    /// Queues an event for whenever the steward next wakes. Returns false if it has ended.
+    fn leave(&self, event: Event) -> bool {
+        self.queue.send(event).is_ok()
+    }
 }
 
 /// Tells the network whether the steward is busy, which one that has stopped is not.
@@ -67,7 +86,8 @@ impl StewardHandle {
     ) -> Self {
         let host = setup.network.stewards_host().unwrap_or_else(|| setup.host.clone());
         let epoch = term.current.head.epoch;
-        let (events, inbox) = mpsc::unbounded_channel();
+        let (queue, inbox) = mpsc::unbounded_channel();
+        let events = Mailbox { queue, bell: Arc::default() };
         let driver = Driver {
             host: host.clone(),
             upkeep: Upkeep::new(setup.host.clone(), setup.store.clone(), reader.clone(), epoch),
@@ -92,7 +112,7 @@ impl StewardHandle {
     }
 
     pub(crate) fn tell(&self, event: Event) {
-        let _ = self.events.send(event);
+        self.events.send(event);
     }
 }
 
@@ -115,7 +135,7 @@ impl Driver {
                             if !delay.is_zero() {
                                 sleep(delay).await;
                             }
-                            let _ = driver.events.send(driver.perform(job).await);
+                            driver.events.send(driver.perform(job).await);
                         };
                         jobs.push((wanted, Task::spawn(&host, work)));
                     }
@@ -125,7 +145,13 @@ impl Driver {
                 }
             }
             let nap = steward.next_timeout() - facts.now;
-            let _ = timeout(nap, inbox.recv_many(&mut events, EVENTS_AT_ONCE)).await;
+            let rung = self.events.bell.notified();
+            if inbox.is_empty() {
+                let _ = timeout(nap, rung).await;
+            }
+            if !inbox.is_empty() {
+                inbox.recv_many(&mut events, EVENTS_AT_ONCE).await;
+            }
         }
     }
 
@@ -149,9 +175,20 @@ impl Driver {
     async fn perform(&self, job: Job) -> Event {
         let Self { setup, upkeep, .. } = self;
         match job {
-            Job::Listen { writer, link, mut receiver } => {
-                while let message @ Some(_) = receiver.next().await {
-                    let _ = self.events.send(Event::Heard { writer, link, message });
+            Job::Listen { writer, link, mut receiver, answers, receipts } => {
+                let heard = |message| Event::Heard { writer, link, message: Some(message) };
+                while let Some(message) = receiver.next().await {
+                    match message {
+                        ToSteward::Keep(mut keep) if receipts.note_queued() => {
+                            let receipt = keep.receipt.take();
+                            if self.events.leave(heard(ToSteward::Keep(keep)))
+                                && let Some((ticket, answers)) = receipt.zip(answers.upgrade())
+                            {
+                                answers.send_now(&ToMount::Kept(ticket));
+                            }
+                        }
+                        message => self.events.send(heard(message)),
+                    }
                 }
                 Event::Heard { writer, link, message: None }
             }

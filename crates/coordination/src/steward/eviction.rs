@@ -11,6 +11,7 @@ use tarn_host::Moment;
 
 use super::job::{Job, Summoned};
 use super::peer::{Demand, Standing, Survey};
+use super::receipts::Receipts;
 use super::vacated::Vacated;
 use super::{End, Steward};
 use crate::election::Succession;
@@ -80,6 +81,16 @@ impl Steward {
     /// the store is answering the steward, since a fault that cuts off both is probably the
     /// steward's own network.
     pub(super) fn evict_if_overdue(&mut self, writer: WriterId) {
+        let reason = self.reason_to_evict(writer);
+        let receipts = self.peers[writer].link.as_ref().map(|link| &link.receipts);
+        match reason {
+            Some(reason) if receipts.is_none_or(Receipts::stop) => self.seal(writer, reason),
+            Some(_) => tracing::debug!(%writer, "a seal waits for copies that have been answered"),
+            None => receipts.into_iter().for_each(Receipts::resume),
+        }
+    }
+
+    fn reason_to_evict(&mut self, writer: WriterId) -> Option<&'static str> {
         let peer = &self.peers[writer];
         let is_late = |since| self.renewal.watched(self.now, since) > timing::HICCUP;
         if peer.in_arrears_since.is_some()
@@ -87,7 +98,7 @@ impl Steward {
             && peer.recalled_at().is_some_and(is_late)
         {
             // The mount has just joined again, so neither the network nor the steward is at fault.
-            return self.seal(writer, "it joined again, and still did not give back a lease");
+            return Some("it joined again, and still did not give back a lease");
         }
         // With fewer, the quorum check asks nobody, and so would not show that this steward is cut off.
         let has_witness = || self.peers.rivals(self.succession).count() >= 2;
@@ -120,11 +131,9 @@ impl Steward {
         let reason = match overdue {
             Some((demand, _)) => demand.neglect(),
             None if waited(peer.heard_at) > timing::LEASE => "its lease has run out",
-            None => return,
+            None => return None,
         };
-        if self.may_blame() {
-            self.seal(writer, reason);
-        }
+        self.may_blame().then_some(reason)
     }
 
     /// The others need not wait for a mount that has lapsed, or whose sentinel has dropped its pages, to fall silent.

@@ -13,9 +13,10 @@ use tarn_store::Version;
 use tarn_upkeep::{Compacted, Revision, Survey, Thinned, UpkeepError, Weighed};
 use tokio::sync::oneshot;
 
+use super::receipts::Receipts;
 use crate::head::Swap;
 use crate::lane::Slots;
-use crate::message::{Join, Receiver, Sender, Stored, ToSteward, Watermark};
+use crate::message::{Join, Receiver, Sender, Stored, ToSteward, Watermark, WeakSender};
 
 /// Something that has happened to the steward.
 pub(crate) enum Event {
@@ -91,11 +92,13 @@ pub(crate) enum Finished {
 
 /// Work that needs the network or the store, and reports back with an [`Event`].
 pub(super) enum Job {
-    /// Pass on every message of a link, and then its end.
+    /// Pass on every message of a link, and then its end. Answer its second copies while `receipts` allows.
     Listen {
         writer: WriterId,
         link: u64,
         receiver: Receiver,
+        answers: WeakSender,
+        receipts: Receipts,
     },
     /// Find out whether a writer's machine is there, whether or not its process runs.
     Knock {

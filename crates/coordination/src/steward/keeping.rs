@@ -18,6 +18,7 @@ impl Steward {
     pub(super) fn handle_keep(&mut self, writer: WriterId, Keep { batches, receipt }: Keep) {
         let peer = &mut self.peers[writer];
         peer.kept.extend(batches.into_iter().map(|loose| (self.now, loose)));
+        peer.link.iter().for_each(|link| link.receipts.note_taken_in());
         if let Some((ticket, outgoing)) = receipt.zip(peer.outgoing()) {
             outgoing.answer(&ToMount::Kept(ticket));
         }

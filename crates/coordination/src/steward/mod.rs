@@ -11,7 +11,7 @@
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, the [`strays`] of earlier terms, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
-//! | The log | the [`ledger`] with its [`omissions`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
+//! | The log | the [`ledger`] with its [`omissions`], the [`keeping`] of second copies with their [`receipts`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
 //!
 //! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, [`selection`] decides who hears of it, and
@@ -40,6 +40,7 @@ mod outgoing;
 mod peer;
 mod peers;
 mod quorum_check;
+mod receipts;
 mod recovery;
 mod relay;
 mod renewal;

@@ -11,6 +11,7 @@ use super::job::{Applicant, Running};
 use super::offers::Dependencies;
 use super::omissions::Recipient;
 use super::outgoing::Outgoing;
+use super::receipts::Receipts;
 use crate::lane::Slots;
 use crate::message::{Heartbeat, Message, Progress, Stored, ToMount};
 use crate::timing;
@@ -157,6 +158,7 @@ impl Demand {
 pub(super) struct PeerLink {
     pub(super) number: u64,
     pub(super) outgoing: Outgoing,
+    pub(super) receipts: Receipts,
     pub(super) _listener: Running,
 }
 

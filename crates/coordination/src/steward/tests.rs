@@ -13,7 +13,7 @@ use super::*;
 use crate::election::enrol;
 use crate::head::Swap;
 use crate::lease::{self, Mode, Turn};
-use crate::message::{Heartbeat, Join, Receiver, ToMount, ToSteward, split};
+use crate::message::{Heartbeat, Join, Keep, Receiver, ToMount, ToSteward, split};
 use crate::news::News;
 use crate::timing::{DRIFT, GRACE, HICCUP, LEASE, READ_LEASE, TRIP};
 
@@ -394,4 +394,24 @@ fn the_level_rises_only_on_command_and_once_every_member_speaks_it() {
     rig.levels = Levels::SPOKEN;
     rig.join(PREDECESSOR);
     assert!(matches!(rig.messages(PREDECESSOR)[..], [ToMount::UnspokenLevel(it)] if it == next));
+}
+
+#[test]
+fn a_silent_mount_is_not_sealed_ahead_of_a_copy_that_its_link_has_answered() {
+    let mut rig = Rig::taking_over();
+    rig.join(PREDECESSOR);
+    rig.join(LATE);
+    rig.run(READ_LEASE);
+    let receipts = rig.steward.peers[LATE].link.as_ref().unwrap().receipts.clone();
+    assert!(receipts.note_queued());
+    rig.silent.push(LATE);
+    rig.handle(vec![rig.said(PROMPT, ToSteward::Suspect(LATE))]);
+    rig.run(2 * GRACE);
+    assert!(!rig.sealed_at.contains_key(&LATE));
+    assert!(!receipts.note_queued(), "further answers could put the seal off for ever");
+
+    let copy = ToSteward::Keep(Keep { batches: Vec::new(), receipt: None });
+    rig.handle(vec![rig.said(LATE, copy), rig.said(PROMPT, ToSteward::Suspect(LATE))]);
+    rig.run(2 * GRACE);
+    assert!(rig.sealed_at.contains_key(&LATE), "nobody relies on the copy that was not answered");
 }

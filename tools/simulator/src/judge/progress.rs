@@ -56,11 +56,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 let own = chronicle.history[returned.began.0..position]
                     .iter()
                     .filter(|it| it.process == event.process);
-                let mut began_at = Some(returned.began.1);
+                let is_asking = excuses.unattended.contains(&event.process)
+                    && is_asking_writers(&chronicle.history[..returned.began.0], event.process);
+                let mut began_at = Some(returned.began.1).filter(|_| !is_asking);
                 for it in own {
                     match it.fact {
                         Fact::Withheld => began_at = None,
                         Fact::Joined(_) => began_at = began_at.or(Some(it.at)),
+                        Fact::Glimpsed(_) if is_asking => began_at = began_at.or(Some(it.at)),
                         _ => {}
                     }
                 }
@@ -89,6 +92,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether, at the end of `history`, a read-only mount is still putting off its first look for a silent writer.
+fn is_asking_writers(history: &[Event], process: ProcessId) -> bool {
+    let own = history.iter().rev().filter(|it| it.process == process).map(|it| &it.fact);
+    let mut since_polling = own.take_while(|fact| !matches!(fact, Fact::Unattended));
+    since_polling.clone().any(|fact| matches!(fact, Fact::Withheld))
+        && !since_polling.any(|fact| matches!(fact, Fact::Glimpsed(_) | Fact::Joined(_)))
 }
 
 impl Excuses {

@@ -12,15 +12,19 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     // The changes that are lost, by where they were made.
     let mut lost = BTreeMap::new();
     let (mut owners, mut sealed) = (BTreeMap::new(), BTreeSet::new());
+    let mut sealed_writers = BTreeSet::new();
     let read_only_mounts = chronicle.read_only_mounts();
     for (position, Event { process, fact, .. }) in chronicle.history.iter().enumerate() {
         let returned = match fact {
             Fact::Returned(returned) => returned,
             Fact::Joined(writer) => {
                 owners.insert(writer, process);
+                // A first steward that was paused during its swap can be sealed before it learns that it has won.
+                sealed.extend(sealed_writers.contains(writer).then_some(process));
                 continue;
             }
             Fact::Sealing(writer) => {
+                sealed_writers.insert(writer);
                 sealed.extend(owners.get(writer).copied());
                 continue;
             }
