@@ -83,3 +83,6 @@ These are of release builds with LTO, taking turns, with 23343817 first and serv
 The first read after a crash took 2.15, 2.15 and 2.24 s, against 9.66, 9.69 and 9.66. After 35 s it took 0.47, 0.52 and 0.59, against 1.82, 1.89 and 1.90.
 
 **The medians repeat, but the single run's p99 does not.** In three runs of six, a close's p99 was 0.8 to 1.5 s. Two of those were the first runs, beside the fast log's imports, but the third was the last. We have not found the cause.
+
+Two more runs of `deaths vanished` at d99948a6 logged every request that waited (`RUST_LOG=info,tarn_fuse::dispatch=trace`), and did not show it: a close's p99 was 136 and 150 ms, and the longest 183. The second was confined to four cores.
+In the first, only lookups, creates and renames took over 0.3 s. With its create, a save's p99 was 382 and 927 ms.

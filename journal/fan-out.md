@@ -76,6 +76,17 @@ The cores are averages over runs that lasted longer, so they do not show a savin
 Renames still queue, and we have not found what holds their lock for 10 ms there. Our guess is the wait for the directories' locks, whose holders each need about ten wake-ups of a busy machine to hear from the keeper.
 Ten times the load would need some 35 cores for the mounts alone, so only separate machines can show it.
 
+### The steward's queue
+
+That guess was wrong. With 25 mounts at twice the load, a mount's threads were found waiting for a directory's lock in 0.4% of samples of their kernel stacks, and for the RENAME itself in 8.4%.
+That request took 1.1 ms at the median, 3.4 at p90 and 8.6 at p99. The steward's one task already used 44% of a core, so it is nearly full at four times the load, and every copy waited in its queue.
+
+Now the task that reads a link answers its copies (`steward/receipts.rs`). [We had rejected that](second-copy.md#where-the-cost-was), since a seal could overtake an answered copy. But the copy is queued before it is answered, so
+it is ahead of its link's end, its maker's next join and the news of its death. Only a seal for silence has another cause, and that now stops the link's answers and waits for those copies. So the messages and the model are unchanged.
+A copy also no longer wakes the steward, and its answer no longer wakes the maker's waiting closes. The three were not measured apart.
+
+In one run each at 3.5 times the load, on a shared machine, the median rename took 1,716 ms before and 5.4 after, and the p99 of every operation 3,578 and 240. Only the earlier build had link-time optimisation.
+
 ## Bulk work
 
 Three runs each, in a batch on a mount that is not the steward's, on two hosts 0.3 ms apart. One run of a8b8603e ended at once with no figure.

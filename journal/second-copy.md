@@ -176,7 +176,7 @@ Another 6% was new in blocking threads, nearly all of it the search of `/proc` f
 | A wait for the store ends no burst at all | It would spare `tar` its last wait. But a loop of appends and syncs, or of lock files, would be one endless burst, on keys that others do use. A cut would then lapse a mount that today only waits. |
 | A close's PUT leaves beside its copy | For `tar` and `cp -r` the first change does as much. It would save other closes one round trip, but all the steps besides the unpack lost only 0.2 s. |
 | Corking the socket in a burst, or Nagle's rule, to wake the keeper less often | A killed process's socket is reset if it has unread bytes, and what it held back is dropped. A kill must lose nothing. |
-| The task that reads the socket answers | The steward may have sealed the maker with that message still in its queue, and would drop a copy that had been answered. |
+| The task that reads the socket answers | The steward may have sealed the maker with that message still in its queue, and would drop a copy that had been answered. [It has been built since](fan-out.md#the-stewards-queue). |
 
 ### On an idle machine
 
