@@ -9,9 +9,9 @@ use std::ops::Add;
 
 use anyhow::{Context, Result};
 
-pub(crate) use self::gated::serve;
+pub(crate) use self::gated::{Agent, serve};
 pub(crate) use self::round::{Round, Worker};
-pub(crate) use self::saved::Step;
+pub(crate) use self::saved::{Saved, Step};
 use self::session::{Session, Timings};
 use crate::figures::Column;
 use crate::parallel;

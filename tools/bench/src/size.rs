@@ -1,5 +1,7 @@
 //! The life of one volume with very many small files, with the peak memory of each step.
 
+mod searches;
+
 use std::fs;
 use std::path::Path;
 use std::time::Instant;
@@ -33,6 +35,10 @@ enum Step {
     Scattered,
     /// List every directory and stat every file, on a cold mount.
     Walk,
+    /// Time `grep -r` in a run on a cold mount, and on the local disk.
+    Grep,
+    /// Have git track every file, and time `git status` in the same two ways.
+    Status,
     Export,
     Fsck,
     /// Kill a mount that has saved a few files, then mount and unmount.
@@ -48,10 +54,12 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     for &target in &testbed.targets {
         let column = testbed.figures.column("a large volume", target.name());
         let trial = Trial { testbed, tree, volume: testbed.name_volume(target)?, column };
-        trial.import()?;
+        trial.import(&steps)?;
         steps.iter().try_for_each(|step| match step {
             Step::Scattered => trial.on_a_mount("scattered reads", |root| tree.sample(root)),
             Step::Walk => trial.on_a_mount("walk", |root| tree.check(root, SmallFile::verify_size)),
+            Step::Grep => trial.grep_after_resumes(),
+            Step::Status => trial.status_after_resumes(),
             Step::Export => trial.export(),
             Step::Fsck => trial.command("fsck", &[]),
             Step::Crash => trial.crash(),
@@ -68,9 +76,15 @@ struct Trial<'a> {
 }
 
 impl Trial<'_> {
-    fn import(&self) -> Result<()> {
+    fn import(&self, steps: &[Step]) -> Result<()> {
         let source = self.testbed.fresh_path("tree");
         self.tree.each_directory(|files| files.iter().try_for_each(|it| it.create(&source)))?;
+        if steps.contains(&Step::Grep) {
+            self.grep_on_disk(&source)?;
+        }
+        if steps.contains(&Step::Status) {
+            self.track_on_disk(&source)?;
+        }
         self.command("create", &["--from".as_ref(), &source])?;
         Ok(fs::remove_dir_all(source)?)
     }

@@ -88,7 +88,7 @@ pub(crate) enum Target {
     FastLog,
     /// Tarn, with each step of `resume` or command of `tools` run by `tarn batch`.
     Batch,
-    /// Tarn, with each worker of `resume`, or command of `tools` or `bulk`, in a `tarn run` of its own.
+    /// Tarn, with each worker of `resume` or `peak`, or command of `tools` or `bulk`, in a `tarn run` of its own.
     Run,
     /// The build given by --baseline.
     Baseline,

@@ -1,10 +1,14 @@
 //! Starts from a few templates, each timed from when it was due.
+//!
+//! Several hosts share the templates, and each makes an equal part of the starts.
 
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::machine::{self, Meter};
 use crate::parallel;
 use crate::process::{children_cpu_seconds, output};
 use crate::seeded::Seeded;
@@ -38,13 +42,20 @@ pub(super) fn run(
     options: &Options,
     make_template: impl Fn() -> Result<Volume> + Sync,
 ) -> Result<()> {
-    let templates = parallel::all(0..options.templates, |_| prepare(testbed, make_template()?))?;
+    let (crew, mut hosts) = (&testbed.crew, testbed.crew.meet_hosts("starts")?);
+    let ours = crew.local_workers(options.templates);
+    let templates =
+        hosts.gather(&parallel::all(ours, |_| prepare(testbed, make_template()?))?)?.concat();
     let traffic = || parallel::all(&templates, |it| Ok(testbed.traffic(it)?.unwrap_or_default()));
     let (traffic_before, cpu_before) = (traffic()?, children_cpu_seconds()?);
     scale_limits(testbed, options.starts_per_minute / options.fleet_starts_per_minute)?;
+    hosts.wait()?;
+    let meter = Meter::start()?;
 
-    let (timeline, mut choices) =
-        (Timeline::start(), Seeded::new(testbed.workspace.seed, "starts"));
+    let (timeline, mut choices) = (
+        Timeline::start(),
+        Seeded::new(testbed.workspace.seed, &format!("starts on {}", crew.host)),
+    );
     let lives = thread::scope(|scope| {
         let (mut lives, mut due) = (Vec::new(), 0.0);
         while due <= options.seconds {
@@ -52,10 +63,16 @@ pub(super) fn run(
             let file = choices.below(testbed.workspace.dependency_files());
             timeline.sleep_until(due);
             lives.push(scope.spawn(move || live(testbed, template, file, || timeline.now() - due)));
-            due += choices.gap(options.starts_per_minute / 60.0);
+            due += choices.gap(options.starts_per_minute / 60.0 / crew.hosts as f64);
         }
-        lives.into_iter().map(|it| it.join().expect("it panicked")).collect::<Result<Vec<_>>>()
-    })?;
+        let lives = lives.into_iter().map(|it| it.join().expect("it panicked"));
+        Vec::from_iter(lives.map(|life| life.map_err(|error| format!("{error:#}"))))
+    });
+    let machines = hosts.gather(&meter.stop()?)?;
+    let commands: f64 = hosts.gather(&(children_cpu_seconds()? - cpu_before))?.into_iter().sum();
+    let outcomes = hosts.gather(&lives)?;
+    let lives = Vec::from_iter(outcomes.iter().flatten().flatten());
+    let failures = Vec::from_iter(outcomes.iter().flatten().filter_map(|it| it.as_ref().err()));
     scale_limits(testbed, 1.0)?;
 
     let column = testbed.figures.column("starts from forks", templates[0].target.name());
@@ -63,7 +80,7 @@ pub(super) fn run(
         column.extend(name, "ms", lives.iter().map(|life| life.reached[stage] * 1e3));
     }
     let each = |row, unit, total: f64| column.add(row, unit, total / lives.len() as f64);
-    each("processor time of the commands", "ms", (children_cpu_seconds()? - cpu_before) * 1e3);
+    each("processor time of the commands", "ms", commands * 1e3);
     let daemons: f64 = lives.iter().filter_map(|life| life.daemon_cpu_seconds).sum();
     each("and of the daemon until it has read", "ms", daemons * 1e3);
     let used = traffic()?.into_iter().zip(traffic_before).map(|(now, before)| now - before);
@@ -72,6 +89,13 @@ pub(super) fn run(
     each("other requests there", "", (used.requests() - used.get) as f64);
     each("throttled there", "", used.throttled as f64);
     each("fetched from there", "MB", used.bytes_out as f64 / 1e6);
+    machine::report(&column, &machines);
+    column.add("failed starts", "", failures.len() as f64);
+    ensure!(
+        failures.is_empty(),
+        "starts failed, among them: {:#?}",
+        &failures[..failures.len().min(10)]
+    );
     Ok(())
 }
 
@@ -94,6 +118,7 @@ fn scale_limits(testbed: &Testbed, share: f64) -> Result<()> {
     })
 }
 
+#[derive(Serialize, Deserialize)]
 struct Life {
     /// The seconds until each of the [`STAGES`].
     reached: [f64; STAGES.len()],

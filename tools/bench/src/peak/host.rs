@@ -17,8 +17,8 @@ use crate::machine::{Meter, Usage, occupied_seconds};
 use crate::mount_log::{Log, Upsets};
 use crate::parallel;
 use crate::process::machine_cpu_seconds;
-use crate::resume::{Job, Round, Worker};
-use crate::testbed::{Mount, Testbed, Traffic, Volume};
+use crate::resume::{Agent, Job, Round, Saved, Worker};
+use crate::testbed::{Mount, Target, Testbed, Traffic, Volume};
 use crate::timeline::Timeline;
 
 /// In seconds. Placing a resume early keeps a host that is late with its report from delaying it.
@@ -83,7 +83,7 @@ pub(super) struct Host<'a> {
     schedule: &'a Schedule,
     volumes: Volumes,
     /// By the worker's index and the number of mounts.
-    rounds: HashMap<(usize, usize), Round>,
+    rounds: HashMap<(usize, usize), (Round, Saved)>,
     mounts: Mutex<Vec<Weak<Exposed>>>,
     /// By the workers whose rounds have run to their end.
     work_done: Mutex<f64>,
@@ -103,7 +103,8 @@ impl<'a> Host<'a> {
         let parts = sizes.into_iter().flat_map(|of| (0..of).map(move |index| (index, of)));
         let parts = Vec::from_iter(parts);
         let rounds = parallel::map(&parts, 8, |&(index, of)| {
-            Round::new(testbed, Worker { index, of }, Job::USUAL, 1, 0).map(Round::into_last)
+            let round = Round::new(testbed, Worker { index, of }, Job::USUAL, 1, 0)?.into_last();
+            Saved::new(testbed, &round).map(|saved| (round, saved))
         })?;
         let rounds = parts.into_iter().zip(rounds).collect();
         let (mounts, work_done) = Default::default();
@@ -195,7 +196,7 @@ impl<'a> Host<'a> {
 
     fn work(&self, resume: &Resume, index: usize, timeline: Timeline) -> Result<Ending> {
         let Resume { number, mounts, .. } = *resume;
-        let round = &self.rounds[&(index, mounts)];
+        let (round, saved) = &self.rounds[&(index, mounts)];
         let meeting = self.testbed.crew.meet(&format!("resume {number}"), index, mounts)?;
         let (mount, volume, copying) = match &self.volumes {
             Volumes::Copies(stores) => {
@@ -206,14 +207,23 @@ impl<'a> Host<'a> {
         };
         let (root, mount) = (mount.root.clone(), Arc::new(Mutex::new(Some(mount))));
         self.mounts.lock().push(Arc::downgrade(&mount));
-        let mut player = Player { testbed: self.testbed, index, meeting, mount };
+        let mut player = Player { testbed: self.testbed, index, meeting, mount, agent: None };
 
-        let mounting = ("mount", (|_, _| Ok(())) as fn(&Round, &Path) -> Result<()>);
-        let steps =
-            [mounting].into_iter().chain(Round::STEPS).chain([("audit", Round::audit as _)]);
+        let steps = Round::STEPS.map(|(name, step)| (name, Stage::Step(step)));
+        let stages =
+            [("mount", Stage::Mount)].into_iter().chain(steps).chain([("audit", Stage::Audit)]);
         let (mut phases, mut began) = (Vec::new(), resume.due);
-        for (name, step) in steps {
-            let outcome = step(round, &root);
+        for (name, stage) in stages {
+            let outcome = match (stage, &mut player.agent) {
+                (Stage::Mount, agent) if volume.target == Target::Run => {
+                    Agent::start(self.testbed, &root).map(|started| *agent = Some(started))
+                }
+                (Stage::Mount, _) => Ok(()),
+                (Stage::Step(_), _) if !round.has_work_in(name) => Ok(()),
+                (Stage::Step(_), Some(agent)) => agent.perform(&saved.step(name, &root)),
+                (Stage::Step(step), None) => step(round, &root),
+                (Stage::Audit, _) => player.end_run().and_then(|()| round.audit(&root)),
+            };
             let took = timeline.now() - began;
             let (alive, host) = player.end_step(outcome, took).context(name)?;
             if alive.contains(&false) {
@@ -236,15 +246,28 @@ impl<'a> Host<'a> {
     }
 }
 
+enum Stage {
+    /// A run's start counts as part of this.
+    Mount,
+    Step(fn(&Round, &Path) -> Result<()>),
+    Audit,
+}
+
 /// One worker, while it has a mount.
 struct Player<'a> {
     testbed: &'a Testbed,
     index: usize,
     meeting: Meeting,
     mount: Arc<Exposed>,
+    /// Under the target `run`, it performs the steps.
+    agent: Option<Agent>,
 }
 
 impl Player<'_> {
+    fn end_run(&mut self) -> Result<()> {
+        self.agent.take().map_or(Ok(()), Agent::finish)
+    }
+
     /// Waits for the other workers. Tells which are alive, and the host of the one that `took` longest.
     /// Only a worker that was killed may fail.
     fn end_step(&mut self, outcome: Result<()>, took: f64) -> Result<(Vec<bool>, usize)> {
@@ -267,8 +290,9 @@ impl Player<'_> {
     fn outlive(mut self, root: &Path, mut alive: Vec<bool>) -> Result<Ending> {
         let (workspace, stopwatch) = (&self.testbed.workspace, Timeline::start());
         let file_of = |worker: usize| workspace.small_file(format!("deps/survivor{worker}"));
+        let ended = self.end_run();
         let written = if alive[self.index] { file_of(self.index).create(root) } else { Ok(()) };
-        alive = self.end_step(written, 0.0)?.0;
+        alive = self.end_step(ended.and(written), 0.0)?.0;
         let mut writers = (0..alive.len()).filter(|&worker| alive[self.index] && alive[worker]);
         let read = writers.try_for_each(|worker| file_of(worker).verify(root));
         if !self.end_step(read, 0.0)?.0[self.index] {

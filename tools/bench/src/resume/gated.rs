@@ -24,14 +24,14 @@ pub(crate) fn serve() -> Result<()> {
     Ok(())
 }
 
-pub(super) struct Agent {
+pub(crate) struct Agent {
     run: Child,
     answers: BufReader<ChildStdout>,
 }
 
 impl Agent {
     /// Returns once the agent has been heard from.
-    pub(super) fn start(testbed: &Testbed, root: &Path) -> Result<Self> {
+    pub(crate) fn start(testbed: &Testbed, root: &Path) -> Result<Self> {
         let mut command = testbed.this_program(Target::Run, root)?;
         let mut run = command.arg("agent").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let answers = BufReader::new(run.stdout.take().expect("it is a pipe"));
@@ -40,7 +40,7 @@ impl Agent {
         Ok(agent)
     }
 
-    pub(super) fn perform(&mut self, step: &Step) -> Result<()> {
+    pub(crate) fn perform(&mut self, step: &Step) -> Result<()> {
         let order = serde_json::to_string(step)? + "\n";
         self.run.stdin.as_ref().expect("it is a pipe").write_all(order.as_bytes())?;
         self.await_answer()
@@ -53,7 +53,7 @@ impl Agent {
         Ok(())
     }
 
-    pub(super) fn finish(mut self) -> Result<()> {
+    pub(crate) fn finish(mut self) -> Result<()> {
         let status = self.run.wait()?;
         ensure!(status.success(), "the run failed ({status})");
         Ok(())

@@ -35,16 +35,16 @@ impl Step {
 }
 
 /// A round that has been written down for the processes that will perform its steps.
-pub(super) struct Saved(PathBuf);
+pub(crate) struct Saved(PathBuf);
 
 impl Saved {
-    pub(super) fn new(testbed: &Testbed, round: &Round) -> Result<Self> {
+    pub(crate) fn new(testbed: &Testbed, round: &Round) -> Result<Self> {
         let path = testbed.fresh_path("round");
         fs::write(&path, serde_json::to_vec(round)?)?;
         Ok(Self(path))
     }
 
-    pub(super) fn step(&self, name: &str, root: &Path) -> Step {
+    pub(crate) fn step(&self, name: &str, root: &Path) -> Step {
         Step { name: name.into(), round: self.0.clone(), root: root.into() }
     }
 }

@@ -24,7 +24,7 @@ use crate::process::{Daemon, wait_until};
 #[group(id = "store")]
 pub(super) struct Options {
     /// Use this S3 endpoint, with the keys in the AWS_* variables, instead of starting a store.
-    /// Requests are counted only if it is a `tarn store`. For `peak`, list several to spread the
+    /// Requests are counted only if it is a `tarn store`. For `peak` and `forks starts`, list several to spread the
     /// volumes over: each host makes its volumes in one of them, in turn.
     #[arg(long = "endpoint", id = "endpoint", global = true, value_delimiter = ',')]
     #[arg(conflicts_with_all = ["profile", "heavy_tail", "instant_store", "store_flags"])]

@@ -58,7 +58,10 @@ impl Testbed {
     /// Makes `count` volumes that start out the same as `original`, which is paused.
     pub(crate) fn copy_volume(&self, original: &Volume, count: usize) -> Result<Vec<Volume>> {
         let target = original.target;
-        ensure!(matches!(target, Target::Tarn | Target::Baseline), "only Tarn's can be copied");
+        ensure!(
+            matches!(target, Target::Tarn | Target::Run | Target::Baseline),
+            "only Tarn's can be copied"
+        );
         let names: Vec<_> = (0..count).map(|_| self.fresh_prefix(target.name())).collect();
         self.store.copy_prefix(&original.name, &names)?;
         let location = |name: &str| original.location.replace(&original.name, name);
@@ -69,6 +72,7 @@ impl Testbed {
     }
 
     pub(crate) fn fork_volume(&self, parent: &Volume) -> Result<Volume> {
+        ensure!(self.crew.hosts == 1, "each host would make a fork of its own");
         self.fork_url(parent, &parent.location)
     }
 
@@ -87,15 +91,15 @@ impl Testbed {
     /// `tarn VERB URL`
     pub(crate) fn command_on(&self, verb: &str, volume: &Volume) -> Result<Command> {
         let mut command = self.command(volume.target)?;
-        command.args([verb, &volume.location]);
+        command.env("AWS_ENDPOINT_URL", &volume.endpoint).args([verb, &volume.location]);
         Ok(command)
     }
 
     fn fork_url(&self, parent: &Volume, url: &str) -> Result<Volume> {
-        ensure!(self.crew.hosts == 1, "each host would make a fork of its own");
         let name = self.fresh_prefix("fork");
         let location = parent.location.replace(&parent.name, &name);
-        output(self.command(parent.target)?.args(["fork", url, &location]))?;
+        let source = Volume { location: url.into(), ..parent.clone() };
+        output(self.command_on("fork", &source)?.arg(&location))?;
         Ok(Volume { location, name, ..parent.clone() })
     }
 
