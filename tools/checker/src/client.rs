@@ -100,6 +100,9 @@ pub(crate) struct Load {
     /// Has the programs rest for most of the time, so that their mount falls asleep.
     #[arg(long)]
     pub lulls: bool,
+    /// Has each thread rest for this long after each step, so that hundreds of mounts fit on a few machines.
+    #[arg(long, default_value_t = 0)]
+    pub rest_ms: u64,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -121,7 +124,11 @@ impl Load {
             self.preloading.then_some("--preloading"),
             self.lulls.then_some("--lulls"),
         ];
-        switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
+        switches
+            .into_iter()
+            .flatten()
+            .map(String::from)
+            .chain([format!("--pace={}", self.pace), format!("--rest-ms={}", self.rest_ms)])
     }
 }
 
@@ -163,6 +170,7 @@ impl Client {
             let mut caller = Caller::new(Path::new("."), &recorder);
             while running.load(Ordering::Relaxed) {
                 role(&mut workload, &mut caller);
+                thread::sleep(Duration::from_millis(load.rest_ms));
                 if let Some(lulls) = lulls.as_ref().filter(|lulls| lulls.is_on()) {
                     caller = Caller::new(Path::new("."), &recorder);
                     lulls.outlast(&running);

@@ -105,6 +105,7 @@ const USUAL: Scenario = Scenario {
         telling: false,
         preloading: false,
         lulls: false,
+        rest_ms: 0,
         pace: 0,
     },
     writer_flags: &[""],

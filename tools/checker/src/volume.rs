@@ -16,7 +16,7 @@ pub(crate) struct Volume {
     /// The tarn binary to test.
     #[arg(long, default_value = "tarn")]
     pub tarn: PathBuf,
-    /// The volume, which must have been created empty.
+    /// The volume, which must have been created empty, or with only a directory `ballast`.
     #[arg(long)]
     pub url: String,
 }

@@ -9,6 +9,8 @@ use super::calls::Caller;
 use crate::history::{Action, EntryKind, Manner, Outcome, Recorder, SIGNS, parent};
 
 const THREADS: usize = 48;
+/// A directory that the volume may be created with, to make it large. No history explains its files.
+const BALLAST: &str = "ballast";
 
 pub(super) fn walk(mount: &Path, recorder: &Recorder) {
     let mut level = vec![String::new()];
@@ -50,7 +52,11 @@ fn visit(caller: &mut Caller, mount: &Path, path: &str) -> Vec<String> {
         Ok(found) if found.is_dir() => {
             if let Outcome::Names(names) = caller.call(path, Action::List) {
                 let child = |name| format!("{path}/{name}").trim_start_matches('/').to_owned();
-                return names.into_iter().map(child).filter(|path| path != SIGNS).collect();
+                return names
+                    .into_iter()
+                    .map(child)
+                    .filter(|path| path != SIGNS && path != BALLAST)
+                    .collect();
             }
         }
         _ => {}
