@@ -167,6 +167,10 @@ impl Handles {
         let lost =
             set_id::drop_known_bits(&self.cache, open.caller, ino, open.drop_privileges).await?;
         let turn = write_calls.between_calls(proof).await;
+        // The open is going to fail, and must not leave the file emptied.
+        if self.cache.is_stopping() {
+            return Err(Errno(libc::ENOTCONN));
+        }
         let stage = async {
             let opened = self.filesystem.handles.open(ino, mode).await?;
             self.filesystem.writes.drop_privileges(opened.0, lost)?;

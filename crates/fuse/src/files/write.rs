@@ -242,6 +242,7 @@ impl Writes {
         let _holding = self.notifier.holding(file.ino);
         file.holders.lock().note_change(caller.thread);
         let turn = file.write_calls.while_locked().await;
+        turn.require_running()?;
         let (mut hole, mut grown) = (None, Ok(()));
         if mode & zeroing != 0 {
             self.filesystem.writes.commit_if_crowded(handle).await?;
