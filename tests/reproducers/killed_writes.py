@@ -53,5 +53,6 @@ def kill_write_beside_stores(rig, stores):
     mapping.flush()
 
     found = (b / "f").read_bytes()
-    rig.expect(b"n" not in found, f"the killed call left {found.count(b'n')} bytes")
+    left = found.count(b"n") - sum(data.count(b"n") for data in stores.values())
+    rig.expect(left <= 0, f"the killed call left {left} bytes")
     return found

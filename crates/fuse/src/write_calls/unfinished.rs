@@ -124,8 +124,8 @@ impl Unfinished {
         writer: Thread,
         may_be_untouched: bool,
     ) -> Self {
-        let is_traceless =
-            may_be_untouched && !oversight.tripwires.lay(&oversight.looks, self.ino, writer).await;
+        let is_traceless = may_be_untouched
+            && !oversight.tripwires.lay(&oversight.looks, self.ino, writer, self.source.call).await;
         let outlook = match is_traceless {
             true => Outlook::Untouched { calls_before: writer.finished_writes() },
             false => Outlook::CouldGoOn(oversight.missing_requests.mark()),

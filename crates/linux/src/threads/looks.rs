@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::{Shares, Thread};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// A look that has run out of patience keeps its thread, so their number needs a limit. Each user has a
 /// share of it, or one could keep the daemon from seeing anybody's calls.
 const THREADS_MAX: usize = 256;
