@@ -109,9 +109,7 @@ impl Writes {
             Syncing::Call { calls_before } => {
                 Box::pin(self.save_call((handle, &file), write, meaning, calls_before)).await
             }
-            Syncing::Piece | Syncing::EachPiece | Syncing::No => {
-                self.write_piece((handle, &file), write, meaning).await
-            }
+            Syncing::Piece | Syncing::No => self.write_piece((handle, &file), write, meaning).await,
         };
         file.has_write_failed.store(outcome == Err(Errno(libc::EIO)), Ordering::Relaxed);
         if outcome.is_err() {
@@ -185,11 +183,6 @@ impl Writes {
         if appends {
             self.nodes.note_appended(ino);
             self.logs.commit_soon(handle, file);
-        }
-        if syncing == Syncing::EachPiece {
-            self.sync(handle, thread).await?;
-            // The sync has taken the call to be over.
-            drop(file.write_calls.admit(piece, async { Ok(()) }).await);
         }
         if syncing == Syncing::Piece {
             self.sync(handle, thread).await?;

@@ -25,8 +25,6 @@ pub(super) enum Syncing {
     No,
     /// The piece, which is made the last of its call.
     Piece,
-    /// The piece, after which its call goes on, as a program's own loop would.
-    EachPiece,
     /// The whole call, with the pieces that are yet to come. Only its thread's count of calls tells
     /// those from the next call's.
     Call {
@@ -78,7 +76,6 @@ impl Writes {
             true if piece.intent.is_certain() && !piece.is_surely_last() => thread
                 .finished_writes()
                 .map_or(Syncing::Piece, |calls_before| Syncing::Call { calls_before }),
-            true if !matches!(position, Position::End) => Syncing::EachPiece,
             true => Syncing::Piece,
             false if is_unattended && !piece.intent.seems_to_go_on => Syncing::Piece,
             false => Syncing::No,
@@ -87,8 +84,6 @@ impl Writes {
             if needs_sync {
                 piece.end_call(has_flag(libc::O_DIRECT));
             }
-            None
-        } else if syncing == Syncing::EachPiece {
             None
         } else {
             piece.measure(last, looks, ino).await
