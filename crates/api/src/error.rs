@@ -1,6 +1,7 @@
 //! A failure, in the form in which it passes between processes.
 
 use std::fmt;
+use std::process::Output;
 
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,15 @@ impl Error {
     /// One with no hints.
     pub fn new(kind: Kind, message: impl fmt::Display) -> Self {
         Self { kind, message: message.to_string(), hints: Vec::new() }
+    }
+
+    /// That of a `tarn` command which has failed. Its hints stay in the message.
+    pub fn of_command(Output { status, stderr, .. }: &Output) -> Self {
+        let kind = Kind::of_status(status.code());
+        match String::from_utf8_lossy(stderr).trim_end() {
+            "" => Self::new(kind, format!("the command was ended ({status})")),
+            said => Self::new(kind, said.strip_prefix("Error: ").unwrap_or(said)),
+        }
     }
 }
 

@@ -48,6 +48,8 @@ pub struct Options {
     pub async_close: bool,
     pub frugal: bool,
     pub rejoin: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub id_mapped: bool,
 }
 
 /// Those that name the machine's files and addresses, or spend its resources.

@@ -100,6 +100,8 @@ pub(crate) async fn answer(
 /// with `lstat`.
 fn surely_may_search(caller: Caller, directory: &Attributes) -> bool {
     let needed = match caller {
+        // The kernel has checked nothing here, and does not say which id map applies.
+        Caller { mappable: Some(_), .. } => 0o111,
         _ if caller.user == directory.uid => 0o100,
         _ if caller.group == directory.gid => 0o010,
         _ => 0o011,

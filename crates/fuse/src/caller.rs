@@ -6,12 +6,16 @@
 //!
 //! If `/proc` is another pid namespace's, a caller is not known to have any supplementary group, nor any
 //! capability unless its user id is 0.
+//!
+//! A caller's ids are the machine's, and an inode's are the volume's. An id-mapped mount makes those differ, so only the
+//! methods here compare them.
 
 use rustix::thread::CapabilitySet;
 use tarn_format::Attributes;
 use tarn_fs::BatchTag;
 use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
+use tarn_linux::id_maps::{self, IdMaps, Mappable};
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::request::Request;
 use tarn_linux::threads::{Thread, field};
@@ -22,6 +26,9 @@ pub(crate) const READ: u16 = 4;
 pub(crate) const WRITE: u16 = 2;
 pub(crate) const SEARCH: u16 = 1;
 
+/// An id that no inode has.
+const NOBODY: u32 = u32::MAX;
+
 /// Who has made a request. The dispatcher makes one for each.
 #[derive(Clone, Copy)]
 pub(crate) struct Caller {
@@ -29,6 +36,8 @@ pub(crate) struct Caller {
     pub(crate) user: u32,
     pub(crate) group: u32,
     pub(crate) origin: Origin,
+    /// Set if it may have come through an id-mapped mount.
+    pub(crate) mappable: Option<Mappable>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,8 +52,17 @@ pub(crate) enum Origin {
 }
 
 impl Caller {
-    pub(crate) fn of(request: &Request<'_>, own_calls: &OwnCalls, replay: &Replay) -> Self {
-        let (thread, (user, group)) = (request.thread(), request.user_and_group());
+    pub(crate) fn of(
+        request: &Request<'_>,
+        own_calls: &OwnCalls,
+        replay: &Replay,
+        mappable: Option<Mappable>,
+    ) -> Self {
+        let thread = request.thread();
+        let (user, group) = match mappable {
+            Some(_) => id_maps::user_and_group(thread).unwrap_or((NOBODY, NOBODY)),
+            None => request.user_and_group(),
+        };
         let origin = if thread.is_unseen() {
             Origin::Unseen
         } else if replay.is_made_by(thread) {
@@ -52,7 +70,22 @@ impl Caller {
         } else {
             own_calls.node_of(thread).map_or(Origin::Program, Origin::Own)
         };
-        Self { thread, user, group, origin }
+        Self { thread, user, group, origin, mappable }
+    }
+
+    /// How it sees the volume's ids, unless that is as they are.
+    fn maps(self) -> Option<IdMaps> {
+        self.mappable?.maps_of(self.thread, self.user)
+    }
+
+    /// What the volume calls its user.
+    pub(crate) fn user_in_volume(self) -> u32 {
+        self.maps().map_or(self.user, |maps| maps.users.in_volume(self.user).unwrap_or(NOBODY))
+    }
+
+    /// Whether it is the volume's `user`.
+    pub(crate) fn is_user(self, user: u32) -> bool {
+        self.user_in_volume() == user
     }
 
     /// Whether it is one of the daemon's threads.
@@ -70,6 +103,9 @@ impl Caller {
 
     /// Whether `group` is its own, or is seen among its supplementary groups.
     pub(crate) fn is_in_group(self, group: u32) -> bool {
+        let Some(group) = self.maps().map_or(Some(group), |it| it.groups.on_machine(group)) else {
+            return false;
+        };
         let is_listed = || {
             let (status, group) = (self.thread.read("status")?, group.to_string());
             Some(field(&status, "Groups:")?.split(' ').any(|listed| listed == group))
@@ -90,7 +126,7 @@ impl Caller {
     /// Whether the caller surely has `access` to `inode`. Only a directory may be asked about `SEARCH`.
     pub(crate) fn may_access(self, inode: &Attributes, access: u16) -> bool {
         let [owner, group, others] = [6, 3, 0].map(|shift| inode.mode >> shift & access == access);
-        let mode_allows = match self.user == inode.uid {
+        let mode_allows = match self.is_user(inode.uid) {
             true => owner,
             false if group == others => others,
             false if self.is_in_group(inode.gid) => group,
@@ -103,13 +139,19 @@ impl Caller {
 
     /// Whether the caller may do what only the owner of `inode` may.
     pub(crate) fn owns(self, inode: &Attributes) -> bool {
-        self.user == inode.uid || self.has(CapabilitySet::FOWNER, &[("uid_map", inode.uid)])
+        let owner = self.maps().map_or(Some(inode.uid), |it| it.users.on_machine(inode.uid));
+        owner.is_some_and(|it| {
+            self.user == it || self.has(CapabilitySet::FOWNER, &[("uid_map", it)])
+        })
     }
 
     /// Whether the caller has `capability` in a user namespace that includes the owner and group of
     /// `inode`.
     pub(crate) fn has_over(self, capability: CapabilitySet, inode: &Attributes) -> bool {
-        self.has(capability, &[("uid_map", inode.uid), ("gid_map", inode.gid)])
+        let ids = self.maps().map_or(Some((inode.uid, inode.gid)), |maps| {
+            maps.users.on_machine(inode.uid).zip(maps.groups.on_machine(inode.gid))
+        });
+        ids.is_some_and(|it| self.has(capability, &[("uid_map", it.0), ("gid_map", it.1)]))
     }
 
     /// Whether the caller has `capability` in the daemon's own user namespace. An unseen caller, who may only

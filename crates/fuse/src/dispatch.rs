@@ -109,7 +109,7 @@ impl Dispatcher {
     fn dispatch(self: &Arc<Self>, request: Request<'_>) -> Option<Answer<Reply>> {
         let (id, is_release) = (request.id(), request.is_release());
         self.adapter.cache.oversight.missing_requests.note_arrival(id);
-        let caller = Caller::of(&request, &self.adapter.cache.own_calls, &self.adapter.replay);
+        let caller = self.adapter.caller_of(&request);
         if let Err(refusal) =
             self.admit_as_heir(&request).and_then(|()| self.admit(&request, caller))
         {

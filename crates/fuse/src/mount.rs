@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
 use tarn_linux::bequest::Deposit;
+use tarn_linux::id_maps::Mappable;
 use tarn_linux::mount::{Attachment, MountOptions, Place};
 use tarn_linux::mount_table::MountEntry;
 use tarn_linux::own_calls::OwnCalls;
@@ -37,7 +38,7 @@ pub struct Mount {
     attachment: Attachment,
     sentinel: Sentinel,
     scratch: Option<File>,
-    is_read_only: bool,
+    options: MountOptions,
     /// When it was taken over from a predecessor, if it was.
     inherited_at: Option<Instant>,
 }
@@ -65,8 +66,7 @@ impl Mount {
     ) -> io::Result<Self> {
         let (attachment, device) = Attachment::new(directory, &options)?;
         let sentinel = attachment.post_sentinel(&options)?;
-        let is_read_only = options.read_only;
-        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited_at: None })
+        Ok(Self { device, attachment, sentinel, scratch, options, inherited_at: None })
     }
 
     /// The same for an heir, given its predecessor's [`Self::identity`] and connection. Dropping this one leaves it mounted.
@@ -77,8 +77,8 @@ impl Mount {
         scratch: Option<File>,
     ) -> io::Result<Self> {
         let (attachment, sentinel) = Attachment::inherit(identity, &device, &options, deposit)?;
-        let (is_read_only, inherited_at) = (options.read_only, Some(Instant::now()));
-        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited_at })
+        let inherited_at = Some(Instant::now());
+        Ok(Self { device, attachment, sentinel, scratch, options, inherited_at })
     }
 
     /// What tells this mount from any other.
@@ -103,7 +103,7 @@ impl Mount {
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub async fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        let Self { device, mut attachment, sentinel, scratch, is_read_only, inherited_at } = self;
+        let Self { device, mut attachment, sentinel, scratch, options, inherited_at } = self;
         let estate = filesystem.succession.estate().clone();
         let twin_room = TwinRoom::new(scratch, estate.clone());
         if let Some(inherited_at) = inherited_at {
@@ -115,14 +115,15 @@ impl Mount {
         let nodes = Linux::nodes(notifier, is_named_after_database, estate);
         let cache =
             KernelCache::new(filesystem, nodes, notifier.clone(), own_calls, sentinel, twin_room);
-        let adapter = Adapter::new(Arc::new(cache));
+        let mappable = options.allows_id_maps.then(|| Mappable::of(entry));
+        let adapter = Adapter::new(Arc::new(cache), mappable);
         let mut inherited = adapter.inherit()?;
         let abandoned = std::mem::take(&mut inherited.abandoned);
         let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device, inherited)?);
         dispatcher.report_releases();
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
-        if !is_read_only {
+        if !options.read_only {
             tokio::spawn(tarn_inotify::follow_changes(
                 dispatcher.adapter.replay.clone(),
                 &entry.device,

@@ -91,7 +91,7 @@ impl<'a> Check<'a> {
     fn vacate(&self, place: &Place<'_>) -> Result<()> {
         self.require(Right::ChangeNames, &place.directory)?;
         let Attributes { mode, uid, .. } = place.directory.attributes;
-        let is_guarded = mode & STICKY != 0 && uid != self.caller.user;
+        let is_guarded = mode & STICKY != 0 && !self.caller.is_user(uid);
         if is_guarded { self.require_at(Right::Evict, place) } else { Ok(()) }
     }
 
@@ -154,7 +154,7 @@ impl Permissions for Check<'_> {
             self.require(Right::GiveToUser(user, gid), inode)?;
         }
         // Whoever may give it to another user may give it to any group.
-        if let Some(group) = gid.filter(|_| uid.is_none_or(|user| user == self.caller.user)) {
+        if let Some(group) = gid.filter(|_| uid.is_none_or(|user| self.caller.is_user(user))) {
             self.require(Right::GiveToGroup(group), inode)?;
         }
         match (accessed, modified) {

@@ -16,6 +16,7 @@ pub mod bequest;
 pub mod channel;
 pub mod dentry;
 pub mod device;
+pub mod id_maps;
 mod intake;
 pub mod missing_requests;
 pub mod mount;

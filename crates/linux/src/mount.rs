@@ -46,7 +46,7 @@ impl Attachment {
             lock: None,
             is_left_in_place: false,
         };
-        connection::negotiate(&device)?;
+        connection::negotiate(&device, options)?;
         Ok((attachment, device))
     }
 

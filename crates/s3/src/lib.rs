@@ -3,6 +3,7 @@
 mod answer;
 mod backend;
 mod config;
+mod confinement;
 mod credentials;
 mod http_client;
 mod rejection;
@@ -13,4 +14,5 @@ mod url;
 
 pub use backend::S3Backend;
 pub use config::{ConfigError, S3Config};
+pub use confinement::{Confinement, Overreach};
 pub use url::{PrefixUrl, UrlError, VolumeUrl};

@@ -6,7 +6,7 @@ mod commands;
 mod fleet;
 mod policy;
 mod records;
-mod socket;
+pub(crate) mod socket;
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::SocketAddr;
@@ -34,6 +34,7 @@ use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::{metrics, mount_point, runtime, unmounting};
 
+pub(crate) const SOCKET: &str = "/run/tarn-agent/socket";
 /// Several times the longest session token.
 const REQUEST_BYTES_MAX: u64 = 64 << 10;
 /// For a caller to send its request, or to take an answer.
@@ -69,6 +70,8 @@ pub(crate) fn serve(
     }
     let (group, group_dir) = group.unzip();
     let policy = Policy::new(group_dir.as_deref().map(socket::root_directory).transpose()?);
+    let whole = std::path::absolute(&socket).map_err(|error| Failure::at(&socket, error))?;
+    socket::root_directory(whole.parent().unwrap_or(&whole))?;
     let (listener, _lock) = socket::listen(&socket, group)?;
     // By its path, so that new mounts get the release that is installed by then.
     let commands = Commands { program: env::current_exe()?, defaults };

@@ -4,6 +4,7 @@ mod agent;
 mod batch;
 mod completions;
 mod create;
+mod csi;
 mod destroy;
 mod diff;
 mod export;
@@ -60,6 +61,8 @@ pub(crate) enum Command {
     Umount(umount::Args),
     /// Make and watch this machine's mounts, for the commands that TARN_AGENT sends to it
     Agent(agent::Args),
+    /// Serve volumes to Kubernetes, as a CSI driver
+    Csi(csi::Args),
     /// Have a mount that has lapsed write again, without unmounting it
     Rejoin(rejoin::Args),
     /// Replace a mount's daemon with this build, while its programs go on
@@ -118,6 +121,7 @@ impl Command {
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
             Self::Agent(args) => agent::run(args),
+            Self::Csi(args) => csi::run(args),
             Self::Rejoin(args) => rejoin::run(args),
             Self::Upgrade(args) => upgrade::run(args),
             Self::Run(args) => run::run(args),
@@ -144,7 +148,7 @@ impl Command {
     /// Services keep a log. The other commands say what they have to say as they end.
     pub(crate) fn log_level(&self) -> Level {
         match self {
-            Self::Mount(_) | Self::Agent(_) | Self::Store(_) => Level::INFO,
+            Self::Mount(_) | Self::Agent(_) | Self::Csi(_) | Self::Store(_) => Level::INFO,
             _ => Level::ERROR,
         }
     }

@@ -133,11 +133,12 @@ impl Ioctls {
 
     async fn set_rebuildable(
         &self,
-        Caller { user, .. }: Caller,
+        caller: Caller,
         parent: Ino,
         name: &[u8],
         is_rebuildable: bool,
     ) -> Result<()> {
+        let user = caller.user_in_volume();
         match is_rebuildable {
             true => self.filesystem.rebuildable.mark(parent, name, user).await,
             false => self.filesystem.rebuildable.unmark(parent, name, user).await,

@@ -10,16 +10,16 @@ use crate::caller::Caller;
 use crate::files::Open;
 use crate::kernel_attributes::{NANOSECONDS_PER_SECOND, type_bits};
 
-/// `mode` includes the kind of inode. The kernel has already applied the umask.
-pub(super) fn new_node(caller: Caller, mode: u32) -> Result<NewNode> {
+/// `mode` includes the kind of inode. The kernel has already applied the umask, and any id map.
+pub(super) fn new_node((uid, gid): (u32, u32), mode: u32) -> Result<NewNode> {
     use Kind::*;
     let kinds = [File, Directory, Symlink, Fifo, Socket, CharacterDevice, BlockDevice];
     let kind = kinds.into_iter().find(|kind| type_bits(*kind) == mode & libc::S_IFMT);
     Ok(NewNode {
         kind: kind.ok_or(Errno(libc::EINVAL))?,
         mode: mode as u16 & 0o7777,
-        uid: caller.user,
-        gid: caller.group,
+        uid,
+        gid,
         device: 0,
         target: Vec::new(),
     })

@@ -97,19 +97,22 @@ impl Exchange<'_> {
             // Names.
             FUSE_MKNOD => {
                 let fuse_mknod_in { mode, rdev, .. } = request.take()?;
-                let new = NewNode { device: rdev, ..new_node(caller, mode)? };
+                let new = NewNode { device: rdev, ..new_node(request.user_and_group(), mode)? };
                 self.make(caller, request.take_dentry()?, new)
             }
             FUSE_MKDIR => {
                 let new = new_node(
-                    caller,
+                    request.user_and_group(),
                     request.take::<fuse_mkdir_in>()?.mode & 0o7777 | libc::S_IFDIR,
                 )?;
                 self.make(caller, request.take_dentry()?, new)
             }
             FUSE_SYMLINK => {
                 let (dentry, target) = (request.take_dentry()?, request.take_name()?);
-                let new = NewNode { target, ..new_node(caller, libc::S_IFLNK | 0o777)? };
+                let new = NewNode {
+                    target,
+                    ..new_node(request.user_and_group(), libc::S_IFLNK | 0o777)?
+                };
                 self.make(caller, dentry, new)
             }
             FUSE_LINK => {
@@ -161,7 +164,8 @@ impl Exchange<'_> {
             }
             FUSE_CREATE => {
                 let fuse_create_in { flags, mode, open_flags, .. } = request.take()?;
-                let (new, how) = (new_node(caller, mode)?, open(caller, flags, open_flags));
+                let (new, how) =
+                    (new_node(request.user_and_group(), mode)?, open(caller, flags, open_flags));
                 let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
                 let work = async move { adapter.handles.create(&check, dentry, new, how).await };
                 let work =

@@ -315,7 +315,7 @@ impl Open {
             return Err(Errno(libc::ESTALE));
         }
         // Somebody may have put the file in a shared directory to be written to unawares.
-        if directory.mode & STICKY != 0 && ![caller.user, directory.uid].contains(&file.uid) {
+        if directory.mode & STICKY != 0 && file.uid != directory.uid && !caller.is_user(file.uid) {
             let shared_by = [0, 0o002, 0o022][usize::from(protection("regular").min(2))];
             if directory.mode & shared_by != 0 {
                 return Err(Errno(libc::EACCES));

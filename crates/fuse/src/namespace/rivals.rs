@@ -72,7 +72,7 @@ impl Namespace {
         if let Some(place) = place {
             let (thread, origin) = (Thread::current(), Origin::Program);
             tokio::spawn(async move {
-                let caller = Caller { thread, user: 0, group: 0, origin };
+                let caller = Caller { thread, user: 0, group: 0, origin, mappable: None };
                 if this.guard(caller, directory, &place).await.is_err() {
                     tracing::warn!("a moved directory is open twice, and can be locked twice");
                 }

@@ -48,7 +48,7 @@ pub(super) enum Right {
 impl Right {
     /// Whether what can be seen of `caller` gives them this right.
     pub(super) fn is_held_by(self, caller: Caller, inode: &Attributes) -> bool {
-        let (is_owner, has) = (caller.user == inode.uid, |it| caller.has_over(it, inode));
+        let (is_owner, has) = (caller.is_user(inode.uid), |it| caller.has_over(it, inode));
         match self {
             Self::ChangeNames | Self::Bind => caller.may_access(inode, WRITE | SEARCH),
             Self::InheritSetGroup | Self::SetGroup => {
@@ -88,7 +88,7 @@ impl Right {
             Self::Own | Self::AnnotateSticky => same_user,
             Self::SetGroup => same_group,
             // An owner may name the file's own group without being in it, and no other.
-            Self::GiveToGroup(group) if caller.user == actual.uid => {
+            Self::GiveToGroup(group) if caller.is_user(actual.uid) => {
                 same_group && same_user || checked.gid != group
             }
             // A call can name only the ids of its caller's namespace, which a capability reaches.

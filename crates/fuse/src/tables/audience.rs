@@ -41,7 +41,8 @@ impl Audience {
         caller: Caller,
         root: Ino,
     ) -> Option<Self> {
-        let Caller { thread, user, group, origin } = caller;
+        // The library knows a mount by its device, which a mount with any other id map shares.
+        let Caller { thread, user, group, origin, mappable: None } = caller else { return None };
         let status = thread.read("status")?;
         let numbers = |name| numbers_in(field(&status, name)?);
         // The library can only check its effective ids.

@@ -14,6 +14,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use rustix::process::{getegid, geteuid};
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
+use crate::id_maps;
 use crate::mount_table::SUBTYPE;
 use crate::request::{REQUEST_BYTES_MAX, WRITE_BYTES_MAX};
 
@@ -50,6 +51,8 @@ pub struct MountOptions {
     pub read_only: bool,
     /// The volume never changes, so the kernel may keep its pages when the daemon has gone.
     pub is_snapshot: bool,
+    /// Id-mapped mounts can be made of it. Its requests then lack their callers' ids: see [`crate::id_maps`].
+    pub allows_id_maps: bool,
 }
 
 /// Mounts on `directory`, as root or else through `fusermount3`, and returns the connection.
@@ -111,7 +114,7 @@ fn mount_through_helper(
 }
 
 /// Answers the kernel's first request, which says what it can do.
-pub(super) fn negotiate(mut device: &File) -> io::Result<()> {
+pub(super) fn negotiate(mut device: &File, options: &MountOptions) -> io::Result<()> {
     // An older kernel's request is shorter, and the fields that it lacks must be zero.
     let mut request = vec![0; REQUEST_BYTES_MAX];
     let _length = device.read(&mut request)?;
@@ -128,7 +131,8 @@ pub(super) fn negotiate(mut device: &File) -> io::Result<()> {
         // Reading through the pages would allow them, but could return zeros that nobody wrote.
         tracing::warn!("before Linux 6.6, shared mappings of files fail with ENODEV");
     }
-    let agreed = REQUIRED | WANTED & offered;
+    let id_maps = if options.allows_id_maps { id_maps::feature(offer.minor)? } else { 0 };
+    let agreed = REQUIRED | WANTED & offered | id_maps;
     let answer = fuse_init_out {
         major: FUSE_KERNEL_VERSION,
         minor: FUSE_KERNEL_MINOR_VERSION,

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use serde::Serialize;
 use serde_json::{Value, json};
-use tarn_api::{Agent, Error, Kind, MountRequest, RootOptions, Unmounted};
+use tarn_api::{Agent, Error, MountRequest, RootOptions, Unmounted};
 
 use super::policy::Caller;
 use super::records::Claim;
@@ -81,9 +81,5 @@ fn run(mut command: Command, claim: &Claim) -> Result<Vec<u8>, Failure> {
     if output.status.success() {
         return Ok(output.stdout);
     }
-    let failure = match String::from_utf8_lossy(&output.stderr).trim_end() {
-        "" => Failure::new(format!("the agent's command was ended ({})", output.status)),
-        said => Failure::relayed(said),
-    };
-    Err(Failure(Error { kind: Kind::of_status(output.status.code()), ..failure.0 }))
+    Err(Failure(Error::of_command(&output)))
 }

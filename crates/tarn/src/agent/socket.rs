@@ -1,4 +1,4 @@
-//! The agent's socket, whose mode decides who may call.
+//! The socket of an agent or a CSI driver, whose mode decides who may call.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::os::unix::fs::{
@@ -13,11 +13,10 @@ use tarn_api::Kind;
 
 use crate::failure::Failure;
 
-/// Listens for root and `group`. The file is a lock that keeps a second agent away. No other thread may be running.
-pub(super) fn listen(path: &Path, group: Option<u32>) -> Result<(UnixListener, File), Failure> {
+/// Listens for root and `group`. The file is a lock that keeps a second listener away. No other thread may be running.
+pub(crate) fn listen(path: &Path, group: Option<u32>) -> Result<(UnixListener, File), Failure> {
     let at = |error| Failure::at(path, error);
     let path = &path::absolute(path).map_err(at)?;
-    root_directory(path.parent().unwrap_or(path))?;
     let lock = File::options()
         .append(true)
         .create(true)
@@ -27,7 +26,7 @@ pub(super) fn listen(path: &Path, group: Option<u32>) -> Result<(UnixListener, F
     let is_other_file = path.symlink_metadata().is_ok_and(|found| !found.file_type().is_socket());
     if lock.try_lock().is_err() || is_other_file || UnixStream::connect(path).is_ok() {
         return Err(Failure::of(Kind::Exists, format!("{} is taken", path.display()))
-            .hint("Another agent may be running. If not, choose another --socket."));
+            .hint("Another agent or driver may be running. If not, choose another --socket."));
     }
     let _ = fs::remove_file(path);
     // Whoever connected before its mode was set would stay connected.

@@ -30,7 +30,7 @@ pub(crate) struct Args {
     errand: Option<Errand>,
     /// The agent's socket, in a directory that only root can change
     #[arg(long, value_name = "PATH", global = true, env = Agent::VARIABLE)]
-    #[arg(default_value = "/run/tarn-agent/socket")]
+    #[arg(default_value = agent::SOCKET)]
     socket: PathBuf,
     // Lets a control plane run without root. It is off because root's daemons then read volumes
     // that the members can forge. Give it a service's group, and no tenant's. See `journal/agent.md`.

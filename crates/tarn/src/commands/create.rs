@@ -28,6 +28,9 @@ pub(crate) struct Args {
     /// Fill it with a copy of this tree
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
+    /// Who owns its root directory [default: whoever runs this]
+    #[arg(long, value_name = "UID:GID", value_parser = parse_owner, conflicts_with = "from")]
+    owner: Option<Owner>,
     // With a simulated S3 Express, the main job took 12.4 s and not 27.8, for a fifteenth of the
     // price. It is off because it needs a second bucket, in one zone: losing that zone and the
     // mounts together loses the last ten seconds or so, fsyncs included. Turn it on if quick closes
@@ -52,16 +55,23 @@ pub(crate) struct Args {
     format: Format,
 }
 
+fn parse_owner(text: &str) -> Result<Owner, &'static str> {
+    // To the kernel, the last number means nobody.
+    let id = |digits: &str| digits.parse().ok().filter(|id| *id != u32::MAX);
+    let owner = |(user, group)| Some(Owner { uid: id(user)?, gid: id(group)? });
+    text.split_once(':').and_then(owner).ok_or("give two numbers, as in 1000:1000")
+}
+
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
     runtime::on_every_core(create(&args))
         .map_err(|failure| failure.during(format!("cannot create {}", args.url)))
 }
 
 async fn create(
-    Args { url, from, log, quota, quota_inodes, keep, format }: &Args,
+    Args { url, from, owner, log, quota, quota_inodes, keep, format }: &Args,
 ) -> Result<(), Failure> {
     let Volume { host, store, .. } = Volume::at(url)?;
-    let owner = Owner { uid: geteuid().as_raw(), gid: getegid().as_raw() };
+    let owner = owner.unwrap_or(Owner { uid: geteuid().as_raw(), gid: getegid().as_raw() });
     let (bar, show) = progress::bar();
     let log = log.as_ref().map(VolumeUrl::to_string);
     let quota = Quota { bytes: quota.map(|size| size.0), inodes: *quota_inodes };

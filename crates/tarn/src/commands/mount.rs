@@ -118,6 +118,12 @@ pub(crate) struct Args {
     /// If the daemon is killed, start another under the same mount; only files with unsaved writes then fail
     #[arg(long)]
     restart: bool,
+    // Gains containers with users of their own, as in pods with `hostUsers: false`. It is off because the kernel then leaves the
+    // caller's ids out of its requests, so the daemon must ask for them each time, and can keep no table for `tarn preload`.
+    // Turn it on for such containers. See `journal/id-mapped-mounts.md`.
+    /// Allow id-mapped mounts to be made of this one, which takes Linux 6.15
+    #[arg(long)]
+    id_mapped: bool,
     // Gains figures to alert on; neither gain nor cost was measured. It is off because the port has
     // no authentication, and each mount needs its own. Turn it on where Prometheus collects, at an
     // address that tenants cannot reach. No journal entry covers it; see `docs/operations.md`.
@@ -136,7 +142,8 @@ pub(crate) struct Args {
 impl Args {
     fn mount_options(&self, volume: &Volume) -> MountOptions {
         let (source, is_snapshot) = (volume.url.clone(), volume.is_snapshot);
-        MountOptions { source, read_only: self.read_only || is_snapshot, is_snapshot }
+        let (read_only, allows_id_maps) = (self.read_only || is_snapshot, self.id_mapped);
+        MountOptions { source, read_only, is_snapshot, allows_id_maps }
     }
 
     fn cache_bytes(&self) -> u64 {
@@ -146,7 +153,7 @@ impl Args {
 
 /// The same mount, for the agent to make.
 fn request(args: &Args) -> Result<MountRequest, Failure> {
-    let Args { read_only, async_close, frugal, rejoin, metrics_listen, .. } = *args;
+    let Args { read_only, async_close, frugal, rejoin, id_mapped, metrics_listen, .. } = *args;
     let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
     let mut variables = S3Config::from_env().into_variables();
     variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));
@@ -154,7 +161,7 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
         url: args.url.to_string(),
         directory: mount_point::for_agent(&args.dir)?,
         variables,
-        options: tarn_api::Options { read_only, async_close, frugal, rejoin },
+        options: tarn_api::Options { read_only, async_close, frugal, rejoin, id_mapped },
         root_options: RootOptions {
             cache_dir: absolute(&args.cache_dir)?,
             cache_size: args.cache_size.map(|size| size.0),

@@ -1,0 +1,176 @@
+//! Making and growing volumes. Each step finds what an earlier call has done, so any call can be repeated.
+
+use serde::Deserialize;
+use tarn_s3::PrefixUrl;
+use tonic::{Code, Status};
+
+use crate::calls::{Variables, missing, unless};
+use crate::command::Tarn;
+use crate::names;
+use crate::proto::volume_content_source::Type as Source;
+use crate::proto::{CapacityRange, VolumeContentSource};
+
+/// The sizes that a caller would accept.
+#[derive(Clone, Copy)]
+pub(crate) struct Sizes {
+    least: u64,
+    most: Option<u64>,
+}
+
+impl Sizes {
+    pub(crate) fn of(range: CapacityRange) -> Result<Self, Status> {
+        match (range.required_bytes.try_into(), range.limit_bytes.try_into()) {
+            (Ok(least), Ok(0)) => Ok(Self { least, most: None }),
+            (Ok(least), Ok(most)) if least <= most => Ok(Self { least, most: Some(most) }),
+            _ => Err(Status::invalid_argument("no size is in that capacity_range")),
+        }
+    }
+
+    /// The quota to set, unless any will do.
+    fn chosen(self) -> Option<u64> {
+        Some(self.least).filter(|least| *least > 0).or(self.most)
+    }
+
+    fn allow_as_much_as(self, quota: Option<u64>) -> bool {
+        self.most.is_none_or(|most| quota.is_some_and(|quota| quota <= most))
+    }
+}
+
+/// A volume that is to be made.
+pub(crate) struct Order {
+    pub(crate) url: String,
+    owner: String,
+    parent: Option<String>,
+    sizes: Sizes,
+}
+
+/// A line of `tarn list`.
+#[derive(Deserialize)]
+struct Listed {
+    url: String,
+    state: String,
+    parent: Option<String>,
+    trouble: Option<String>,
+}
+
+/// What `tarn quota` prints.
+#[derive(Default, Deserialize)]
+struct Space {
+    bytes: Option<u64>,
+    bytes_limit: Option<u64>,
+}
+
+impl Order {
+    pub(crate) fn new(
+        name: &str,
+        mut parameters: Variables,
+        source: Option<&VolumeContentSource>,
+        sizes: Sizes,
+    ) -> Result<Self, Status> {
+        let invalid = Status::invalid_argument;
+        let prefix =
+            parameters.remove("prefix").ok_or_else(|| missing("the parameter `prefix`"))?;
+        let prefix: PrefixUrl = prefix.parse().map_err(|why| invalid(format!("prefix: {why}")))?;
+        let owner = parameters.remove("owner").unwrap_or("0:0".into());
+        let is_id = |id: &str| id.parse().is_ok_and(|id: u32| id != u32::MAX);
+        if !owner.split_once(':').is_some_and(|(user, group)| is_id(user) && is_id(group)) {
+            return Err(invalid("the parameter `owner` is not of the form UID:GID".to_owned()));
+        }
+        if let Some(other) = parameters.keys().find(|it| !it.starts_with("csi.storage.k8s.io/")) {
+            return Err(invalid(format!("the parameter {other:?} is neither prefix nor owner")));
+        }
+        let parent = source.map(|source| match &source.r#type {
+            Some(Source::Snapshot(it)) => names::url("snapshot_id", &it.snapshot_id),
+            Some(Source::Volume(it)) => names::url("volume_id", &it.volume_id),
+            None => Err(missing("the type of volume_content_source")),
+        });
+        let url = format!("{prefix}/{}", names::stored(name)?);
+        Ok(Self { url, owner, parent: parent.transpose()?, sizes })
+    }
+
+    /// Gives the volume's quota.
+    pub(crate) fn carry_out(&self, tarn: &Tarn) -> Result<Option<u64>, Status> {
+        if let Some(quota) = unless(Code::AlreadyExists, self.make(tarn))? {
+            return Ok(quota);
+        }
+        let url = &self.url;
+        let differs = |how: &str| Status::already_exists(format!("{url} is taken by {how}"));
+        let found = find(tarn, url)?.ok_or_else(|| differs("objects that are no volume"))?;
+        match &*found.state {
+            // Nobody has been told of it, so it holds nothing.
+            "unfinished" if found.parent == self.parent => {
+                return destroy(tarn, url).and_then(|()| self.make(tarn));
+            }
+            "retired" => return Err(differs("a deleted volume whose clones live on")),
+            _ if found.parent != self.parent => return Err(differs("a volume of another source")),
+            _ => {}
+        }
+        let quota = space(tarn, url, None)?.bytes_limit;
+        let is_large_enough = self.sizes.least <= quota.unwrap_or(0);
+        match self.sizes.chosen() {
+            _ if is_large_enough && self.sizes.allow_as_much_as(quota) => Ok(quota),
+            // The call that made the fork may have ended while it still had its parent's quota.
+            size if self.parent.is_some() && quota < size => self.size_fork(tarn),
+            _ => Err(differs("a volume of another size")),
+        }
+    }
+
+    fn make(&self, tarn: &Tarn) -> Result<Option<u64>, Status> {
+        let Some(parent) = &self.parent else {
+            let quota = self.sizes.chosen().map(|bytes| format!("--quota={bytes}"));
+            let words = ["create", &self.url, "--owner", &self.owner].into_iter();
+            tarn.run(&Vec::from_iter(words.chain(quota.as_deref())))?;
+            return Ok(self.sizes.chosen());
+        };
+        tarn.run(&["fork", parent, &self.url])?;
+        match self.size_fork(tarn) {
+            // The caller will not come back for it.
+            Err(status) if status.code() == Code::OutOfRange => {
+                destroy(tarn, &self.url).and(Err(status))
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn size_fork(&self, tarn: &Tarn) -> Result<Option<u64>, Status> {
+        match space(tarn, &self.url, self.sizes.chosen())? {
+            Space { bytes: Some(bytes), bytes_limit: Some(limit) } if bytes > limit => Err(
+                Status::out_of_range(format!("its source holds {bytes} bytes, so ask for more")),
+            ),
+            space => Ok(space.bytes_limit),
+        }
+    }
+}
+
+/// Raises the quota if it is too low, and gives the volume's size. One with no quota is large enough already.
+pub(crate) fn expand(tarn: &Tarn, url: &str, sizes: Sizes) -> Result<u64, Status> {
+    let size = sizes.chosen().ok_or_else(|| missing("capacity_range"))?;
+    match space(tarn, url, None)?.bytes_limit {
+        Some(quota) if quota < size => space(tarn, url, Some(size)).map(|_| size),
+        quota if sizes.allow_as_much_as(quota) => Ok(quota.unwrap_or(size)),
+        _ => Err(Status::out_of_range(format!("{url} is larger than that already"))),
+    }
+}
+
+pub(crate) fn destroy(tarn: &Tarn, url: &str) -> Result<(), Status> {
+    tarn.run(&["destroy", url, "--yes"])
+}
+
+pub(crate) fn require(tarn: &Tarn, url: &str) -> Result<(), Status> {
+    let usable = find(tarn, url)?.filter(|it| !matches!(&*it.state, "unfinished" | "retired"));
+    usable.map(drop).ok_or_else(|| Status::not_found(format!("there is no volume at {url}")))
+}
+
+fn find(tarn: &Tarn, url: &str) -> Result<Option<Listed>, Status> {
+    match tarn.ask::<Listed>(&["list", url])?.into_iter().find(|listed| listed.url == url) {
+        Some(Listed { trouble: Some(why), .. }) => Err(Status::internal(format!("{url}: {why}"))),
+        found => Ok(found),
+    }
+}
+
+/// What the volume holds and may hold, once it has been given any `new_quota`.
+fn space(tarn: &Tarn, url: &str, new_quota: Option<u64>) -> Result<Space, Status> {
+    let new_quota = new_quota.map(|bytes| bytes.to_string());
+    let rest = new_quota.iter().chain(&tarn.network_flags).map(String::as_str);
+    Ok(tarn.ask(&Vec::from_iter(["quota", url].into_iter().chain(rest)))?.pop().unwrap_or_default())
+}
