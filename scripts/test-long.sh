@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Runs the tests that are too long for scripts/test.sh, which installs most of what they need.
 #
-#     scripts/test-long.sh [open] [large] [hostile] [model] [mirror] [simulation] [random] [stores] [policy] [container] [boot] [releases] [conformance]
+#     scripts/test-long.sh [open] [large] [hostile] [model] [mirror] [simulation] [random] [stores] [policy] [container] [kubernetes] [boot] [releases] [conformance]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
 
 parts=("$@")
-((${#parts[@]})) || parts=(open large hostile model mirror simulation random stores policy container boot releases conformance)
+((${#parts[@]})) || parts=(open large hostile model mirror simulation random stores policy container kubernetes boot releases conformance)
 tests=(cargo nextest run --locked --workspace --profile long)
 
 cargo build --locked --workspace --all-targets
@@ -40,7 +40,7 @@ for part in "${parts[@]}"; do
         seq 0 39 | isolate 60m xargs --max-procs $(($(nproc) / 4 + 1)) -I SEED \
             env TARN_TEST_SEED=SEED "${tests[@]}" --test posix random::
         ;;
-    stores | policy | container | boot | releases)
+    stores | policy | container | kubernetes | boot | releases)
         "scripts/test-$part.sh"
         ;;
     conformance)

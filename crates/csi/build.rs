@@ -13,7 +13,7 @@ const SECRET_BEARERS: [&str; 7] = [
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors = protox::compile(["csi.proto", "registration.proto"], ["proto"])?;
+    let descriptors = protox::compile(["csi.proto"], ["proto"])?;
     let generator = tonic_prost_build::configure().build_transport(false).btree_map(".");
     let secretive = SECRET_BEARERS.map(|call| format!(".csi.v1.{call}Request"));
     Ok(generator.skip_debug(secretive).compile_fds(descriptors)?)

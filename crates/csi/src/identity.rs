@@ -2,17 +2,10 @@
 
 use tonic::{Request, Response};
 
-use self::registration::registration_server::Registration;
-use self::registration::{PluginInfo, RegistrationStatus};
 use crate::calls::Answer;
 use crate::proto::identity_server::Identity;
 use crate::proto::plugin_capability::{self as capability, Type, service, volume_expansion};
 use crate::proto::{Empty, GetPluginCapabilitiesResponse, GetPluginInfoResponse, PluginCapability};
-
-#[allow(unreachable_pub, reason = "it is generated")]
-pub(crate) mod registration {
-    tonic::include_proto!("pluginregistration");
-}
 
 /// What a StorageClass or a PersistentVolume calls the driver.
 const NAME: &str = "csi.tarn";
@@ -40,29 +33,5 @@ impl Identity for Service {
     /// It does not ask the agent. A failure would have the driver restarted, which would not bring the agent back.
     async fn probe(&self, _: Request<Empty>) -> Answer<Empty> {
         Ok(Response::new(Empty {}))
-    }
-}
-
-#[tonic::async_trait]
-impl Registration for Service {
-    /// It names no endpoint, so the kubelet makes its other calls on the same socket.
-    async fn get_info(&self, _: Request<registration::Empty>) -> Answer<PluginInfo> {
-        let (r#type, supported_versions) = ("CSIPlugin".into(), vec!["1.0.0".into()]);
-        Ok(Response::new(PluginInfo { r#type, name: NAME.into(), supported_versions }))
-    }
-
-    async fn notify_registration_status(
-        &self,
-        request: Request<RegistrationStatus>,
-    ) -> Answer<registration::Empty> {
-        match request.into_inner() {
-            RegistrationStatus { plugin_registered: true, .. } => {
-                tracing::info!("the kubelet has registered the driver");
-            }
-            RegistrationStatus { error, .. } => {
-                tracing::error!(error, "the kubelet has refused the driver");
-            }
-        }
-        Ok(Response::new(registration::Empty {}))
     }
 }

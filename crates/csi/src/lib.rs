@@ -30,7 +30,6 @@ use tonic::codegen::tokio_stream::wrappers::UnixListenerStream;
 use tonic::transport::Server;
 
 use crate::calls::Calls;
-use crate::identity::registration::registration_server::RegistrationServer;
 use crate::proto::controller_server::ControllerServer;
 use crate::proto::identity_server::IdentityServer;
 use crate::proto::node_server::NodeServer;
@@ -55,7 +54,6 @@ pub async fn serve(listener: UnixListener, settings: Settings) -> io::Result<()>
     Server::builder()
         .add_service(IdentityServer::new(identity::Service))
         .add_service(ControllerServer::new(controller::Service { program, network_flags, calls }))
-        .add_service(RegistrationServer::new(identity::Service))
         .add_optional_service(node.map(NodeServer::new))
         .serve_with_incoming(UnixListenerStream::new(listener))
         .await

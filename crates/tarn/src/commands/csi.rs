@@ -20,8 +20,8 @@ It holds no mount, so stopping it disturbs no pod. Keys come with each call, fro
 chosen by this command's environment. packaging/kubernetes has the manifests that run it.
 
 Examples:
-  tarn csi --socket /var/lib/kubelet/plugins_registry/tarn.sock --node worker-7
-  tarn csi --socket /csi/csi.sock --listen 0.0.0.0:7400-8399")]
+  tarn csi --socket /var/lib/kubelet/plugins/csi.tarn/socket --node worker-7
+  tarn csi --socket /csi/socket --listen 0.0.0.0:7400-8399")]
 pub(crate) struct Args {
     /// Where to listen for gRPC calls, from this user alone
     #[arg(long, value_name = "PATH")]
@@ -62,7 +62,6 @@ fn serve(Args { socket, node, agent, network }: Args) -> Result<(), Failure> {
             served = serving => served?,
             _ = stop.recv() => {}
         }
-        // That tells a kubelet that the driver has gone.
-        std::fs::remove_file(&socket).map_err(|error| Failure::at(&socket, error))
+        Ok(())
     })
 }

@@ -1,6 +1,7 @@
 //! Seeing and running real mounts, as a platform would.
 
 mod agent;
+mod csi;
 mod followers;
 mod idle;
 mod installing;

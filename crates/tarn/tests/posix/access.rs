@@ -3,6 +3,7 @@
 
 mod callers;
 mod cases;
+mod id_map;
 mod scene;
 
 use std::fs::{self, File};
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use callers::Caller;
 use cases::Case;
+use id_map::Shifted;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{chdir, fchdir, umask};
 use tarn_testbed::{Forked, Mount, Testbed, side_by_side, unprivileged, without_tracing};
@@ -74,6 +76,17 @@ fn files_that_another_mount_made() {
     let testbed = testbed();
     let [maker, user] = testbed.mounts();
     compare(&testbed, [&maker, &user], &callers::ordinary()[2..], cases::all);
+}
+
+#[test]
+fn users_behind_an_id_map() {
+    let callers = [callers::ordinary(), callers::two_faced()].concat();
+    compare_behind_id_maps(&callers);
+}
+
+#[test]
+fn capabilities_behind_an_id_map() {
+    compare_behind_id_maps(&[callers::namespace_roots(), hard_to_judge()].concat());
 }
 
 /// Such a daemon cannot see which user namespace a caller is in.
@@ -148,6 +161,14 @@ fn compare_on_one_mount(callers: &[Caller], cases: fn() -> Vec<Case>) {
     compare(&testbed, [&mount, &mount], callers, cases);
 }
 
+fn compare_behind_id_maps(callers: &[Caller]) {
+    let testbed = testbed();
+    let mount = testbed.mount_with(|command| command.arg("--id-mapped"));
+    let [local, tarn] = [(testbed.scratch(), "local"), (mount.path(), "tarn")]
+        .map(|(parent, name)| Shifted::new(parent, testbed.scratch().join(name)));
+    compare_in(&local.0, [&tarn.0, &tarn.0], callers, cases::all);
+}
+
 /// Root sets the scenes and inspects them through `maker`, and the callers go through `user`.
 fn compare(
     testbed: &Testbed,
@@ -155,11 +176,15 @@ fn compare(
     callers: &[Caller],
     cases: fn() -> Vec<Case>,
 ) {
+    compare_in(testbed.scratch(), [maker.path(), user.path()], callers, cases);
+}
+
+fn compare_in(local: &Path, mounts: [&Path; 2], callers: &[Caller], cases: fn() -> Vec<Case>) {
     let (expected, actual): (Vec<_>, Vec<_>) = side_by_side(callers, |index, caller| {
         let run = |roots: [&Path; 2]| {
             transcript(caller, &cases(), roots.map(|root| root.join(format!("caller-{index}"))))
         };
-        (run([testbed.scratch(); 2]), run([maker.path(), user.path()]))
+        (run([local; 2]), run(mounts))
     })
     .into_iter()
     .unzip();

@@ -1,0 +1,216 @@
+//! `tarn csi`, through its gRPC interface. `scripts/test-kubernetes.sh` puts it under a kubelet.
+
+mod driver;
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+
+use tarn_csi::proto::volume_content_source::{SnapshotSource, Type as Source, VolumeSource};
+use tarn_csi::proto::*;
+use tarn_testbed::{VOLUME, side_by_side, succeed, wait_until};
+use tonic::{Code, Status};
+
+use self::driver::{Driver, SECRET, order, shared};
+
+const MIB: i64 = 1 << 20;
+
+#[track_caller]
+fn assert_code<T>(outcome: Result<T, Status>, code: Code) {
+    let status = outcome.err().expect("it succeeded");
+    assert_eq!(status.code(), code, "{status}");
+    assert!(!status.message().contains(SECRET), "{status}");
+}
+
+fn clone_of(source: Source, name: &str, bytes: i64) -> CreateVolumeRequest {
+    let volume_content_source = Some(VolumeContentSource { r#type: Some(source) });
+    CreateVolumeRequest { volume_content_source, ..order(name, bytes) }
+}
+
+fn volume(id: &str) -> Source {
+    Source::Volume(VolumeSource { volume_id: id.into() })
+}
+
+fn snapshot(id: &str) -> Source {
+    Source::Snapshot(SnapshotSource { snapshot_id: id.into() })
+}
+
+#[test]
+fn a_volume_is_made_shared_grown_and_deleted_by_calls_that_are_all_repeated() {
+    let (driver, id) = (Driver::new(), "s3://bucket/claims/pvc-1");
+    for _ in 0..2 {
+        let made = driver.create(order("pvc-1", MIB)).unwrap();
+        assert_eq!((&*made.volume_id, made.capacity_bytes), (id, MIB));
+        driver.publish(id, "a").and(driver.publish(id, "b")).unwrap();
+    }
+    assert_code(driver.create(order("pvc-1", 2 * MIB)), Code::AlreadyExists);
+    let root = driver.path("a").metadata().unwrap();
+    assert_eq!((root.uid(), root.gid()), (1000, 2000));
+
+    let fill = || fs::write(driver.path("a/file"), vec![7; 3 << 20]);
+    assert_eq!(fill().unwrap_err().kind(), ErrorKind::QuotaExceeded);
+    for asked in [8, 8, 4] {
+        assert_eq!(driver.expand(id, asked * MIB).unwrap(), 8 * MIB);
+    }
+    fill().unwrap();
+    assert_eq!(fs::read(driver.path("b/file")).unwrap(), vec![7; 3 << 20]);
+    let [bytes, inodes] = driver.usage(id, "a").unwrap()[..] else { panic!() };
+    assert_eq!((bytes.total, bytes.used / MIB, inodes.used), (8 * MIB, 3, 2));
+    assert_eq!(bytes.available, bytes.total - bytes.used);
+
+    assert_code(driver.delete(id), Code::FailedPrecondition);
+    for _ in 0..2 {
+        driver.unpublish(id, "a").and(driver.unpublish(id, "b")).and(driver.delete(id)).unwrap();
+        assert!(!driver.path("a").exists());
+    }
+    assert_code(driver.publish(id, "a"), Code::NotFound);
+    assert_code(driver.usage(id, "a"), Code::NotFound);
+    assert_code(driver.expand(id, MIB), Code::NotFound);
+    assert_code(driver.snapshot(id, "late"), Code::NotFound);
+    assert_code(driver.validate(id, shared(&[])), Code::NotFound);
+}
+
+#[test]
+fn clones_start_from_a_volume_or_a_snapshot_and_outlive_both() {
+    let driver = Driver::new();
+    driver.publish(VOLUME, "source").unwrap();
+    fs::write(driver.path("source/file"), "then").unwrap();
+    let taken = driver.snapshot(VOLUME, "snapshot-1").unwrap();
+    assert!(taken.ready_to_use && taken.creation_time.is_some());
+    fs::write(driver.path("source/file"), "now").unwrap();
+    fs::write(driver.path("source/large"), vec![7; 2 << 20]).unwrap();
+    let id = &driver.snapshot(VOLUME, "snapshot-1").unwrap().snapshot_id;
+    assert_eq!(*id, taken.snapshot_id);
+
+    assert_code(driver.create(clone_of(volume(VOLUME), "now", MIB)), Code::OutOfRange);
+    for _ in 0..2 {
+        for (source, name) in [(snapshot(id), "then"), (volume(VOLUME), "now")] {
+            let made = driver.create(clone_of(source.clone(), name, 4 * MIB)).unwrap();
+            assert_eq!(made.capacity_bytes, 4 * MIB);
+            assert_eq!(made.content_source.unwrap().r#type, Some(source));
+        }
+    }
+    assert_code(driver.create(clone_of(snapshot(id), "now", 4 * MIB)), Code::AlreadyExists);
+    assert_code(driver.create(order("now", 4 * MIB)), Code::AlreadyExists);
+
+    driver.unpublish(VOLUME, "source").unwrap();
+    assert_code(driver.delete(VOLUME), Code::FailedPrecondition);
+    for _ in 0..2 {
+        driver.delete_snapshot(id).and(driver.delete(VOLUME)).unwrap();
+    }
+    assert_code(driver.create(clone_of(snapshot(id), "late", MIB)), Code::NotFound);
+    driver.create(clone_of(volume(VOLUME), "now", 4 * MIB)).unwrap();
+    for name in ["then", "now"] {
+        driver.publish(&format!("s3://bucket/claims/{name}"), name).unwrap();
+        assert_eq!(fs::read_to_string(driver.path(name).join("file")).unwrap(), name);
+    }
+}
+
+#[test]
+fn a_repeat_finishes_a_clone_that_was_cut_short() {
+    let driver = Driver::new();
+    succeed(driver.testbed.tarn().args(["fork", VOLUME, "s3://bucket/claims/unsized"]));
+    driver.testbed.set_store(r#"{"latency_ms": "1000"}"#);
+    let fork = driver.testbed.tarn().args(["fork", VOLUME, "s3://bucket/claims/claimed"]).spawn();
+    let head = driver.path("store/bucket.d/claims.d/claimed.d/head.o");
+    wait_until("the fork has claimed its name", || head.exists());
+    fork.and_then(|mut fork| fork.kill().and(fork.wait())).unwrap();
+    driver.testbed.set_store(r#"{"latency_ms": "0"}"#);
+    assert!(succeed(driver.testbed.tarn().args(["list", "s3://bucket"])).contains("unfinished"));
+
+    for name in ["unsized", "claimed"] {
+        let id = driver.create(clone_of(volume(VOLUME), name, MIB)).unwrap().volume_id;
+        driver.publish(&id, name).unwrap();
+        assert_eq!(driver.usage(&id, name).unwrap()[0].total, MIB);
+    }
+}
+
+#[test]
+fn a_mount_outlives_the_driver_and_rivals_make_only_one() {
+    let mut driver = Driver::new();
+    let outcomes =
+        side_by_side(&[(); 8], |_, ()| driver.publish(VOLUME, "a").map_err(|it| it.code()));
+    assert!(outcomes.contains(&Ok(Empty {})));
+    assert!(
+        outcomes.iter().all(|it| matches!(it, Ok(Empty {}) | Err(Code::Aborted))),
+        "{outcomes:?}"
+    );
+    let mut file = File::create(driver.path("a/file")).unwrap();
+    file.write_all(b"before, ").unwrap();
+    driver.restart();
+    file.write_all(b"after").unwrap();
+    assert_code(driver.unpublish(VOLUME, "a"), Code::FailedPrecondition);
+    drop(file);
+    driver.unpublish(VOLUME, "a").unwrap();
+    assert!(!driver.path("a").exists());
+
+    let reader = NodePublishVolumeRequest { readonly: true, ..driver.publication(VOLUME, "b") };
+    driver.publish_as(reader.clone()).and(driver.publish_as(reader)).unwrap();
+    assert_code(driver.publish(VOLUME, "b"), Code::AlreadyExists);
+    assert_code(driver.publish("s3://bucket/other", "b"), Code::AlreadyExists);
+    assert_eq!(fs::read_to_string(driver.path("b/file")).unwrap(), "before, after");
+    let refusal = fs::write(driver.path("b/file"), "").unwrap_err();
+    assert_eq!(refusal.kind(), ErrorKind::ReadOnlyFilesystem);
+}
+
+#[test]
+fn bad_requests_are_refused_and_no_name_leaves_the_prefix() {
+    let driver = Driver::new();
+    let flaws: [fn(&mut CreateVolumeRequest); 8] = [
+        |it| it.name.clear(),
+        |it| it.volume_capabilities.clear(),
+        |it| it.volume_capabilities[0].mount = None,
+        |it| it.volume_capabilities.push(shared(&[&format!("pid-file={SECRET}")])),
+        |it| it.capacity_range = Some(CapacityRange { required_bytes: 2, limit_bytes: 1 }),
+        |it| it.parameters.clear(),
+        |it| _ = it.parameters.insert("owner".into(), "me".into()),
+        |it| _ = it.parameters.insert("from".into(), "here".into()),
+    ];
+    for flaw in flaws {
+        let mut request = order("pvc-1", MIB);
+        flaw(&mut request);
+        assert_code(driver.create(request), Code::InvalidArgument);
+    }
+    assert_eq!(succeed(driver.testbed.tarn().args(["list", "s3://bucket/claims"])), "");
+    assert!(driver.validate(VOLUME, shared(&["id-mapped"])).unwrap());
+    assert!(!driver.validate(VOLUME, shared(&["suid"])).unwrap());
+
+    for name in ["../volume", "a/b", "a@b", "--help", "2027-01-01", &"long".repeat(32)] {
+        let id = driver.create(order(name, 0)).unwrap().volume_id;
+        assert!(id.strip_prefix("s3://bucket/claims/csi_").is_some_and(|it| it.len() == 32));
+        let taken = driver.snapshot(&id, name).unwrap().snapshot_id;
+        driver.delete_snapshot(&taken).and(driver.delete(&id)).unwrap();
+    }
+    for id in ["nonsense", VOLUME, "s3://bucket/volume@--list"] {
+        driver.delete_snapshot(id).unwrap();
+    }
+    driver.testbed.fsck();
+}
+
+#[test]
+fn a_secret_gives_keys_and_nothing_else_and_is_never_logged() {
+    let driver = Driver::new();
+    let publish_with = |name: &str, value: &str| {
+        let mut request = driver.publication(VOLUME, "a");
+        request.secrets.insert(name.into(), value.into());
+        driver.publish_as(request)
+    };
+    // The driver and the agent both have keys that would do.
+    let secrets = Default::default();
+    let keyless = NodePublishVolumeRequest { secrets, ..driver.publication(VOLUME, "a") };
+    assert_code(driver.publish_as(keyless), Code::InvalidArgument);
+    assert_code(publish_with("AWS_CONFIG_FILE", SECRET), Code::InvalidArgument);
+    assert_code(
+        publish_with("AWS_ENDPOINT_URL_S3", driver.testbed.endpoint()),
+        Code::InvalidArgument,
+    );
+    assert_code(
+        publish_with("AWS_SECRET_ACCESS_KEY", &format!("{SECRET}x")),
+        Code::PermissionDenied,
+    );
+    publish_with("LD_PRELOAD", "/a-tenants-library").unwrap();
+    driver.create(order("pvc-1", MIB)).unwrap();
+    let log = fs::read_to_string(driver.path("log")).unwrap();
+    assert!(log.contains("NodePublishVolume") && log.contains("TRACE"));
+    assert!(!log.contains(SECRET) && !log.contains("a-tenants-library"));
+}
