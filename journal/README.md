@@ -123,6 +123,8 @@ Patching had made more bugs than it mended, so these remove causes first, and th
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
 | [How do they become inotify events?](inotify-by-replay.md) | A thread of the daemon repeats each change, with calls that do nothing. |
 | [What does a worker's agent own?](agent.md) | Only records. It runs the same commands as a person would. |
+| [How does a pod get a volume?](kubernetes.md) | From the agent, as a mount of its own. Nothing is staged. |
+| [Who is the caller behind an id map?](id-mapped-mounts.md) | The kernel is asked, on mounts that opt in. |
 | [How are 40,000 volumes listed?](listing-volumes.md) | By reading every head, close to the store's limit. |
 | [How does `git status` avoid asking about every file?](fsmonitor.md) | A hook compares git's index with the volume in bulk. A history of changes could be wrong. |
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |

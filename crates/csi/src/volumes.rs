@@ -4,7 +4,7 @@ use serde::Deserialize;
 use tarn_s3::PrefixUrl;
 use tonic::{Code, Status};
 
-use crate::calls::{Variables, missing, unless};
+use crate::calls::{Variables, missing};
 use crate::command::Tarn;
 use crate::names;
 use crate::proto::volume_content_source::Type as Source;
@@ -90,12 +90,14 @@ impl Order {
 
     /// Gives the volume's quota.
     pub(crate) fn carry_out(&self, tarn: &Tarn) -> Result<Option<u64>, Status> {
-        if let Some(quota) = unless(Code::AlreadyExists, self.make(tarn))? {
-            return Ok(quota);
-        }
+        let failure = match self.make(tarn) {
+            // The source may have been deleted since an earlier call made the clone.
+            Err(status) if matches!(status.code(), Code::AlreadyExists | Code::NotFound) => status,
+            outcome => return outcome,
+        };
         let url = &self.url;
         let differs = |how: &str| Status::already_exists(format!("{url} is taken by {how}"));
-        let found = find(tarn, url)?.ok_or_else(|| differs("objects that are no volume"))?;
+        let found = find(tarn, url)?.ok_or(failure)?;
         match &*found.state {
             // Nobody has been told of it, so it holds nothing.
             "unfinished" if found.parent == self.parent => {
