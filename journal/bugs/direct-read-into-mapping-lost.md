@@ -6,7 +6,7 @@
 
 **Cause.** The read pins the pages, and [the kernel drops them](read-into-mapping-lost.md).
 
-**Why no fix is possible.** `fuse_file_mmap` (`fs/fuse/file.c`) calls `invalidate_inode_pages2` for every direct handle, shared or private, and sends no request, and that takes pinned pages out of the file too.
+**Why it is not fixed.** `fuse_file_mmap` (`fs/fuse/file.c`) calls `invalidate_inode_pages2` for every direct handle, shared or private, and sends no request, and that takes pinned pages out of the file too.
 When the read ends, its pages belong to no file, so marking them dirty does nothing. The target's daemon gets the same requests as if the program had only touched those pages. It
 never has the bytes, and cannot even tell that any are missing. What else was weighed:
 
@@ -40,6 +40,8 @@ The least look that a source's daemon could take is at its reader's call and one
   thread is not known either.
 - *Keeping the page in a pipe* does get the bytes, so we were wrong that the daemon can never have them. But nothing tells it which pages are pinned, or when a read has ended. It would have to keep every page that it has ever
   given to a writable mapping, beyond the kernel's reclaim, and compare them all at each `fsync`, `read` and fault. To keep only those that a thread faulted in during a `read` would pass this case, and still lose a buffer's second use. Not built.
+- *Keeping only the pages that are written back* would be enough, by reasoning. A pin for writing dirties its page, so a WRITE of it reaches the daemon between the pin and any drop, and the drop waits for the answer, even across a pause.
+  So this is not impossible. But nothing shows when the pin ends, so each page that a mapping has ever dirtied, and each dropped copy of it, would stay in a pipe until the last unmapping. That has no bound, and a user without root has 64 MiB of pipes. Not built.
 
 Reads from the same mount [are saved](read-into-mapping-lost.md).
 

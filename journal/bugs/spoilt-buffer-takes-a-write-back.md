@@ -42,7 +42,14 @@ instruction after the system call. Its count outlives the thread. With one, **a 
 | A tripwire for every call of several pieces | Not built. It would replace the missing numbers too, but any large write could meet those 30 ms, and a daemon that may not have one would tear far more. |
 | Fetch and stage the whole call first | Not built. A spoilt call would leave more than it returned. |
 | Without a tripwire, keep the pieces | Built (5cf63908), since a disk tears a killed call too, and undone. It broke a promise that a8b8603e kept, for real programs, under a seccomp filter or a strict `kernel.perf_event_paranoid`. |
-| Without a tripwire, keep the old guess | Chosen. Such a daemon is as it was: `killed-write-is-torn-without-breakpoints` holds, and `spoilt-memory-takes-a-write-back-without-breakpoints` is open. |
+| Without a tripwire, keep the old guess | Chosen. Such a daemon is as it was. |
+
+**Without breakpoints.** A daemon that may read a thread's call has already passed the kernel's check for `ptrace`, so only a filter or another tracer can refuse it that. It now seizes the thread and interrupts it. The trap stays
+pending until the call ends, where a living thread stops and a killed one exits. The tracer is a thread of its own, whose end lets the caller go. `spoilt-memory-takes-a-write-back-without-breakpoints` and
+`killed-write-is-torn-without-breakpoints` both hold, on Linux 7.3 and 6.18, as does `traced-writers-come-to-no-harm`. The second took 70 s at first, since seizing waits for an `exec`, which waited for our reply. Giving up at a kill made it 9 s, as without `ptrace`.
+
+Breakpoints come first, since a trap keeps debuggers out and puts off every signal but `SIGKILL` until the call ends. The old guess is left only if there are none and `ptrace` is refused too, or the program has a tracer, or the call came
+through AIO or io_uring, whose other calls a trap could interrupt. `spoilt-memory-takes-a-write-back-without-ptrace` shows it. To delete the guess would end that, and break `killed-write-is-torn-without-ptrace`.
 
 A missing number names no caller. So without a tripwire the old mistake remains if another caller on the mount is killed with a request still queued, between the spoilt call and its close.
 It also remains if the buffer took over 2 s to be paged in and was spoilt just then. We have seen neither.
