@@ -21,8 +21,8 @@ mod workload;
 
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -161,12 +161,13 @@ impl Client {
             return Ok(());
         }
         let mut seeds = Rng::with_seed(seed ^ self.first_id().0);
-        let running = AtomicBool::new(true);
+        let running = Arc::new(AtomicBool::new(true));
         let lulls = load.lulls.then(|| Lulls::new(&mut seeds));
         let is_writer = self.node < nodes;
         let probed = if is_writer { format!("area{}/probe", self.node) } else { String::new() };
         let play = |mut role: Role, random| {
-            let mut workload = Workload::new(self.node, nodes, load.apart, random);
+            let mut workload = Workload::new(self.node, nodes, load.apart, random)
+                .resting_only_while(running.clone());
             let mut caller = Caller::new(Path::new("."), &recorder);
             while running.load(Ordering::Relaxed) {
                 role(&mut workload, &mut caller);

@@ -8,6 +8,8 @@ mod pace;
 mod races;
 mod variety;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -24,6 +26,8 @@ const GENERATION: i64 = 10 * SECOND;
 const CLAIM_INTERVAL: i64 = SECOND / 4;
 /// All threads of a huddle start together, this often.
 const HUDDLE_INTERVAL: i64 = SECOND / 10;
+/// A resting thread looks this often whether it is to stop.
+const NAP: Duration = Duration::from_secs(1);
 /// Name, slots and slot size. No size is a whole number of pages, so writes straddle them.
 const OVERWRITTEN: [(&str, u64, u64); 4] =
     [("tiny", 1, 96), ("crowded", 6, 1_008), ("straddling", 3, 5_008), ("medium", 2, 140_016)];
@@ -35,11 +39,17 @@ pub(super) struct Workload {
     /// Whether it changes nothing that another node changes too.
     is_apart: bool,
     random: Rng,
+    running: Arc<AtomicBool>,
 }
 
 impl Workload {
     pub(super) fn new(node: u32, nodes: u32, is_apart: bool, random: Rng) -> Self {
-        Self { node, nodes, is_apart, random }
+        Self { node, nodes, is_apart, random, running: Arc::new(true.into()) }
+    }
+
+    /// Rests grow with the number of nodes, so among hundreds one would outlast the wait for a hung program.
+    pub(super) fn resting_only_while(self, running: Arc<AtomicBool>) -> Self {
+        Self { running, ..self }
     }
 
     /// Whether the next step writes, its area, and a recent generation of that area.
@@ -239,6 +249,11 @@ impl Workload {
     }
 
     fn rest(&mut self, milliseconds_max: u64) {
-        thread::sleep(Duration::from_millis(self.random.u64(..=milliseconds_max)));
+        let mut left = Duration::from_millis(self.random.u64(..=milliseconds_max));
+        while left > NAP && self.running.load(Ordering::Relaxed) {
+            thread::sleep(NAP);
+            left -= NAP;
+        }
+        thread::sleep(left.min(NAP));
     }
 }
