@@ -118,6 +118,7 @@ Patching had made more bugs than it mended, so these remove causes first, and th
 | [How can an idle volume be silent?](dormancy.md) | Its mounts leave, and join again at their next call. |
 | [Do sleeping, silent and selective mounts stand up to a user?](sleep-trials.md) | No wrong byte or loss was found, but three faults of waking. |
 | [What happens when many rounds share their workers?](packed-workers.md) | Builds meet and set the p99, since a round takes over twice a local disk's processor time. An idle mount is four tasks. |
+| [Does the larger fleet hold on separate machines?](ten-times-the-fleet.md) | Every answer was right, also on 256 mounts. Most targets of speed are missed, and the busy ceiling has fallen. |
 | [Does a busy steward leak?](steward-memory.md) | No: the allocator keeps what each thread has freed. |
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
