@@ -78,7 +78,7 @@ Ten times the load would need some 35 cores for the mounts alone, so only separa
 
 ### The steward's queue
 
-That guess was wrong. With 25 mounts at twice the load, a mount's threads were found waiting for a directory's lock in 0.4% of samples of their kernel stacks, and for the RENAME itself in 8.4%.
+That guess did not hold at a lower load. With 25 mounts at twice the load, a mount's threads were found waiting for a directory's lock in 0.4% of samples of their kernel stacks, and for the RENAME itself in 8.4%.
 That request took 1.1 ms at the median, 3.4 at p90 and 8.6 at p99. The steward's one task already used 44% of a core, so it is nearly full at four times the load, and every copy waited in its queue.
 
 Now the task that reads a link answers its copies (`steward/receipts.rs`). [We had rejected that](second-copy.md#where-the-cost-was), since a seal could overtake an answered copy. But the copy is queued before it is answered, so
@@ -86,6 +86,19 @@ it is ahead of its link's end, its maker's next join and the news of its death. 
 A copy also no longer wakes the steward, and its answer no longer wakes the maker's waiting closes. The three were not measured apart.
 
 In one run each at 3.5 times the load, on a shared machine, the median rename took 1,716 ms before and 5.4 after, and the p99 of every operation 3,578 and 240. Only the earlier build had link-time optimisation.
+
+**At four times the load a8b8603e is still better.** The builds took turns on 32 idle cores, with no link-time optimisation, and every answer was right.
+
+    scripts/bench-hosts.sh --round-trip 0.3 busy --size small --seconds 10 --load 4 --seed 90817 --tarn BUILD
+
+| ms | a8b8603e | cbb24936 |
+| --- | --- | --- |
+| Every operation: median | 8.4; 8.5; 5.8 | 54; 120; 664 |
+| p99 | 595; 323; 234 | 4,151; 4,538; 5,444 |
+| Those due in the last tenth: median | 5.1; 7.4; 6.0 | 16; 24; 597 |
+| Renames: median | 8.5; 8.2; 5.5 | 492; 1,065; 2,330 |
+
+The lease on a rename's new name still goes through the steward's queue, under the kernel's lock. We take that for the rest, but have not traced it.
 
 ## Bulk work
 
