@@ -29,7 +29,7 @@ Kubernetes provokes neither. A test found that a repeat failed once the clone's 
 ## What failed
 
 - **Registering with the kubelet from the driver** (bee97f55) would have saved a sidecar, but the kubelet's `GetInfo` never succeeded. We infer that it sends the socket's path as `:authority`, which the `h2` crate refuses:
-  Python's client fails until it is told to send `localhost`. The manifests use the usual registrar, and the test has a stand-in for it.
+  a client that is told to send a path has its stream reset, and one that sends `localhost` is answered. The manifests use the usual registrar, and the test has a stand-in for it.
 - **A read-only `volumeMount` cannot be tested under the rootless kubelet.** runc 1.1.5 remounts without `nosuid,nodev`, which a user namespace may not drop from a mount that has propagated in.
 
 ## The test's cluster
@@ -39,3 +39,16 @@ The store and the agent stay outside it. Mounts on a shared `/var/lib` propagate
 It has been run only with version 1 of control groups.
 
 The driver passed 46 of the 47 cases of csi-sanity that apply to it, run once from source. The other is the snapshot's name, above.
+Once, too, the provisioner, resizer and snapshotter were built from source later than the manifests' images, and run in this cluster under the manifests' roles. They made, grew, snapshotted, cloned and deleted the examples' volumes, and left none.
+
+## What it costs
+
+On a very busy machine, with a release build that had no link-time optimisation. The store took 20 to 80 ms, and the three ways took turns, with 20 new forks each.
+
+| A mount and its first read | Median | Worst |
+| --- | --- | --- |
+| `tarn mount` | 0.12 s | 0.22 s |
+| Through the agent | 0.16 s | 0.19 s |
+| `NodePublishVolume` | 0.14 s | 0.16 s |
+
+The differences are noise. The daemon is the same program, and pays for the driver only in relocated data, which grew by 36 kB. Five idle daemons had 2,172 to 2,296 kB of private memory each, and five of the build before had 2,132 to 2,348.
