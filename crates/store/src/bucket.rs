@@ -23,9 +23,6 @@ use crate::{
     Version,
 };
 
-static TRIAL: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("TRY_READS").is_some());
-
 const PATIENCE: Duration = Duration::from_secs(30);
 const KEYS_PER_DELETE: usize = 1000;
 
@@ -123,12 +120,6 @@ impl Bucket {
             self.meter.readings.lock().usage.background_gets += u64::from(is_background);
             self.meter.get_watched(key, range.clone(), &progress)
         };
-        if *TRIAL && urgency == Urgency::Foreground && (range.is_none() || size < 1_200_000) {
-            return tokio::select! {
-                Ok(object) = send() => Ok(object),
-                outcome = self.persist(operation, send) => outcome,
-            };
-        }
         self.persist(operation, send).await
     }
 

@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use tarn_host::Moment;
 
-static TRIAL: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("TRY_SEVEN").is_some());
-
 /// A race is earned this often, which is enough for one program that does nothing else.
 const RATION_INTERVAL: Duration = Duration::from_millis(22);
 /// How many can be saved up, for a parallel build.
@@ -59,8 +56,7 @@ impl Races {
     fn affordable(&self) -> Option<u32> {
         // The winner of n copies leads n - 1 of them, so it beats their mean by (n - 1)/n of its
         // lead. Each spare copy has then saved 1/n of the lead.
-        Some((self.lead_ms / if *TRIAL { 3.4 } else { GAIN_MIN_MS }) as u32)
-            .filter(|&copies| copies >= 2)
+        Some((self.lead_ms / GAIN_MIN_MS) as u32).filter(|&copies| copies >= 2)
     }
 
     /// Takes in how long a loser took, and the winner unless the two collided.

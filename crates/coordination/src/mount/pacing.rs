@@ -7,9 +7,6 @@ use std::time::Duration;
 
 use tarn_host::Moment;
 
-static TRIAL: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("TRY_SEVEN").is_some());
-
 /// While a segment is on its way, later commits wait this long from when it left, and share a PUT.
 const PACE: Duration = Duration::from_millis(12);
 /// The shared lane's pace, which sets what a busy volume pays.
@@ -134,11 +131,6 @@ impl Pacing {
         self.last_sent = now;
         let urgency = std::mem::take(&mut self.urgency);
         match role {
-            Role::Private if *TRIAL && self.series >= 5 => 7,
-            Role::Private if *TRIAL => (commits as u32)
-                .clamp(2, COPIES_MAX)
-                .min(1 + self.streak / STREAK_PER_COPY)
-                .max(urgency),
             Role::Private if self.series >= SERIES_MIN => SERIES_COPIES,
             Role::Private => COPIES_MAX.min(1 + self.streak / STREAK_PER_COPY).max(urgency),
             Role::Shared if now < self.expects_stragglers_until => 2,

@@ -6,9 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::threads::Thread;
 
-static TRIAL: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("TRY_FOLLOW").is_some());
-
 /// A caller is worth following once it has made this many requests. A compiler or a shell command makes
 /// fewer in its whole life, and summoning followers for those costs more than it saves.
 const BUSY: u16 = 256;
@@ -50,7 +47,7 @@ impl Whereabouts {
         }
         seen.requests_since = seen.requests_since.saturating_add(1);
         let interval = match seen.processor {
-            UNKNOWN => (if *TRIAL { 24 } else { BUSY }),
+            UNKNOWN => BUSY,
             processor if is_followed(processor.into()) => TRUST,
             _ => RETRY,
         };
