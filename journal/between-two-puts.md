@@ -27,7 +27,7 @@ So the bottleneck is some twenty requests and hops of 0.1 to 0.2 ms each. Even w
   the answer took one more hop. Reverted.
 - **Copies moved to where they gain most** (86f37dc5): seven in a series from its fifth commit, and two for a lone commit beside others. By arithmetic that gains 0.55 s in `tar`, and loses 0.35 s among the compilers and tests on five mounts, and 0.7 s on one.
   We reverted it on that estimate, which was too gloomy. Measured as below, the round took 24.7 s (24.5 to 24.9) against 25.1 (25.1 to 26.2), with 4,492 PUTs against 4,514. `tar` gained 0.5 s, and the compilers, short of cores, lost nothing.
-  **It is worth taking up again**, once it has been timed on one mount, with an installer's threads, and on `s3`, where its lower price may buy a third copy.
+  [It was taken up later](#seven-copies).
 - **A firmer first guess** of what racing saves, in a model of the estimator: a new mount's first 20 closes took 673 ms instead of 678, and a round on S3 made 4% more PUTs. The estimator allows six copies from the start. What costs is the
   deliberate ramp of twelve commits, at 0.1 s for each series. Left alone.
 
@@ -44,6 +44,20 @@ Not tried: letting a create return before its second copy, which would weaken a 
 | PUTs | 4,461 (4,441 to 4,530) | 4,542 (4,495 to 4,569) |
 
 That is 1.03 of a8b8603e's time, and 1.31 of the floor. The store's timer does not show against the earlier 25.3 and 24.3 s, which were from another run.
+
+## Seven copies
+
+Commit d800bc9a has both rules behind a variable, and `trial.sh` has the commands. Each row had eight cores of an idle machine, and three new seeds. The two rules took turns, but the new one always went first,
+and steps that it cannot touch were often slower in the second turn. So the fair column is the sum of the three steps that wait for closes.
+
+| New rule / old | The round, s | Saving, unpacking and compiling, s | PUTs |
+| --- | --- | --- | --- |
+| 1 mount | 25.2; 25.6; 25.2 / 25.6; 26.0; 25.7 | 21.3; 21.4; 21.2 / 21.8; 21.7; 21.6 | 4,513; 4,475; 4,464 / 4,468; 4,527; 4,434 |
+| 5 mounts | 23.6; 23.5; 23.6 / 23.5; 24.6; 23.6 | 19.7; 19.4; 19.9 / 19.7; 20.6; 20.0 | 4,534; 4,524; 4,550 / 4,499; 4,526; 4,480 |
+| With `--archives 8`, as an installer | 11.1; 10.9; 10.9 / 11.7; 11.4; 11.4 | 7.3; 7.2; 7.1 / 7.2; 7.0; 7.0 | **1,417; 1,392; 1,381** / 2,156; 2,181; 2,274 |
+| With `--profile s3` | 21.4; 20.9; 21.3 / 21.4; 22.1; 21.7 | 17.7; 17.6; 17.8 / 17.7; 18.3; 18.2 | 1,867; 1,942; 1,868 / 1,854; 1,922; 1,795 |
+
+We took the new rule. It gains about 0.3 s of a round for under 1% more PUTs, and parallel work makes a third fewer PUTs for 2% more time. That is far from the 2.4 s that the aim needs.
 
 ## When a store slows down
 

@@ -98,6 +98,18 @@ Not one met the aim of 4 s. In order, they took:
 By default the round, its processor time and its PUTs are all within a8b8603e's range. The unpack is still most of it: 16.2, 16.1 and 16.1 s, against 15.5, 16.2 and 15.9.
 The editor was ready 0.1 s later in the series of fifty than in that of three. We have not looked for the cause.
 
+## Four more tries
+
+Commit d800bc9a has each behind a variable or a build setting, and `trial.sh` has the commands. They took turns in a random order on an idle machine of 32 cores. Each figure is the median of three cold rounds on five mounts, with a new seed.
+
+| | Round, s | The daemons' processor, s | Verdict |
+| --- | --- | --- | --- |
+| As it is | 4.40; 4.22; 4.41 | 7.7; 6.8; 7.5 | |
+| Fat LTO and one codegen unit | 4.36; 4.27; 4.24 | 7.2; 7.1; 7.0 | Within the range, and a build takes 530 s in place of 163. |
+| mimalloc, preloaded | 4.29; 4.71; 4.54 | 7.5; 8.2; 8.0 | Slower, though the allocator heads the profile. |
+| Two copies of every awaited read | 4.64; 4.51; 4.56 | 7.9; 7.5; 7.8 | Slower. It added only eight GETs, so nearly every wait is for a read that was begun ahead. |
+| Following a thread after 24 requests | 4.42; 4.16; 4.10 | 7.7; 7.0; 7.0 | The tests gain 60 ms each time. Left, since it [cost processor time on packed cores](followers.md), where the p99 is made. |
+
 ## Followers on packed workers
 
 Three rounds at once shared eight cores, which they saturated, three times over. Another eight cores did the same at the same time without `CAP_SYS_NICE`.

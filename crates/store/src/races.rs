@@ -8,8 +8,8 @@ use tarn_host::Moment;
 const RATION_INTERVAL: Duration = Duration::from_millis(22);
 /// How many can be saved up, for a parallel build.
 const RATIONS_MAX: u32 = 400;
-/// What a race must save for each spare copy. At S3's prices, that values an hour of waiting at $5.
-const GAIN_MIN_MS: f64 = 3.75;
+/// What a race must save for each spare copy. At S3's prices, that values an hour of waiting at about $5.
+const GAIN_MIN_MS: f64 = 3.4;
 /// Until races have been timed, the store is taken to be one that rewards them.
 const LEAD_FIRST_MS: f64 = 24.0;
 /// No loser counts for more than this, and a collision counts for this much against.

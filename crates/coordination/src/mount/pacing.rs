@@ -22,12 +22,14 @@ const BACK_TO_BACK: Duration = Duration::from_millis(60);
 /// A segment gets one more copy for every this many commits that have come back to back, since a
 /// longer streak makes it surer that a program is waiting for the store.
 const STREAK_PER_COPY: u32 = 2;
+/// Outside a series, a segment is worth at most one copy for each commit that waits for it, within these bounds.
+const COPIES_FOR_ONE: u32 = 2;
 const COPIES_MAX: u32 = 4;
 /// After this many commits back to back, with never two in flight at once, a program is doing
 /// nothing but wait for them. It then gains all the time that an extra copy saves, whereas a build
 /// with eight compilers would gain only an eighth.
-const SERIES_MIN: u32 = 12;
-const SERIES_COPIES: u32 = 6;
+const SERIES_MIN: u32 = 5;
+const SERIES_COPIES: u32 = 7;
 /// If no caller has waited for a commit for this long, as under `--async-close`, none is raced.
 const DEMAND_MEMORY: Duration = Duration::from_secs(1);
 /// Barriers have a segment sent this often on average, so a program that prints a line for each file costs 20 PUTs a second.
@@ -130,9 +132,10 @@ impl Pacing {
         self.expected = self.expected.saturating_sub(commits);
         self.last_sent = now;
         let urgency = std::mem::take(&mut self.urgency);
+        let deserved = (commits as u32).clamp(COPIES_FOR_ONE, COPIES_MAX);
         match role {
             Role::Private if self.series >= SERIES_MIN => SERIES_COPIES,
-            Role::Private => COPIES_MAX.min(1 + self.streak / STREAK_PER_COPY).max(urgency),
+            Role::Private => deserved.min(1 + self.streak / STREAK_PER_COPY).max(urgency),
             Role::Shared if now < self.expects_stragglers_until => 2,
             Role::Shared | Role::Overflow => 1,
         }
@@ -200,7 +203,7 @@ mod tests {
             pacing.note_landed(at(ms + 39), 1);
             copies
         });
-        assert_eq!(copies, [1, 1, 2, 2, 3, 3, 4, 4, 1]);
+        assert_eq!(copies, [1, 1, 2, 2, 2, 7, 7, 7, 1]);
     }
 
     #[test]
@@ -214,8 +217,22 @@ mod tests {
                 copies
             })
             .collect();
-        assert_eq!(copies[11..17], [4, 6, 6, 6, 4, 4]);
-        assert_eq!(copies[26..28], [4, 6]);
+        assert_eq!(copies[13..17], [7, 7, 2, 2]);
+        assert_eq!(copies[19..21], [2, 7]);
+    }
+
+    #[test]
+    fn a_segment_beside_others_gets_a_copy_for_each_of_its_commits() {
+        let mut pacing = Pacing::default();
+        let mut ms = 0;
+        let copies = [9, 9, 9, 9, 9, 9, 9, 4, 3, 2, 1].map(|commits| {
+            ms += 40;
+            pacing.note_awaited(at(ms));
+            let copies = pacing.send(at(ms), Role::Private, true, commits);
+            pacing.note_landed(at(ms + 39), commits);
+            copies
+        });
+        assert_eq!(copies, [1, 1, 2, 2, 3, 3, 4, 4, 3, 2, 2]);
     }
 
     #[test]
@@ -267,7 +284,7 @@ mod tests {
     fn a_members_first_sync_gets_the_most_copies() {
         let mut pacing = Pacing::default();
         pacing.note_synced_by_member();
-        assert_eq!([0, 500].map(|ms| pacing.send(at(ms), Role::Private, false, 1)), [6, 1]);
+        assert_eq!([0, 500].map(|ms| pacing.send(at(ms), Role::Private, false, 1)), [7, 1]);
     }
 
     #[test]
