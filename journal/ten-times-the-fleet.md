@@ -33,6 +33,7 @@ We expected the steward's one task to be full, but at six times its thread was 6
 There were ten workers of 8 cores and three stores of 4. Ten were too few for the default: four kills hit half of its 224 rounds, so its p99 is the second worst round.
 
 - **In runs, one machine made the tail.** It lost 32 to 39% of its time, and held up 21 of the 23 slowest rounds of the three packed runs. The scheduler gives such a host less work, but never none.
+  Without that machine, at the same packing, the p99 was 13.5 s. All eight slowest rounds were then on another, which lost 24%. No round was timed alone on those nine.
 - **By default, compiling made it,** with a p99 of 34 s against a median of 2.9 alone, on a worker that was 89% busy. The scheduler counts only finished rounds as work done, so it seems to overload hosts that lose few.
 - **The roofline.** A build fills a worker's 8 cores for 2.2 s even in a run. At 120 a minute each worker gets one every 5 s, so many meet, and each meeting adds up to 2.2 s where 1.2 times allows 1.3. A round alone already took 6.5 s here.
 - **Followers do not win on packed workers.** By default the run without them was quicker throughout, as in [every earlier pair](packed-workers.md#followers-on-equal-terms). In runs they won the median `git status`, 0.55 s against 0.78, and little else.
@@ -54,11 +55,17 @@ Before the deaths the mounts made 4,500 operations a second, with a median of 13
 Hardly an operation ended for 13 s, and the longest took 18. Four times in the run a steward also stood aside, judging its own mount stuck or its links bad. Our guess is that recovering 256 lanes outlasts the 1.6 s for which a head may stand. The roofline is one takeover, about 2.5 s.
 The busiest lock changed hands only about three times a second, which was less than was asked of it, and one wait for a lock took 120 s.
 
+**With the checker mended, the same seed and faults gave no violation of any kind** in 413,600 operations on 429 mounts. The stall was worse: sixteen stewards began in 31 s, mostly 1.4 to 1.9 s apart, and the longest operation took 40 s.
+The three bursts of kills before the machine vanished had changed no steward, and cost at most 3.1 s. So the trouble is in the takeover. An export after the first run had all million files right.
+
 ## Forks
 
     tarn-bench forks starts --seconds 20 --starts-per-minute 15000 --shared-cache DIR --seed 87102    # 6,000 with 87101, and 30,000 with 87103
 
-Ten workers shared four templates in two stores. At 15,000 a minute they were 26% busy, nothing was throttled, and a fork had been destroyed 2.0 s after it was due, at the p99. At 30,000 the run had not ended after 100 s.
+Ten workers shared four templates in two stores. At 15,000 a minute they were 26% busy, nothing was throttled, and a fork had been destroyed 2.0 s after it was due, at the p99. At 30,000 the busier store ran out of descriptors, and the run had not ended after 100 s.
+
+With a store for each template and nine workers, 30,000 a minute ran for 15 s (seed 87104), and all 7,504 starts were right. The first read came after 0.54 s at the median, which is the roofline of about ten round trips, but 6.2 s at the p99.
+Nothing was throttled, the busiest store used 2.6 of its 8 cores, and workers were up to 75% busy. We have not found what made that tail.
 
 ## Searching a large volume
 
