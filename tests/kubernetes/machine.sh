@@ -87,7 +87,7 @@ remove_cgroups() {
     for child in "${cgroups[@]}"; do
         [[ -d $child ]] || continue
         find "$child" -name cgroup.procs -exec cat {} + | grep --invert-match --line-regexp 0 | xargs --no-run-if-empty kill -KILL
-        find "$child" -type d -delete || return
+        find "$child" -type d -delete || return 1
     done
 }
 
