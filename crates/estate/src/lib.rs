@@ -102,6 +102,13 @@ impl Estate {
         minicbor::decode(&left.get(&(section as u8))?.first()?.1).ok()
     }
 
+    /// The ids of what is still to be taken in `section`.
+    pub fn peek_ids(&self, section: Section) -> Vec<Id> {
+        let left = self.0.inheritance.as_ref().map(Mutex::lock);
+        let entries = left.as_ref().and_then(|left| left.get(&(section as u8)));
+        entries.into_iter().flatten().map(|(id, _)| *id).collect()
+    }
+
     /// Begins to keep it, if it is not kept yet. Every part must then record all that it has.
     pub fn begin(&self) -> io::Result<()> {
         let keeping = self.0.keeping.lock();

@@ -52,6 +52,8 @@ pub enum Section {
     Fifo = 21,
     /// The main node of a directory, by its inode, if that is not its first.
     MainNode = 22,
+    /// A request that has come while no heir could serve, by its first id.
+    Arrival = 23,
 }
 
 /// Which entry of a [`Section`] is meant.

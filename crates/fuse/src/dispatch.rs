@@ -16,6 +16,7 @@ mod replayed;
 mod replies;
 mod requests;
 mod unseen;
+mod vigil;
 
 use std::fs::File;
 use std::io;
@@ -45,6 +46,7 @@ use self::meter::{Meter, Operation};
 use self::predecessor::{Predecessor, is_unrepeatable};
 use self::queues::{Queues, give_way_to};
 use self::replies::Reply;
+pub use self::vigil::Vigil;
 use crate::adapter::{Adapter, Inherited};
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
@@ -212,8 +214,9 @@ impl<'a> Exchange<'a> {
         let KernelCache { filesystem, nodes, .. } = &*dispatcher.adapter.cache;
         let arrival = filesystem.begin_waiting();
         // A write-back that fails loses its stores, so it is not hurried.
-        let began =
-            heading.is_part_of_call.then(|| dispatcher.queues.start_of(heading, arrival, nodes));
+        let began = heading
+            .is_part_of_call
+            .then(|| dispatcher.queues.start_of(heading, arrival, |it| nodes.is_directory(it)));
         let party = dispatcher.party_of(heading, self.caller);
         let is_lasting = filesystem.never_changes && !self.caller.is_own();
         // Boxed first, since each wrapper below would copy all of it.

@@ -61,7 +61,7 @@ pub use tarn_linux::mount_table::{MountEntry, Unmount, mount_points, resolve};
 pub use tarn_linux::sentinel::{admit_stop_signals, serve_if_sentinel};
 
 pub use bulk_stat::{Stamp, bulk_stat};
-pub use dispatch::{Drained, Timings};
+pub use dispatch::{Drained, Timings, Vigil};
 pub use ioctls::{Batch, Run, count_losses, set_rebuildable};
 pub use mount::{Mount, Serving, Testator};
 pub use tables::remove_abandoned_tables;

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use self::testator::Testator;
 use crate::adapter::Adapter;
-use crate::dispatch::{Dispatcher, Timings};
+use crate::dispatch::{Dispatcher, Timings, Vigil};
 use crate::driver::Linux;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::shedding::Held;
@@ -38,8 +38,8 @@ pub struct Mount {
     sentinel: Sentinel,
     scratch: Option<File>,
     is_read_only: bool,
-    /// When it was taken over from a predecessor, if it was.
-    inherited_at: Option<Instant>,
+    /// When it was taken over from a predecessor, if it was, and what keeps its calls' deadlines meanwhile.
+    inherited: Option<(Instant, Vigil)>,
 }
 
 /// A mount that is answering requests.
@@ -66,19 +66,19 @@ impl Mount {
         let (attachment, device) = Attachment::new(directory, &options)?;
         let sentinel = attachment.post_sentinel(&options)?;
         let is_read_only = options.read_only;
-        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited_at: None })
+        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited: None })
     }
 
     /// The same for an heir, given its predecessor's [`Self::identity`] and connection. Dropping this one leaves it mounted.
     pub fn inherit(
         identity: (MountEntry, Option<Vec<u8>>),
-        (device, deposit): (File, Deposit),
+        (device, deposit, vigil): (File, Deposit, Vigil),
         options: MountOptions,
         scratch: Option<File>,
     ) -> io::Result<Self> {
         let (attachment, sentinel) = Attachment::inherit(identity, &device, &options, deposit)?;
-        let (is_read_only, inherited_at) = (options.read_only, Some(Instant::now()));
-        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited_at })
+        let (is_read_only, inherited) = (options.read_only, Some((Instant::now(), vigil)));
+        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited })
     }
 
     /// What tells this mount from any other.
@@ -103,10 +103,12 @@ impl Mount {
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub async fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        let Self { device, mut attachment, sentinel, scratch, is_read_only, inherited_at } = self;
+        let Self { device, mut attachment, sentinel, scratch, is_read_only, inherited } = self;
         let estate = filesystem.succession.estate().clone();
         let twin_room = TwinRoom::new(scratch, estate.clone());
-        if let Some(inherited_at) = inherited_at {
+        let mut arrivals = None;
+        if let Some((inherited_at, vigil)) = inherited {
+            arrivals = Some(vigil.end().await?);
             sleep_until(inherited_at + SUCCESSION_TIME).await;
         }
         let Attachment { entry, notifier, .. } = &attachment;
@@ -128,9 +130,9 @@ impl Mount {
                 &entry.device,
             ));
         }
-        if inherited_at.is_some() {
+        if let Some(arrivals) = arrivals {
             dispatcher.adapter.cache.filesystem.succession.finish_inheriting();
-            dispatcher.take_over(abandoned);
+            dispatcher.take_over(abandoned, arrivals);
         }
         let (can_resend, readers) = (notifier.can_resend(), Readers::start(dispatcher.clone())?);
         attachment.is_left_in_place = false;

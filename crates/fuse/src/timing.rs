@@ -101,3 +101,7 @@ pub(crate) const REWRITE_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) const DRAIN_REST: Duration = Duration::from_millis(300);
 /// A daemon that has served for this long was not killed by the requests that it was sent again.
 pub(crate) const SHORT_LIFE: Duration = Duration::from_millis(100);
+/// How long the first heir leaves the requests unread. It is usually serving long before.
+pub(crate) const VIGIL_DELAY: Duration = Duration::from_secs(3);
+/// How often an heir that cannot serve looks at them.
+pub(crate) const VIGIL_INTERVAL: Duration = Duration::from_millis(10);

@@ -109,7 +109,8 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
         self.shutter.pass(|| self.intake.read(&self.device, buffer))
     }
 
-    pub(crate) fn send(&self, Answer { id: unique, outcome, ends_change }: Answer<Reply>) {
+    /// Sends an answer from the calling thread.
+    pub fn send(&self, Answer { id: unique, outcome, ends_change }: Answer<Reply>) {
         let (error, body) = match &outcome {
             Ok(reply) => (0, reply.as_ref()),
             Err(errno) => (-errno, &[][..]),

@@ -3,7 +3,7 @@
 //! The kernel sends again all that the last daemon had read and not answered. If that was killed, a change among them
 //! may have taken effect, so it fails. So does whatever comes through a handle that has [failed](Failure) with a daemon.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -22,6 +22,7 @@ use tarn_linux::threads::Thread;
 use tokio::time::sleep;
 
 use super::Dispatcher;
+use super::vigil::{Arrival, Arrivals};
 use crate::adapter::{Adapter, Failure, Inherited};
 use crate::ioctls::{BEGIN_BATCH, BEGIN_RUN, END_BATCH};
 use crate::timing::SHORT_LIFE;
@@ -45,6 +46,8 @@ pub(super) struct Predecessor {
     short_lives: AtomicU32,
     /// The handle that each request was to be given. If that request comes again, the kernel has never had it.
     openings: Mutex<BTreeMap<u64, Handle>>,
+    /// The requests that come again only because a vigil has read them.
+    untouched: Mutex<BTreeSet<u64>>,
     failures: BTreeMap<(Ino, Handle), Failure>,
 }
 
@@ -66,6 +69,7 @@ impl Predecessor {
             openings: Mutex::new(
                 openings.map(|(Id(handle, _), id)| (id, Handle(handle))).collect(),
             ),
+            untouched: Mutex::default(),
             failures: inherited.failures,
         })
     }
@@ -92,9 +96,20 @@ impl Dispatcher {
         Ok(())
     }
 
-    /// Ends the handles that the kernel has let go of, or never had. Call it before any request is read.
-    pub(crate) fn take_over(self: &Arc<Self>, abandoned: Vec<Handle>) {
+    /// Ends the handles that the kernel has let go of, or never had, and takes over from the vigils. Call it before any request is read.
+    pub(crate) fn take_over(self: &Arc<Self>, abandoned: Vec<Handle>, arrivals: Arrivals) {
         self.predecessor.record_this_daemon(false);
+        for (id, arrival) in arrivals {
+            // First, or a kill could have the next heir carry it out again.
+            self.predecessor.estate.remove(Section::Arrival, id);
+            match arrival {
+                Arrival::Waiting { is_untouched, .. } => {
+                    self.predecessor.untouched.lock().extend(is_untouched.then_some(id.0));
+                }
+                Arrival::Failed => self.release_opened_by(id.0),
+                Arrival::Forget(bytes) => _ = Request::parse(&bytes).map(|it| self.dispatch(it)),
+            }
+        }
         abandoned.into_iter().for_each(|handle| self.release_abandoned(handle));
         let this = self.clone();
         tokio::spawn(async move {
@@ -102,6 +117,13 @@ impl Dispatcher {
             this.predecessor.short_lives.store(0, Relaxed);
             this.holding.unless_on(|| this.predecessor.record_this_daemon(false));
         });
+    }
+
+    /// Ends any handle that the last daemon was about to give to the request `id`.
+    fn release_opened_by(self: &Arc<Self>, id: u64) {
+        if let Some(handle) = self.predecessor.openings.lock().remove(&id) {
+            self.release_abandoned(handle);
+        }
     }
 
     fn release_abandoned(self: &Arc<Self>, handle: Handle) {
@@ -124,15 +146,14 @@ impl Dispatcher {
 
     fn may_repeat(self: &Arc<Self>, request: &Request<'_>) -> bool {
         let DaemonRecord { process, is_drained, short_lives } = self.predecessor.record;
-        if let Some(handle) = self.predecessor.openings.lock().remove(&request.first_id()) {
-            self.release_abandoned(handle);
-        }
+        self.release_opened_by(request.first_id());
+        let is_untouched = self.predecessor.untouched.lock().contains(&request.first_id());
         // The calls by which that daemon raised inotify events would now be taken for a program's.
         let is_its_own = || request.thread().belongs_to(Thread(process));
         matches!(request.kind(), Ok(FUSE_RELEASE | FUSE_RELEASEDIR | FUSE_INTERRUPT))
             || short_lives < SHORT_LIVES_MAX
                 && (request.is_write_back()
-                    || !is_its_own() && (is_drained || !is_unrepeatable(request)))
+                    || !is_its_own() && (is_drained || is_untouched || !is_unrepeatable(request)))
     }
 
     /// The filesystem itself fails the closes and syncs of a handle that has lost writes, and so knows who has been told.

@@ -20,8 +20,8 @@ use std::time::{Duration, Instant};
 use fuse_abi::linux::fuse_opcode::*;
 use parking_lot::Mutex;
 use tarn_fs::{Began, Timing};
+use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
-use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
 use super::heading::Heading;
@@ -88,7 +88,12 @@ impl Queues {
     }
 
     /// When the call that has sent `request` began, given its `arrival`.
-    pub(super) fn start_of(&self, request: Heading, arrival: Began, nodes: &Nodes) -> Began {
+    pub(super) fn start_of(
+        &self,
+        request: Heading,
+        arrival: Began,
+        is_directory: impl FnOnce(NodeId) -> bool,
+    ) -> Began {
         let slot = &self.last_heard[request.thread.0 as usize % SLOTS];
         let heard = u64::from(request.thread.0) << 32 | arrival.moment().0.as_secs();
         let last_heard = slot.swap(heard, Ordering::Relaxed) as u32;
@@ -117,7 +122,7 @@ impl Queues {
         if has_been_quiet
             && is_first_round
             && request.kind == Ok(FUSE_GETATTR)
-            && nodes.is_directory(request.node)
+            && is_directory(request.node)
         {
             return arrival;
         }

@@ -1,8 +1,4 @@
-"""If a daemon with `--restart` is killed in an outage, calls wait for as long as that lasts, and not for 40 s.
-
-An heir reads the head and joins the volume before it reads any request. It could answer from the start if the estate had the head,
-and if it took over its locks later.
-"""
+"""If a daemon with `--restart` is killed in an outage, so that no heir can start, a call still fails after its 40 s."""
 import os
 import signal
 import subprocess

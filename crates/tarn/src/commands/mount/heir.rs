@@ -5,8 +5,8 @@ use std::mem::ManuallyDrop;
 
 use tarn_estate::Estate;
 use tarn_format::tagged;
-use tarn_fuse::{Bequest, Deposit, Mount, Testator};
-use tarn_system::TlsNetwork;
+use tarn_fuse::{Bequest, Deposit, Mount, Testator, Vigil};
+use tarn_system::{SystemHost, TlsNetwork};
 use tarn_volume::guarded_path;
 use tokio::net::TcpListener;
 
@@ -23,14 +23,15 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
     let mut bequest = deposit.read()?.ok_or_else(nothing)?;
     bequest.stand_behind_sockets();
     let particulars: Particulars = tagged::decode(&bequest.particulars).ok_or_else(nothing)?;
-    let volume = Volume::again(&particulars.url).await?;
     let estate = Estate::inherit(bequest.take(Testator::ESTATE)?)?;
+    let (device, is_retry) = (bequest.take::<File>(Bequest::DEVICE)?, deposit.has_seen_failure());
+    let vigil = Vigil::begin(SystemHost::current(), device.try_clone()?, estate.clone(), is_retry)?;
+    let volume = Volume::again(&particulars.url).await?;
     let cache = bequest.take::<File>(CACHE).ok();
     let cache_dir = cache.map(|held| guarded_path::path_of(&ManuallyDrop::new(held)));
     let options = args.mount_options(&volume);
     let (twins, parking) = scratch_files(cache_dir.as_deref(), &options);
-    let is_retry = deposit.has_seen_failure();
-    let connection = (bequest.take(Bequest::DEVICE)?, deposit);
+    let connection = (device, deposit, vigil);
     let mount = Mount::inherit(particulars.identity(), connection, options, twins)?;
     let sockets = (bequest.take(PORT)?, bequest.take(PRESENCE)?);
     let pid_file = particulars.pid_file().map(PidFile);

@@ -1,0 +1,172 @@
+//! Keeping the calls' deadlines while an heir cannot serve them, as when it has no store.
+//!
+//! A *vigil* reads the requests, carries out none, and fails those whose time runs out. The kernel sends the rest again, to
+//! this heir or a later one, and the estate tells that one what is known of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
+use std::time::Duration;
+
+use fuse_abi::linux::fuse_opcode::*;
+use fuse_abi::linux::{fuse_interrupt_in, fuse_lk_in};
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
+use rustix::buffer::spare_capacity;
+use tarn_estate::{Estate, Id, Section};
+use tarn_fs::{Began, Timing};
+use tarn_host::{HostRef, Moment};
+use tarn_linux::channel::{Answer, Channel};
+use tarn_linux::dentry::NodeId;
+use tarn_linux::request::{REQUEST_BYTES_MAX, Request};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use super::heading::Heading;
+use super::queues::Queues;
+use crate::timing::{VIGIL_DELAY, VIGIL_INTERVAL};
+
+/// An heir's vigil, which lasts until that serves or ends.
+pub struct Vigil {
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<Arrivals>,
+}
+
+/// By each request's first id.
+pub(crate) type Arrivals = BTreeMap<Id, Arrival>;
+
+/// A request that a vigil has read.
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+pub(crate) enum Arrival {
+    /// It is `untouched` unless a daemon had read it first, and so may have carried it out.
+    #[n(0)] Waiting { #[n(0)] since: Duration, #[n(1)] is_untouched: bool },
+    /// A daemon had read it, and a vigil has failed it.
+    #[n(1)] Failed,
+    /// A whole FORGET, which the kernel sends only once.
+    #[n(2)] Forget(#[n(0)] ByteVec),
+}
+
+struct Watch {
+    host: HostRef,
+    channel: Channel<[u8; 0]>,
+    estate: Estate,
+    /// The files on which somebody may have a lock.
+    locked: BTreeSet<u64>,
+    arrivals: Arrivals,
+    held: BTreeMap<Id, Held>,
+    queues: Queues,
+}
+
+/// A request that may be failed.
+struct Held {
+    heading: Heading,
+    since: Moment,
+    /// If not, only the killing of its caller ends its wait, as under a daemon that has no store.
+    has_deadline: bool,
+    is_interrupted: bool,
+}
+
+impl Vigil {
+    /// `device` is the connection. It `is_retry` if another heir has failed before this one.
+    pub fn begin(host: HostRef, device: File, estate: Estate, is_retry: bool) -> io::Result<Self> {
+        let mut arrival = host.now();
+        let mut watch = Watch {
+            host,
+            channel: Channel::new(device)?,
+            locked: estate.peek_ids(Section::Locker).into_iter().map(|Id(ino, _)| ino).collect(),
+            arrivals: estate.take(Section::Arrival)?,
+            estate,
+            held: BTreeMap::new(),
+            queues: Queues::default(),
+        };
+        let (stop, mut stopped) = oneshot::channel();
+        let task = tokio::spawn(async move {
+            let mut pause = if is_retry { Duration::ZERO } else { VIGIL_DELAY };
+            let mut buffer = Vec::new();
+            while timeout(pause, &mut stopped).await.is_err() {
+                watch.read_all(&mut buffer, arrival);
+                watch.fail_overdue();
+                (pause, arrival) = (VIGIL_INTERVAL, watch.host.now());
+            }
+            watch.arrivals
+        });
+        Ok(Self { stop, task })
+    }
+
+    /// Once this returns, the kernel can be asked to send the requests again.
+    pub(crate) async fn end(self) -> io::Result<Arrivals> {
+        drop(self.stop);
+        Ok(self.task.await?)
+    }
+}
+
+impl Watch {
+    fn read_all(&mut self, buffer: &mut Vec<u8>, arrival: Moment) {
+        buffer.reserve(REQUEST_BYTES_MAX);
+        // The first daemon has made the descriptor one that does not block.
+        while rustix::io::read(self.channel.device(), spare_capacity(buffer)).is_ok() {
+            Request::parse(buffer).inspect(|request| self.receive(request, arrival));
+            buffer.clear();
+        }
+    }
+
+    fn receive(&mut self, request: &Request<'_>, arrival: Moment) {
+        let (id, heading) = (Id::from(request.first_id()), Heading::of(request));
+        if let Some(fuse_interrupt_in { unique }) = request.peek(FUSE_INTERRUPT) {
+            // The kernel repeats this too, whenever it sends that request again.
+            self.held.values_mut().for_each(|it| it.is_interrupted |= it.heading.id == unique);
+            return;
+        }
+        if matches!(heading.kind, Ok(FUSE_FORGET | FUSE_BATCH_FORGET)) {
+            return self.record(id, Arrival::Forget(request.to_bytes().into()));
+        }
+        // To fail a write-back would lose its stores. After a release or a close, nothing else might free its locks.
+        if !heading.is_part_of_call || request.is_close() && self.locked.contains(&heading.node.0) {
+            return;
+        }
+        let since = match self.arrivals.get(&id) {
+            Some(Arrival::Waiting { since, .. }) => Moment(*since),
+            _ => {
+                let is_directory = |node| node == NodeId::ROOT;
+                let since =
+                    self.queues.start_of(heading, Began::At(arrival), is_directory).moment();
+                let is_untouched = !request.is_resent();
+                self.record(id, Arrival::Waiting { since: since.0, is_untouched });
+                since
+            }
+        };
+        let lock = request.peek::<fuse_lk_in>(FUSE_SETLK).or_else(|| request.peek(FUSE_SETLKW));
+        let is_unlock = lock.is_some_and(|it| it.lk.type_ == libc::F_UNLCK as u32);
+        let has_deadline = !is_unlock && !heading.fills_pages;
+        self.held.insert(id, Held { heading, since, has_deadline, is_interrupted: false });
+    }
+
+    fn fail_overdue(&mut self) {
+        let now = self.host.now();
+        let is_overdue =
+            |it: &Held| it.has_deadline && now - it.since >= Timing::OPERATION_DEADLINE;
+        let is_killed = |it: &Held| it.is_interrupted && it.heading.thread.is_being_killed();
+        let ended =
+            Vec::from_iter(self.held.extract_if(.., |_, it| is_overdue(it) || is_killed(it)));
+        for (id, held) in ended {
+            if is_overdue(&held) {
+                self.queues.note_failure(held.heading, Began::At(held.since), false);
+            }
+            let outcome = Err(libc::EIO);
+            self.channel.send(Answer { id: held.heading.id, outcome, ends_change: false });
+            match self.arrivals.remove(&id) {
+                Some(Arrival::Waiting { is_untouched: true, .. }) => {
+                    self.estate.remove(Section::Arrival, id);
+                }
+                _ => self.record(id, Arrival::Failed),
+            }
+        }
+    }
+
+    fn record(&mut self, id: Id, record: Arrival) {
+        self.estate.put(Section::Arrival, id, || &record);
+        self.arrivals.insert(id, record);
+    }
+}
