@@ -18,10 +18,10 @@ use tokio::time::{sleep, timeout};
 use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
 use super::state::{Dormancy, State};
-use super::succession::{GENERATION_SHIFT, record_attempt};
+use super::succession::record_attempt;
 use super::ticker;
 use super::{callers, conversion, supervisor, will};
-use crate::message::ToSteward;
+use crate::message::{GENERATION_SHIFT, ToSteward};
 use crate::timing::{
     CLOSE_DEADLINE, LEASE, LEAVE_DEADLINE, MOUNT_DEADLINE, OPERATION_DEADLINE, READ_LEASE, TURN,
 };

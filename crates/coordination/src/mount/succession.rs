@@ -19,12 +19,9 @@ use super::own_lane::{Contents, OwnLane};
 use super::shared::{Mount, Shared};
 use super::state::{EarlierLoss, Revivals, State};
 use super::writer::{Life, Writer};
-use crate::message::Stored;
+use crate::message::{GENERATION_SHIFT, Stored};
 use crate::news::News;
 use crate::timing::{HEARTBEAT, LEASE};
-
-/// Each heir counts its links and names its objects from a higher multiple of two to this power.
-pub(super) const GENERATION_SHIFT: u32 = 40;
 
 /// What outlasts a writer id.
 #[derive(Encode, Decode)]

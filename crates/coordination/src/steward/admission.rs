@@ -40,7 +40,7 @@ impl Steward {
             self.strays.end_by(self.now + left);
         }
         let peer = writer.and_then(|writer| self.peers.get(writer));
-        peer.inspect(|peer| self.fitness.note_new_link(self.now, peer));
+        peer.inspect(|peer| self.fitness.note_new_link(self.now, peer, number));
         match writer {
             _ if self.is_closing_volume() => self.lobby.push_back(applicant),
             None => self.lobby.push_back(applicant),

@@ -16,7 +16,7 @@ use super::peer::{Candidacy, Peer, Standing};
 use super::peers::Peers;
 use super::renewal::Renewal;
 use crate::election::Claim;
-use crate::message::{Heartbeat, ToMount};
+use crate::message::{GENERATION_SHIFT, Heartbeat, ToMount};
 use crate::timing::{
     EXCHANGE, HICCUP, IDLE_ABSTENTION, LATENESS, LEASE, LINGER, RENOMINATION, RESPITE,
     SLOW_REQUEST, drift_over,
@@ -105,9 +105,11 @@ impl Fitness {
         }
     }
 
-    /// Notes that a mount which had a link to this steward has come with another.
-    pub(super) fn note_new_link(&mut self, now: Moment, peer: &Peer) {
-        if peer.is_live() && peer.last_join > 0 && !peer.is_stuck {
+    /// Notes that a mount which had a link to this steward has come with another, and a join of this `number`.
+    pub(super) fn note_new_link(&mut self, now: Moment, peer: &Peer, number: u64) {
+        // An heir's last link has ended with its predecessor, through no fault of the network.
+        let is_heir = number >> GENERATION_SHIFT != peer.last_join >> GENERATION_SHIFT;
+        if !is_heir && peer.is_live() && peer.last_join > 0 && !peer.is_stuck {
             let began = peer.heartbeat.map_or(peer.heard_at, |(_, arrived)| arrived);
             self.note_mishap(peer.record.writer, began..now);
         }
