@@ -16,10 +16,13 @@ use crate::open_files::{FileRecord, OpenFile};
 #[cbor(index_only)]
 #[rustfmt::skip]
 pub(crate) enum Failure {
+    /// It has lost writes, to a file on which somebody had a lock.
     #[n(0)] LostWrites,
     /// It has a lock on a file that a process which has lost writes had locked too. What that process has put there, such
     /// as the index of a database's log, may tell of those writes. So only a program that starts afresh may trust it.
     #[n(1)] LostLock,
+    /// It has lost writes to any other file, which others may therefore go on to lock.
+    #[n(2)] LostUnlockedWrites,
 }
 
 /// What a dispatcher must know of a predecessor's handles.
@@ -101,23 +104,28 @@ impl Adapter {
         let mut earlier = estate.take::<Failure>(Section::Failure)?;
         let without_twins = files.inherit_twins()?;
         let (mut failures, mut losers) = (BTreeMap::new(), HashSet::new());
+        let has_lock = |file: &OpenFile| {
+            let holds = |(owner, _): &(u64, bool)| filesystem.locks.holds_lock(file.ino, *owner);
+            file.lock_owners.lock().keys().any(holds)
+        };
+        let with_locks = Vec::from_iter(open.iter().filter(|(_, file)| has_lock(file)));
+        let locked_files = BTreeSet::from_iter(with_locks.iter().map(|(_, file)| file.ino));
         for (handle, file) in &open {
             if file.access.can_store() && without_twins.contains(&file.ino) {
                 filesystem.succession.fail(*handle);
             }
             let mut failure = earlier.remove(&handle.0.into());
-            if filesystem.succession.has_failed(*handle)
-                && failure.replace(Failure::LostWrites).is_none()
-            {
-                losers.insert(file.holders.lock().opener());
+            if filesystem.succession.has_failed(*handle) {
+                losers.extend(failure.is_none().then(|| file.holders.lock().opener()));
+                failure = Some(match failure {
+                    None if !locked_files.contains(&file.ino) => Failure::LostUnlockedWrites,
+                    None | Some(Failure::LostLock) => Failure::LostWrites,
+                    Some(earlier) => earlier,
+                });
             }
             failures.extend(failure.map(|failure| ((file.ino, *handle), failure)));
         }
-        let is_locked = |file: &OpenFile| {
-            let holds = |(owner, _): &(u64, bool)| filesystem.locks.holds_lock(file.ino, *owner);
-            file.access.writes && file.lock_owners.lock().keys().any(holds)
-        };
-        let locked = || open.iter().filter(|(_, file)| is_locked(file));
+        let locked = || with_locks.iter().filter(|(_, file)| file.access.writes);
         let of_losers = locked().filter(|(_, file)| losers.contains(&file.holders.lock().opener()));
         let suspects = BTreeSet::from_iter(of_losers.map(|(_, file)| file.ino));
         for (handle, file) in locked().filter(|(_, file)| suspects.contains(&file.ino)) {

@@ -164,7 +164,7 @@ impl Dispatcher {
             Ok(kind @ FUSE_READ) => request.peek::<fuse_read_in>(kind).is_some_and(|read| {
                 // A fault that fails kills its program, which is better only than showing it that its stores have gone.
                 let is_call = read.read_flags & FUSE_READ_LOCKOWNER != 0;
-                failure_of(ino, read.fh).is_some_and(|it| is_call || *it == Failure::LostWrites)
+                failure_of(ino, read.fh).is_some_and(|it| is_call || *it != Failure::LostLock)
             }),
             Ok(kind @ FUSE_FSYNC) => {
                 request.peek(kind).and_then(|it| failure_of(ino, it)) == Some(&Failure::LostLock)
@@ -186,10 +186,13 @@ impl Dispatcher {
             // Whoever finds others' locks on a database takes them for a sign that it needs no recovery.
             Ok(kind @ (FUSE_SETLK | FUSE_SETLKW)) => {
                 let mut failed = failures.range((ino, Handle(0))..=(ino, Handle(u64::MAX)));
-                request
-                    .peek::<fuse_lk_in>(kind)
-                    .is_some_and(|it| it.lk.type_ != libc::F_UNLCK as u32)
-                    && failed.any(|((_, handle), _)| self.adapter.cache.files.get(*handle).is_ok())
+                let lock = request.peek::<fuse_lk_in>(kind);
+                lock.filter(|it| it.lk.type_ != libc::F_UNLCK as u32).is_some_and(|lock| {
+                    failed.any(|((_, handle), failure)| {
+                        (*failure != Failure::LostUnlockedWrites || handle.0 == lock.fh)
+                            && self.adapter.cache.files.get(*handle).is_ok()
+                    })
+                })
             }
             _ => false,
         }
