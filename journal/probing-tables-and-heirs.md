@@ -31,7 +31,7 @@ and were asked about by path and by descriptor. `fakeroot`, `bwrap`, `gdb`, `str
 | The same | `tarn umount` of a busy mount waited half a second for a silent daemon at each of its 200 tries. | It waits once. |
 | `heir-loses-a-relative-pid-file` | The path went through the first daemon's working directory. | It is resolved. |
 | `kill-in-an-outage-lapses-a-lone-writer` | Heirs that failed left no trace, so the outage counted as a pause, and a `mkdir` that had returned was lost. | Each keeps recording that it is running. Doing so only at its start failed 3 runs of 7, since the last two attempts together can outlast the lease. |
-| `call-outwaits-deadline-while-no-heir-starts` | An heir reads no request until it has joined. | **Open.** The head would have to be in the estate, and locks be inherited later. Ending the mount after 40 s would keep the deadline, at a higher price. |
+| `call-outwaits-deadline-while-no-heir-starts` | An heir reads no request until it has joined. | [It now keeps their deadlines meanwhile](bugs/call-outwaits-deadline-while-no-heir-starts.md). |
 
 **What held.** Appends of up to 1.5 MB, a counter under `flock`, SQLite, a mapping and renames ran on two mounts through about 60 upgrades and 70 kills, with the library loaded.
 No upgrade gave an error, and no record was torn, doubled, or lost after its fsync. These held too:
@@ -43,4 +43,4 @@ No upgrade gave an error, and no record was torn, doubled, or lost after its fsy
 - Mounts that had been idle for 130 s, with a lock or an open file.
 - Two upgrades at once, an unmount during one or just after a kill, and a killed agent.
 
-After a kill, one SQLite connection in each of two runs waited out its busy timeout of 30 s, and the others made almost no progress meanwhile. Its failed descriptor probably kept its lock, as [it is meant to](replacing-a-daemon.md#databases).
+After a kill, one SQLite connection in each of two runs waited out its busy timeout of 30 s, and the others made almost no progress meanwhile. We guessed that its failed descriptor kept its lock. [A trace](replacing-a-daemon.md#databases) shows SQLite taking our refusals for a busy lock.

@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
 use tarn_linux::bequest::Deposit;
+use tarn_linux::id_maps::Mappable;
 use tarn_linux::mount::{Attachment, MountOptions, Place};
 use tarn_linux::mount_table::MountEntry;
 use tarn_linux::own_calls::OwnCalls;
@@ -37,7 +38,7 @@ pub struct Mount {
     attachment: Attachment,
     sentinel: Sentinel,
     scratch: Option<File>,
-    is_read_only: bool,
+    options: MountOptions,
     /// When it was taken over from a predecessor, if it was, and what keeps its calls' deadlines meanwhile.
     inherited: Option<(Instant, Vigil)>,
 }
@@ -65,8 +66,7 @@ impl Mount {
     ) -> io::Result<Self> {
         let (attachment, device) = Attachment::new(directory, &options)?;
         let sentinel = attachment.post_sentinel(&options)?;
-        let is_read_only = options.read_only;
-        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited: None })
+        Ok(Self { device, attachment, sentinel, scratch, options, inherited: None })
     }
 
     /// The same for an heir, given its predecessor's [`Self::identity`] and connection. Dropping this one leaves it mounted.
@@ -77,8 +77,8 @@ impl Mount {
         scratch: Option<File>,
     ) -> io::Result<Self> {
         let (attachment, sentinel) = Attachment::inherit(identity, &device, &options, deposit)?;
-        let (is_read_only, inherited) = (options.read_only, Some((Instant::now(), vigil)));
-        Ok(Self { device, attachment, sentinel, scratch, is_read_only, inherited })
+        let inherited = Some((Instant::now(), vigil));
+        Ok(Self { device, attachment, sentinel, scratch, options, inherited })
     }
 
     /// What tells this mount from any other.
@@ -103,7 +103,7 @@ impl Mount {
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub async fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        let Self { device, mut attachment, sentinel, scratch, is_read_only, inherited } = self;
+        let Self { device, mut attachment, sentinel, scratch, options, inherited } = self;
         let estate = filesystem.succession.estate().clone();
         let twin_room = TwinRoom::new(scratch, estate.clone());
         let mut arrivals = None;
@@ -117,14 +117,15 @@ impl Mount {
         let nodes = Linux::nodes(notifier, is_named_after_database, estate);
         let cache =
             KernelCache::new(filesystem, nodes, notifier.clone(), own_calls, sentinel, twin_room);
-        let adapter = Adapter::new(Arc::new(cache));
+        let mappable = options.allows_id_maps.then(|| Mappable::of(entry));
+        let adapter = Adapter::new(Arc::new(cache), mappable);
         let mut inherited = adapter.inherit()?;
         let abandoned = std::mem::take(&mut inherited.abandoned);
         let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device, inherited)?);
         dispatcher.report_releases();
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
-        if !is_read_only {
+        if !options.read_only {
             tokio::spawn(tarn_inotify::follow_changes(
                 dispatcher.adapter.replay.clone(),
                 &entry.device,
