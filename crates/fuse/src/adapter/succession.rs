@@ -22,7 +22,7 @@ pub(crate) enum Failure {
     /// as the index of a database's log, may tell of those writes. So only a program that starts afresh may trust it.
     #[n(1)] LostLock,
     /// It has lost writes to any other file, which others may therefore go on to lock.
-    #[n(2)] LostUnlockedWrites,
+    #[n(2)] UnlockedLoss,
 }
 
 /// What a dispatcher must know of a predecessor's handles.
@@ -118,7 +118,7 @@ impl Adapter {
             if filesystem.succession.has_failed(*handle) {
                 losers.extend(failure.is_none().then(|| file.holders.lock().opener()));
                 failure = Some(match failure {
-                    None if !locked_files.contains(&file.ino) => Failure::LostUnlockedWrites,
+                    None if !locked_files.contains(&file.ino) => Failure::UnlockedLoss,
                     None | Some(Failure::LostLock) => Failure::LostWrites,
                     Some(earlier) => earlier,
                 });

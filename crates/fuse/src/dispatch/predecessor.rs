@@ -189,7 +189,7 @@ impl Dispatcher {
                 let lock = request.peek::<fuse_lk_in>(kind);
                 lock.filter(|it| it.lk.type_ != libc::F_UNLCK as u32).is_some_and(|lock| {
                     failed.any(|((_, handle), failure)| {
-                        (*failure != Failure::LostUnlockedWrites || handle.0 == lock.fh)
+                        (*failure != Failure::UnlockedLoss || handle.0 == lock.fh)
                             && self.adapter.cache.files.get(*handle).is_ok()
                     })
                 })
