@@ -58,7 +58,7 @@ runuser -u user -- bash -euxc 'cd && mkdir tree
     tarn mount s3://bucket/user tree && grep closed tree/file && tarn status tree && tarn umount tree'
 
 for name in "${volumes[@]}"; do
-    findmnt --types fuse.tarn "/mnt/$name"
+    findmnt --types fuse.tarn,fuseblk.tarn "/mnt/$name"
     mkdir "/mnt/$name/never-synced"
 done
 systemctl reboot

@@ -295,10 +295,10 @@ impl Handles {
         self.context.open.report_loss(&open).and(lapse.map_err(Errno::from))
     }
 
-    /// Waits until all that has been committed is durable, as the fsync of a directory does.
+    /// Waits until all that has been committed is durable. If it is, nobody is asked, since a machine's `sync` comes to every mount.
     pub async fn sync_committed(&self) -> Result<()> {
         self.context.mount.flush().await?;
-        Ok(self.context.mount.confirm_lease().await?)
+        Ok(self.context.mount.check_lease()?)
     }
 
     /// Notes that a close of `handle` has failed, and that its program knows its writes not to be saved. The release

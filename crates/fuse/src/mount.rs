@@ -133,7 +133,7 @@ impl Mount {
             dispatcher.take_over(abandoned);
         }
         let (can_resend, readers) = (notifier.can_resend(), Readers::start(dispatcher.clone())?);
-        attachment.is_left_in_place = false;
+        (attachment.is_left_in_place, attachment.is_served) = (false, true);
         Ok(Serving { readers, dispatcher, attachment, can_resend })
     }
 }

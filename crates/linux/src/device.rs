@@ -7,19 +7,23 @@
 //! get stuck is given a table of its own, from which it removes the connection.
 
 use std::fs::File;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
-    fsopen,
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
+    fsconfig_set_string, fsmount, fsopen,
 };
 use tokio::sync::Semaphore;
 use tokio::sync::oneshot::{self, Receiver};
 use tokio::time::sleep;
+
+use crate::loop_device::node_of;
+use crate::mount_table::MountEntry;
 
 const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -79,6 +83,20 @@ pub(crate) fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
     }
 }
 
+/// False once the mount has gone, or its connection has been aborted.
+pub(crate) fn is_connected(device: impl AsFd) -> bool {
+    let mut errors = [PollFd::new(&device, PollFlags::empty())];
+    poll(&mut errors, Some(&Timespec::default())) == Ok(0)
+}
+
+/// A descriptor of our mount namespace. One must be kept wherever a descriptor of the connection is.
+///
+/// A process that dies leaves its namespace before its files are closed. If it is the last, as when a container is killed,
+/// it would wait for ever for the reply to a `fuseblk` mount's DESTROY. This puts the namespace's end after those closes.
+pub fn hold_namespace() -> io::Result<File> {
+    File::open("/proc/self/ns/mnt")
+}
+
 /// A thread's own copies of the connection's descriptors. The thread must drop them before it makes
 /// any call that may wait for a request.
 pub(crate) struct Copies<const N: usize>([RawFd; N]);
@@ -132,11 +150,25 @@ impl<const N: usize> Errands<N> {
 impl<const N: usize> Copies<N> {
     /// Mounts the connection a second time, outside the directory tree, and returns that mount's
     /// root. Only root may do this.
-    pub(crate) fn mount_again(&self) -> Option<OwnedFd> {
-        let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC).ok()?;
-        fsconfig_set_string(&context, "fd", self.0[0].to_string()).ok()?;
-        fsconfig_create(&context).ok()?;
-        fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty()).ok()
+    pub(crate) fn mount_again(&self, entry: &MountEntry) -> Option<OwnedFd> {
+        let mount = |kind, key, value: &str, access| {
+            let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC).ok()?;
+            fsconfig_set_string(&context, key, value).ok()?;
+            fsconfig_set_flag(&context, access).ok()?;
+            fsconfig_create(&context).ok()?;
+            fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty()).ok()
+        };
+        let Some(number) = entry.block_device() else {
+            return mount("fuse", "fd", &self.0[0].to_string(), "rw");
+        };
+        // Once our connection has ended, another mount can have our device.
+        // SAFETY: it is open until this is dropped.
+        let is_ours = || is_connected(unsafe { BorrowedFd::borrow_raw(self.0[0]) });
+        let node = node_of(number).ok().filter(|_| is_ours())?;
+        let path = format!("/proc/thread-self/fd/{}", node.as_raw_fd());
+        // The access must be that of the first mount, which may have been remounted.
+        let root = ["rw", "ro"].into_iter().find_map(|it| mount("fuseblk", "source", &path, it));
+        root.filter(|_| is_ours())
     }
 }
 

@@ -17,6 +17,7 @@ pub mod channel;
 pub mod dentry;
 pub mod device;
 mod intake;
+mod loop_device;
 pub mod missing_requests;
 pub mod mount;
 pub mod mount_lock;

@@ -29,6 +29,8 @@ pub struct Attachment {
     lock: Option<MountLock>,
     /// Whether dropping this leaves the mount to another daemon.
     pub is_left_in_place: bool,
+    /// Whether its requests are being read. Otherwise nobody would answer the one that an unmount sends.
+    pub is_served: bool,
 }
 
 impl Attachment {
@@ -45,6 +47,7 @@ impl Attachment {
             notifier: Arc::new(notifier),
             lock: None,
             is_left_in_place: false,
+            is_served: false,
         };
         connection::negotiate(&device)?;
         Ok((attachment, device))
@@ -61,7 +64,8 @@ impl Attachment {
         let notifier = Arc::new(Notifier::new(device.as_fd())?);
         let mut sentinel = Sentinel::new(!options.is_snapshot)?;
         sentinel.post(&entry, notifier.device(), deposit)?;
-        Ok((Self { entry, id, notifier, lock: None, is_left_in_place: true }, sentinel))
+        let (is_left_in_place, is_served) = (true, false);
+        Ok((Self { entry, id, notifier, lock: None, is_left_in_place, is_served }, sentinel))
     }
 
     /// Starts the mount's sentinel. Call this on the main thread, before any request is read.
@@ -103,7 +107,7 @@ impl Drop for Attachment {
         // connection has ended, that other mount can even have our device number.
         let detached = match MountEntry::at(&self.entry.directory) {
             Ok(Some(uppermost)) if uppermost == self.entry && self.notifier.is_connected() => {
-                self.entry.unmount(Unmount::Detach)
+                self.entry.unmount(if self.is_served { Unmount::Detach } else { Unmount::Abort })
             }
             outcome => outcome.map(drop),
         };

@@ -18,7 +18,9 @@ use rustix::mount::{
 };
 use rustix::process::Pid;
 
-/// What follows `fuse.` in the type of Tarn's mounts.
+use crate::loop_device::parse_number;
+
+/// What follows `fuse.` or `fuseblk.` in the type of Tarn's mounts.
 pub(crate) const SUBTYPE: &str = "tarn";
 
 /// Any user can have very many mounts, and each of these costs a pass over the table.
@@ -159,6 +161,11 @@ impl MountEntry {
         links.any(|link| self.check_device(CWD, &link).is_ok())
     }
 
+    /// The number of its loop device, if it is a `fuseblk` mount.
+    pub(crate) fn block_device(&self) -> Option<rustix::fs::Dev> {
+        parse_number(&self.device).filter(|number| rustix::fs::major(*number) != 0)
+    }
+
     /// Whether `file` is in this mount. That asks its daemon nothing.
     pub fn holds(&self, file: impl AsFd) -> bool {
         self.check_device(file, Path::new("")).is_ok()
@@ -269,7 +276,8 @@ impl MountEntry {
         let [_, _, device, _, directory, .., kind, source, options] = fields[..] else {
             return None;
         };
-        if kind.strip_prefix(b"fuse.") != Some(SUBTYPE.as_bytes()) {
+        let subtype = kind.strip_prefix(b"fuse.").or(kind.strip_prefix(b"fuseblk."));
+        if subtype != Some(SUBTYPE.as_bytes()) {
             return None;
         }
         let mut options = str::from_utf8(options).ok()?.split(',');
@@ -344,7 +352,8 @@ fn unescape(field: &[u8]) -> OsString {
 
 /// The file that aborts this connection when written to, and never any later one.
 pub(crate) fn abort_switch(entry: &MountEntry) -> io::Result<OwnedFd> {
-    let path = format!("{}/abort", entry.device.trim_start_matches("0:"));
+    let number = parse_number(&entry.device).ok_or(io::ErrorKind::InvalidData)?;
+    let path = format!("{}/abort", rustix::fs::major(number) << 20 | rustix::fs::minor(number));
     if let Ok(file) = File::options().write(true).open(format!("/sys/fs/fuse/connections/{path}")) {
         return Ok(file.into());
     }

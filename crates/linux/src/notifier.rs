@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use dashmap::Entry;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -38,6 +37,7 @@ const PAGES_PATIENCE: Duration = Duration::from_millis(250);
 /// Sends one connection's notifications.
 pub struct Notifier {
     device: File,
+    _namespace: File,
     errands: Errands<1>,
     /// How many open requests may hold each directory's lock, or locks on each file's pages.
     holders: Sharded<NodeId, usize>,
@@ -55,6 +55,7 @@ impl Notifier {
         let device = device::reopen(session).or_else(|_| session.try_clone_to_owned())?;
         Ok(Self {
             device: device.into(),
+            _namespace: device::hold_namespace()?,
             errands: Errands::new([session.as_raw_fd()]),
             holders: sharded(),
         })
@@ -67,8 +68,7 @@ impl Notifier {
 
     /// False once the mount has gone, or its connection has been aborted.
     pub fn is_connected(&self) -> bool {
-        let mut errors = [PollFd::new(&self.device, PollFlags::empty())];
-        poll(&mut errors, Some(&Timespec::default())) == Ok(0)
+        device::is_connected(&self.device)
     }
 
     /// Notes that a request is open which may hold locks of `node`.
@@ -240,6 +240,11 @@ impl Notifier {
 /// The notification that drops the pages of `node` in `bytes`.
 pub(crate) fn message_to_drop(node: NodeId, bytes: Range<u64>) -> Vec<u8> {
     message(INVALIDATE_INODE, &stretch_of(node, bytes.start as i64, bytes.end - bytes.start))
+}
+
+/// A notification that changes nothing, and fails with ENOENT once the last copy of the mount has gone.
+pub(crate) fn message_to_probe() -> Vec<u8> {
+    message(STORE, &stretch_of(NodeId::ROOT, 0, 0))
 }
 
 /// The notification that queues again all the requests that have been read and not answered.

@@ -225,7 +225,7 @@ impl OwnCalls {
     ) -> Option<T> {
         let this = self.clone();
         let work = move |copies: device::Copies<2>| {
-            let root = copies.mount_again();
+            let root = copies.mount_again(&this.mount);
             drop(copies);
             this.running.insert(Thread::current(), Call::on(NodeId::ROOT, None));
             let outcome = root.or_else(|| this.open_root()).map(make);
@@ -275,7 +275,8 @@ impl OwnCalls {
         let work = move |copies: device::Copies<2>| {
             this.running.insert(Thread::current(), Call::on(target.node(), locked));
             let root = this.held_root.get().and_then(|root| root.try_clone().ok());
-            let root = root.or_else(|| this.open_root()).or_else(|| copies.mount_again());
+            let root =
+                root.or_else(|| this.open_root()).or_else(|| copies.mount_again(&this.mount));
             drop(copies);
             let inode = root.and_then(|root| target.open_from(root));
             let inode = inode.or_else(|| this.follow(caller, &target));

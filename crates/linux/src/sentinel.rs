@@ -17,6 +17,7 @@ mod refusal;
 mod replacement;
 mod signals;
 mod sweep;
+mod unmounts;
 mod watch;
 
 use std::fs::File;
@@ -39,6 +40,7 @@ pub use self::signals::admit_stop_signals;
 pub use self::watch::serve_if_sentinel;
 use crate::bequest::{Deposit, Word, keep_open_in};
 use crate::dentry::NodeId;
+use crate::device::hold_namespace;
 use crate::mount_table::{MountEntry, abort_switch};
 use crate::notifier::message_to_resend;
 
@@ -95,7 +97,7 @@ impl Sentinel {
         let abort = abort_switch(entry).map(Stdio::from).or_else(|error| {
             rustix::io::write(device, &message_to_resend()).map(|_| Stdio::null()).or(Err(error))
         });
-        command.stdout(abort?).stderr(Stdio::null());
+        command.stdout(abort?).stderr(hold_namespace()?);
         keep_open_in(&mut command, shared);
         let prepare = || {
             // Within a session any user may send SIGCONT, and give the daemon as its sender.

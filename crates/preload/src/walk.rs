@@ -75,8 +75,8 @@ pub(crate) unsafe fn resolve(
         _ => (c"", whole),
     };
     let start = sandbox::allows_calls().then(|| kernel::place(at, start))??;
-    // Disks have other major numbers.
-    if start.device.0 != 0 {
+    // A mount has no device or a loop device, and disks have other major numbers.
+    if !matches!(start.device.0, 0 | 7) {
         return None;
     }
     let reading = Reading::begin()

@@ -64,7 +64,7 @@ fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
 
 pub(crate) fn nothing_mounted(directory: &Path) -> Failure {
     Failure::of(Kind::Absent, format!("no volume is mounted at {}", directory.display()))
-        .hint("`findmnt -t fuse.tarn` lists the mounts.")
+        .hint("`findmnt -t fuse.tarn,fuseblk.tarn` lists the mounts.")
 }
 
 /// The path by which the agent is to know `directory`, which it may have yet to make.
@@ -92,7 +92,7 @@ pub(crate) fn open_directory(path: &Path) -> Result<File, Failure> {
 
 pub(crate) fn not_in_a_mount(path: &Path) -> Failure {
     Failure::of(Kind::Absent, format!("{} is not inside a mounted volume", path.display()))
-        .hint("`findmnt -t fuse.tarn` lists the mounts.")
+        .hint("`findmnt -t fuse.tarn,fuseblk.tarn` lists the mounts.")
 }
 
 /// Makes `path` absolute, and checks that a mount on `mount_point` would not cover it. A daemon

@@ -161,7 +161,7 @@ fn bad_mount_points() {
     ");
     assert_snapshot!(refusal(&testbed, ABSENT, testbed.tarn().args(["umount", "tree"])), @"
     Error: cannot unmount: no volume is mounted at tree
-    Hint: `findmnt -t fuse.tarn` lists the mounts.
+    Hint: `findmnt -t fuse.tarn,fuseblk.tarn` lists the mounts.
     ");
 }
 

@@ -344,6 +344,9 @@ impl Exchange<'_> {
                 Ok(None)
             }
 
+            // The connection ends next, and the daemon then saves what is left.
+            FUSE_DESTROY => Ok(Some(().into())),
+
             // After ENOSYS the kernel stops sending that kind of request. For example, it sends a
             // GETATTR in place of each STATX.
             _ => Err(Errno(libc::ENOSYS)),

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tarn_linux::bequest::{Bequest, Deposit};
+use tarn_linux::device::hold_namespace;
 use tokio::time::timeout;
 
 use crate::dispatch::{Dispatcher, Drained};
@@ -44,6 +45,7 @@ impl Testator {
     /// Has an heir started with `bequest`, the connection and the estate, however this daemon ends. The estate must be kept.
     pub fn leave(&self, mut bequest: Bequest) -> io::Result<()> {
         bequest.add(Bequest::DEVICE, self.dispatcher.channel.device())?;
+        bequest.add("namespace", hold_namespace()?)?;
         let estate = self.dispatcher.adapter.cache.filesystem.succession.estate();
         bequest.add(Self::ESTATE, estate.file()?)?;
         self.deposit()?.leave(&bequest)

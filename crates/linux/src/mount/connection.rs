@@ -14,6 +14,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use rustix::process::{getegid, geteuid};
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
+use crate::loop_device::LoopDevice;
 use crate::mount_table::SUBTYPE;
 use crate::request::{REQUEST_BYTES_MAX, WRITE_BYTES_MAX};
 
@@ -57,7 +58,16 @@ pub(super) fn open(directory: &Path, options: &MountOptions) -> io::Result<File>
     let mut fuse_options = vec!["default_permissions"];
     fuse_options.extend(geteuid().is_root().then_some("allow_other"));
     let fuse_options = fuse_options.join(",");
-    match mount_directly(directory, options, &fuse_options) {
+    if !options.read_only {
+        match mount_from_loop_device(directory, options, &fuse_options) {
+            Ok(device) => return Ok(device),
+            Err(error) => tracing::info!(
+                %error,
+                "there is no loop device, so `sync` and `syncfs` may save nothing: use `fsync`"
+            ),
+        }
+    }
+    match mount_directly("fuse", directory, options, &fuse_options) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             mount_through_helper(directory, options, &fuse_options)
         }
@@ -65,7 +75,19 @@ pub(super) fn open(directory: &Path, options: &MountOptions) -> io::Result<File>
     }
 }
 
+/// The mount table shows the path by which the device was found, so that path spells the volume's URL.
+fn mount_from_loop_device(
+    directory: &Path,
+    options: &MountOptions,
+    fuse_options: &str,
+) -> io::Result<File> {
+    let fuse_options = format!("{fuse_options},blksize={}", rustix::param::page_size());
+    LoopDevice::named(Path::new(&options.source))?
+        .while_named(|| mount_directly("fuseblk", directory, options, &fuse_options))
+}
+
 fn mount_directly(
+    kind: &str,
     directory: &Path,
     options: &MountOptions,
     fuse_options: &str,
@@ -76,7 +98,7 @@ fn mount_directly(
     let mut flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
     flags.set(MountFlags::RDONLY, options.read_only);
     let data = std::ffi::CString::new(data)?;
-    mount(&options.source, directory, format!("fuse.{SUBTYPE}"), flags, &*data)?;
+    mount(&options.source, directory, format!("{kind}.{SUBTYPE}"), flags, &*data)?;
     Ok(device)
 }
 

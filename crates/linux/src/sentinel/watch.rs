@@ -16,6 +16,7 @@ use super::refusal::refuse_requests_during;
 use super::replacement::replace;
 use super::signals::set_of;
 use super::sweep::{HoldUps, Sweep};
+use super::unmounts::abort_once_unmounted;
 use super::{NAME, list};
 use crate::bequest::Deposit;
 
@@ -41,6 +42,7 @@ pub fn serve_if_sentinel(execute: fn(File)) {
     [&timer, &will].into_iter().chain(&list).for_each(|it| _ = fcntl_setfd(it, FdFlags::CLOEXEC));
     // Whoever kills every `tarn` by name means the daemons.
     let _ = rustix::thread::set_name(c"sentinel");
+    let _ = thread::Builder::new().spawn(abort_once_unmounted);
     let sweep = |hold_ups| {
         let nodes = list.as_ref().and_then(|list| list::read(list).ok());
         Sweep::begin(nodes.unwrap_or_default(), hold_ups)

@@ -47,8 +47,9 @@ impl Daemon {
         let peer: libc::ucred = socket_option(&stream, libc::SO_PEERCRED)?;
         if peer.uid != mount.owner {
             let path = path.display();
-            return Err(Failure::new(format!("{path} leads to a process of another user"))
-                .hint("`findmnt -t fuse.tarn` shows who made the mount, as its user_id."));
+            return Err(Failure::new(format!("{path} leads to a process of another user")).hint(
+                "`findmnt -t fuse.tarn,fuseblk.tarn` shows who made the mount, as its user_id.",
+            ));
         }
         let process = Pid::from_raw(peer.pid).zip(peer_process(&stream));
         Ok(Self { stream, process })

@@ -30,7 +30,7 @@ fn its_own_failures_have_statuses_of_their_own() {
     ));
     assert_snapshot!(said, @"
     Error: cannot begin a batch: /proc is not inside a mounted volume
-    Hint: `findmnt -t fuse.tarn` lists the mounts.
+    Hint: `findmnt -t fuse.tarn,fuseblk.tarn` lists the mounts.
     125
     Error: cannot run the command: no-such-command: No such file or directory
     127

@@ -24,13 +24,14 @@ fn whoever_may_abort_it_can_end_it_without_the_right_to_unmount() {
     let here = mount_with_shim(&testbed, "withhold_page.c", |it| it.env("WITHHOLD", &withhold));
     elsewhere.run("head -c 64M /dev/zero > file");
     let file = File::open(here.join("file")).unwrap();
+    let device = file.metadata().unwrap().dev();
     // It starts now, since an `exec` closes that file. If this test fails, it clears up.
     let script = format!(
         "mount -t fusectl none /sys/fs/fuse/connections; read go
          timeout -s KILL 20 setpriv --bounding-set -sys_admin {TARN} umount {}
          read -t 20 ended || {{ echo 1 > /sys/fs/fuse/connections/{}/abort; false; }}",
         here.path().display(),
-        minor(file.metadata().unwrap().dev()),
+        rustix::fs::major(device) << 20 | minor(device),
     );
     let mut owner = Command::new("unshare");
     let mut owner =

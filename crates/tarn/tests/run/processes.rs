@@ -26,7 +26,7 @@ fn it_ends_as_its_command_does() {
     );
     assert_snapshot!(said, @"
     Error: cannot begin a run: /proc is not inside a mounted volume
-    Hint: `findmnt -t fuse.tarn` lists the mounts.
+    Hint: `findmnt -t fuse.tarn,fuseblk.tarn` lists the mounts.
     125
     Error: cannot run the command: no-such-command: No such file or directory
     127

@@ -104,7 +104,7 @@ fn a_build_that_passes_its_trial_and_then_fails_gives_way_to_the_old_one() {
         "
         import socket
         file = new('file'); os.write(file, b'one '); device = os.fstat(file).st_dev
-        control = socket.socket(socket.AF_UNIX); control.connect(f'/run/tarn/0:{{os.minor(device)}}')
+        control = socket.socket(socket.AF_UNIX); control.connect(f'/run/tarn/{{os.major(device)}}:{{os.minor(device)}}')
         control.send(b'upgrade\\n'); control.recv(1)
         socket.send_fds(control, [b'>'], [os.open({:?}, os.O_PATH)])
         assert control.recv(1000) == b''

@@ -1,7 +1,4 @@
-"""`syncfs` and `sync` return without saving what has been written to a file that is still open. A crash then loses it.
-
-Cause: the kernel passes them on only if it offers `FUSE_HAS_SYNCFS`, which Linux 7.3 does not, or for a mount of a block device (journal/syncfs.md).
-"""
+"""`syncfs` saves what has been written to a file that is still open."""
 import ctypes
 import os
 

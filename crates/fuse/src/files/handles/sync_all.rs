@@ -15,7 +15,7 @@ const COMMITS_MAX: usize = 256;
 impl Handles {
     /// Saves all that has been written. It fails if any open file has lost writes, and that file still reports so itself.
     pub(crate) async fn sync_all(&self) -> Result<()> {
-        let handles = stream::iter(self.files.select(|_| Some(())));
+        let handles = stream::iter(self.files.select(|file| file.access.writes.then_some(())));
         let commits = handles.map(|(handle, ())| self.commit_for_sync(handle));
         let committed = (commits.buffer_unordered(COMMITS_MAX))
             .fold(Ok(()), |all: Result<()>, one| ready(all.and(one)))
