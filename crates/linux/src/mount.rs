@@ -49,7 +49,7 @@ impl Attachment {
             is_left_in_place: false,
             is_served: false,
         };
-        connection::negotiate(&device)?;
+        connection::negotiate(&device, options)?;
         Ok((attachment, device))
     }
 
