@@ -100,7 +100,7 @@ Patching had made more bugs than it mended, so these remove causes first, and th
 | [How does the kernel follow a directory that another mount moves?](a-node-for-each-place.md) | It does not: the directory gets a new node. **Partly replaced:** that now serves only [until the old one has been moved](bugs/dot-dot-is-old-parent.md). |
 | [What becomes of a node that cannot follow?](ends-of-moved-directories.md) | It keeps its true name, and its watches are told by the replay. |
 | [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. **Partly replaced:** [the write token](write-token.md) now orders truncations. |
-| [Can `syncfs` be made to save?](syncfs.md) | By posing as a disk, which does more harm. Newer kernels pass it on. |
+| [Can `syncfs` be made to save?](syncfs.md) | Yes, by posing as a disk, where a loop device can be had. |
 | [When is a log that stays open committed?](open-logs.md) | A second after an append, between two calls. |
 
 ## Running it

@@ -1,4 +1,6 @@
-# `sync` and `syncfs`: ask for them, but do not pose as a disk
+# `sync` and `syncfs`: pose as a disk where we can
+
+We first rejected `fuseblk`, and [then built it](#building-it-after-all).
 
 ## The problem
 
@@ -28,7 +30,7 @@ With stores that a quota had refused, `syncfs` gave `EDQUOT`, and the file's own
 | `fuseblk` for root | It works, and mounts as quickly. Rejected for the reasons below. |
 | Keep one page dirty, and save everything when it is written back | `sync_inodes_sb` no longer waits for FUSE (`SB_I_NO_DATA_INTEGRITY`): in the first column a dirty page held nothing up. `syncfs` would return before the saving. |
 | Store every `write` before it returns | Right everywhere, at a round trip to the store for each call. Not built. |
-| **Answer SYNCFS, and ask for `FUSE_HAS_SYNCFS`** | Chosen. It changes nothing on today's kernels. |
+| **Answer SYNCFS, and ask for `FUSE_HAS_SYNCFS`** | Chosen at first. It changes nothing on today's kernels. |
 
 - **A lazy unmount waits for a paused daemon.** `fuseblk` sends DESTROY and waits for the answer, in whichever process lets go of the mount last. That can be a container's exit. Detaching is how a stuck mount is cleared away.
 - **The mount table changes.** `findmnt -t fuse.tarn` is documented and would list nothing. The volume's URL would be gone from `df` and `findmnt`, and from `MountEntry`, which the commands read.
@@ -66,10 +68,42 @@ Nor is there a good way to refuse. A failed write-back of a hidden page would ma
 
 The chief objection to `fuseblk` stands too: no option or init flag that we know of turns its wait for DESTROY off.
 
-## What is tested
+## What was tested then
 
 The handler has run only under the trial. No kernel here offers the flag, so its number comes from the kernel's patch. On a kernel that has it, `syncfs-saves-nothing` should hold.
 
 ## What we guessed wrong
 
 We expected the loop device to slow mounting down, and the machine's `sync` to decide the matter. The first did not show, and the flag shares the second. We had overlooked the unmount.
+
+## Building it after all
+
+A `sync` that returns and has saved nothing is worse than a changed type, and root on a host is how the manual says to mount. So each objection got an answer, or is stated as a price.
+
+| Problem | Answer |
+| --- | --- |
+| The URL would leave the mount table. | The table shows the path that `mount` was given. We make the node `s3:/bucket/volume` in a tmpfs that is in no tree, and mount from a thread that works there. A container's `/dev` then needs no loop nodes either. |
+| An unmount waits for a paused daemon. | The sentinel aborts once an empty STORE to the root gives `ENOENT`, which means that the superblock has gone. `SIGIO` wakes it, at most once in 50 ms. A timer would wake idle mounts, `poll` would be woken by every request, and an invalidation would void replies. |
+| The type changes. | It is `fuseblk.tarn`, and the changelog has the step. A read-only mount has nothing to save, and stays `fuse.tarn`. |
+| It is right only in places. | Elsewhere the mount is as before, its type and its log say so, and `syncfs-saves-nothing-without-a-loop-device` stays open. So it is for a URL with a part of over 255 bytes. |
+
+Reading the code showed four things that the trial had missed.
+
+- **A killed container could never end.** A dying process leaves its mount namespace in work that runs before the closes of its files. The last one would wait for DESTROY while it still held the connection, and could not be killed.
+  So whatever holds the connection also holds a descriptor of the namespace: the daemon, the sentinel and a bequest (`killed-container-never-ends`).
+- **The daemon's private second mount** cannot be made from the connection, since the kernel looks for a `fuse` superblock. It is made from the device.
+- **The preloaded library** took any major number but 0 for a disk's, and would have stopped answering.
+- **The handler asked the steward**, though nothing was unsaved. A machine's `sync` comes to each of its mounts in turn, so it now asks nobody in that case.
+
+These figures are from Linux 7.3 on a busy machine without udev, with a store of 20 to 80 ms. One build ran alternately with and without `CAP_MKNOD`.
+
+| | `fuse` | `fuseblk` |
+| --- | --- | --- |
+| `tarn mount`, median and worst of 15 | 126 and 161 ms | 132 and 163 ms |
+| `tarn umount` | 56 and 90 ms | 61 and 92 ms |
+| 25 mounts at once, the medians of three runs | 133, 136 and 145 ms | 133, 154 and 147 ms |
+
+We have not run 1,000 mounts, or a machine with udev. The device is empty, so that there is nothing to probe. The kernel keeps a freed loop device for the next user. `fuse_bdi_init` gives both types the same settings for write-back.
+
+**One wait has no bound.** A machine's `sync` waits for as long as a daemon is paused. The sentinel could answer SYNCFS only by reading every request before it, and could give those back only by RESEND, which also repeats
+those that the daemon has begun. The kernel's own timeout aborts the connection, and would do so for a long wait for a lock. `sync` has no way to fail, so a bound would also bring the false success back.

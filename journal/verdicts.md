@@ -71,7 +71,7 @@ None of these stands, by the standard above. We reread `fuse_direct_io`, `fuse_d
 | `getcwd-in-a-watched-parent-shows-a-made-up-name` | Impossible | Tarn can tell, and could refuse. That fails a tenth of contended swaps with `ESTALE`, so we left it. |
 | `late-read-only-mount-misses-an-unsynced-change` | As on a disk | Its evidence is a second mount of a live ext4 image with `noload`, which is not the same calls. A read-only bind mount that we made after the rename showed the new name. The reader can also tell that a writer is silent, though to wait would shut it out of every crashed volume. |
 | `unlock-outwaits-deadline` | None | Our earlier remedy was wrong: in a cut the mount has lapsed, and success would be false. It could still fail and keep the lock. |
-| `syncfs-saves-nothing` | None | `fuseblk` would mend it for root on a host. We think that worth a changed mount table, but it needs a way to detach from a paused daemon, and has not been built. |
+| `syncfs-saves-nothing` | None | `fuseblk` would mend it for root on a host. We think that worth a changed mount table, but it needs a way to detach from a paused daemon, and had not been built. [It has been since](syncfs.md#building-it-after-all). |
 
 ### What those fixes cost
 

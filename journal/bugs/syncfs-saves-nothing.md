@@ -1,4 +1,4 @@
-# `sync` and `syncfs` save nothing (open)
+# `sync` and `syncfs` save nothing (open without a loop device)
 
 **Found by** the first hunt, at ae38934.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `fuse_sync_fs` returns at once unless the connection's `sync_fs` is set, which the kernel does only for virtiofs and for `fuseblk`.
 
-**What is done.** Tarn answers SYNCFS, and asks for it where the kernel offers `FUSE_HAS_SYNCFS`, which Linux 7.3 does not. A `fuseblk` mount gets it today, and [was tried and rejected](../syncfs.md).
+**Fix.** A writable mount is [a `fuseblk` mount of an empty loop device](../syncfs.md). Where the daemon can have none, the bug remains.
 
-**Test.** `syncfs-saves-nothing`, which is expected to fail on such kernels.
+**Test.** `syncfs-saves-nothing` and `syncfs-saves-every-kind-of-write`. `syncfs-saves-nothing-without-a-loop-device` is expected to fail.

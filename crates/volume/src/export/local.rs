@@ -101,7 +101,7 @@ pub(super) fn close(file: File) -> io::Result<()> {
 
 /// Waits until all that has been done to the filesystem of `directory` is durable.
 ///
-/// The kernel passes no `syncfs` on to FUSE, but in a volume `fsync` of a directory does the same.
+/// The kernel passes no `syncfs` on to most FUSE mounts, but in a volume `fsync` of a directory does the same.
 pub(super) fn sync(directory: &File) -> io::Result<()> {
     syncfs(directory)?;
     match fsync(directory) {
