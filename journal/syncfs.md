@@ -90,7 +90,7 @@ A `sync` that returns and has saved nothing is worse than a changed type, and ro
 Reading the code showed four things that the trial had missed.
 
 - **A killed container could never end.** A dying process leaves its mount namespace in work that runs before the closes of its files. The last one would wait for DESTROY while it still held the connection, and could not be killed.
-  So whatever holds the connection also holds a descriptor of the namespace: the daemon, the sentinel and a bequest (`killed-container-never-ends`).
+  So whatever holds the connection also holds a descriptor of the namespace: the daemon, the sentinel and a bequest. Without those, `killed-container-never-ends` hangs until it aborts the connection.
 - **The daemon's private second mount** cannot be made from the connection, since the kernel looks for a `fuse` superblock. It is made from the device.
 - **The preloaded library** took any major number but 0 for a disk's, and would have stopped answering.
 - **The handler asked the steward**, though nothing was unsaved. A machine's `sync` comes to each of its mounts in turn, so it now asks nobody in that case.

@@ -4,6 +4,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+# In two steps, so that no process outside the container is in its mount namespace.
+CONTAINER = ["unshare", "--pid", "--fork", "unshare", "--mount-proc"]
 SCRIPT = '"$@" >&2 && stat -c "%Hd %Ld" "$4" && exec sleep infinity'
 
 
@@ -15,7 +17,7 @@ def run(rig):
     subprocess.run(["mount", "-t", "fusectl", "none", connections], check=True)
     for flags in [[], ["--restart"]] * 3:
         command = [rig.binary, "mount", rig.url, mount, "--cache-size", "0", "--log-file", f"{mount}.log", *flags]
-        container = subprocess.Popen(["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", SCRIPT, "-", *command], env=rig.env, stdout=subprocess.PIPE)
+        container = subprocess.Popen([*CONTAINER, "sh", "-c", SCRIPT, "-", *command], env=rig.env, stdout=subprocess.PIPE)
         major, minor = map(int, container.stdout.readline().split())
         with open(connections / str(major << 20 | minor) / "abort", "w") as abort:
             first = Path(f"/proc/{container.pid}/task/{container.pid}/children").read_text()
