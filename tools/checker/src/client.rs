@@ -21,8 +21,8 @@ mod workload;
 
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -100,6 +100,9 @@ pub(crate) struct Load {
     /// Has the programs rest for most of the time, so that their mount falls asleep.
     #[arg(long)]
     pub lulls: bool,
+    /// Has each thread rest for this long after each step, so that hundreds of mounts fit on a few machines.
+    #[arg(long, default_value_t = 0)]
+    pub rest_ms: u64,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -121,7 +124,11 @@ impl Load {
             self.preloading.then_some("--preloading"),
             self.lulls.then_some("--lulls"),
         ];
-        switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
+        switches
+            .into_iter()
+            .flatten()
+            .map(String::from)
+            .chain([format!("--pace={}", self.pace), format!("--rest-ms={}", self.rest_ms)])
     }
 }
 
@@ -154,15 +161,17 @@ impl Client {
             return Ok(());
         }
         let mut seeds = Rng::with_seed(seed ^ self.first_id().0);
-        let running = AtomicBool::new(true);
+        let running = Arc::new(AtomicBool::new(true));
         let lulls = load.lulls.then(|| Lulls::new(&mut seeds));
         let is_writer = self.node < nodes;
         let probed = if is_writer { format!("area{}/probe", self.node) } else { String::new() };
         let play = |mut role: Role, random| {
-            let mut workload = Workload::new(self.node, nodes, load.apart, random);
+            let mut workload = Workload::new(self.node, nodes, load.apart, random)
+                .resting_only_while(running.clone());
             let mut caller = Caller::new(Path::new("."), &recorder);
             while running.load(Ordering::Relaxed) {
                 role(&mut workload, &mut caller);
+                thread::sleep(Duration::from_millis(load.rest_ms));
                 if let Some(lulls) = lulls.as_ref().filter(|lulls| lulls.is_on()) {
                     caller = Caller::new(Path::new("."), &recorder);
                     lulls.outlast(&running);
