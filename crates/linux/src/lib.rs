@@ -18,6 +18,7 @@ pub mod dentry;
 pub mod device;
 pub mod id_maps;
 mod intake;
+mod loop_device;
 pub mod missing_requests;
 pub mod mount;
 pub mod mount_lock;
