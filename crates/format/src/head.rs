@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchId, Damaged, Encryption, Epoch, FastLog, ForkId, History, Identity, KeyRange, Kinship,
-    Level, Levels, Manifest, ObjectId, Phase, Seat, StandIn, VolumeId, WriterId, frame, tagged,
+    Level, Levels, Manifest, ObjectId, Origin, Phase, Seat, StandIn, VolumeId, WriterId, frame,
+    tagged,
 };
 
 /// The format of the heads that this build writes. It reads every earlier one too.
@@ -71,8 +72,10 @@ pub struct Head {
     #[n(19)] pub log_endpoint: Option<String>,
     /// What the volume was before. Only a head that has just been converted from formats 1 to 8 has none.
     #[n(20)] pub history: Option<Box<History>>,
-    /// The epoch that its last rollback began. If this has changed, nothing that a process knew of the tree holds.
+    /// The epoch that its last rollback, or copy into it, began. If this has changed, nothing that a process knew of the tree holds.
     #[n(21)] pub rolled_back_in: Option<Epoch>,
+    /// Set if `tarn copy` made it.
+    #[n(22)] pub origin: Option<Box<Origin>>,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -164,7 +167,9 @@ pub enum HeadError {
     #[error(transparent)]
     StandIn(StandIn),
     /// It only claims its URL.
-    #[error("there is no volume there, though `tarn fork` or `tarn snapshot` has begun one")]
+    #[error(
+        "there is no volume there, though `tarn copy`, `tarn fork` or `tarn snapshot` has begun one"
+    )]
     Forking,
     /// It remains only for the sake of its forks.
     #[error("it has been destroyed, and keeps its name until no fork needs its objects")]
@@ -210,6 +215,7 @@ impl Head {
             log_endpoint: None,
             history: None,
             rolled_back_in: None,
+            origin: None,
         }
     }
 

@@ -11,7 +11,7 @@ use crate::{Damaged, Epoch, ForkId, Identity, ObjectId, Run, VolumeId, WriterId,
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Kinship {
-    /// Tells it from its relatives, which all have one volume id. It is zero if it is no fork.
+    /// Tells it from its relatives, which all have one volume id. It is zero unless it is a fork or a copy.
     #[n(0)] pub id: ForkId,
     /// Whether it can be used.
     #[n(1)] pub phase: Phase,
@@ -21,6 +21,10 @@ pub struct Kinship {
     #[n(3)] pub ancestors: Vec<Ancestor>,
     /// The digest of its pin on its parent, once it has been made.
     #[n(4)] pub pin: Option<u64>,
+    /// Set once it has its own copies of all that it inherited: its parent's `last_epoch` and `next_writer`. It then
+    /// keeps `ancestors` only until its pin has gone.
+    #[serde(skip)]
+    #[n(5)] pub adopted: Option<(Epoch, WriterId)>,
 }
 
 /// A fork's head passes through these in order.
@@ -54,13 +58,28 @@ pub struct Ancestor {
 impl Kinship {
     /// The position of the ancestor that holds `object`, unless it is the volume's own.
     pub fn holder_of(&self, object: ObjectId) -> Option<usize> {
-        self.ancestors.iter().position(|ancestor| match object {
-            ObjectId::Segment { .. } | ObjectId::Archive { .. } => false,
-            ObjectId::Pack { writer, .. } => writer < ancestor.next_writer,
-            ObjectId::Repack { epoch, .. }
-            | ObjectId::Run { epoch, .. }
-            | ObjectId::Hint { epoch, .. } => epoch <= ancestor.last_epoch,
-        })
+        let holds = |it: &Ancestor| object.is_before_fork((it.last_epoch, it.next_writer));
+        self.ancestors.iter().position(holds).filter(|_| self.adopted.is_none())
+    }
+
+    /// Where its adopted objects are. An earlier fork at its URL may have adopted the same ones, and whoever destroyed
+    /// that may only be paused, so no two forks have the same directory.
+    pub fn adopted_directory(&self) -> String {
+        format!("adopted/{:016x}", self.id.0)
+    }
+
+    /// The object that `key` is a copy of, if it is in any fork's [directory](Self::adopted_directory).
+    pub fn parse_adopted(key: &str) -> Option<ObjectId> {
+        let (id, name) = key.strip_prefix("adopted/")?.split_once('/')?;
+        ObjectId::parse(name)
+            .filter(|_| id.len() == 16 && id.bytes().all(|it| it.is_ascii_hexdigit()))
+    }
+
+    /// The ancestors that a fork of this volume, which is at `url`, has before that. The adopted objects count as one.
+    pub fn ancestors_to_pass_on(&self, url: &str) -> Vec<Ancestor> {
+        let Some((last_epoch, next_writer)) = self.adopted else { return self.ancestors.clone() };
+        let url = format!("{url}/{}", self.adopted_directory());
+        vec![Ancestor { url, id: self.id, last_epoch, next_writer }]
     }
 }
 

@@ -51,6 +51,17 @@ impl ObjectId {
         matches!(self, Self::Hint { number, .. } if number & RANDOM_HINT != 0)
     }
 
+    /// Whether a fork that was made when its parent had this epoch and this next writer can only have inherited it.
+    pub fn is_before_fork(self, (last_epoch, next_writer): (Epoch, WriterId)) -> bool {
+        match self {
+            Self::Segment { .. } | Self::Archive { .. } => false,
+            Self::Pack { writer, .. } => writer < next_writer,
+            Self::Repack { epoch, .. } | Self::Run { epoch, .. } | Self::Hint { epoch, .. } => {
+                epoch <= last_epoch
+            }
+        }
+    }
+
     /// The directory that holds `writer`'s lane.
     pub fn lane_prefix(writer: WriterId) -> String {
         format!("log/{:08x}", writer.0)

@@ -117,12 +117,24 @@ impl S3Config {
     /// The settings for a volume's fast log: these, with each `TARN_LOG_X` in place of `AWS_X`.
     #[must_use]
     pub fn for_fast_log(&self) -> Self {
+        self.overridden_by("TARN_LOG_")
+    }
+
+    /// The settings for the target of a copy: these, with each `TARN_TARGET_X` in place of `AWS_X`.
+    #[must_use]
+    pub fn for_target(&self) -> Self {
+        let mut target = self.overridden_by("TARN_TARGET_");
+        target.variables.retain(|name, _| !name.starts_with("TARN_LOG_"));
+        target
+    }
+
+    fn overridden_by(&self, prefix: &str) -> Self {
         let overrides = self.variables.iter().filter_map(|(name, value)| {
-            Some((format!("AWS_{}", name.strip_prefix("TARN_LOG_")?), value.clone()))
+            Some((format!("AWS_{}", name.strip_prefix(prefix)?), value.clone()))
         });
         let overrides: BTreeMap<_, _> = overrides.collect();
         let mut variables = self.variables.clone();
-        // What is left of the main bucket's setting would otherwise outrank the log's, or spoil it.
+        // What is left of the main bucket's setting would otherwise outrank the other's, or spoil it.
         for setting in [REGION, ENDPOINT, IDENTITY] {
             if setting.iter().any(|name| overrides.contains_key(*name)) {
                 variables.retain(|name, _| !setting.contains(&name.as_str()));

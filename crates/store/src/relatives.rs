@@ -2,6 +2,8 @@
 //!
 //! A [`Store`](crate::Store) learns who those are from the first head that passes through it. Only reads are sent
 //! there: whatever a fork writes, lists or deletes is under its own prefix.
+//!
+//! A fork that has been detached has copies of those objects in a directory of its own, and goes on using their old names.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,6 +26,8 @@ pub(crate) struct Relatives {
     /// The volume's own URL, and the way to others.
     reach: OnceLock<(String, Arc<ConnectToVolume>)>,
     lineage: OnceLock<Lineage>,
+    /// Set once any head has shown the fork detached.
+    detached: OnceLock<Kinship>,
     /// Set if the first head is to be given for every later one.
     fixed_head: OnceLock<OnceLock<Object>>,
     /// Whether the head that was last read is another volume's, or has been rolled back.
@@ -84,6 +88,12 @@ impl Relatives {
         Some(backends[holder].get_or_init(|| self.connect(&kinship.ancestors[holder].url)))
     }
 
+    /// The kinship by which objects are listed and deleted. It is that of the first head, since a steward that has slept
+    /// through a detaching may be about to "delete" inherited objects that the history needs.
+    fn first_kinship(&self) -> Option<&Kinship> {
+        self.lineage.get().map(|lineage| &lineage.kinship)
+    }
+
     /// Relatives have one volume id, so only this keeps a mount that has slept through a `destroy`
     /// from joining the next fork under its prefix. One that has slept through a rollback is kept out likewise.
     pub(crate) fn note_head(&self, head: &Object) -> Result<(), RequestError> {
@@ -97,7 +107,7 @@ impl Relatives {
         let id = kinship.id;
         let lineage = self.lineage.get_or_init(|| {
             let backends = kinship.ancestors.iter().map(|_| OnceLock::new()).collect();
-            Lineage { kinship, rolled_back_in, backends }
+            Lineage { kinship: kinship.clone(), rolled_back_in, backends }
         });
         let is_replaced = (lineage.kinship.id, lineage.rolled_back_in) != (id, rolled_back_in);
         self.is_replaced.store(is_replaced, Ordering::Relaxed);
@@ -106,11 +116,22 @@ impl Relatives {
             let why = format!("the volume has been {fate} since this process first read its head");
             return Err(RequestError::Refused(why));
         }
+        if kinship.adopted.is_some() {
+            self.detached.get_or_init(|| kinship);
+        }
         if let Some(fixed) = self.fixed_head.get() {
             fixed.get_or_init(|| head.clone());
         }
         Ok(())
     }
+}
+
+/// Where the object named `key` is, if it has been adopted.
+fn adopted_key(kinship: Option<&Kinship>, key: &str) -> Option<String> {
+    let (kinship, fork) = (kinship?, kinship?.adopted?);
+    ObjectId::parse(key)?
+        .is_before_fork(fork)
+        .then(|| format!("{}/{key}", kinship.adopted_directory()))
 }
 
 struct Router {
@@ -132,6 +153,9 @@ impl Backend for Router {
             }
             let head = self.own.get_watched(key, range, progress).await?;
             return self.relatives.note_head(&head).map(|()| head);
+        }
+        if let Some(key) = adopted_key(self.relatives.detached.get(), key) {
+            return self.own.get_watched(&key, range, progress).await;
         }
         let backend = match self.relatives.holder_of(key) {
             Some(ancestor) => {
@@ -162,10 +186,21 @@ impl Backend for Router {
     }
 
     async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
-        self.own.list_page(listing).await
+        let mut page = self.own.list_page(listing).await?;
+        if let Some(kinship) = self.relatives.first_kinship().filter(|it| it.adopted.is_some()) {
+            let directory = kinship.adopted_directory();
+            for listed in page.listed.iter_mut().filter(|it| it.key.starts_with(&directory)) {
+                if let Some(object) = Kinship::parse_adopted(&listed.key) {
+                    listed.key = object.to_string();
+                }
+            }
+        }
+        Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
-        self.own.delete(keys).await
+        let kinship = self.relatives.first_kinship();
+        let stored = |key: &String| adopted_key(kinship, key).unwrap_or_else(|| key.clone());
+        self.own.delete(&Vec::from_iter(keys.iter().map(stored))).await
     }
 }

@@ -3,8 +3,10 @@
 mod agent;
 mod batch;
 mod completions;
+mod copy;
 mod create;
 mod destroy;
+mod detach;
 mod diff;
 mod export;
 mod fork;
@@ -42,6 +44,10 @@ pub(crate) enum Command {
     Create(create::Args),
     /// Create a volume that starts as another is now, or as its snapshot was, copying nothing
     Fork(fork::Args),
+    /// Copy a volume into one that stands alone, in any bucket or store, or bring that up to date
+    Copy(copy::Args),
+    /// Free a paused fork from its ancestors, by copying what it shares with them
+    Detach(detach::Args),
     /// Keep a volume's present state under a name, or list or delete such snapshots
     Snapshot(snapshot::Args),
     /// List the earlier points that a volume keeps, or change or purge what it keeps
@@ -109,6 +115,8 @@ impl Command {
         match self {
             Self::Create(args) => create::run(args),
             Self::Fork(args) => fork::run(args),
+            Self::Copy(args) => copy::run(args),
+            Self::Detach(args) => detach::run(args),
             Self::Snapshot(args) => snapshot::run(args),
             Self::History(args) => history::run(args),
             Self::Diff(args) => diff::run(args),

@@ -18,7 +18,7 @@ const CHECK_LOG: &str = "Check TARN_LOG_ENDPOINT_URL and the other TARN_LOG_* va
 const REPLACE_LOG: &str =
     "If the log is gone for good, or this volume is a copy, `tarn move-log` gives it another.";
 const CHECK_ANCESTOR: &str = "A fork finds its ancestors by the URLs that they had when it was made, and its keys must \
-     be able to read their objects. To move a fork, use `tarn export` and `tarn create --from`.";
+     be able to read their objects. To move a fork, use `tarn copy`.";
 
 /// An [`Error`] that the errors of the other crates can be turned into.
 #[derive(Debug)]
@@ -112,7 +112,7 @@ impl From<HeadError> for Failure {
             HeadError::StandIn(StandIn { stage: Stage::Destroyed, .. }) => CHECK_URL,
             HeadError::StandIn(_) => "Wait for that to finish, or run it again if it failed.",
             HeadError::Forking => {
-                "Wait for that to finish. If it failed, `tarn destroy` or `tarn snapshot --delete` clears it."
+                "Wait for that to finish. If it failed, `tarn destroy` or `tarn snapshot --delete` clears it. A copy can be run again."
             }
             HeadError::Retired => {
                 "Choose another name. If its forks have all gone, run `tarn destroy` on it again. \
@@ -161,13 +161,11 @@ impl From<VolumeError> for Failure {
         use VolumeError::*;
         let kind = match error {
             Missing | NoSnapshot(_) | NoPoint | PointDropped | NoPath(_) => Kind::Absent,
-            Exists | Taken(_) | Remains(_) | NameInUse(_) | NotEmpty(_) | PathExists(_) => {
-                Kind::Exists
-            }
+            Exists | CopyOfAnother(_) | CopyChanged | Taken(_) | Remains(_) | NameInUse(_)
+            | NotEmpty(_) | PathExists(_) => Kind::Exists,
             OverQuota { .. } | Unpinned(_) | Uncheckpointed => Kind::Refused,
-            Mounted(_) | HasSnapshots(_) | Busy | Overtaken | Destroyed | SourceChanged(_) => {
-                Kind::Busy
-            }
+            Mounted(_) | HasSnapshots(_) | HasDependants(_) | Busy | Overtaken | Destroyed
+            | SourceChanged(_) => Kind::Busy,
             _ => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
@@ -181,6 +179,12 @@ impl From<VolumeError> for Failure {
             VolumeError::FutureTime => "Check its time zone: Z is UTC, and a time with no offset is this machine's.",
             VolumeError::NoPath(_) => "`tarn diff URL TIME` lists what has changed since that time.",
             VolumeError::PathExists(_) => "Move it aside, or pass --replace.",
+            VolumeError::CopyOfAnother(_) | VolumeError::CopyChanged => "Choose another name, or destroy the target first.",
+            VolumeError::Interrupted => "Run it again, and it goes on from where it was.",
+            VolumeError::Unfaithful(_) => "The store, or the way to it, is damaging data. The volume is as it was.",
+            VolumeError::HasDependants(_) => {
+                "Detach or destroy its own forks first, and unmount its snapshots and points."
+            }
             VolumeError::Missing => "Check the URL.",
             VolumeError::Exists => "Mount it, or choose another name.",
             VolumeError::Destroyed => "Try again once that has finished.",
@@ -206,7 +210,7 @@ impl From<VolumeError> for Failure {
                 "`tarn gc` tries it again. If it is damaged for good, remove the file that `tarn fsck` names first."
             }
             VolumeError::Unpinned(_) => {
-                "It is a copy. Use the original, or `tarn export` it and `tarn create --from` that."
+                "It is a copy. Use the original, or make a volume that stands alone with `tarn copy`."
             }
             VolumeError::Busy => "Try again when its mounts are quieter.",
             VolumeError::SourceChanged(_) => "Stop what is writing to the tree, and try again.",

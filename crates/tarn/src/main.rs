@@ -48,6 +48,7 @@ Keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_PROFILE, or the 
 store is chosen by AWS_REGION and AWS_ENDPOINT_URL, and trusted by AWS_CA_BUNDLE or AWS_ALLOW_HTTP.
 A new volume remembers the encryption that AWS_SSE_KMS_KEY_ID or AWS_SERVER_SIDE_ENCRYPTION gives it.
 For a volume's fast log, each TARN_LOG_X takes the place of AWS_X, as in TARN_LOG_ENDPOINT_URL.
+For the target of `tarn copy`, each TARN_TARGET_X does.
 TARN_AGENT names the socket of an agent to mount and unmount through. RUST_LOG sets how much is logged.
 
 Examples:

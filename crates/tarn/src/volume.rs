@@ -65,14 +65,18 @@ pub(crate) struct Volume {
     pub(crate) url: String,
     /// Its head, if that was read on the way to it.
     pub(crate) seen_head: Option<Object>,
-    endpoint: String,
+    pub(crate) endpoint: String,
 }
 
 impl Volume {
     /// Makes no request. Must be called inside the runtime.
     pub(crate) fn at(url: &VolumeUrl) -> Result<Self, Failure> {
-        let config = S3Config::from_env();
-        let backend = S3Backend::new(url, &config)?;
+        Self::reached_by(url, &S3Config::from_env())
+    }
+
+    /// The same with other settings than the environment's.
+    pub(crate) fn reached_by(url: &VolumeUrl, config: &S3Config) -> Result<Self, Failure> {
+        let backend = S3Backend::new(url, config)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
         let volume_url = url.to_string();
         let connect = move |url: &str| connect_to_relative(&backend, url);

@@ -17,6 +17,13 @@ pub struct Changed {
 }
 
 impl Changed {
+    /// What this and a `later` one did between them.
+    #[must_use]
+    pub fn and(self, later: Self) -> Self {
+        let inodes = InodeRanges::from_iter(self.inodes.iter().chain(later.inodes.iter()));
+        Self { inodes: inodes.rounded_up(RANGES_MAX), ..later }
+    }
+
     /// `None` if `changes` are only to locks and accounts, which no point is made for.
     pub(crate) fn by(changes: &Changes, at: Millis) -> Option<Self> {
         let keys =

@@ -35,6 +35,21 @@ impl LiveChunk {
         if hollowed < stored - stored / 8 { hollowed } else { stored }
     }
 
+    /// Whether every byte that `other` uses is in use here too, and so cannot have been zeroed.
+    pub(crate) fn covers(&self, other: &Self) -> bool {
+        let mut parts = self.used.clone();
+        parts.sort_by_key(|part| part.start);
+        parts.dedup_by(|next, joined| {
+            let touches = next.start <= joined.end;
+            joined.end = if touches { joined.end.max(next.end) } else { joined.end };
+            touches
+        });
+        other.used.iter().all(|wanted| {
+            let before = &parts[..parts.partition_point(|part| part.start <= wanted.start)];
+            before.last().is_some_and(|part| wanted.end <= part.end)
+        })
+    }
+
     /// The frame to store in place of `stored`: the same one, or a shorter one.
     pub(crate) fn hollow(&self, volume: VolumeId, stored: Bytes) -> Result<Bytes, Damaged> {
         if self.live_bytes() == stored.len() as u64 {

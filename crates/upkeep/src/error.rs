@@ -19,6 +19,9 @@ pub enum UpkeepError {
     /// What the pass wrote would be refused by its readers. This is a bug in Tarn.
     #[error("object {0} could not be read back, and was not stored: {1}")]
     Unreadable(ObjectId, Damaged),
+    /// The store does not give back what it has just confirmed.
+    #[error("what was written does not read back: {0}")]
+    NotKept(ReadError),
     /// The index holds a value that is not of its key's type.
     #[error("the value of {0:?} does not decode")]
     Value(Key),

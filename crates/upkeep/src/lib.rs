@@ -13,6 +13,7 @@ mod changed;
 mod checkpoint;
 mod chunk;
 mod compaction;
+mod difference;
 mod error;
 mod history;
 mod leaks;
@@ -21,6 +22,7 @@ mod moving;
 mod output;
 mod pins;
 mod policy;
+mod receiving;
 mod rollback;
 mod stranded;
 mod survey;
@@ -39,6 +41,7 @@ use tarn_store::Store;
 pub use ancestors::{LostAncestor, check_ancestors, pack_table};
 pub use changed::Changed;
 pub use compaction::Compacted;
+pub use difference::{Difference, Step};
 pub use error::UpkeepError;
 pub use history::{
     Holders, Thinned, begin_history, history_bytes_max, history_of, read_timeline, record,
@@ -47,7 +50,7 @@ pub use history::{
 pub use leaks::find_leaks;
 pub use moving::packs_in;
 pub use output::{Destination, Output};
-pub use pins::{Pins, list_pins};
+pub use pins::{Pins, list_pins, packs_of};
 pub use survey::Survey;
 pub use tails::{Flaw, Tails};
 pub use weighing::Weighed;

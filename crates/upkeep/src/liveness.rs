@@ -95,7 +95,7 @@ impl Liveness {
         }
     }
 
-    fn is_beyond_horizon(&self, chunk: ChunkId) -> bool {
+    pub(crate) fn is_beyond_horizon(&self, chunk: ChunkId) -> bool {
         self.horizon.is_some_and(|horizon| chunk >= horizon)
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Base, Fence, Head, ObjectId, Phase, Pin, PinKey};
+use tarn_format::{Base, Fence, Head, ObjectId, Phase, Pin, PinKey, Run};
 use tarn_index::Merge;
 use tarn_store::{Store, StoreError};
 use tokio::sync::OnceCell;
@@ -83,7 +83,7 @@ impl Pins {
             if !objects.iter().any(is_pack) {
                 continue;
             }
-            match known.packs.get_or_try_init(|| self.packs_of(&known.base)).await {
+            match known.packs.get_or_try_init(|| packs_of(&self.reader, runs)).await {
                 Ok(packs) => objects.retain(|object| !packs.contains(object)),
                 Err(error @ UpkeepError::Read(ReadError::Store(_))) => return Err(error),
                 Err(error) => {
@@ -143,20 +143,20 @@ impl Pins {
         }
         Ok(hold)
     }
+}
 
-    /// The pack table is not enough: a writer that died may have left places in a pack that it
-    /// never entered there.
-    async fn packs_of(&self, base: &Base) -> Result<BTreeSet<ObjectId>, UpkeepError> {
-        let mut merge = Merge::open(&self.reader, &base.runs, Changes::new()).await?;
-        let (mut liveness, mut packs) = (Liveness::default(), BTreeSet::new());
-        while let Some((key, value)) = merge.next_live().await? {
-            packs.extend(match liveness.read(&key, &value)? {
-                Fact::Pack(object, _) => Some(object),
-                Fact::LiveChunk(chunk) => Some(chunk.place.object),
-                Fact::Inode(_) | Fact::Dead | Fact::Other => None,
-            });
-            tokio::task::coop::consume_budget().await;
-        }
-        Ok(packs)
+/// The objects that `runs` list or have a live chunk in. The pack table is not enough: a writer that died may have
+/// left places in a pack that it never entered there.
+pub async fn packs_of(reader: &Reader, runs: &[Run]) -> Result<BTreeSet<ObjectId>, UpkeepError> {
+    let mut merge = Merge::open(reader, runs, Changes::new()).await?;
+    let (mut liveness, mut packs) = (Liveness::default(), BTreeSet::new());
+    while let Some((key, value)) = merge.next_live().await? {
+        packs.extend(match liveness.read(&key, &value)? {
+            Fact::Pack(object, _) => Some(object),
+            Fact::LiveChunk(chunk) => Some(chunk.place.object),
+            Fact::Inode(_) | Fact::Dead | Fact::Other => None,
+        });
+        tokio::task::coop::consume_budget().await;
     }
+    Ok(packs)
 }

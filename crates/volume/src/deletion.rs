@@ -1,6 +1,6 @@
 //! Finding and deleting the objects of a volume that is being destroyed or has been retired.
 
-use tarn_format::{FastLog, Fence, ObjectId, WriterId};
+use tarn_format::{FastLog, Fence, Kinship, ObjectId, WriterId};
 use tarn_store::{Listed, Store, StoreError};
 
 /// What was deleted.
@@ -32,6 +32,7 @@ pub(crate) async fn list_doomed(store: &Store) -> Result<Vec<Listed>, StoreError
     let mut listing = store.list("", None).await?;
     listing.retain(|listed| {
         ObjectId::parse(&listed.key).is_some()
+            || Kinship::parse_adopted(&listed.key).is_some()
             || Fence::parse(&listed.key).is_some()
             || Store::is_probe(&listed.key)
     });

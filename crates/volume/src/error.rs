@@ -84,6 +84,21 @@ pub enum VolumeError {
     /// There is a volume there.
     #[error("the volume exists already")]
     Exists,
+    /// The target of a copy came from another source.
+    #[error("the target is a copy of another volume, which was at {0}")]
+    CopyOfAnother(String),
+    /// The target of a copy has changes of its own.
+    #[error("the target has been changed since it was copied")]
+    CopyChanged,
+    /// The caller has asked a copy to stop.
+    #[error("it was interrupted")]
+    Interrupted,
+    /// The check of what was written has failed.
+    #[error("{0} does not read back as it was written")]
+    Unfaithful(String),
+    /// It cannot be detached while these rely on its pin.
+    #[error("its ancestors are also used by {}", .0.join(", "))]
+    HasDependants(Vec<String>),
     /// There is none, but its name is not free either.
     #[error(transparent)]
     Taken(HeadError),

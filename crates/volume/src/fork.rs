@@ -16,27 +16,27 @@
 use std::sync::Arc;
 
 use futures::future::{join, try_join};
-use tarn_chunks::{CacheConfig, Reader};
+use tarn_chunks::Reader;
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
     Ancestor, Base, Damaged, DurableBatch, Encryption, Epoch, ForkId, Head, History, Horizon,
     Kinship, Level, Manifest, ObjectId, Phase, Pin, PinKey, WriterId,
 };
-use tarn_host::Network;
+use tarn_host::{HostRef, Network};
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
 use tarn_upkeep::{Revision, Tails, Upkeep, packs_in, wall_clock};
 
 use crate::abandonment::check_gone;
 use crate::create::check_vacant;
-use crate::head::{check_same_volume, read_head, swap_head};
+use crate::head::{check_same_volume, new_secret, read_head, swap_head};
 use crate::history::{reopen, volume_of};
 use crate::pins::lacks_pin;
+use crate::stored_view::reader_of;
 use crate::{Problem, VolumeError, retire};
 
 const ATTEMPTS_MAX: usize = 20;
 /// A busy volume has up to 160 slots that are not yet checkpointed.
 const SEGMENTS_AT_ONCE: usize = 64;
-const CACHE_BYTES: u64 = 64 << 20;
 
 /// Makes `target` a fork of `parent`, with all that was durable there when this was called.
 /// It keeps its lanes under `log_url`, if that is given. Without a `network`, or if the parent's
@@ -103,16 +103,26 @@ impl Vacancy {
 
 /// The volume to be forked, and its head as it was last read.
 pub struct Source {
-    store: Store,
-    head: Head,
+    pub(crate) store: Store,
+    pub(crate) head: Head,
     stored: Object,
 }
 
-/// A moment of the parent that is pinned.
-struct Moment {
-    head: Head,
-    tails: Tails,
-    digest: u64,
+/// All that a volume held at one time.
+pub(crate) struct Moment {
+    pub(crate) head: Head,
+    pub(crate) tails: Tails,
+}
+
+impl Moment {
+    /// The volume may already have deleted the segments, so they are read from memory.
+    pub(crate) fn segments(&self, host: &HostRef) -> Reader {
+        let segments = MemoryBackend::with_opaque_versions();
+        for (object, body) in &self.tails.segments {
+            segments.overwrite(&object.to_string(), body.clone());
+        }
+        reader_of(&Store::new(host.clone(), Arc::new(segments)), self.head.volume)
+    }
 }
 
 impl Source {
@@ -131,18 +141,16 @@ impl Source {
 
     /// The head that claims a fork's URL.
     pub(crate) fn draft(&self, id: ForkId, next_writer: WriterId) -> Result<Head, VolumeError> {
-        let mut secret = [0; 32];
-        secret.as_chunks_mut().0.fill_with(|| self.store.host().random().to_le_bytes());
         let ancestors = ancestors(self.store.url()?, &self.head);
         let kinship = Kinship { id, phase: Phase::Forking, ancestors, ..Kinship::default() };
-        let empty = Head::new(self.head.volume, secret, Manifest::default());
+        let empty = Head::new(self.head.volume, new_secret(&self.store), Manifest::default());
         let encryption = self.store.encryption();
         let level = self.head.written_level();
         Ok(Head { level, next_writer, encryption, kinship: Some(Box::new(kinship)), ..empty })
     }
 
     /// Reads the head again, and returns the one before.
-    async fn refresh(&mut self) -> Result<Head, VolumeError> {
+    pub(crate) async fn refresh(&mut self) -> Result<Head, VolumeError> {
         let store = if self.store.is_head_fixed() {
             reopen(&self.store).await?
         } else {
@@ -187,10 +195,16 @@ impl Source {
         Err(VolumeError::Busy)
     }
 
-    async fn pin(&mut self, tails: Tails, fork: ForkId, url: &str) -> Result<Moment, VolumeError> {
+    /// Pins it for the fork at `url`, or for a reader if that is its own. Gives the head that is pinned.
+    pub(crate) async fn pin(
+        &mut self,
+        tails: &Tails,
+        fork: ForkId,
+        url: &str,
+    ) -> Result<(Head, Pin), VolumeError> {
         self.mark().await?;
         for _ in 0..ATTEMPTS_MAX {
-            let pin = Pin { fork: url.to_owned(), base: base(&self.head, &tails) };
+            let pin = Pin { fork: url.to_owned(), base: base(&self.head, tails) };
             let key = PinKey { digest: pin.base.digest(), fork };
             // Nobody else has this fork's id, so the name cannot be taken.
             let _ = self.store.create(&key.to_string(), pin.encode(), Urgency::Foreground).await?;
@@ -198,12 +212,19 @@ impl Source {
             let (store, head) = (self.store.clone(), self.head.clone());
             let (refreshed, lacking) = join(self.refresh(), lacks_pin(&store, &head)).await;
             refreshed?;
-            if let Some(ancestor) = lacking? {
+            if let Some(ancestor) = lacking?
+                && url != store.url()?
+            {
                 return Err(VolumeError::Unpinned(ancestor));
             }
             let (then, now) = (&head.manifest, &self.head.manifest);
-            if then.runs == now.runs && then.hint == now.hint {
-                return Ok(Moment { head, tails, digest: key.digest });
+            // If it has been detached meanwhile, nothing keeps the ancestors that the earlier head names.
+            let adopted = |head: &Head| head.kinship.as_ref().and_then(|it| it.adopted);
+            if then.runs == now.runs
+                && then.hint == now.hint
+                && adopted(&head) == adopted(&self.head)
+            {
+                return Ok((head, pin));
             }
             self.store.delete(&[key.to_string()]).await?;
         }
@@ -256,7 +277,10 @@ impl Source {
 }
 
 /// The batches of `tails` that are not in the index of `head`, which may be later than theirs.
-fn uncheckpointed<'a>(head: &'a Head, tails: &'a Tails) -> impl Iterator<Item = &'a DurableBatch> {
+pub(crate) fn uncheckpointed<'a>(
+    head: &'a Head,
+    tails: &'a Tails,
+) -> impl Iterator<Item = &'a DurableBatch> {
     tails.batches().filter(|durable| {
         let id = durable.batch.id;
         head.member(id.writer).is_some_and(|member| id.sequence > member.checkpointed_sequence)
@@ -282,7 +306,7 @@ fn ancestors(url: &str, head: &Head) -> Vec<Ancestor> {
         last_epoch: head.epoch,
         next_writer: head.next_writer,
     };
-    head.kinship.iter().flat_map(|it| it.ancestors.clone()).chain([parent]).collect()
+    head.kinship.iter().flat_map(|it| it.ancestors_to_pass_on(url)).chain([parent]).collect()
 }
 
 /// A URL whose head is in the phase of forking.
@@ -332,15 +356,17 @@ impl Claim {
 
     async fn build(&self, mut source: Source, tails: Tails) -> Result<Head, VolumeError> {
         let id = self.draft.fork_id();
-        let (moment, version) =
-            try_join(source.pin(tails, id, self.store.url()?), self.version()).await?;
+        let ((head, pin), version) =
+            try_join(source.pin(&tails, id, self.store.url()?), self.version()).await?;
+        let moment = Moment { head, tails };
         let epoch = Epoch(moment.head.epoch.0 + 1);
         let kinship = Kinship {
             id,
             phase: Phase::Live,
             has_pins: self.draft.has_pins(),
             ancestors: ancestors(source.store.url()?, &moment.head),
-            pin: Some(moment.digest),
+            pin: Some(pin.base.digest()),
+            adopted: None,
         };
         let next_writer = self.draft.next_writer.max(moment.head.next_writer);
         let horizon = Horizon::before(Epoch(epoch.0 + 1), next_writer);
@@ -362,7 +388,6 @@ impl Claim {
         }
     }
 
-    /// The parent may already have deleted the segments, so they are read from memory.
     async fn checkpoint(
         &self,
         parent: &Store,
@@ -370,18 +395,9 @@ impl Claim {
         epoch: Epoch,
     ) -> Result<Manifest, VolumeError> {
         let Moment { head, tails, .. } = moment;
-        let segments = MemoryBackend::with_opaque_versions();
-        for (object, body) in &tails.segments {
-            segments.overwrite(&object.to_string(), body.clone());
-        }
         let host = self.store.host();
-        let reader_of = |store| {
-            let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
-            Reader::new(host.clone(), store, None, head.volume, cache)
-        };
-        let segments = reader_of(Store::new(host.clone(), Arc::new(segments)));
-        let upkeep = Upkeep::new(host.clone(), self.store.clone(), segments, epoch);
-        let inherited = upkeep.adopt(head, &reader_of(parent.clone())).await?;
+        let upkeep = Upkeep::new(host.clone(), self.store.clone(), moment.segments(host), epoch);
+        let inherited = upkeep.adopt(head, &reader_of(parent, head.volume)).await?;
         let batches: Vec<_> = uncheckpointed(head, tails).cloned().collect();
         let Revision { mut manifest, stranded, .. } =
             upkeep.checkpoint(&inherited, &batches, inherited.runs.len()).await?;

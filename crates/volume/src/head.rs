@@ -14,6 +14,22 @@ pub(crate) fn check_same_volume(earlier: &Head, later: &Head) -> Result<(), Volu
     if is_same { Ok(()) } else { Err(VolumeError::Overtaken) }
 }
 
+/// Fails unless every lane has ended and is in the index.
+pub(crate) fn check_paused(head: &Head) -> Result<(), VolumeError> {
+    match head.steward.is_none() && head.is_all_checkpointed() {
+        true => Ok(()),
+        false => {
+            Err(VolumeError::Mounted(head.live_members().map(|it| it.address.clone()).collect()))
+        }
+    }
+}
+
+pub(crate) fn new_secret(store: &Store) -> [u8; 32] {
+    let mut secret = [0; 32];
+    secret.as_chunks_mut().0.fill_with(|| store.host().random().to_le_bytes());
+    secret
+}
+
 pub(crate) async fn read_head(store: &Store) -> Result<Option<Object>, StoreError> {
     read_first(store, Head::KEY).await
 }

@@ -8,12 +8,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{Pin, PinKey};
+use futures::future::OptionFuture;
+use tarn_format::{ForkId, Level, Pin, PinKey};
 use tarn_host::Task;
 use tarn_store::{Store, StoreError, Urgency};
-use tarn_upkeep::Tails;
+use tarn_upkeep::{Tails, list_pins};
 
-use crate::fork::{Source, base, new_id};
+use crate::fork::{Moment, Source, base, new_id};
 use crate::history::{reopen, volume_of};
 use crate::stored_view::current_head;
 use crate::{VolumeError, retire};
@@ -59,6 +60,32 @@ impl Hold {
         let key = PinKey { digest: pin.base.digest(), fork: new_id(&store) }.to_string();
         let hold = Self { store, key, pin: pin.encode() };
         hold.pin().await.map(|()| hold)
+    }
+
+    /// Pins `source` as it is with `tails`, in place of any pin that an earlier reader with this `id` has left.
+    ///
+    /// There is no pin if these keys may not write one, or if that would convert a head of formats 1 to 8.
+    pub(crate) async fn take_moment(
+        source: &mut Source,
+        tails: Tails,
+        id: ForkId,
+    ) -> Result<(Moment, Option<Self>), VolumeError> {
+        let store = source.store.clone();
+        let would_convert = source.head.level == Level::POSITIONAL && !source.head.has_pins();
+        let pin = async {
+            let left = list_pins(&store).await?.into_iter().filter(|key| key.fork == id);
+            store.delete(&Vec::from_iter(left.map(|key| key.to_string()))).await?;
+            source.pin(&tails, id, store.url()?).await
+        };
+        let pinned = OptionFuture::from((!would_convert).then_some(pin)).await;
+        let (head, pin) = match pinned {
+            None | Some(Err(VolumeError::Store(StoreError::Refused(_)))) => {
+                return Ok((Moment { head: source.head.clone(), tails }, None));
+            }
+            Some(pinned) => pinned?,
+        };
+        let key = PinKey { digest: pin.base.digest(), fork: id }.to_string();
+        Ok((Moment { head, tails }, Some(Self { store, key, pin: pin.encode() })))
     }
 
     pub(crate) fn key(&self) -> &str {

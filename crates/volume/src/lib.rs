@@ -1,12 +1,14 @@
-//! Jobs on a whole volume that need no mount: create, fork, check, export, roll back, destroy and move its log.
+//! Jobs on a whole volume that need no mount: create, fork, copy, detach, check, export, roll back, destroy and move its log.
 
 mod abandonment;
 mod access_list;
 mod catalogue;
+mod copy;
 mod create;
 mod deletion;
 mod descriptor;
 mod destroy;
+mod detach;
 mod diff;
 mod error;
 mod export;
@@ -36,9 +38,11 @@ mod source;
 mod stored_view;
 
 pub use catalogue::{ListedVolume, VolumeState, list_forks, list_volumes};
+pub use copy::{Copied, copy};
 pub use create::{Settings, create};
 pub use deletion::Destroyed;
 pub use destroy::{delete_snapshot, destroy};
+pub use detach::{Detached, detach};
 pub use diff::{Change, Difference, diff};
 pub use error::VolumeError;
 pub use export::{Exported, export};
@@ -52,7 +56,7 @@ pub use problem::Problem;
 pub use rekey::rekey;
 pub use restore::{Existing, restore};
 pub use retire::release_stale_pins;
-pub use rollback::rollback;
+pub use rollback::{recover, rollback};
 pub use sizes::{Sizes, count_sizes, count_stored_bytes};
 pub use snapshot_name::SnapshotName;
 pub use snapshots::{

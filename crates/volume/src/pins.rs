@@ -15,7 +15,9 @@ pub(crate) async fn holder_of(store: &Store, key: PinKey) -> Result<Option<Strin
 
 /// The URL of the parent of the volume in `store`, if that has no pin for it.
 pub(crate) async fn lacks_pin(store: &Store, head: &Head) -> Result<Option<String>, StoreError> {
-    let Some(Kinship { id, ancestors, pin, .. }) = head.kinship.as_deref() else { return Ok(None) };
+    let Some(Kinship { id, ancestors, pin, adopted: None, .. }) = head.kinship.as_deref() else {
+        return Ok(None);
+    };
     let Some((parent, digest)) = ancestors.last().zip(*pin) else { return Ok(None) };
     match holder_of(&store.relative(&parent.url)?, PinKey { digest, fork: *id }).await {
         Ok(holder) => Ok((holder.as_deref() != Some(store.url()?)).then(|| parent.url.clone())),

@@ -43,7 +43,7 @@ pub(crate) async fn retire(
     head.has_unemptied_log = head.log.is_some();
     // No fork depends on a segment.
     head.stranded.clear();
-    head.history = None;
+    (head.history, head.origin) = (None, None);
     head.kinship.get_or_insert_default().phase = Phase::Retired;
     // A copy's retired head then differs from its original's, though rivals still agree on it.
     head.nonce ^= BuildHasherDefault::<DefaultHasher>::new().hash_one(store.url().ok());
@@ -163,7 +163,7 @@ async fn retired_head(store: &Store) -> Result<Option<(Head, Object)>, StoreErro
 }
 
 /// Takes a fork's pins off its parent, and gives the parent.
-async fn release(store: &Store, kinship: &Kinship) -> Result<Option<Store>, StoreError> {
+pub(crate) async fn release(store: &Store, kinship: &Kinship) -> Result<Option<Store>, StoreError> {
     let Some(parent) = kinship.ancestors.last() else { return Ok(None) };
     // A snapshot that was copied with its volume still has the original's URLs, in its head and in its
     // pin. But the pin that keeps objects for it is the one that was copied too.
@@ -244,6 +244,10 @@ async fn release_if_stale(
     let fork = store.relative(&url)?;
     let Some(stored) = read_head(&fork).await? else { return Ok(false) };
     let is_stale = match Head::decode_in_any_phase(&stored.bytes) {
+        // It has been detached.
+        Ok(head) if head.fork_id() == key.fork && depth_of(&head) == 0 => {
+            head.kinship.is_some_and(|kinship| kinship.adopted.is_some())
+        }
         // Forged heads must not lead this round in a circle.
         Ok(head) if head.fork_id() == key.fork && depth_of(&head) <= depth => false,
         Ok(head) if is_fork_of_original(store, &head).await? => true,

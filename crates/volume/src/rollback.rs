@@ -19,7 +19,7 @@ use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::{Upkeep, begin_history, history_of};
 
 use crate::deletion::after;
-use crate::head::read_head;
+use crate::head::{check_paused, read_head};
 use crate::history::volume_of;
 use crate::stored_view::current_head;
 use crate::{Hold, VolumeError};
@@ -94,19 +94,18 @@ async fn at_rest(setup: Setup) -> Result<(Head, Object), VolumeError> {
         let stored = read_head(&store).await?.ok_or(VolumeError::Missing)?;
         Ok::<_, VolumeError>((Head::decode(&stored.bytes)?, stored))
     };
-    let is_at_rest = |head: &Head| head.steward.is_none() && head.is_all_checkpointed();
     let (mut head, mut stored) = read().await?;
-    if !is_at_rest(&head) && !VolumeStatus::take(&setup).await?.steward_answered {
+    if check_paused(&head).is_err() && !VolumeStatus::take(&setup).await?.steward_answered {
         // The head shows whether it could close the volume.
         let _ = Mount::start(setup).await?.leave().await;
         (head, stored) = read().await?;
     }
-    match is_at_rest(&head) {
-        true => Ok((head, stored)),
-        false => {
-            Err(VolumeError::Mounted(head.live_members().map(|it| it.address.clone()).collect()))
-        }
-    }
+    check_paused(&head).map(|()| (head, stored))
+}
+
+/// Pauses a volume whose mounts have died, with all that they saved. It fails if any is alive.
+pub async fn recover(setup: Setup) -> Result<(), VolumeError> {
+    at_rest(setup).await.map(drop)
 }
 
 async fn fence(store: &Store, fence: Fence, pin: &str) -> Result<(), VolumeError> {

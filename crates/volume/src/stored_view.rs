@@ -79,6 +79,12 @@ impl StoredView {
     }
 }
 
+/// A reader for one job, with a small cache.
+pub(crate) fn reader_of(store: &Store, volume: VolumeId) -> Reader {
+    let cache = CacheConfig { memory_bytes: 64 << 20, disk: None };
+    Reader::new(store.host().clone(), store.clone(), None, volume, cache)
+}
+
 /// The checked content of a chunk, out of the whole `body` of its object.
 pub(crate) fn chunk_in(
     body: &Bytes,

@@ -54,8 +54,14 @@ fn a_head_with_a_fast_log_in_format_2() {
 fn a_fork_or_a_volume_that_has_been_forked_in_format_3() {
     let (url, id) = ("s3://bucket/parent".to_owned(), ForkId(7));
     let ancestors = vec![Ancestor { url, id, last_epoch: Epoch(1), next_writer: WriterId(2) }];
-    let kinship =
-        Kinship { id: ForkId(9), phase: Phase::Live, has_pins: true, ancestors, pin: Some(0xabc) };
+    let kinship = Kinship {
+        id: ForkId(9),
+        phase: Phase::Live,
+        has_pins: true,
+        ancestors,
+        pin: Some(0xabc),
+        adopted: None,
+    };
     let head = Head { kinship: Some(Box::new(kinship)), ..samples::head() };
     check_positional("head-of-a-fork", 3, head);
 }

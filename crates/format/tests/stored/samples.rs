@@ -67,8 +67,14 @@ pub(crate) fn head() -> Head {
 pub(crate) fn full_head() -> Head {
     let (url, id) = ("s3://bucket/parent".to_owned(), ForkId(7));
     let ancestors = vec![Ancestor { url, id, last_epoch: Epoch(1), next_writer: WriterId(2) }];
-    let kinship =
-        Kinship { id: ForkId(9), phase: Phase::Live, has_pins: true, ancestors, pin: Some(0xabc) };
+    let kinship = Kinship {
+        id: ForkId(9),
+        phase: Phase::Live,
+        has_pins: true,
+        ancestors,
+        pin: Some(0xabc),
+        adopted: Some((Epoch(66), WriterId(67))),
+    };
     let testimony = Testimony {
         epoch: Epoch(16),
         cutoffs: vec![(WriterId(3), vec![BatchId { writer: WriterId(2), sequence: 8 }])],
@@ -94,6 +100,12 @@ pub(crate) fn full_head() -> Head {
         log_endpoint: Some("https://192.0.2.9".into()),
         history: Some(Box::new(history())),
         rolled_back_in: Some(Epoch(15)),
+        origin: Some(Box::new(Origin {
+            url: "s3://bucket/source".into(),
+            id: ForkId(68),
+            point: 69,
+            draft: Some((Epoch(70), head().manifest)),
+        })),
         ..head()
     }
 }

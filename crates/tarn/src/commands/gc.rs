@@ -33,9 +33,9 @@ async fn collect(Args { url, network, format }: &Args) -> Result<(), Failure> {
     let store = Volume::at(url)?.store;
     // Few pins are stale, so the pass does not wait to hear of them.
     let (has_released, mut totals) =
-        tokio::join!(tarn_volume::release_stale_pins(&store), pass(url, network));
+        tokio::join!(tarn_volume::release_stale_pins(&store), pass(Volume::at(url)?, network));
     if has_released? && totals.is_ok() {
-        totals = pass(url, network).await;
+        totals = pass(Volume::at(url)?, network).await;
     }
     let totals = totals?;
     let history_bytes = Volume::at(url)?.head().await?.history.map_or(0, |history| history.bytes());
@@ -56,8 +56,8 @@ async fn collect(Args { url, network, format }: &Args) -> Result<(), Failure> {
 }
 
 /// Joins the volume as one more mount, so it is safe beside any others.
-async fn pass(url: &VolumeUrl, network: &NetworkArgs) -> Result<Totals, Failure> {
-    let setup = Volume::at(url)?.setup(network, None).await?;
+pub(super) async fn pass(volume: Volume, network: &NetworkArgs) -> Result<Totals, Failure> {
+    let setup = volume.setup(network, None).await?;
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
     let collected = filesystem.collect_garbage().await;
     let totals = filesystem.totals();

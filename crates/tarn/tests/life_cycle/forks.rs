@@ -10,31 +10,32 @@ use tarn_testbed::{
 
 use crate::{MIB, TARN, testbed};
 
-const FORK: &str = "s3://bucket/fork";
-const GRANDCHILD: &str = "s3://bucket/grandchild";
+pub(crate) const FORK: &str = "s3://bucket/fork";
+pub(crate) const GRANDCHILD: &str = "s3://bucket/grandchild";
 const SNAPSHOT: &str = "s3://bucket/volume@first";
 
 /// Small files, which travel in segments, and a large one, which goes straight to packs.
-const FILL: &str = "mkdir -p src; for i in $(seq 40); do head -c 3000 /dev/urandom > src/$i; done
+pub(crate) const FILL: &str =
+    "mkdir -p src; for i in $(seq 40); do head -c 3000 /dev/urandom > src/$i; done
     head -c 20M /dev/urandom > large";
 
 #[track_caller]
-fn tarn(testbed: &Testbed, args: &[&str]) -> String {
+pub(crate) fn tarn(testbed: &Testbed, args: &[&str]) -> String {
     succeed(testbed.tarn().args(args))
 }
 
 #[track_caller]
-fn collect(testbed: &Testbed, url: &str) {
+pub(crate) fn collect(testbed: &Testbed, url: &str) {
     tarn(testbed, &["gc", url, "--listen", "127.0.0.1:0"]);
 }
 
-fn mount<'a>(testbed: &'a Testbed, url: &str) -> Mount<'a> {
+pub(crate) fn mount<'a>(testbed: &'a Testbed, url: &str) -> Mount<'a> {
     testbed.mount_placed(Placement { url, ..Placement::default() })
 }
 
 /// The tree at `url`, as a mount with an empty cache shows it once `fsck` has passed it.
 #[track_caller]
-fn cold_tree(testbed: &Testbed, url: &str) -> String {
+pub(crate) fn cold_tree(testbed: &Testbed, url: &str) -> String {
     tarn(testbed, &["fsck", url, "--data"]);
     let mount = mount(testbed, url);
     let tree = fingerprint(mount.path());
@@ -42,7 +43,7 @@ fn cold_tree(testbed: &Testbed, url: &str) -> String {
     tree
 }
 
-fn filled(testbed: &Testbed, url: &str) -> String {
+pub(crate) fn filled(testbed: &Testbed, url: &str) -> String {
     let mount = mount(testbed, url);
     mount.run(FILL);
     let tree = fingerprint(mount.path());

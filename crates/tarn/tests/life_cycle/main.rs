@@ -7,6 +7,7 @@ mod forks;
 mod hints;
 mod history;
 mod import;
+mod moving;
 mod orphans;
 mod quotas;
 mod undo;

@@ -1,0 +1,92 @@
+//! Finding the inherited objects that a fork still needs, and copying them.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tarn_format::{Head, Manifest, ObjectId};
+use tarn_store::Store;
+use tarn_upkeep::packs_of;
+
+use super::dependants::Snapshot;
+use crate::head::swap;
+use crate::stored_view::reader_of;
+use crate::{OnProgress, Points, Problem, Progress, VolumeError};
+
+/// Each is in memory twice, and most are packs of 8 MiB.
+const OBJECTS_AT_ONCE: usize = 16;
+const ATTEMPTS_MAX: usize = 4;
+
+/// Copies what the fork with this `head` and these `snapshots` has inherited, and gives the number of bytes sent.
+pub(super) async fn adopt(
+    store: &Store,
+    head: &Head,
+    snapshots: &[Snapshot],
+    show: OnProgress<'_>,
+) -> Result<u64, VolumeError> {
+    let mut objects = used_objects(store, head, snapshots).await?;
+    objects.retain(|object| head.inherits(*object));
+    let (count, directory) =
+        (objects.len() as u64, head.kinship.clone().unwrap_or_default().adopted_directory());
+    let mut copies = stream::iter(objects)
+        .map(|it| copy(store, it, &directory))
+        .buffer_unordered(OBJECTS_AT_ONCE);
+    let (mut progress, mut done, mut sent_bytes) = (Progress::default(), 0, 0);
+    while let Some((size, sent)) = copies.try_next().await? {
+        (done, sent_bytes, progress.bytes_done) =
+            (done + 1, sent_bytes + sent, progress.bytes_done + size);
+        // A fork's keys need not be able to list its ancestors, so the total is an estimate.
+        show(Progress {
+            bytes_total: progress.bytes_done + progress.bytes_done / done * (count - done),
+            ..progress
+        });
+    }
+    Ok(sent_bytes)
+}
+
+/// They include every inherited object that the volume can ever use again.
+async fn used_objects(
+    store: &Store,
+    head: &Head,
+    snapshots: &[Snapshot],
+) -> Result<BTreeSet<ObjectId>, VolumeError> {
+    let (reader, mut objects) = (reader_of(store, head.volume), BTreeSet::new());
+    let mut add = async |Manifest { runs, hint, .. }: &Manifest, may_have_other_packs: bool| {
+        objects.extend(runs.iter().map(|run| run.contents).chain(*hint).map(|place| place.object));
+        if may_have_other_packs {
+            objects.extend(packs_of(&reader, runs).await?);
+        }
+        Ok::<_, VolumeError>(())
+    };
+    // Only a rollback gives a point an inherited pack that the point before it lacks.
+    let mut may_follow_rollback = true;
+    for point in Points::read(store).await?.timeline.points {
+        add(&point.manifest, may_follow_rollback).await?;
+        may_follow_rollback = Some(point.horizon.next_repack.0) <= head.rolled_back_in;
+    }
+    for head in snapshots.iter().map(|snapshot| &snapshot.head).chain([head]) {
+        add(&head.manifest, true).await?;
+    }
+    Ok(objects)
+}
+
+/// Gives the object's size, and how many bytes were sent.
+///
+/// The original may soon be deleted, so it is read anew to check the copy: a reply that was damaged would match its own copy.
+async fn copy(store: &Store, object: ObjectId, directory: &str) -> Result<(u64, u64), VolumeError> {
+    let (name, key, mut sent) = (object.to_string(), format!("{directory}/{object}"), 0);
+    for _ in 0..ATTEMPTS_MAX {
+        match futures::try_join!(store.read_if_present(&name), store.read_if_present(&key))? {
+            (Some(original), Some(copy)) if original.bytes == copy.bytes => {
+                return Ok((copy.bytes.len() as u64, sent));
+            }
+            (Some(original), copy) => {
+                sent += original.bytes.len() as u64;
+                swap(store, &key, copy.map(|copy| copy.version), original.bytes).await?;
+            }
+            // Nothing depends on a hint.
+            (None, _) if matches!(object, ObjectId::Hint { .. }) => return Ok((0, sent)),
+            (None, _) => return Err(VolumeError::Damaged(Problem::Missing(object))),
+        }
+    }
+    Err(VolumeError::Unfaithful(format!("object {key}")))
+}
