@@ -167,6 +167,10 @@ impl Handles {
         let lost =
             set_id::drop_known_bits(&self.cache, open.caller, ino, open.drop_privileges).await?;
         let turn = write_calls.between_calls(proof).await;
+        // The open is going to fail, and must not leave the file emptied.
+        if self.cache.is_stopping() {
+            return Err(Errno(libc::ENOTCONN));
+        }
         let stage = async {
             let opened = self.filesystem.handles.open(ino, mode).await?;
             self.filesystem.writes.drop_privileges(opened.0, lost)?;
@@ -315,7 +319,7 @@ impl Open {
             return Err(Errno(libc::ESTALE));
         }
         // Somebody may have put the file in a shared directory to be written to unawares.
-        if directory.mode & STICKY != 0 && ![caller.user, directory.uid].contains(&file.uid) {
+        if directory.mode & STICKY != 0 && file.uid != directory.uid && !caller.is_user(file.uid) {
             let shared_by = [0, 0o002, 0o022][usize::from(protection("regular").min(2))];
             if directory.mode & shared_by != 0 {
                 return Err(Errno(libc::EACCES));
