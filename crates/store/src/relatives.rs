@@ -154,16 +154,28 @@ impl Backend for Router {
             let head = self.own.get_watched(key, range, progress).await?;
             return self.relatives.note_head(&head).map(|()| head);
         }
-        if let Some(key) = adopted_key(self.relatives.detached.get(), key) {
-            return self.own.get_watched(&key, range, progress).await;
-        }
-        let backend = match self.relatives.holder_of(key) {
-            Some(ancestor) => {
+        let adopted = || adopted_key(self.relatives.detached.get(), key);
+        let ancestor = match (adopted(), self.relatives.holder_of(key)) {
+            (None, Some(ancestor)) => {
                 ancestor.as_ref().map_err(|why| RequestError::Refused(why.clone()))?
             }
-            None => &self.own,
+            (adopted, _) => {
+                return self
+                    .own
+                    .get_watched(adopted.as_deref().unwrap_or(key), range, progress)
+                    .await;
+            }
         };
-        backend.get_watched(key, range, progress).await
+        let outcome = ancestor.get_watched(key, range.clone(), progress).await;
+        // A mount that has stalled through a detaching can find its next steward without reading the head.
+        if let Err(RequestError::NotFound | RequestError::Refused(_)) = outcome
+            && let Ok(head) = self.own.get_watched(Head::KEY, None, progress).await
+            && self.relatives.note_head(&head).is_ok()
+            && let Some(key) = adopted()
+        {
+            return self.own.get_watched(&key, range, progress).await;
+        }
+        outcome
     }
 
     async fn put(

@@ -15,7 +15,7 @@ use tarn_store::{Store, StoreError};
 
 use self::adoption::adopt;
 use self::dependants::{check_dependants, redirect_snapshots};
-use crate::head::{check_paused, check_same_volume, new_secret, read_head};
+use crate::head::{check_paused, check_same_volume, read_head};
 use crate::stored_view::current_head;
 use crate::{OnProgress, VolumeError, retire};
 
@@ -50,15 +50,13 @@ pub async fn detach(store: Store, progress: OnProgress<'_>) -> Result<Detached, 
             next.manifest.totals.postponed_packs += u64::from(has_points);
             next.manifest.totals.inherited_bytes = None;
             next.kinship.get_or_insert_default().adopted = kinship.adopted;
-            // A process that knows only the ancestors must not join the next mounts without reading this head.
-            next.secret = new_secret(&store);
         })
         .await?;
     }
     redirect_snapshots(&store, &kinship).await?;
     match retire::release(&store, &kinship).await {
         Ok(Some(parent)) => {
-            drop(retire::reclaim_with_ancestors(&parent).await.or_else(unless_refused)?)
+            retire::reclaim_with_ancestors(&parent).await.or_else(unless_refused)?;
         }
         Ok(None) => {}
         Err(StoreError::Refused(_)) => detached.has_left_pin = true,

@@ -11,6 +11,7 @@ mod nemesis;
 mod network;
 mod points;
 mod quota;
+mod replica;
 mod store;
 
 use std::path::{Path, PathBuf};
@@ -79,7 +80,7 @@ pub(crate) fn play(
         Some(Finale::Quota) => &quota::AMPLE,
         Some(Finale::History) => &points::SHORT_WINDOW,
         // A history would keep what these expect cleanup to delete, and take most of the damage.
-        Some(Finale::Forks | Finale::Damage) => &points::NO_HISTORY,
+        Some(Finale::Forks | Finale::Replica | Finale::Damage) => &points::NO_HISTORY,
         _ if scenario.tracks.concat().iter().any(|it| matches!(it, Strike::Cleanup)) => {
             &points::NO_HISTORY
         }
@@ -140,6 +141,9 @@ pub(crate) fn play(
             Some(Finale::Forks) => {
                 Some(scope.spawn(move || forks::make(parent, &stop, notes, options.seed)))
             }
+            Some(Finale::Replica) => Some(
+                scope.spawn(move || replica::follow(&parent.volume, &stop, notes, options.seed)),
+            ),
             Some(Finale::History) => Some(scope.spawn(move || points::watch(parent, &stop, notes))),
             _ => None,
         };
@@ -176,7 +180,7 @@ pub(crate) fn play(
             damage::try_each_kind(&stores[0], &surveyor, &recorder, &mut random)
         }
         Some(Finale::Imports) => imports::interrupt(&surveyor, &recorder, &mut random),
-        Some(Finale::Forks) => forks::orphan(&surveyor, &forks, &recorder),
+        Some(Finale::Forks | Finale::Replica) => forks::orphan(&surveyor, &forks, &recorder),
         Some(Finale::History) => {
             points::roll_back_and_forth(&surveyor, &recorder)?;
             forks::orphan(&surveyor, &forks, &recorder)

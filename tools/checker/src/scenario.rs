@@ -19,6 +19,8 @@ pub(crate) enum Finale {
     Imports,
     /// The volume has been forked throughout, and is now destroyed.
     Forks,
+    /// The volume has been copied throughout, and is now destroyed.
+    Replica,
     /// The volume's points have been read throughout, and it is now rolled back and forth.
     History,
     /// The volume has had a quota throughout, and is now filled.
@@ -307,6 +309,13 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         name: "forks",
         tracks: &[KILLS, &[Cleanup, Pause(Steward, Everything, 5), Cleanup]],
         finale: Some(Finale::Forks),
+        must_test: &[Promise::Forks, Promise::Durable, Promise::Intact, Promise::Sound],
+        ..USUAL
+    },
+    Scenario {
+        name: "replica",
+        tracks: &[KILLS, &[Cleanup, Pause(Steward, Everything, 5), Cleanup]],
+        finale: Some(Finale::Replica),
         must_test: &[Promise::Forks, Promise::Durable, Promise::Intact, Promise::Sound],
         ..USUAL
     },

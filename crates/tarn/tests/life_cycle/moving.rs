@@ -52,7 +52,7 @@ fn a_mounted_fork_is_copied_to_another_store_and_needs_nothing_of_the_first() {
     tarn(&near, &["fork", VOLUME, FORK]);
     let writer = mount(&near, FORK);
     writer.run(
-        "echo new > src/1; ln src/2 link; ln -s large symlink; truncate -s 3M sparse; mkfifo pipe",
+        "echo new > src/1; ln src/2 link; ln -s large symlink; truncate -s 3M sparse; mkfifo pipe; sync .",
     );
     let mut copy = near.tarn();
     copy.args(["copy", FORK, FORK]).env("TARN_TARGET_ENDPOINT_URL", far.endpoint());

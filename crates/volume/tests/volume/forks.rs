@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_format::Head;
 use tarn_store::{Backend, MemoryBackend, Store};
-use tarn_volume::{Depth, Problem, destroy, fork, fsck, open_snapshot, take_snapshot};
+use tarn_volume::{Depth, Problem, destroy, detach, fork, fsck, open_snapshot, take_snapshot};
 
 use crate::fixture::Fixture;
 
@@ -73,4 +74,57 @@ async fn fsck_follows_the_whole_chain_of_pins() {
     let pin = fixture.keys().into_iter().find(|key| key.starts_with("pin/")).unwrap();
     fixture.store.delete(&[pin]).await.unwrap();
     assert_eq!(check().await.unwrap().problems, [Problem::Unpinned(TEMPLATE.into())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_outsleeps_a_detaching_reads_the_adopted_objects_and_deletes_none() {
+    let fixture = Fixture::sample().await;
+    let (at, child) = (endpoint(&fixture), "s3://bucket/child");
+    let head = fork(at(TEMPLATE), at(child), None, None).await.unwrap();
+    let (sleeper, run) = (at(child), head.manifest.runs[0].contents.object.to_string());
+    sleeper.read_if_present(Head::KEY).await.unwrap();
+    detach(at(child), &|_| {}).await.unwrap();
+    destroy(at(TEMPLATE)).await.unwrap();
+    assert_eq!(fixture.keys(), [Head::KEY]);
+    assert!(sleeper.read_if_present(&run).await.unwrap().is_some());
+    sleeper.delete(&[run]).await.unwrap();
+    assert!(fsck(fixture.host.clone(), at(child), Depth::Data).await.unwrap().is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_is_made_at_any_moment_of_its_parents_detaching_stays_whole() {
+    for requests in 0.. {
+        let fixture = Fixture::sample().await;
+        let (at, origin, child) = (endpoint(&fixture), "s3://bucket/origin", "s3://bucket/child");
+        // Only the fixture's own volume can be stalled, so that becomes the fork.
+        let source = tarn_volume::Parent::new(at(TEMPLATE), None).await.unwrap();
+        tarn_volume::copy(source, at(origin), None, std::future::pending(), &|_| {}).await.unwrap();
+        destroy(at(TEMPLATE)).await.unwrap();
+        fork(at(origin), at(TEMPLATE), None, None).await.unwrap();
+        let forking = async { fork(at(TEMPLATE), at(child), None, None).await.map(drop).unwrap() };
+        let detaching = async { drop(detach(at(TEMPLATE), &|_| {}).await) };
+        let mut jobs = [forking.boxed_local(), detaching.boxed_local()];
+        jobs.rotate_left(requests % 2);
+        let [mut stalled, other] = jobs;
+        *fixture.backend.stall_after.lock() = Some(requests / 2);
+        let has_ended = tokio::select! {
+            () = &mut stalled => true,
+            () = fixture.backend.stalled.notified() => false,
+        };
+        *fixture.backend.stall_after.lock() = None;
+        other.await;
+        if !has_ended {
+            fixture.backend.wake.notify_one();
+            stalled.await;
+        }
+        destroy(at(origin)).await.unwrap();
+        for url in [TEMPLATE, child] {
+            let report = fsck(fixture.host.clone(), at(url), Depth::Data).await.unwrap();
+            assert_eq!(report.problems, [], "{url}, after {requests}");
+        }
+        // Detaching takes more requests than forking.
+        if has_ended && requests % 2 == 1 {
+            break;
+        }
+    }
 }

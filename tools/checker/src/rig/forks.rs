@@ -85,7 +85,7 @@ pub(super) fn make(
             if verdict.as_ref().err().is_none_or(|it| !format!("{it:#}").contains("cannot check")) {
                 record(recorder, verdict);
             }
-            fork.volume.run("destroy", &["--yes"]).ok();
+            fork.destroy().ok();
         }
     }
     snapshot.context("no snapshot could be taken")?.survey(recorder)?;
@@ -163,6 +163,15 @@ impl Fork {
         Self { made: (began, now()), tree: tree_of(&volume).ok(), volume }
     }
 
+    /// For one whose tree was settled earlier than it was made.
+    pub(super) fn made_until(self, ended: Time) -> Self {
+        Self { made: (self.made.0, ended), ..self }
+    }
+
+    pub(super) fn destroy(self) -> Result<String> {
+        self.volume.run("destroy", &["--yes"])
+    }
+
     fn check(&self) -> Result<()> {
         let now = tree_of(&self.volume)?;
         let first = self.tree.as_ref().unwrap_or(&now);
@@ -176,7 +185,7 @@ pub(super) fn tree_of(volume: &Volume) -> Result<String> {
     Ok(report.lines().find(|line| line.starts_with("Tree:")).context("fsck showed no tree")?.into())
 }
 
-fn record(recorder: &Recorder, verdict: Result<()>) {
+pub(super) fn record(recorder: &Recorder, verdict: Result<()>) {
     let detail = verdict.as_ref().err().map(|error| format!("{:.3000}", format!("{error:#}")));
     recorder.inspection(Subject::Fork, verdict.is_ok(), detail.unwrap_or_default());
 }
