@@ -1,12 +1,18 @@
 //! What many forks of one template cost. The simulator and the model test them under faults.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_format::Head;
-use tarn_store::{Backend, MemoryBackend, Store};
+use tarn_store::{
+    Backend, Condition, Listing, MemoryBackend, Object, Page, Progress, RequestError, Store,
+    Version,
+};
 use tarn_volume::{Depth, Problem, destroy, detach, fork, fsck, open_snapshot, take_snapshot};
 
 use crate::fixture::Fixture;
@@ -14,13 +20,46 @@ use crate::fixture::Fixture;
 const TEMPLATE: &str = "s3://bucket/template";
 const FORKS: usize = 10_000;
 
+/// A detached volume's adopted objects, which its forks only read.
+struct Directory(Arc<dyn Backend>, String);
+
+#[async_trait]
+impl Backend for Directory {
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: Progress<'_>,
+    ) -> Result<Object, RequestError> {
+        self.0.get_watched(&format!("{}/{key}", self.1), range, progress).await
+    }
+
+    async fn put(&self, _: &str, _: Bytes, _: Condition) -> Result<Version, RequestError> {
+        unreachable!()
+    }
+
+    async fn list_page(&self, _: Listing<'_>) -> Result<Page, RequestError> {
+        unreachable!()
+    }
+
+    async fn delete(&self, _: &[String]) -> Result<(), RequestError> {
+        unreachable!()
+    }
+}
+
 /// Gives a new process's way to any URL. The fixture's volume is the template.
 fn endpoint(fixture: &Fixture) -> impl Fn(&str) -> Store {
     let template: Arc<dyn Backend> = fixture.backend.clone();
     let volumes = Mutex::new(BTreeMap::from([(TEMPLATE.to_owned(), template)]));
     let connect = Arc::new(move |url: &str| {
         let mut volumes = volumes.lock();
-        Ok(volumes.entry(url.to_owned()).or_insert_with(|| Arc::new(MemoryBackend::new())).clone())
+        let (url, directory) = url.split_at(url.find("/adopted/").unwrap_or(url.len()));
+        let volume =
+            volumes.entry(url.to_owned()).or_insert_with(|| Arc::new(MemoryBackend::new())).clone();
+        Ok(match directory.strip_prefix('/') {
+            Some(directory) => Arc::new(Directory(volume, directory.to_owned())),
+            None => volume,
+        })
     });
     move |url| Store::among_relatives(fixture.host.clone(), url, connect.clone()).unwrap()
 }
