@@ -146,9 +146,12 @@ fn a_head_with_a_field_that_this_build_would_drop_is_refused() {
     for part in parts {
         let start = content.windows(part.len()).position(|it| it == part).unwrap();
         let mut longer = content.clone();
-        // The first byte holds the number of fields.
+        // The first byte holds the number of fields, or says that the next does if there are 24.
         longer[start] += 1;
         longer.insert(start + part.len(), 7);
+        if longer[start] == 0x98 {
+            longer.insert(start + 1, 24);
+        }
         let outcome = Head::decode(&samples::stored_head(9, &longer));
         assert!(matches!(outcome, Err(HeadError::BeyondLevel(_))), "{outcome:?}");
     }
