@@ -212,18 +212,17 @@ impl Source {
             let (store, head) = (self.store.clone(), self.head.clone());
             let (refreshed, lacking) = join(self.refresh(), lacks_pin(&store, &head)).await;
             refreshed?;
+            // If it has been detached meanwhile, nothing keeps the ancestors that the earlier head names.
+            let adopted = |head: &Head| head.kinship.as_ref().and_then(|it| it.adopted);
+            let is_as_attached = adopted(&head) == adopted(&self.head);
             if let Some(ancestor) = lacking?
+                && is_as_attached
                 && url != store.url()?
             {
                 return Err(VolumeError::Unpinned(ancestor));
             }
             let (then, now) = (&head.manifest, &self.head.manifest);
-            // If it has been detached meanwhile, nothing keeps the ancestors that the earlier head names.
-            let adopted = |head: &Head| head.kinship.as_ref().and_then(|it| it.adopted);
-            if then.runs == now.runs
-                && then.hint == now.hint
-                && adopted(&head) == adopted(&self.head)
-            {
+            if then.runs == now.runs && then.hint == now.hint && is_as_attached {
                 return Ok((head, pin));
             }
             self.store.delete(&[key.to_string()]).await?;
