@@ -40,6 +40,15 @@ An idle mount and its sentinel have 3 MB of their own, with `--restart` or witho
 
 A kill takes the unsynced end of SQLite's log, but not its index in the mapped `-shm` file, which then points past that end. A crash of a machine takes the locks too, which is how SQLite knows to recover.
 So the locks on a file stop being usable when one of their holders has lost writes anywhere, until all have closed it. Otherwise a second connection read a malformed database.
+At first any file with lost writes refused locks, even if nobody had held one. Now others may lock such a file (`loss-without-a-lock-fails-others-locks`).
+
+In WAL mode SQLite takes a failed lock on its `-shm` file for a busy one. Under `strace`, each connection got `EIO` 100 times for each lock, and said `locking protocol` after 10.2 s. With a rollback journal it failed at once.
+Granting the lock would end that wait, but would let it trust the index, so the wait stays.
+
+## The steward's fitness
+
+An heir joins by a new link, which the steward counted as a broken one. So replacing most daemons within 3 s made it stand aside (`upgrades-of-others-unseat-the-steward`).
+A join's number shows its generation, and the first link of a new generation no longer counts.
 
 ## What is left
 
