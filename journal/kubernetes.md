@@ -52,3 +52,12 @@ On a very busy machine, with a release build that had no link-time optimisation.
 | `NodePublishVolume` | 0.14 s | 0.16 s |
 
 The differences are noise. The daemon is the same program, and pays for the driver only in relocated data, which grew by 36 kB. Five idle daemons had 2,172 to 2,296 kB of private memory each, and five of the build before had 2,132 to 2,348.
+
+## What an independent trial found
+
+- **All pods of a node shared one cache.** The agent keeps users apart because a volume's id can be forged, but the driver calls as root. This was found by reading. A cache for each key would never be removed,
+  so each mount now has its own, which goes at unpublishing. The price is that pods of one template each fetch it.
+- A repeated publishing of a snapshot gave `ALREADY_EXISTS`, since it is read-only without being asked. A secret with a trailing newline looked like an outage. Both are mended.
+- Unpublishing unmounts whatever is at the path, whichever volume is named. We left that, since a kubelet never names another.
+
+That trial did not reach id maps, the manifests, or interrupted calls.

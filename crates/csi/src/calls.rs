@@ -24,6 +24,9 @@ impl Calls {
 
     /// The environment of a command or a daemon that works with `secrets`.
     pub(crate) fn variables(&self, secrets: Variables) -> Result<Variables, Status> {
+        // A secret that was made with `echo` or from a file ends in a newline.
+        let secrets: Variables =
+            secrets.into_iter().map(|(name, value)| (name, value.trim().to_owned())).collect();
         self.confinement.admit(secrets).map_err(|overreach| {
             Status::invalid_argument(match overreach {
                 Overreach::Setting(name) => format!(

@@ -5,7 +5,7 @@
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::{StatVfs, StatVfsMountFlags, statvfs};
@@ -85,17 +85,23 @@ fn publish(agent: &Agent, calls: &Calls, asked: NodePublishVolumeRequest) -> Res
     let made = DirBuilder::new().mode(0o750).recursive(true).create(directory);
     // What is in the way may be a dead mount, which the agent clears away.
     unless(Code::AlreadyExists, made.map_err(|error| at(directory, error)))?;
-    let request = MountRequest {
+    let mut request = MountRequest {
         url: url.clone(),
         directory: directory.into(),
         variables,
         options,
         ..MountRequest::default()
     };
+    request.root_options.cache_dir = Some(cache_of(directory));
     let mounted = unless(Code::AlreadyExists, agent.mount(request).map_err(status));
+    // A kubelet does not unpublish what it has failed to publish.
+    if mounted.is_err() && mount_at(directory)?.is_none() {
+        remove_cache(directory)?;
+    }
     if mounted?.is_some() {
         return Ok(());
     }
+    let is_read_only = is_read_only || url.contains('@');
     match unless(Code::NotFound, inspect(&url, directory))? {
         Some(found) if found.f_flag.contains(StatVfsMountFlags::RDONLY) == is_read_only => Ok(()),
         _ => Err(Status::already_exists(format!("{directory:?} has a different mount"))),
@@ -107,7 +113,18 @@ fn unpublish(agent: &Agent, asked: &NodeUnpublishVolumeRequest) -> Result<(), St
     required("volume_id", &asked.volume_id)?;
     let directory = target(&asked.target_path)?;
     unless(Code::NotFound, agent.unmount(directory).map_err(status))?;
+    remove_cache(directory)?;
     unless(Code::NotFound, fs::remove_dir(directory).map_err(|it| at(directory, it))).map(drop)
+}
+
+/// Pods share no cache, since a tenant who holds a volume's keys can forge the id that a cache goes by.
+fn cache_of(directory: &Path) -> PathBuf {
+    directory.with_added_extension("tarn-cache")
+}
+
+fn remove_cache(directory: &Path) -> Result<(), Status> {
+    let cache = cache_of(directory);
+    unless(Code::NotFound, fs::remove_dir_all(&cache).map_err(|it| at(&cache, it))).map(drop)
 }
 
 fn measure(asked: &NodeGetVolumeStatsRequest) -> Result<NodeGetVolumeStatsResponse, Status> {
@@ -127,13 +144,17 @@ fn measure(asked: &NodeGetVolumeStatsRequest) -> Result<NodeGetVolumeStatsRespon
 fn inspect(url: &str, directory: &Path) -> Result<StatVfs, Status> {
     // The mount of a point in history is listed by that point's exact time, and not by the one that was asked for.
     let volume = |url: &str| url.split_inclusive('@').next().map(str::to_owned);
-    let entry = resolve(directory).and_then(|resolved| MountEntry::at(&resolved));
-    match entry.map_err(|error| at(directory, error))? {
+    match mount_at(directory)? {
         Some(entry) if volume(&entry.source) == volume(url) => {
             statvfs(directory).map_err(|error| at(directory, error.into()))
         }
         _ => Err(Status::not_found(format!("{url} is not mounted at {directory:?}"))),
     }
+}
+
+fn mount_at(directory: &Path) -> Result<Option<MountEntry>, Status> {
+    let entry = resolve(directory).and_then(|resolved| MountEntry::at(&resolved));
+    entry.map_err(|error| at(directory, error))
 }
 
 fn target(path: &str) -> Result<&Path, Status> {

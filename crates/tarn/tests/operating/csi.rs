@@ -154,6 +154,29 @@ fn a_mount_outlives_the_driver_and_rivals_make_only_one() {
 }
 
 #[test]
+fn each_pod_has_a_cache_of_its_own_which_goes_with_it() {
+    let driver = Driver::new();
+    let has = |name| driver.path(name).exists();
+    driver.publish(VOLUME, "a").and(driver.publish(VOLUME, "b")).unwrap();
+    fs::write(driver.path("a/file"), vec![7; 3 << 20]).unwrap();
+    assert_eq!(fs::read(driver.path("b/file")).unwrap(), vec![7; 3 << 20]);
+    wait_until("both have caches", || has("a.tarn-cache") && has("b.tarn-cache"));
+    driver.unpublish(VOLUME, "a").unwrap();
+    assert_code(driver.publish("s3://bucket/absent", "b"), Code::AlreadyExists);
+    assert_code(driver.publish("s3://bucket/absent", "c"), Code::NotFound);
+    assert_eq!(["a.tarn-cache", "b.tarn-cache", "c.tarn-cache"].map(has), [false, true, false]);
+}
+
+#[test]
+fn a_snapshot_is_published_twice_with_keys_that_end_in_newlines() {
+    let driver = Driver::new();
+    let id = driver.snapshot(VOLUME, "snapshot-1").unwrap().snapshot_id;
+    let mut request = driver.publication(&id, "a");
+    request.secrets.values_mut().for_each(|value| value.push('\n'));
+    driver.publish_as(request.clone()).and(driver.publish_as(request)).unwrap();
+}
+
+#[test]
 fn bad_requests_are_refused_and_no_name_leaves_the_prefix() {
     let driver = Driver::new();
     let flaws: [fn(&mut CreateVolumeRequest); 8] = [
