@@ -1,4 +1,4 @@
-# The shipped manifests without their sidecars, whose images are in a registry that the cluster cannot reach.
+# The shipped manifests without their sidecars, since the test's cluster has no route by which to pull images.
 
 resources: [../../packaging/kubernetes]
 replicas: [{name: tarn-controller, count: 0}]
