@@ -590,3 +590,31 @@ Somebody else has read that change, and accepts it: every confirmed call is stil
 
 A reviewer who did not write them read and accepted these. The checker's watcher lists its directory when `tarn watch` says `rescan`, as the manual tells users to.
 The promise check allows SIGTERM's commit to fall just before a `fallocate` that ended after the signal. The simulator times a read-only mount's call from the end of its last wait for silent writers, and not its first.
+
+## Changes since d99948a6
+
+A reader who wrote none of these read each diff, and ran nothing. All are justified, but the first four are looser than what they replace.
+
+| Change | Judgement |
+| --- | --- |
+| The simulator excuses a read-only mount's call that begins during its wait for silent writers | Sound: a call that began just before had that excuse. Only a mount with no steward gets it. But if the wait never ends, this judge bounds neither call. **Seed 941001181 was read and not replayed**, and no test pins the excuse. |
+| It counts a seal that comes before its mount has joined | Sound: it is the old excuse with two events exchanged, for the same writer's id. Seed 941003374 was not replayed either. |
+| Promise 23 excepts `sync` and `syncfs` | **Weaker.** Any program's `sync` can now publish half of another's rewrite. A disk does the same, and the call could not otherwise save what has been written. |
+| `killed_writes.py` discounts the `n`s that a case stores itself | The two older cases store none, and are as strict. The new one could overlook two bytes of a killed write. |
+| The checker's rests end within a second of the order to stop | The test was wrong: among 256 mounts, a rest could outlast the 120 s that mean a hang. Rests during the load draw the same numbers and last as long, and a call that hangs is still found. |
+| The checker has `--rest-ms`, and its survey skips `ballast` | No scenario uses either. A run that does has a lighter load, and must check those files in another way. |
+| Four lists of copies in the tests of pacing | They follow the tuning, and are as exact. A new test covers the climb to four copies, which the first list had shown. |
+| The promise check no longer excuses a `fallocate` after SIGTERM | Stricter. |
+| Its self-test doctors a stale `..` twice, after a synced move and after another | As strict: each must be filed under its own promise. `last-calls` and `self-test` gain scenes of `syncfs`, so their old seeds play other faults. |
+| `call-outwaits-deadline-while-no-heir-starts`, `syncfs-saves-nothing` and `spoilt-memory-takes-a-write-back-without-breakpoints` must hold | Stricter, with the same scripts. The last two bugs are narrowed and not gone, and each has a new listed case. The rig's filter refuses what it did, unless a case asks for more. |
+| `id-mapped-mount-is-refused` mounts with `--id-mapped` | It tests that option. **A default mount still refuses an id map**, which is what was first reported. |
+| The head's specimen, and the test of a field that would be dropped | Level 1 is unreleased, and no released specimen changed. The test needs CBOR's second byte for 24 fields, and demands the same error. |
+| Hints name `fuseblk.tarn`, and paths have the device's major number | As exact. |
+| `tarn-bench forks starts` gathers its failures | It prints its figures first, and then still fails. |
+| The fixtures of `posix/access.rs`, `life_cycle/forks.rs`, `volume/forks.rs` and the checker's forks | No assertion changed. |
+
+Three older changes to the checker were read again, and stand.
+
+- **A rewrite may be split by its process's `fcntl` close.** Promise 53 requires that commit, and `O_TRUNC` gets no excuse. It is a little wide, since the rewrite need only overlap the whole locked update, and not its close.
+- **A point may lose orphans.** Its counts of files, bytes and directories must still be equal, and a summary that cannot be parsed fails.
+- **The rig aborts a mount whose daemon and sentinel it has killed.** Promise 79 excepts that. But every final kill of a mount with `--restart` is of this kind, so only other mounts test that a killed daemon ends unaided.

@@ -95,3 +95,12 @@ We ran each listed case on Linux 7.3, and reread `fuse_update_get_attr`, `fuse_d
 | `direct-read-into-mapping-lost` | Impossible, with another script | **Refused.** The listed script has no fault, and to swap it for one with a pause would hide that. The other script pauses the daemon 0.3 s after it has filled the pages, by when it could have had them in a pipe, as its proposer grants. |
 | `statx-dont-sync-shows-an-old-link-count` | Impossible as a class | **Refused for this script.** The flag does skip the request, whatever has been invalidated, so nothing can help on a mount that is cut off. This script has no cut. |
 | `getcwd-in-a-watched-parent-shows-a-made-up-name` | None | Still a wrong answer. |
+
+## A third appeal
+
+`read-only-mount-outwaits-a-cut-off-writer` was again proposed as impossible. We read the script and a8b8603e's documents, and ran nothing. **It is refused, and stays a wrong answer.**
+
+The new proof is sound. The case can hold only if the reader refuses every crashed volume, or a lone writer lapses in every long outage, or each of that writer's changes waits for its PUT. The first two would break what a8b8603e documented.
+The third would allow at most 50 changes a second in one directory, where a workspace makes about 2,000 in all. But that is a price, and no limit: a lone writer can tell that it has no second copy, and the standard then asks it to be slow.
+
+We would not pay that price. The rename was never synced, so none of the five promises is broken, and a8b8603e said that such a reader does not see "what a stalled mount has yet to store".
