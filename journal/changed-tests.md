@@ -606,6 +606,9 @@ A reader who wrote none of these read each diff, and ran nothing. All are justif
 | Four lists of copies in the tests of pacing | They follow the tuning, and are as exact. A new test covers the climb to four copies, which the first list had shown. |
 | The promise check no longer excuses a `fallocate` after SIGTERM | Stricter. |
 | Its self-test doctors a stale `..` twice, after a synced move and after another | As strict: each must be filed under its own promise. `last-calls` and `self-test` gain scenes of `syncfs`, so their old seeds play other faults. |
+| The self-test kills its quiet mount six times, and not three | It only gives a doctor a place to work. No rule of the judge changed. |
+| The promises' exceptions follow the manual | Most are narrowed or gone. **Those of 1, 13, 47 and 65 name faults that they had not named**, though the manual had. The lost direct read and the stall among hundreds of mounts are still open bugs. |
+| `killed-container-never-ends` keeps no outsider in its namespace | Stricter: it had held without its fix. |
 | `call-outwaits-deadline-while-no-heir-starts`, `syncfs-saves-nothing` and `spoilt-memory-takes-a-write-back-without-breakpoints` must hold | Stricter, with the same scripts. The last two bugs are narrowed and not gone, and each has a new listed case. The rig's filter refuses what it did, unless a case asks for more. |
 | `id-mapped-mount-is-refused` mounts with `--id-mapped` | It tests that option. **A default mount still refuses an id map**, which is what was first reported. |
 | The head's specimen, and the test of a field that would be dropped | Level 1 is unreleased, and no released specimen changed. The test needs CBOR's second byte for 24 fields, and demands the same error. |
