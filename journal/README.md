@@ -153,6 +153,7 @@ Patching had made more bugs than it mended, so these remove causes first, and th
   [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
 - [One file for each bug](bugs) that a hunt round the protocol found, or [an attack on its fix](hunt-through-the-fixes.md), and [what the fixes cost](cost-of-the-fixes.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
+- [The figures of 53cccdcd](figures-of-53cccdcd.md): every run behind the benchmarks, and what got worse.
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
 - [The verdicts](verdicts.md) on the cases that no daemon can mend.

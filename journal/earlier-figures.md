@@ -5,6 +5,145 @@ Each section names its commit. [The benchmarks](../docs/benchmarks.md) have the 
 790fec741c52d7745e2f3319495eb4abde7e4e8d unless a section says otherwise. Some commands below have since been removed: `scripts/bench-busy.sh`, `scripts/record.sh`,
 `tarn-bench replay` and `commit-point`, and six of `tarn-bench micro`'s measurements. Commit 4f224bc still has them all.
 
+## At 0858e43, and the first runs at 23343817
+
+These figures are of commit **0858e43**, on 8 cores (AMD EPYC) under Linux 6.18.44 or 7.3.0. A hypervisor withheld up to 4% of a machine's time. Of 82 benchmark commands, 0 failed or gave a wrong answer.
+
+[The fixes](cost-of-the-fixes.md), [the write token](write-token.md) and [the second copy](second-copy.md#what-it-costs) have cost time since.
+The parts were run separately, several at once on machines of 32 cores, each part with eight cores and a store of its own.
+
+The store is [our own S3 service](../docs/local-store.md), which takes 20 to 80 ms a request and has S3's rate limits. It counts the requests, which are priced as S3's. A fast log is in a second such service,
+which imitates [the latencies](../docs/local-store.md#profiles) and prices of S3 Express.
+**Nothing was run on S3 itself.** The filesystems take turns on one machine, and every mount is a new process with an empty cache. They are:
+
+- **Tarn**, with default settings unless a row names [a batch](../docs/semantics.md#closes-that-do-not-wait) or [a fast log](../docs/operations.md#a-fast-log). Its daemons run as root.
+- **4370cc6**, the earlier commit against which the project set [its targets](#the-targets-of-0858e43), and **790fec7**, the first that ran the main job (the journal's `baseline`).
+- **JuiceFS** 1.4.2 with its kernel caches off and no write-back, so that it is as fresh as Tarn and uploads at every close. Its metadata is in a local Redis that never syncs, which favours it.
+- **A local disk**: one directory that all workers share. It is never cold and does not sync at close, so it shows what the tools themselves cost.
+
+### The main job at 0858e43
+
+The main job resumes a paused workspace of 60,000 files, of which git tracks 10,000, on 1, 5 or 25 mounts, and does one *round* of work in it. One mount is the editor, and the others
+are builders and testers. The editor runs `git status`, saves 20 files with fsync, and unpacks 500 files with one `tar`. The builders compile 200 objects and link ten
+programs, the testers run 50 tests, and the editor commits. A fifth of the programs that a round builds were not touched in the last one. The first round after a resume is *cold*, and a second
+on the same mounts is *warm*. *The whole wait* runs from the mount command to the commit, and *editor ready* to the end of `git status`.
+The tables give cold rounds, and rows that name no statistic are medians. In the first, each column of the present code has 4370cc6's to its right.
+
+|  | 1 mount | 4370cc6 | 5 mounts | 4370cc6 | 25 mounts | 4370cc6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Resumes | 104 | 104 | 104 | 104 | 104 | 104 |
+| **The whole wait: p99, s** | 31.1 | 35.1 | 29.2 | 31.6 | 28.1 | 28.6 |
+| The whole wait: median, s | 26.6 | 28.3 | 24.9 | 26.0 | 24.2 | 25.2 |
+| The whole wait: worst, s | 31.1 | 35.1 | 29.8 | 31.9 | 28.2 | 28.6 |
+| Editor ready: p99, s | 1.19 | 2.39 | 1.24 | 2.48 | 1.40 | 2.59 |
+| Every mount is up: p99, s | 0.17 | 0.17 | 0.29 | 0.30 | 0.37 | 0.35 |
+| mount, s | 0.12 | 0.12 | 0.23 | 0.24 | 0.29 | 0.27 |
+| status, s | 0.80 | 1.49 | 0.75 | 1.42 | 0.85 | 1.51 |
+| save, s | 0.73 | 0.72 | 0.74 | 0.72 | 0.75 | 0.74 |
+| unpack, s | 16.3 | 16.1 | 16.3 | 16.1 | 16.4 | 16.3 |
+| compile, s | 5.56 | 5.67 | 3.75 | 3.72 | 3.25 | 3.08 |
+| link, s | 0.61 | 0.92 | 0.57 | 0.71 | 0.55 | 0.48 |
+| test, s | 1.08 | 1.47 | 0.82 | 0.92 | 0.58 | 0.52 |
+| commit, s | 1.45 | 1.99 | 1.50 | 2.03 | 1.64 | 2.25 |
+| The daemons' processor time, s | 10.5 | 13.5 | 13 | 15.7 | 17.1 | 20.6 |
+| PUTs | 4,546 | 4,512 | 4,490 | 4,440 | 4,001 | 4,012 |
+| Dollars | 0.023 | 0.023 | 0.022 | 0.022 | 0.020 | 0.020 |
+
+![Every resume, from the quickest to the slowest](plots/every-resume-0858e43.svg)
+
+The builds took turns every six minutes, on two otherwise idle virtual machines under Linux 6.18.
+
+- **Most of the wait is the unpack**, which is 500 durable closes from one thread. Each waits for the quickest of up to six PUTs, and only a batch or a fast log shortens that much.
+- **The gain over 4370cc6 is mostly in git's two steps.** On 25 mounts, compiling, linking and testing are slightly slower than they were.
+- **The tail is as much the machines' as Tarn's.** The five slowest resumes of every column were on the second machine, while its hypervisor withheld 2 to 4% of its time, and most of
+  them lost that time in compiling. On the first machine the worst were 26.8, 25.7 and 26.6 s, against 29.7, 27.4 and 25.6 s for 4370cc6.
+
+| Seconds: median (worst) | 1 mount | 5 mounts | 25 mounts | Runs of each | PUTs on 5 | Dollars on 5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Local disk | 2.30 (2.63) | 2.19 (2.39) | 2.02 (2.54) | 3 |  |  |
+| **Tarn, default settings** | 27.5 (30.1) | 23.5 (25.1) | 23.6 (24.8) | 3 | 4,388 | 0.022 |
+| Tarn with a fast log | 13.7 (14.8) | 10.9 (12.5) | 11.4 (12.1) | 3 | 1,168 | 0.0015 |
+| Tarn, each step in a batch | 7.47 (7.57) | 5.88 (6.59) | 6.47 (7.01) | 3 | 171 | 0.0009 |
+| Tarn at 4370cc6 | 28.3 (35.1) | 26.0 (31.9) | 25.2 (28.6) | 104 | 4,440 | 0.022 |
+| Tarn at 790fec7 | 43.2 (46.6) | 39.3 (40.8) | 39.1 (40.6) | 3 | 984 | 0.0051 |
+| JuiceFS | 88.8 (98.4) | 70.9 (77.4) | 71.6 (76.2) | 3 | 4,329 | 0.022 |
+| JuiceFS, leaving out the link | 77.7 (86.3) | 64.4 (70.1) | 63.1 (66.9) | 3 |  |  |
+
+![The main job at 0858e43, beside a local disk and JuiceFS](plots/main-job-0858e43.svg)
+
+The costs are those of one round on five mounts. The row of 4370cc6 repeats the table above. The other rows, which the picture shows, took turns on another machine, under Linux 7.3, while its
+other cores were overloaded. So compare them only with each other.
+JuiceFS uploads a file each time that the linker reads it back, so it has a second row without that phase.
+
+### Under `tarn run`
+
+At 23343817, on 32 idle cores, a cold round on five mounts takes **23.3 s by default**, against 23.1 s at a8b8603e. With each worker in [a run](../docs/run.md) it takes **4.6 s**, and on a local disk 1.1 s.
+Runs played 100 rounds on five mounts, and three on 1 and 25. Figures are medians unless they say otherwise.
+
+| In a run | Target | Measured | |
+| --- | --- | --- | --- |
+| A cold round on 1, 5 and 25 mounts, s | p99: 4.4; 4.1; 4.1 | 5.2; 4.6 (p99 5.1); 4.0 | **missed** on 1 and 5; no p99 on 25 |
+| Its PUTs | 250 | 156; 176; 211 | met |
+| Its processor time, over a disk's | 1.6 | 1.5; 1.8; 1.9 | **missed** on 5 and 25 |
+| Editor ready, s | 0.5 | 0.58; 0.68 (p99 0.79); 0.77 | **missed** |
+| `git clone` and `npm ci`, over a disk's (d34118d7, once) | 6; 1.5 | 7.7; 1.9 | **missed** |
+| Warm `git status`, `stat` and `rg`, over a disk's (37fc8b4b) | 2; 3; 6 | 3.8; 3.3; 54 | **missed** |
+| A terminal's echo with nothing pending, ms (ed9fcf04) | 1 | 0.54, with a p99 of 1.6 | met by the median |
+| Its p99 during an install, ms | two PUTs | 157 | met if they are slow (160), **missed** if typical (102) |
+
+A run starts and ends in 15 ms. [The journal](run-waits.md#a-hundred-rounds) has the method and every round.
+
+### Real tools at 0858e43
+
+The projects are real ones at pinned versions. Each tool has run once before its volume is paused, except in the last row. *Cold* is its first run after the resume, and
+*warm* its second. What it prints must equal what it prints on the local disk. A cell with one number is a single run.
+Take the ratios as rough: on an overloaded machine [4370cc6 was up to four times slower than here](main-job-benchmark.md#the-figures-of-0858e43), and the present code no slower.
+
+| Seconds: median (worst) | Local disk | **Tarn, warm** | Tarn, cold | 4370cc6, warm | 4370cc6, cold | 790fec7, warm | JuiceFS, warm | JuiceFS, cold |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `git status` in Django's 6,800 files | 0.061 (0.063) | 1.14 (1.56) | 1.50 (1.85) | 3.34 (3.68) | 3.65 (5.37) | 5.69 | 21.4 | 23.7 |
+| The same, with Tarn's hook for git | 0.062 (0.064) | 0.13 (0.21) | 0.48 (0.57) |  |  |  |  |  |
+| `rg` over Django | 0.046 (0.046) | 1.23 (1.25) | 1.42 (1.44) | 3.57 (3.58) | 3.88 (3.95) | 3.78 | 16.4 | 56.7 |
+| eslint | 0.85 (0.85) | 1.32 (1.46) | 1.42 (1.55) | 1.85 (2.75) | 1.90 (2.98) | 3.27 | 6.78 | 26.2 |
+| pytest | 1.74 (1.81) | 2.60 (2.61) | 2.66 (2.73) | 3.69 (4.10) | 4.97 (5.22) | 3.98 | 7.82 | 21.2 |
+| `cargo build` with nothing to do | 0.081 (0.087) | 0.20 (0.23) | 0.40 (0.42) | 0.73 (0.80) | 0.91 (1.03) | 0.60 | 1.93 | 7.33 |
+| `import pandas` | 0.82 (0.87) | 1.93 (2.15) | 1.76 (2.27) | 3.78 (4.32) | 5.36 (6.05) | 3.86 | 9.96 | 33.4 |
+| 10,000 stats, six names deep | 0.018 (0.019) | 0.92 (0.94) | 0.99 (1.00) | 3.49 (3.50) | 3.73 (4.00) | 10.4 | 30.6 | 30.1 |
+| `find` over 60,000 files | 0.29 (0.30) | 3.82 (3.89) | 4.53 (4.56) | 21.9 (22.9) | 22.9 (23.0) | 6.69 | 69.6 | 57.8 |
+| 50 MB in 512-byte reads | 0.15 (0.15) | 1.66 (1.68) | 1.79 (1.83) | 4.49 (9.46) | 7.84 (9.05) | 7.93 | 22.4 | 25.9 |
+| 2,000 scattered files, never read before | 0.036 (0.036) | 0.46 (0.53) | 1.35 (1.39) | 2.57 (2.86) | 7.28 (7.32) | 2.95 | 10.2 | 115 |
+
+An installer's files are read back through a new mount and compared with the local disk's. The packages come from a local cache. The single runs ran side by side, since they mostly wait for the store.
+
+| Seconds: median (worst) | Local disk | Tarn in a batch | Tarn with a fast log | Tarn by default | JuiceFS |
+| --- | --- | --- | --- | --- | --- |
+| `git clone` of Django | 0.74 (0.78) | 4.64 (4.71) | 82.5 | 247 | 457 |
+| `npm ci` | 5.94 (5.94) | 12.6 (14.6) | 33.4 | 73.5 | 128 |
+| `pip install` of numpy, pandas and pytest | 12.7 (13.8) | 32.0 (33.9) | 104 | 261 | 643 |
+
+### The targets of 0858e43
+
+| Measure | Target | Measured |  |
+| --- | --- | --- | --- |
+| The main job's p99 on 1, 5 and 25 mounts, over 4370cc6's | at most 0.85 | 0.89; 0.92; 0.98 | **missed** |
+| Its PUTs, over 4370cc6's | at most 1 | 1.01; 1.01; 1.00 | **missed** |
+| Its daemons' processor time, over 4370cc6's | at most 0.5 | 0.78; 0.83; 0.83 | **missed** |
+| Editor ready: p99, s | at most 1 | 1.19; 1.24; 1.40 | **missed** |
+| A cold round, over a warm one | at most 1.1 | 1.03; 1.03; 1.04 | met |
+| The same, when every program is new (`--drift 100`) | at most 1.1 | 1.04; 1.06; 1.03 | met |
+| A warm round on a store with no latency, over a local disk's | at most 3 | 2.89 | met |
+| Warm stat, `find`, `git status` and `rg`: times quicker than 4370cc6 | at least 5 | 3.79; 5.74; 2.94; 2.90 | **missed** |
+| `git status` with the hook, warm, over a local disk's | at most 2 | 2.15 | **missed** |
+| The same, just after a resume, s | at most 0.5 | 0.48 | met |
+| eslint, warm, over a local disk's | at most 2 | 1.56 | met |
+| pytest, warm, over a local disk's | at most 2 | 1.49 | met |
+| `import pandas`, warm, over a local disk's | at most 2 | 2.37 | **missed** |
+| The first read of 2,000 scattered files, s | at most 4 | 1.35 | met |
+
+*Over* means divided by, and three values in a cell are for 1, 5 and 25 mounts. The main job's p99 misses because two thirds of it are the unpack's PUTs, which [more copies](six-copies.md) would
+hardly shorten. Its count of PUTs is within 1% of 4370cc6's. The round on a store with no latency meets its target too narrowly to be sure, since the machine was busy. [The hook](fsmonitor.md#what-is-left-of-the-wait) waits for one PUT, of git's lock file. The other misses are the cost of asking the daemon about
+every part of every path, which [keeps every answer fresh](cached-names.md#what-is-left).
+
 ## Before the names of directories were cached
 
 These compare 4370cc6 with what was then the present code, and "present" below means that. The measured build was ac5e2c9 before it was rebased, so it

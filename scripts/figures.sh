@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Measures all of docs/benchmarks.md that fits on one machine, and rewrites its tables and plots.
+# Measures the main job and real tools at length on one machine. docs/benchmarks.md gives a shorter
+# series, whose commands are in journal/figures-of-53cccdcd.md.
 #
 #     scripts/figures.sh                 # everything: seven hours on an idle machine of 8 cores
 #     scripts/figures.sh --small         # a rehearsal on a small workspace, which rewrites nothing
@@ -8,7 +9,8 @@
 #
 #     prepare    builds HEAD and the two earlier commits into .tools/figures, and installs JuiceFS
 #     PART...    measures for about 20 minutes, and saves in .tools/figures/results (or --results DIR)
-#     report     merges whatever has been saved, and writes the tables and plots
+#     report     merges whatever has been saved, prints the tables, and draws the plots beside the results.
+#                It rewrites those tables of docs/benchmarks.md that have a marker
 #
 # Within a part the filesystems take turns. `scripts/figures.sh parts` lists them all:
 #
@@ -104,7 +106,7 @@ measure() {
 }
 
 report() {
-    local into=(--document README.md --document docs/benchmarks.md --plots docs/plots)
+    local into=(--document docs/benchmarks.md --plots "$results")
     if $small; then into=(--plots "$results"); fi
     "$home/tarn-bench" report "$results" "${into[@]}"
 }
