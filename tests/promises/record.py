@@ -38,7 +38,8 @@ LONG = "pause:shared+reader:40 pause:steward:40 pause:apart+quiet:28 cut:shared:
 LAST = "last:sqlite:pause last:unlock:kill last:fsync:kill last:directory:kill last:removal:pause"
 PROFILES = {
     "mixed": f"{SHORT} {LONG} {LAST} newcomer:33",
-    "last-calls": f"{LAST} {LAST} last:sqlite:kill last:sqlite:cut last:unlock:pause last:unlock:cut last:fsync:pause last:directory:cut last:removal:cut newcomer:33 newcomer:10",
+    "last-calls": f"{LAST} {LAST} last:sqlite:kill last:sqlite:cut last:unlock:pause last:unlock:cut last:fsync:pause last:directory:cut last:removal:cut newcomer:33 newcomer:10 "
+                  "last:syncfs:kill last:syncfs:pause last:syncfs:cut",
     "short": SHORT,
     "flags": f"{SHORT} pause:shared+shared+shared:40 pause:shared:5 pause:shared:5 cut:shared:8:both cut:shared:50:both",
     "fast-log": f"{SHORT} outage:10 blackout outage:50 pause:steward:40",
@@ -58,7 +59,7 @@ PROFILES = {
                "cut:shared:5:both cut:apart:5:both cut:beside:5:both cut:steward:5:both pause:shared+apart:36 pause:steward:36 handover",
     "races": "clients handover rest:30",
     "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients "
-                 "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause last:killed_sqlite:kill quota:pause",
+                 "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause last:killed_sqlite:kill last:syncfs:kill quota:pause",
 }
 AIMED, KEEPERS = ("aimed", "rough", "self-test"), ("keepers", "self-test")
 REWRITER = """

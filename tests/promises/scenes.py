@@ -7,6 +7,7 @@ The recorder is told when to strike and when to relent, through standard output,
 import contextlib
 import fcntl
 import json
+import mmap
 import os
 import random
 import sqlite3
@@ -15,9 +16,9 @@ import subprocess
 import sys
 import threading
 import time
-from os import O_CREAT, O_RDWR, O_TRUNC, O_WRONLY
+from os import O_APPEND, O_CREAT, O_RDWR, O_TRUNC, O_WRONLY
 
-from client import Failed, History, scene_state
+from client import Failed, History, checked, libc, scene_state
 
 BEFORE = {"dir/file": "old", "dir/new": "new", "lock": ""}
 # Each change, as a call and as what it does to BEFORE.
@@ -160,6 +161,21 @@ class Scene:
             guest.call(name, change, guest.top)
         with witness.step("promise", how="sync", step=f"{name} directory", expect=expect):
             witness.call("fsync-dir", os.fsync, witness.open(f"{witness.top}/dir"))
+        self.tell("strike")
+
+    def syncfs(self):
+        """The guest changes files in four ways, keeps them all open, and syncs its filesystem through a directory."""
+        guest = self.guest
+        with guest.step():
+            guest.write(guest.open(f"{guest.top}/mapped", O_WRONLY | O_CREAT), b"before")
+        expect = BEFORE | {"dir/file": "rewritten", "dir/new": "new and more", "made": "made", "mapped": "stored"}
+        with guest.step("promise", how="syncfs", expect=expect):
+            mapping = guest.call("mmap", mmap.mmap, guest.open(f"{guest.top}/mapped", O_RDWR, keep=True), 0)
+            self.held = mapping  # unmapping it would commit its file
+            mapping[:] = b"stored"
+            for path, flags, data in ("dir/file", O_TRUNC, b"rewritten"), ("dir/new", O_APPEND, b" and more"), ("made", O_CREAT, b"made"):
+                guest.write(guest.open(f"{guest.top}/{path}", O_WRONLY | flags, keep=True), data)
+            guest.call("syncfs", lambda fd: checked(libc.syncfs(fd)), guest.open(guest.top, keep=True))
         self.tell("strike")
 
     def removal(self):
