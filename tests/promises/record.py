@@ -58,7 +58,8 @@ PROFILES = {
     "keepers": "kill:shared kill:apart kill:steward kill:steward pause:apart:4 pause:steward:4 pause:reader:5 cut:reader:5:both cut:shared:5:peers cut:shared:5:store "
                "cut:shared:5:both cut:apart:5:both cut:beside:5:both cut:steward:5:both pause:shared+apart:36 pause:steward:36 handover",
     "races": "clients handover rest:30",
-    "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients "
+    # The quiet mount renames in every third life. Six kills end two of those, so that one ends alone wherever `kill:all` falls.
+    "self-test": "kill:quiet " * 6 + "kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients "
                  "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause last:killed_sqlite:kill last:syncfs:kill quota:pause",
 }
 AIMED, KEEPERS = ("aimed", "rough", "self-test"), ("keepers", "self-test")
