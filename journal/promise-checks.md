@@ -703,3 +703,64 @@ Each check was run by somebody who wrote none of the code, on one busy machine w
 | Upgrades | Volumes that a8b8603e wrote, paused and crashed, with forks and a fast log. | They read and write right. |
 
 The runs on separate machines and on other stores are [of earlier commits](checks-at-a8b8603e.md).
+
+## Every profile and scenario just before 7bab061e
+
+Release builds without link-time optimisation, fresh seeds, and nothing allowed. Ten to fourteen runs shared 32 cores with builds and other suites, at a load average of 350 to 1,300.
+**No confirmed data was lost, and no read gave a wrong answer of a new kind.** Three failures are not traced to a cause. No rule of a judge was loosened. `relay` and `aside/` were not run.
+
+None ran on 7bab061e itself. The *last* build has the same Rust but for `crates/csi`. 9ff77f6a and 31d30a52 lack `fuseblk` mounts, `tarn copy` and the last three fixes to heirs, and there was time to repeat only some of their runs.
+
+| Build | Profile | Seed | Operations | Broken at the root |
+| --- | --- | --- | ---: | --- |
+| 9ff77f6a | `load` | 628081 | 430,906 | none |
+| 31d30a52 | `aimed` | 828784 | 150,933 | none |
+| 31d30a52 | `fast-log` | 588194 | 231,877 | 67 |
+| 31d30a52 | `flags` | 582228 | 244,795 | 67 |
+| 31d30a52 | `keepers` | 300456 | 425,252 | none |
+| 31d30a52 | `lapses` | 727465 | 68,227 | none |
+| 31d30a52 | `last-calls` | 927380 | 190,135 | none |
+| 31d30a52 | `mixed` | 847583 | 358,032 | none |
+| 31d30a52 | `overlaps` | 169667 | 185,398 | none |
+| 31d30a52 | `rough` | 160780 | 247,923 | none |
+| 31d30a52 | `short` | 538235 | 162,670 | none |
+| 31d30a52 | `wires` | 927461 | 156,891 | 43 |
+| last | `aimed` | 757708 | 147,160 | none |
+| last | `lapses` | 522583 | 64,926 | none |
+| last | `last-calls` | 116125 | 221,454 | none |
+| last | `load` | 520434 | 440,286 | 7 65 |
+| last | `races` | 650627 | 91,542 | none |
+| last | `short` | 789288 | 170,056 | none |
+| last | `wires` | 173475 | 162,815 | none |
+
+- **67.** Unlocks waited out an outage or a cut of 50 s, which is `unlock-outwaits-deadline`.
+- **43** is `old-end-on-a-cut-off-mount`. Five calls of `sendfile` found a file's old end, on a steward whose connections had been reset for 7 s.
+- **7.** `load` made 2,020 changes a second, but only 258 of its 300 fsyncs, while no processor was idle.
+- **65.** In that run two listings of a shared directory took 4.1 and 5.8 s, beside a cut of 8 s. Both ended before the cut did. Starvation is likely, but not proved.
+
+| Build | Scenarios that passed, with their seeds | Failed |
+| --- | --- | --- |
+| 9ff77f6a |  | `full-load` 147266 |
+| 31d30a52 | `async-close` 791559, `crashes` 660036, `crowds` 956444, `deaths` 605351, `forks` 120352, `kills` 927120, `lapses` 258088, `long-cuts` 964215, `long-outage` 980923, `long-pauses` 745320, `long-stalls` 173962, `lulls` 316284, `rejoins` 598509, `replaced-runs` 744527, `replacements` 308977, `runs` 769036, `soak` 575206, `troubled-replacements` 270664, `untraced` 409055, `upgrades` 374959 | `powerless` 935850 |
+| last | `batch-blackouts` 746500, `batches` 102790, `blackouts` 461411, `brief-cuts` 742963, `calm` 520829, `capped` 478159, `crowds` 151204, `cuts` 549827, `damage` 608845, `deaths` 298196, `fast-log-changes` 805332, `fast-log-lapses` 843904, `fast-log` 495320, `flags` 735784, `handovers` 513562, `history` 818217, `imports` 977475, `interruptions` 829134, `kills` 935052, `linkers` 206586, `logs` 259504, `long-handovers` 382045, `long-outage` 709423, `lost-batches` 519971, `lost-logs` 376317, `lulls` 937517, `majorities` 973014, `moved-names` 414251, `one-way-cuts` 754718, `partial-cuts` 174771, `pauses` 858950, `powerless` 531205, `quotas` 390607, `read-only-keys` 838455, `read-only` 636996, `readers` 424668, `replaced-runs` 270398, `replaced-tables` 729278, `replacements` 600920, `replica` 255631, `run-kills` 817568, `run-lapses` 245573, `run-stalls` 401799, `runs` 491925, `slow-logs` 322766, `slow-store` 534003, `stalls` 155789, `store-cuts` 143248, `store` 606784, `tables` 527403, `throttled` 353589, `troubled-replacements` 644523, `untraced-logs` 384055, `untraced` 974156, `upgraded-batches` 930190, `upgraded-races` 284814, `upgrades` 340410, `varied-tables` 606801, `variety` 916065, `watched-crowds` 154987, `watched` 313267, `zombie` 865088 | `forks` 544436, `full-load` 534725, `races` 391763, `upgraded-runs` 239152 |
+
+- **`races` and `powerless`.** One `sendfile` in each gave `EINTR`, on the file that keeps being shrunk. The semantics allow that, and the judge does not.
+- **`upgraded-runs`.** An inotify watcher on another mount did not hear the name of a run's last file within 10 s. The last upgrade was of a third mount, the steward, over 2 s earlier, so the known issue about replaced daemons does not explain it. **Not traced:** it may be a lost event.
+- **`forks`.** After the last reading, and a `tarn gc` that succeeded, `tarn destroy` refused the volume as mounted, about 10 s after its mounts had been killed. So its forks were not read in full. **Not traced.**
+- **The first `full-load` was stopped**, so it had no last reading and no `fsck`. It made 294,000 operations in 20 minutes, where one alone on this machine has made 3.4 million in 13.
+  Its record breaks no promise about data, but 22 calls failed on mounts that no fault had touched, and one `tarn gc` took over 300 s. It had over 120 stewards, and 60 times one stood aside because its own mount was stuck.
+  New ones suspended mounts that joined late. So **on a starved volume, standing aside probably adds to the trouble**, as it did for `throttled` and `partial-cuts` [before](#the-scenarios-outside-the-short-set). That is not mended.
+- **The second `full-load`** made 1.2 million operations in 1,110 s, kept every promise about data, and passed `fsck`. But 255 calls failed on mounts that no fault had touched. One was a write that waited for 44 s.
+  The other seven that the verdict prints ended in one second, in which one of their daemons unmounted in good order, though no fault is recorded then. **Not traced.**
+
+### The self-test, and `syncfs`
+
+The self-test's misses were its doctors', and not the judge's. With seed 725410 it still caught only 73 of 75.
+
+- A stale `..` breaks 2 if the move was synced, and otherwise 11. The doctor took either and expected 11. There is now one for each.
+- The doctor of 129 needs a lone kill of a mount that renames and never syncs. Only one life was such, and the kill of every mount could end it. There are now two.
+- The doctor of a short synchronous write needed one in six calm seconds, which a new history of seed 223556 lacked. It now takes any that has no excuse.
+
+With the first two changes, it catches **77 of 77** with seed 157027. The third was then tried on both those histories, and is caught in each. Which two doctors had no place in the earlier run was not recorded.
+
+A new scene judges `syncfs` (133). It holds through a kill, a pause and a cut in the last build. At 31d30a52, whose `syncfs` saved nothing, it finds all four files lost (seed 533071).
