@@ -25,3 +25,16 @@ One guest died of an `int3` in its kernel's network code, which we take for the 
   and the mount reads the head about ten times a second. So on a busy machine the waits begin before the documented 1.4 s.
 - `stale-pages-after-a-slow-look` ran out of time. It waits for a page under the same delay, with no limit. Run alone, it never reached its rewrite, and the notifying threads were waiting for the lock of a page.
 - `unmapping-amid-a-write-tears-it` ran out of time, and `two-runs-see-each-other-at-once` missed its 5 s. Run alone, the first got `EIO` from the side mount that it pauses, as it would after a pause of over 30 s. Slowness would explain both, but we did not prove it.
+
+## At 7bab061e
+
+**The outside suites were not repeated for the last check**, so the results above say nothing of `fuseblk` mounts.
+
+In a fresh clone, `scripts/demo.sh` passed with no terminal, and `cargo build --locked --workspace --all-targets` succeeded. The clone was of a trial merge, whose crates differ from those of 7bab061e only in the CSI driver and its test.
+
+These were planned for that check, and time ran out before they began:
+
+- xfstests and `scripts/conformance.sh`.
+- `scripts/test-releases.sh`, and `tarn copy` and `tarn detach` of volumes that a8b8603e wrote.
+- `scripts/test-policy.sh`, `scripts/test-stores.sh`, and the parts `open` and `mirror` of `scripts/test-long.sh`.
+- `cargo install --git`, and `packaging/deb.sh` and `scripts/check.sh` in a fresh clone.
