@@ -1,0 +1,66 @@
+"""If a mount's `credential_process` is failing during `tarn upgrade`, the upgrade succeeds, and the mount signs with the role of its task or pod from then on.
+
+Kind: security
+Needs: one ordinary fault (the source of keys fails during an upgrade, on a host that has a container's role)
+Promise: 322, "Tarn ... never falls back from given keys to the machine's role", and 157, "If the heir cannot start ... the old build goes on".
+Cause: read, and seen in the requests' signatures. An heir begins with a new `Sources` (s3/src/credentials.rs), and knows nothing of which source its predecessor used.
+Fix: let a profile that names a source exclude all others, from the first try. Remembering which source first answered, as would mend
+    `failed-renewal-takes-the-containers-role`, is not enough unless the heir is told. By reading, an heir falls back on the instance's role too.
+Seen: 3 of 3 runs; the control held in 1 of 1.
+"""
+import http.server
+import json
+import os
+import threading
+import time
+
+from rig import BRIDGE
+
+LIFE = 3600
+
+
+def expiry(seconds):
+    return time.strftime("%FT%TZ", time.gmtime(time.time() + seconds))
+
+
+def run(rig):
+    rig.start(latency="5")
+
+    class Role(http.server.BaseHTTPRequestHandler):
+        """Stands for the container's role. `tarn store` knows its keys by their token alone."""
+
+        def do_GET(self):
+            body = json.dumps({"AccessKeyId": "tarn", "SecretAccessKey": "tarn-secret", "Token": "containers", "Expiration": expiry(21600)})
+            self.send_response_only(200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+    server = http.server.ThreadingHTTPServer((BRIDGE, 0), Role)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    source, fault, config = (rig.home / name for name in ("source", "fault", "config"))
+    source.write_text(f"""#!/bin/sh
+test -e {fault} && exit 1
+echo '{{"Version": 1, "AccessKeyId": "tarn", "SecretAccessKey": "tarn-secret", "SessionToken": "given", "Expiration": "'$(date -ud '+{LIFE} sec' +%FT%TZ)'"}}'
+""")
+    source.chmod(0o755)
+    config.write_text(f"[profile tenant]\ncredential_process = {source}\n")
+    tokens = []
+
+    def note_token(method, path, headers, forward):
+        tokens.append(headers["x-amz-security-token"])
+        return forward()
+
+    a = rig.mount("a", env=rig.proxy(note_token) | {
+        "AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": "", "HOME": str(rig.home), "AWS_CONFIG_FILE": str(config), "AWS_PROFILE": "tenant",
+        "AWS_EC2_METADATA_DISABLED": "true", "AWS_CONTAINER_CREDENTIALS_FULL_URI": f"http://{BRIDGE}:{server.server_port}/role"})
+    (a / "before").write_text("saved")
+    assert set(tokens) == {"given"}, set(tokens)
+    if not os.environ.get("CONTROL"):
+        fault.touch()
+    upgrade = rig.tarn("upgrade", a)
+    fault.unlink(missing_ok=True)
+    for number in range(5):
+        time.sleep(1)
+        (a / f"after-{number}").write_text("saved")
+    rig.expect(set(tokens) == {"given"}, f"the upgrade exited with {upgrade.returncode}, and {tokens.count('containers')} requests were signed with the container's role. The last had the {tokens[-1]}")

@@ -1,0 +1,53 @@
+"""One user can make another's `tarn run` or `tarn batch` fail with 125, by joining it and losing a write to a file of their own.
+
+Kind: security
+Needs: plain use (two users on one mount; here a quota is what lets a user lose a write at will)
+Promise: 62, "Only descendants are in a batch"; 114, "A user at any limit gives others no error"; 145, "Otherwise all output arrives in
+order, with the command's status".
+Cause: `Batches::enter` and `note_open` in crates/fs/src/batches.rs go by the tag alone. It is drawn at random to be a secret, but it
+travels as a resource limit, and Linux lets anybody read /proc/PID/limits. Read, and confirmed by the control, in which the other user loses
+the same write without the tag.
+Fix: count a caller in only if it also descends from the batch's maker, or at least has the user of one of its processes.
+Seen: 4 of 4 runs; the control held in 2 of 2.
+"""
+import mmap
+import os
+import resource
+import subprocess
+from pathlib import Path
+
+SIZE, RLIMIT_LOCKS = 8 << 20, 10
+
+
+def run(rig):
+    rig.start("--quota", "4MiB", latency="5")
+    a = rig.mount("a")
+    for name, user in ("alice", 1000), ("eve", 2000):
+        (a / name).mkdir(0o700)
+        os.chown(a / name, user, user)
+    for kind in "batch", "run":
+        job = subprocess.Popen(["setpriv", "--reuid=1000", "--regid=1000", "--clear-groups", rig.binary, kind, a / "alice", "--", "sh", "-c",
+                                f"echo work > {a}/alice/{kind}; echo started; read line; echo finished"],
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env={"PATH": os.defpath}, cwd="/")
+        assert job.stdout.readline() == "started\n", job.stderr.read()
+
+        def lose_a_write():
+            files = [it for it in Path("/proc").glob("[0-9]*/limits") if it.parent.stat().st_uid == 1000]
+            limits = [it.read_text().split("Max file locks")[1].split()[0] for it in files]
+            tag, = {int(it) for it in limits if it != "unlimited"}
+            if not os.environ.get("CONTROL"):
+                resource.setrlimit(RLIMIT_LOCKS, (tag, resource.RLIM_INFINITY))
+            file = os.open(a / "eve" / kind, os.O_RDWR | os.O_CREAT)  # noqa: B023
+            os.ftruncate(file, SIZE)
+            with mmap.mmap(file, SIZE) as pages:
+                pages[:] = b"x" * SIZE
+            try:
+                os.close(file)
+            except OSError:
+                return os.unlink(a / "eve" / kind)  # noqa: B023
+            raise AssertionError("no write was lost")
+
+        rig.tenant(2000, lose_a_write)
+        output, errors = job.communicate("\n")
+        assert (a / "alice" / kind).read_text() == "work\n"
+        rig.expect((job.returncode, output) == (0, "finished\n"), f"tarn {kind} gave {job.returncode}:{errors.split(':')[1] if errors else ''}")

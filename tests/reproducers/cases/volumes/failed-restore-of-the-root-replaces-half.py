@@ -1,0 +1,31 @@
+"""A user's `tarn restore --replace` of a whole mount fails at a read-only directory, when it has already replaced and deleted the names before it.
+
+Kind: broken-promise
+Needs: plain use (a user who is not root, and a directory of mode 555 at the top of the volume)
+Promise: 177, "`tarn restore` brings a path back whole, or leaves it".
+Cause: read, not traced. `restore` in crates/volume/src/restore.rs renames the root's names one by one, after they have their final modes. Only
+    a directory that the caller may write can change its parent, so that rename gives EACCES. The loop ends, and the scratch directory is
+    removed with the newer files that had been exchanged into it. Such a user can never restore a read-only directory by its own path either.
+Fix: set the modes of the top directories after their renames, as `Staging::place` does, and exchange the earlier names back if one fails.
+Seen: 3 of 3 runs; the control held in 1 of 1.
+"""
+import os
+import shutil
+import subprocess
+
+USER = ("setpriv", "--reuid=1000", "--regid=1000", "--clear-groups")
+
+
+def run(rig):
+    rig.start("--owner", "1000:1000", latency="1-3")
+    a = rig.mount("a")
+    mode = 755 if os.environ.get("CONTROL") else 555
+    subprocess.run([*USER, "sh", "-ec", f"cd {a}; echo old > a; echo old > z; mkdir m; echo old > m/f; chmod {mode} m"], check=True)
+    rig.tarn("snapshot", rig.url, "old", check=True)
+    subprocess.run([*USER, "sh", "-ec", f"cd {a}; echo new > a; echo new > z"], check=True)
+    binary = shutil.copy(rig.binary, rig.home / "tarn")  # Where that user can run it.
+    done = subprocess.run([*USER, binary, "restore", a, "--from", "old", "--replace"], env=rig.env | {"HOME": "/nonexistent"}, capture_output=True, text=True, check=False)
+    found = [(a / name).read_text().strip() for name in "az"]
+    print(done, found)
+    assert done.returncode == 0 or not os.environ.get("CONTROL")
+    rig.expect(found == ["new" if done.returncode else "old"] * 2, f"the restore said {done.stderr.strip()!r}, and left a {found[0]} and z {found[1]}")
