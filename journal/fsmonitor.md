@@ -66,3 +66,20 @@ was a trip to the store of its own in a trace. A session that reads so few chunk
 `tarn umount` began to fail after one `git status` in ten. On Linux 7.3 git's threads keep a mount busy for 10 to
 200 ms after they end: a tmpfs could not be unmounted in 99 tries of 100, and could in 15 of 15 with `core.preloadIndex`
 off. With the hook, git exits within that time. So `tarn umount` now keeps trying for two seconds.
+
+## A run no longer turns it on
+
+A run used to set `core.fsmonitor`, `core.untrackedCache` and `checkout.workers` for every git. We had guessed that a truthful hook cannot make git wrong, and had tested
+only changes that were made *between* git's commands. Testers then found seven bugs, of which [one lost a confirmed save](bugs/git-am-in-a-run-overwrites-a-confirmed-save.md).
+
+| Option | What came of it |
+| --- | --- |
+| Answer `/` to any git that changes files | A tester tried a hook that always does. `git am` still lost the save, since git marks what it has looked at once as unchanged. |
+| Keep only the untracked cache | It stays in the index, and hides files from a git that has no hook. |
+| Keep only `checkout.workers` | `GIT_CONFIG_COUNT` stops git under a tool that filters variables, and `GIT_CONFIG_PARAMETERS` would override the user's own setting. |
+| **Set nothing** | Git in a run is the git that the user has outside. |
+
+The manual now advises the hook for `git status` alone, through an alias, and never the cache. A git that has no hook ignores the marks that such a status leaves in the index.
+
+The price is that `git status` in a run looks at every file and lists every directory, and a checkout has one worker. A prompt's `git status` therefore holds `index.lock`
+for longer, unless it has `GIT_OPTIONAL_LOCKS=0`.

@@ -29,14 +29,13 @@ const ANY_NAME: &[u8] = b".tarn-fsmonitor";
 #[derive(clap::Args)]
 #[command(after_help = "\
 Git runs this itself, in a work tree that is on Tarn. Anywhere else it has git look at everything.
-`tarn run` turns it on by itself.
+Give it to `git status` alone. With any such hook, a git that changes files can overwrite an edit
+that is made while it works.
 
 Example:
-  git config core.fsmonitor 'tarn fsmonitor'
-  git config core.untrackedCache true")]
-// With the hook, `git status` in Django took 98 ms and not 4 s. `tarn run` turns it on. Elsewhere it is off
-// because it is a setting of each repository, which Tarn does not change, and git must be able to run `tarn`.
-// Turn it on for large repositories, if every machine mounts at the same path. See `journal/fsmonitor.md`.
+  git -c core.fsmonitor='tarn fsmonitor' status")]
+// It spares `git status` an `lstat` of each tracked file. Nothing turns it on by itself, since git would
+// trust it in every command. Turn it on for `git status` in a large repository. See `journal/fsmonitor.md`.
 pub(crate) struct Args {
     /// The version of git's interface, which must be 2
     #[arg(value_parser = clap::value_parser!(u8).range(2..=2))]

@@ -1,6 +1,5 @@
 //! `tarn run`
 
-mod git_hook;
 mod login;
 
 use std::ffi::OsString;
@@ -65,7 +64,6 @@ pub(crate) fn run(Args { dir, user, pass_fd, pass_socket, command: words }: Args
     let prepared = |own_filters| {
         let mut command = wrapper.command();
         command
-            .envs(git_hook::variables())
             .envs(preloading.clone())
             .envs(preloading::harmless_filters(own_filters))
             .envs(user.iter().flat_map(|user| user.variables.clone()));

@@ -1,21 +1,27 @@
-//! Git's hook, which a run turns on by itself.
+//! Git answers in a run as it does outside.
 
 use crate::Rig;
 
 const INIT: &str = "git init -q; mkdir d; echo 1 | tee a d/b >c; git add .; git -c user.name=t -c user.email=t@t commit -qm 1";
 
 #[test]
-fn the_hook_is_used_from_any_path_and_keeps_the_callers_settings() {
+fn git_has_the_callers_settings_and_no_others() {
     let rig = &Rig::new();
-    let said = rig.run(&rig.testbed.mount(), &format!(r#"
-        odd="it's \"a\" \$path"; mkdir "$odd" "$local/$odd"; ln $local/tarn "$local/$odd"; cd "$odd"; {INIT}
+    let said = rig.run(
+        &rig.testbed.mount(),
+        &format!(
+            r#"
+        {INIT}
         export GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0=user.name GIT_CONFIG_VALUE_0=kept
-        "$local/$odd/tarn" run "$PWD" -- sh -c 'git config user.name; for n in 1 2 3; do git status -s; done
+        look='git config --list; env | grep ^GIT_ | sort'
+        [ "$(sh -c "$look")" = "$(tarn run . -- sh -c "$look")" ] || echo they differ
+        tarn run . -- sh -c 'git config user.name; for n in 1 2 3; do git status -s; done
             echo 22 >a; git ls-files -f; git status -s'
-        git config core.fsmonitor || echo unset
-        GIT_CONFIG_KEY_0=core.fsmonitor GIT_CONFIG_VALUE_0=false tarn run . -- git config core.fsmonitor"#));
-    // A small letter marks a file that git takes on the hook's word.
-    assert_eq!(said, "kept\nH a\nh c\nh d/b\n M a\nunset\nfalse");
+        grep -c -e UNTR -e FSMN .git/index || true"#
+        ),
+    );
+    // A small letter would mark a file that git takes on a hook's word.
+    assert_eq!(said, "kept\nH a\nH c\nH d/b\n M a\n0");
 }
 
 #[test]

@@ -1,15 +1,4 @@
-"""An editor on one mount saves and fsyncs a file while `git am` is at work in a `tarn run` on another. Seconds later git overwrites that save and exits with 0. The edit is in neither the file nor git.
-
-Kind: lost-data
-Needs: plain use (a run's default settings, and no fault)
-Promise: 106, "With `tarn fsmonitor`, git's answers are as fresh as without". docs/operations.md also says of a run that "every machine sees every earlier close".
-Cause: a run turns on the hook for every git (crates/tarn/src/commands/run/git_hook.rs). `git am` asks it as it starts, and trusts that for all its
-patches. So its check before it replaces a file finds no edit. Without the hook git goes by a fresh `lstat` there, and keeps the edit.
-The hook was shown to be the trigger, and git's side is inferred. Any hook would do this, but here the user never asked for one.
-`git rebase` and `git cherry-pick` ask again for each commit, and kept the edit.
-Fix: leave the hook off in a run, unless the user asks for it. A better answer cannot mend it: a hook that always answers `/` lost the save too.
-Seen: 3 of 3 runs with git 2.47.3, and 1 of 1 with 2.39.5; the control, in a run with core.fsmonitor=false, held in 1 of 1.
-"""
+"""A save that another mount confirms while `git am` is at work in a run is not overwritten."""
 import os
 import subprocess
 import time

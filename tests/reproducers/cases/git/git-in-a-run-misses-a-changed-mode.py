@@ -1,15 +1,4 @@
-"""In a run, `git status` and `git commit -a` miss a `chmod +x` for good, once any git has looked with `core.fileMode=false`.
-
-Kind: wrong-answer
-Needs: plain use (`git -c core.fileMode=false status`, or turning `core.fileMode` on in a repository that had it off)
-Promise: 106, "With `tarn fsmonitor`, git's answers are as fresh as without".
-Cause: `stat_data` in tarn/src/commands/fsmonitor/git_index.rs skips the entry's mode, "since neither changes without the change time".
-    But git records the new change time beside the old mode when it ignores modes. Plain git compares the mode each time. Read.
-Fix: put the type and the owner's execute bit in `Stamp`, and name an entry whose mode differs. That also mends two more misses that were
-    seen: a link that is checked out as a file once `core.symlinks` is turned on, and, if gitlinks are always named, every edit inside
-    a submodule with git 2.34 (Ubuntu 22.04's), which trusts the hook for those.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""In a run, git sees a `chmod +x`, even after it has looked with `core.fileMode=false`."""
 import os
 import subprocess
 import time

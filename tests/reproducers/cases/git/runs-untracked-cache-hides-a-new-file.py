@@ -1,15 +1,4 @@
-"""After one `git status` in a run, git misses a new file for good: outside the run, and inside it wherever the hook answers "everything".
-
-Kind: wrong-answer
-Needs: plain use (a file is made in the same second as an earlier one and a `git status`, and a later `git add` rewrites the index)
-Promise: 106, "git's answers are as fresh as without", and 332, "no repository's change". gate/README.md says of git outside a run: "Its answers are right".
-Cause: tarn/src/commands/run/git_hook.rs forces `core.untrackedCache` on for every repository. The cache stays in the index, and git outside
-    keeps using it. Without the hook's nanoseconds, git compares a directory's whole seconds, and forgets that they were racy when it next
-    writes the index. So it does in a run for a repository elsewhere, a split index, or once after a git without the hook. Read.
-Fix: never answer "/" while the cache is trusted: compare its directories by `lstat` in the hook. For git outside, do not let the cache hold a
-    directory of the present second, or leave the cache off. A nested repository that loses its `.git` also stays listed as it was.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""After a `git status` in a run, git still finds a file that was made in the same second, inside the run and outside."""
 import os
 import subprocess
 import time

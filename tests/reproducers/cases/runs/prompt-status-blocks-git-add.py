@@ -1,6 +1,6 @@
 """A prompt's `git status` holds index.lock while it looks for untracked files, and any `git add` fails meanwhile.
 
-In a run it must not list the tree, even after a `git add` on another mount. Both are at one path, as on two machines.
+With the hook and the cache on, it must not list the tree, even after a `git add` on another mount. Both are at one path, as on two machines.
 """
 import json
 import subprocess
@@ -19,6 +19,7 @@ def run(rig):
         words = ["unshare", "--mount", "sh", "-ec", enter, rig.binary, mount, place, script]
         return subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=True)
 
+    in_run(editor, f"git init -q; git config core.fsmonitor '{rig.binary} fsmonitor'; git config core.untrackedCache true")
     in_run(editor, FILL)
     for number in range(1, 6):
         in_run(editor, f"echo new >d{number}/added; echo new >d{number}/untracked; git add d{number}/added")
