@@ -113,3 +113,18 @@ No call that is stopped is safe from that `EINTR`, so we looked for ways to leav
 | `SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV` | This is the cure: the kernel restarts a call that has not been taken. It was queued for Linux in October 2026, and 7.3 rejects it, so we could not test it. |
 
 Nor would builds gain. Of about 73,000 system calls by `make`, `cc`, `tar` and `git commit`, a run would stop 8, all of them `connect`.
+
+## How a connection ends
+
+Our wrong guess was that bytes are safe once the keeper's kernel has them. But the relay reads ahead, so a member ends sooner than it would on the host, and any word from
+the peer then resets a closed socket ([the bug](bugs/end-of-a-run-cuts-an-upload-short.md)). The options that lost were rejected by reasoning.
+
+| Problem | Option | Verdict |
+| --- | --- | --- |
+| A peer stops reading as the run ends | Wait for it | The run never exits. |
+| | Drop the rest, and give 125 | It loses bytes that the host would deliver to a peer that has only paused. |
+| | Give the rest to the kernel, in a forced buffer | It takes root, and a word from the peer still resets it. |
+| | **Tell the status, let go of the mount, and stay** | Nothing is dropped. |
+| The kernel aborts a member's closed socket in an outage | Raise `tcp_orphan_retries` in the run's namespace | `/proc/sys` is read-only in most containers. |
+| | Read a little now and then | Memory grows for as long as the outage lasts. |
+| | **Read it to its end once it is closed** | The socket's buffers bound that. |

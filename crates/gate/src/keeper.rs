@@ -17,6 +17,7 @@ use crate::launch::{self, Launch, Launched};
 use crate::link::{Link, Report, Resume};
 use crate::members;
 use crate::net::Network;
+use crate::parting::Detachable;
 use crate::plan::{Barrier, Failure};
 use crate::relay::Relays;
 
@@ -30,7 +31,7 @@ enum Event {
     Settled {
         status: i32,
     },
-    /// No member is left, and nothing is held.
+    /// No member is left, and nothing is held, except for peers that do not read.
     Drained,
     FrontGone,
     Shut(io::Error),
@@ -54,19 +55,21 @@ pub(crate) fn keep(launch: Launch, barrier: impl Barrier, link: Link) -> ! {
         process::exit(1)
     };
     let runtime = runtime.unwrap_or_else(|failure| fail(failure));
-    let served = runtime.block_on(serve(launch, Arc::new(barrier), link.clone()));
+    let served = runtime.block_on(serve(launch, barrier, link.clone()));
     served.unwrap_or_else(|failure| fail(failure));
     process::exit(0)
 }
 
-async fn serve(launch: Launch, barrier: Arc<dyn Barrier>, link: Arc<Link>) -> Result<(), Failure> {
-    let front = getppid();
+async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result<(), Failure> {
+    let (front, device, barrier) = (getppid(), launch.plan.gated_device, Detachable::new(barrier));
     let (events, mut arrivals) = unbounded_channel();
     let gate = open_gate(barrier.clone(), events.clone());
     let on_refusal = refusal_reporter(gate.clone(), link.clone());
     let Launched { command, session, relays, network } = launch.start(&gate, on_refusal).await?;
     link.send(&Report::Started { command: command.as_raw() });
-    let keeper = Arc::new(Keeper { barrier, gate, link, relays, network, events });
+    let failures = events.clone();
+    let watcher = barrier.clone().watch(move |error| _ = failures.send(Event::Shut(error)));
+    let keeper = Arc::new(Keeper { barrier: barrier.clone(), gate, link, relays, network, events });
     let mut job = session.map(|session| Job::new(session, command, front));
     keeper.listen();
     let mut running = Some(command);
@@ -107,13 +110,21 @@ async fn serve(launch: Launch, barrier: Arc<dyn Barrier>, link: Arc<Link>) -> Re
         }
         // If nobody is left behind, the run's ports are free by the time that the caller has its status.
         if let Some(status) = settled.take_if(|_| is_drained || members::has_children()) {
+            let has_rest = keeper.network.has_stalled_peers();
             let outcome = match keeper.relays.take_unwritten() {
                 Some((number, error)) => Err(Failure::Unwritten(number, error.to_string())),
+                // The end of a container's first process kills the keeper.
+                None if has_rest && front.as_raw() == 1 => Err(Failure::Undelivered),
                 None => Ok(status),
             };
-            keeper.link.send(&Report::Finished { outcome, is_last: is_drained });
+            keeper.link.send(&Report::Finished { outcome, is_last: is_drained && !has_rest });
             is_told = true;
         }
+    }
+    if keeper.network.has_stalled_peers() {
+        // If this fails, the mount only stays busy.
+        _ = barrier.detach(device, &watcher);
+        keeper.network.outlast_stalled_peers().await;
     }
     Ok(())
 }
@@ -154,8 +165,6 @@ struct Keeper {
 impl Keeper {
     /// Gives a thread to each of the calls that block until something happens.
     fn listen(self: &Arc<Self>) {
-        let keeper = self.clone();
-        thread::spawn(move || keeper.tell(Event::Shut(keeper.barrier.await_failure())));
         let keeper = self.clone();
         thread::spawn(move || {
             while let Some(resume) = keeper.link.receive() {

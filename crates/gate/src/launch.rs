@@ -79,7 +79,6 @@ impl Launch {
         let terminal = session.as_ref().map(|session| &session.terminal);
         let mut channels = inherited.replace(terminal, user.map(|user| user.uid))?;
         channels.extend(screen);
-        let relays = Relays::start(gate, channels)?;
         if let Some(session) = &session {
             session.begin(&mut command)?;
         }
@@ -105,6 +104,8 @@ impl Launch {
             Some(code) => Failure::Exec(code),
             None => error.into(),
         })?;
+        // Only now, so that a command which does not start leaves the caller's sockets untouched.
+        let relays = Relays::start(gate, channels)?;
         if session.is_none() {
             // The command stays in the caller's process group. The keeper must survive that group, to end the rest.
             _ = setsid();

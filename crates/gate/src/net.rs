@@ -94,6 +94,7 @@ impl Network {
     }
 
     /// Waits until all that members have sent has left, and frees their ports. Call it once the last has ended.
+    /// It does not wait for a peer that has stopped reading.
     pub async fn drain(&self) {
         let Supervisor { sides, inbound, datagrams, kept, .. } = &*self.supervisor;
         for tap in &sides.packets.taps {
@@ -106,6 +107,17 @@ impl Network {
             kept.prune(None),
             sides.finish_relays()
         );
+    }
+
+    /// Whether [`drain`](Self::drain) has left bytes for such a peer.
+    pub fn has_stalled_peers(&self) -> bool {
+        !self.supervisor.sides.stalled.is_empty()
+    }
+
+    /// Waits until those peers have taken the rest, or have gone.
+    pub async fn outlast_stalled_peers(&self) {
+        self.supervisor.sides.stalled.close();
+        self.supervisor.sides.stalled.wait().await;
     }
 }
 

@@ -75,6 +75,8 @@ pub enum Failure {
     Abandoned,
     /// The command has ended, but some of what it wrote to this descriptor could not be passed on.
     Unwritten(RawFd, String),
+    /// The command has ended, a peer has not taken all that it was sent, and the keeper cannot stay for it.
+    Undelivered,
 }
 
 impl From<io::Error> for Failure {

@@ -9,6 +9,7 @@ use std::os::fd::{OwnedFd, RawFd};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustix::fs::{FileType, fstat};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::TaskTracker;
 
@@ -16,7 +17,7 @@ use crate::gate::Gate;
 use copy::{Flushes, Stop};
 pub(crate) use end::is_deserted;
 use end::{Blocking, End, deserted};
-pub use sockets::relay;
+pub(crate) use sockets::relay;
 
 /// All that is held must still scroll past after an interrupt.
 const TERMINAL_AHEAD_BYTES: usize = 1 << 20;
@@ -64,12 +65,14 @@ impl Relays {
             Kind::Socket => {
                 let (inside, outside) = (End::socket(inside)?, End::socket(outside)?);
                 self.tasks.spawn(async move {
-                    sockets::join(&gate, &inside, &outside, Some(flushes)).await
+                    sockets::relay_inherited(&gate, &inside, &outside, flushes).await
                 });
                 return Ok(());
             }
         };
-        let inside = End::own(inside)?;
+        // A file takes a write of any length whole.
+        let is_file = FileType::from_raw_mode(fstat(&outside)?.st_mode).is_file();
+        let inside = End::own(inside, matches!(kind, Kind::Output(_)) && !is_file)?;
         let outside =
             Blocking { descriptor: outside.into(), is_terminal: matches!(kind, Kind::Terminal) };
         let unwritten = self.unwritten.clone();

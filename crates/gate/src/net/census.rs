@@ -16,6 +16,9 @@ use super::sockets::{Flow, family, octets, register};
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const UDIAG_SHOW_VFS: u32 = 2;
 const UNIX_DIAG_VFS: u16 = 1;
+const INET_DIAG_SHUTDOWN: u16 = 8;
+const INET_DIAG_MSG_BYTES: usize = 72;
+const SHUT_BOTH_WAYS: u8 = 3;
 /// TCP and UDP, over IPv4 and IPv6.
 const DESTROY_GROUPS: u32 = 0b1111;
 pub(super) const SYN_SENT: u8 = 2;
@@ -58,7 +61,16 @@ impl Census {
 
     /// The state of the socket that would get a TCP segment.
     pub(super) fn tcp_receiver(&self, flow: Flow) -> io::Result<Option<u8>> {
-        self.look_up(libc::IPPROTO_TCP, flow.reversed())
+        Ok(self.look_up(libc::IPPROTO_TCP, flow.reversed())?.map(|socket| socket[1]))
+    }
+
+    /// Whether that socket has been closed, and lives on only to send the rest.
+    pub(super) fn is_tcp_receiver_closing(&self, flow: Flow) -> bool {
+        let Ok(Some(socket)) = self.look_up(libc::IPPROTO_TCP, flow.reversed()) else {
+            return false;
+        };
+        find_attribute(&socket[INET_DIAG_MSG_BYTES..], INET_DIAG_SHUTDOWN)
+            == Some(&[SHUT_BOTH_WAYS])
     }
 
     pub(super) fn has_udp_receiver(&self, flow: Flow) -> io::Result<bool> {
@@ -86,7 +98,7 @@ impl Census {
         Ok(files.collect())
     }
 
-    fn look_up(&self, protocol: i32, Flow { from, to }: Flow) -> io::Result<Option<u8>> {
+    fn look_up(&self, protocol: i32, Flow { from, to }: Flow) -> io::Result<Option<Vec<u8>>> {
         let padded = |end: SocketAddr| [octets(end.ip()), vec![0; 12]].concat();
         // struct inet_diag_req_v2, for any state and any cookie.
         let query: [&[u8]; _] = [
@@ -101,7 +113,7 @@ impl Census {
         ];
         match self.ask(0, &query) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            sockets => Ok(sockets?.first().map(|socket| socket[1])),
+            sockets => Ok(sockets?.pop()),
         }
     }
 

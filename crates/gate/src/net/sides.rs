@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::io::Errno;
@@ -12,7 +13,7 @@ use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 use super::census::Census;
 use super::namespace::Namespace;
 use super::packets::Packets;
-use super::sockets::User;
+use super::sockets::{Flow, User, local_address};
 use crate::gate::Gate;
 use crate::relay::relay;
 
@@ -22,19 +23,21 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_sec
 pub(super) struct Sides {
     pub(super) gate: Gate,
     pub(super) namespace: Namespace,
-    pub(super) census: Census,
+    pub(super) census: Arc<Census>,
     pub(super) packets: Packets,
     user: Option<User>,
     relays: TaskTracker,
+    /// The relays that the end of the run no longer waits for, since their peers do not read.
+    pub(super) stalled: TaskTracker,
     deserted: CancellationToken,
 }
 
 impl Sides {
     pub(super) fn new(gate: Gate, user: Option<User>) -> io::Result<Sides> {
         let namespace = Namespace::new()?;
-        let (census, packets) = (Census::new(&namespace)?, Packets::new(&namespace)?);
-        let (relays, deserted) = Default::default();
-        Ok(Sides { gate, namespace, census, packets, user, relays, deserted })
+        let (census, packets) = (Arc::new(Census::new(&namespace)?), Packets::new(&namespace)?);
+        let (relays, stalled, deserted) = Default::default();
+        Ok(Sides { gate, namespace, census, packets, user, relays, stalled, deserted })
     }
 
     pub(super) async fn pass(&self) -> io::Result<()> {
@@ -65,10 +68,16 @@ impl Sides {
     /// Relays between two connected streams, in the background.
     pub(super) fn join(&self, inside: Socket, outside: Socket) {
         let (gate, deserted) = (self.gate.clone(), self.deserted.clone());
-        self.relays.spawn(async move {
+        let (census, stalled) = (self.census.clone(), self.stalled.clone());
+        let member = inside.peer_addr().ok().and_then(|address| address.as_socket());
+        let inward = local_address(&inside).ok().zip(member).map(|(from, to)| Flow { from, to });
+        let has_left = move || inward.is_some_and(|flow| census.is_tcp_receiver_closing(flow));
+        let mut place = self.relays.token();
+        tokio::spawn(async move {
             inside.set_nonblocking(true)?;
             outside.set_nonblocking(true)?;
-            relay(&gate, inside.into(), outside.into(), deserted.cancelled()).await
+            let on_stall = || drop(std::mem::replace(&mut place, stalled.token()));
+            relay(&gate, [inside.into(), outside.into()], has_left, &deserted, on_stall).await
         });
     }
 

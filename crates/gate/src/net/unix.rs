@@ -32,6 +32,9 @@ const PROBED: [&str; 7] = [
     "/var/run/nscd",
 ];
 
+/// A connection to a listener, and its address.
+type Client = (Socket, SockAddr);
+
 /// Where the socket at a path is.
 pub(super) enum Place {
     Exempt,
@@ -132,16 +135,31 @@ impl UnixSockets {
     }
 
     /// Takes the next connection from a member's listener, without waiting for one.
-    pub(super) fn accept(&self, listener: &Socket) -> io::Result<Option<(Socket, SockAddr)>> {
+    ///
+    /// It leaves the queue only once `reserve` has found room for a placeholder, which looks like a client that
+    /// has left. That is all that the member gets for one that cannot be relayed.
+    pub(super) fn accept(
+        &self,
+        listener: &Socket,
+        reserve: impl FnOnce(&Socket) -> io::Result<i32>,
+    ) -> io::Result<Option<(i32, Option<Client>)>> {
         let _alone = self.accepting.lock();
-        while poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default()))? > 0 {
-            let (accepted, peer) = listener.accept()?;
-            match self.screen(listener, accepted.try_clone()?) {
-                Ok(socket) => return Ok(Some((socket, peer))),
-                Err(_) => self.sides.gate.on_passing(move || drop(accepted)),
-            }
+        let mut queue = [PollFd::new(listener, PollFlags::IN | PollFlags::RDHUP)];
+        if poll(&mut queue, Some(&Timespec::default()))? == 0 {
+            return Ok(None);
         }
-        Ok(None)
+        // One that has been shut down is always readable, so only trying tells whether it has a client.
+        let is_shut = queue[0].revents().contains(PollFlags::RDHUP);
+        let taken = is_shut.then(|| listener.accept()).transpose()?;
+        let number = reserve(&Socket::pair(Domain::UNIX, listener.r#type()?, None)?.0)?;
+        let client = taken.or_else(|| listener.accept().ok()).and_then(|(accepted, peer)| {
+            let screened = accepted.try_clone().and_then(|copy| self.screen(listener, copy));
+            if screened.is_err() {
+                self.sides.gate.on_passing(move || drop(accepted));
+            }
+            Some((screened.ok()?, peer))
+        });
+        Ok(Some((number, client)))
     }
 
     /// What a member gets for a connection to its listener: the connection itself if a member made it,

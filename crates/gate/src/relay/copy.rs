@@ -2,14 +2,19 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
+use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
-use super::end::{End, PIECE_BYTES, Sink};
+use super::end::{Chunk, End, PIECE_BYTES, Sink};
 use crate::gate::{Gate, Passing, Room};
 
 /// What a piece costs besides its bytes, so that a stream of single bytes meets the run's bound too.
 const PIECE_OVERHEAD_BYTES: usize = 256;
+/// The kernel drops what a closed TCP socket has yet to send, once that has waited for some five minutes.
+const LOOK_FOR_ORPHAN: Duration = Duration::from_secs(30);
 
 /// Why a copy has stopped. All that came before has been written, unless it says otherwise.
 pub(super) enum Stop {
@@ -25,7 +30,7 @@ pub(super) type Flushes = mpsc::UnboundedReceiver<oneshot::Sender<()>>;
 pub(super) async fn inward(from: &End, to: &End) -> Stop {
     loop {
         let read = from.read().await;
-        let is_bulk = read.as_ref().is_ok_and(|bytes| bytes.len() == PIECE_BYTES);
+        let is_bulk = read.as_ref().is_ok_and(|chunk| chunk.bytes.len() == PIECE_BYTES);
         if let Some(stop) = deliver(read, to).await {
             return stop;
         } else if is_bulk && let Err(error) = to.splice_from(from).await {
@@ -44,6 +49,7 @@ pub(super) async fn outward(
     mut flushes: Option<&mut Flushes>,
 ) -> Stop {
     let mut held = Held { gate, pieces: VecDeque::new(), bytes: 0, is_complete: false };
+    let mut orphan = Orphan { from, next_look: Some(Instant::now() + LOOK_FOR_ORPHAN) };
     loop {
         let has_room = held.pieces.is_empty() || held.bytes < ahead_bytes && gate.has_room();
         tokio::select! {
@@ -59,26 +65,53 @@ pub(super) async fn outward(
                 held.bytes -= room.bytes - PIECE_OVERHEAD_BYTES;
                 match piece {
                     Piece::Flush(flush) => _ = flush.send(()),
-                    Piece::Read(read) => if let Some(stop) = deliver(read, to).await {
-                        return stop;
+                    Piece::Read(read) => {
+                        let mut delivery = pin!(deliver(read, to));
+                        loop {
+                            tokio::select! {
+                                biased;
+                                stop = &mut delivery => match stop {
+                                    Some(stop) => return stop,
+                                    None => break,
+                                },
+                                read = orphan.read(), if !held.is_complete => held.push(Piece::Read(read)),
+                            }
+                        }
                     }
                 }
             }
             read = from.read(), if has_room && !held.is_complete => held.push(Piece::Read(read)),
+            read = orphan.read(), if !has_room && !held.is_complete => held.push(Piece::Read(read)),
         }
     }
 }
 
-async fn deliver(read: io::Result<Vec<u8>>, to: &impl Sink) -> Option<Stop> {
+/// Reads a stream that there is no room for, once its member has closed it. The socket's buffers bound what is left.
+struct Orphan<'a> {
+    from: &'a End,
+    next_look: Option<Instant>,
+}
+
+impl Orphan<'_> {
+    async fn read(&mut self) -> io::Result<Chunk> {
+        while let Some(next_look) = self.next_look {
+            sleep_until(next_look).await;
+            self.next_look = (!(self.from.has_left)()).then(|| Instant::now() + LOOK_FOR_ORPHAN);
+        }
+        self.from.read().await
+    }
+}
+
+async fn deliver(read: io::Result<Chunk>, to: &impl Sink) -> Option<Stop> {
     match read {
-        Ok(bytes) if bytes.is_empty() => Some(Stop::Ended),
-        Ok(bytes) => to.write(bytes).await.err().map(Stop::Unwritable),
+        Ok(chunk) if chunk.bytes.is_empty() => Some(Stop::Ended),
+        Ok(chunk) => to.write(chunk).await.err().map(Stop::Unwritable),
         Err(_) => Some(Stop::Reset),
     }
 }
 
 enum Piece {
-    Read(io::Result<Vec<u8>>),
+    Read(io::Result<Chunk>),
     Flush(oneshot::Sender<()>),
 }
 
@@ -95,7 +128,7 @@ impl Held<'_> {
     fn push(&mut self, piece: Piece) {
         let mut bytes = PIECE_OVERHEAD_BYTES;
         match &piece {
-            Piece::Read(Ok(read)) if !read.is_empty() => bytes += read.len(),
+            Piece::Read(Ok(read)) if !read.bytes.is_empty() => bytes += read.bytes.len(),
             Piece::Read(_) => self.is_complete = true,
             Piece::Flush(_) => {}
         }
@@ -111,7 +144,7 @@ impl Held<'_> {
             let read = from.read_now();
             match &read {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                read => left = left.saturating_sub(read.as_ref().map_or(0, Vec::len)),
+                read => left = left.saturating_sub(read.as_ref().map_or(0, |it| it.bytes.len())),
             }
             self.push(Piece::Read(read));
         }

@@ -2,61 +2,140 @@
 //!
 //! An inherited descriptor shares its flags with the caller's, so none of those is made non-blocking.
 
+mod pages;
 mod splice;
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
+use rustix::net::sockopt::socket_domain;
+use rustix::net::{AddressFamily, RecvFlags, SendFlags};
 use rustix::termios::{OutputModes, tcgetattr};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use self::pages::Sluice;
+
 /// More than a pipe or a terminal holds, so that one read empties it.
 pub(super) const PIECE_BYTES: usize = 128 << 10;
+const QUIETLY: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIGNAL);
+
+/// What one read has brought. It has no bytes at the end of the stream.
+#[derive(Default)]
+pub(super) struct Chunk {
+    pub(super) bytes: Vec<u8>,
+    /// It is one byte, which was sent with `MSG_OOB`.
+    is_urgent: bool,
+    /// The offsets at which one write must end, and the next begin.
+    cuts: Vec<usize>,
+}
 
 pub(super) trait Sink: Sync {
-    fn write(&self, bytes: Vec<u8>) -> impl Future<Output = io::Result<()>> + Send;
+    fn write(&self, chunk: Chunk) -> impl Future<Output = io::Result<()>> + Send;
 }
 
 /// A stream socket, or the keeper's own end of a pipe or a terminal.
 pub(super) struct End {
     descriptor: AsyncFd<OwnedFd>,
-    is_socket: bool,
+    medium: Medium,
     /// The kernel reports a reset once. If a write has had it, a read sees a clean end.
     was_reset: AtomicBool,
+    sent_bytes: AtomicUsize,
+    /// Whether the other end has been closed, even if its last bytes have yet to arrive.
+    pub(super) has_left: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
+enum Medium {
+    Tcp,
+    Unix,
+    Bytes,
+    Pages(Sluice),
 }
 
 impl End {
     pub(super) fn socket(socket: OwnedFd) -> io::Result<Self> {
-        Ok(Self { descriptor: register(socket)?, is_socket: true, was_reset: false.into() })
+        let is_unix = socket_domain(&socket)? == AddressFamily::UNIX;
+        Self::new(socket, if is_unix { Medium::Unix } else { Medium::Tcp })
     }
 
-    pub(super) fn own(source: OwnedFd) -> io::Result<Self> {
+    /// If `keeps_writes_whole`, it must be a pipe.
+    pub(super) fn own(source: OwnedFd, keeps_writes_whole: bool) -> io::Result<Self> {
         rustix::io::ioctl_fionbio(&source, true)?;
-        Ok(Self { descriptor: register(source)?, is_socket: false, was_reset: false.into() })
+        let medium = if keeps_writes_whole { Medium::Pages(Sluice::new()?) } else { Medium::Bytes };
+        Self::new(source, medium)
     }
 
-    /// Empty at the end of the stream. No memory is taken while it waits.
-    pub(super) async fn read(&self) -> io::Result<Vec<u8>> {
+    fn new(descriptor: OwnedFd, medium: Medium) -> io::Result<Self> {
+        let ((was_reset, sent_bytes), has_left) = (Default::default(), Box::new(|| false));
+        Ok(Self { descriptor: register(descriptor)?, medium, was_reset, sent_bytes, has_left })
+    }
+
+    pub(super) fn is_unix(&self) -> bool {
+        matches!(self.medium, Medium::Unix)
+    }
+
+    /// No memory is taken while it waits.
+    pub(super) async fn read(&self) -> io::Result<Chunk> {
         self.descriptor.async_io(Interest::READABLE, |_| self.read_now()).await
     }
 
-    pub(super) fn read_now(&self) -> io::Result<Vec<u8>> {
-        let mut buffer = [MaybeUninit::uninit(); PIECE_BYTES];
-        let (bytes, _) = match self.is_socket {
-            true => rustix::net::recv(self, &mut buffer, RecvFlags::DONTWAIT)?.0,
-            false => rustix::io::read(self, &mut buffer)?,
+    pub(super) fn read_now(&self) -> io::Result<Chunk> {
+        let (mut buffer, mut is_urgent) = ([MaybeUninit::uninit(); PIECE_BYTES], false);
+        let (bytes, _) = match &self.medium {
+            Medium::Pages(sluice) => return sluice.read(self.as_fd()),
+            Medium::Bytes => rustix::io::read(self, &mut buffer[..])?,
+            Medium::Tcp | Medium::Unix => {
+                // A read stops before an urgent byte, but one that found nothing could begin with it.
+                rustix::net::recv(self, &mut [0], RecvFlags::DONTWAIT | RecvFlags::PEEK)?;
+                is_urgent = self.is_at_urgent_byte();
+                let room = &mut buffer[..if is_urgent { 1 } else { PIECE_BYTES }];
+                rustix::net::recv(self, room, RecvFlags::DONTWAIT)?.0
+            }
         };
         if bytes.is_empty() && self.was_reset.load(Relaxed) {
             return Err(Errno::CONNRESET.into());
         }
-        Ok(bytes.to_vec())
+        Ok(Chunk { bytes: bytes.to_vec(), is_urgent, cuts: Vec::new() })
+    }
+
+    fn is_at_urgent_byte(&self) -> bool {
+        const SIOCATMARK: u32 = 0x8905;
+        self.count(SIOCATMARK) > 0
+    }
+
+    /// How much has been written, and the peer's kernel has not yet confirmed.
+    pub(super) fn unconfirmed(&self) -> usize {
+        if self.is_unix() { 0 } else { self.count(libc::TIOCOUTQ as _) }
+    }
+
+    /// `None` unless bytes wait for the peer. It changes whenever the peer takes some.
+    pub(super) fn backlog(&self) -> Option<(usize, usize)> {
+        let queued = self.count(libc::TIOCOUTQ as _);
+        (queued > 0).then(|| (queued, self.sent_bytes.load(Relaxed)))
+    }
+
+    fn count(&self, request: u32) -> usize {
+        let mut count: libc::c_int = 0;
+        // SAFETY: each request that this module makes writes one integer.
+        unsafe { libc::ioctl(self.as_fd().as_raw_fd(), request as _, &mut count) };
+        count as usize
+    }
+
+    /// Resolves once a write would fail.
+    pub(super) async fn refuses_writes(&self) {
+        match self.is_unix() {
+            // A peer that has only stopped reading raises no flag.
+            true => {
+                deserted_or(self, || rustix::net::send(self, &[], QUIETLY) == Err(Errno::PIPE))
+                    .await
+            }
+            false => _ = self.descriptor.ready(Interest::ERROR).await,
+        }
     }
 
     fn note_reset(&self, moved: Result<usize, Errno>) -> io::Result<usize> {
@@ -74,15 +153,18 @@ impl AsFd for End {
 }
 
 impl Sink for End {
-    async fn write(&self, bytes: Vec<u8>) -> io::Result<()> {
-        let mut rest = &bytes[..];
+    async fn write(&self, chunk: Chunk) -> io::Result<()> {
+        // A closed socket answers with a reset, and drops what it has yet to send.
+        if (self.has_left)() {
+            return Err(Errno::PIPE.into());
+        }
+        let flags = if chunk.is_urgent { QUIETLY | SendFlags::OOB } else { QUIETLY };
+        let mut rest = &chunk.bytes[..];
         while !rest.is_empty() {
-            let send = |socket: &OwnedFd| {
-                let sent =
-                    rustix::net::send(socket, rest, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-                self.note_reset(sent)
-            };
-            rest = &rest[self.descriptor.async_io(Interest::WRITABLE, send).await?..];
+            let send = |socket: &OwnedFd| self.note_reset(rustix::net::send(socket, rest, flags));
+            let sent = self.descriptor.async_io(Interest::WRITABLE, send).await?;
+            self.sent_bytes.fetch_add(sent, Relaxed);
+            rest = &rest[sent..];
         }
         Ok(())
     }
@@ -95,7 +177,7 @@ pub(super) struct Blocking {
 }
 
 impl Sink for Blocking {
-    async fn write(&self, mut bytes: Vec<u8>) -> io::Result<()> {
+    async fn write(&self, Chunk { mut bytes, cuts, .. }: Chunk) -> io::Result<()> {
         let sink = self.descriptor.clone();
         // Unless it is raw, a terminal puts a return before each newline, as the inner one already has.
         let returns = OutputModes::OPOST | OutputModes::ONLCR;
@@ -104,14 +186,16 @@ impl Sink for Blocking {
             bytes = kept.map(|at| bytes[at]).collect();
         }
         let write = move || {
-            let mut rest = &bytes[..];
-            while !rest.is_empty() {
-                match rustix::io::write(&sink, rest) {
-                    Ok(length) => rest = &rest[length..],
-                    Err(Errno::AGAIN | Errno::INTR) => {
-                        _ = poll(&mut [PollFd::new(&sink, PollFlags::OUT)], None);
+            let mut at = 0;
+            for end in cuts.into_iter().chain([bytes.len()]) {
+                while at < end {
+                    match rustix::io::write(&sink, &bytes[at..end]) {
+                        Ok(length) => at += length,
+                        Err(Errno::AGAIN | Errno::INTR) => {
+                            _ = poll(&mut [PollFd::new(&sink, PollFlags::OUT)], None);
+                        }
+                        Err(error) => return Err(error.into()),
                     }
-                    Err(error) => return Err(error.into()),
                 }
             }
             Ok(())
@@ -122,10 +206,14 @@ impl Sink for Blocking {
 
 /// Resolves once nobody is left at the other end, which for a file is never.
 pub(super) async fn deserted(end: impl AsFd) {
+    deserted_or(end, || false).await;
+}
+
+async fn deserted_or(end: impl AsFd, is_done: impl Fn() -> bool) {
     // A copy has a readiness of its own, so clearing that takes no wake-up from a writer.
     if let Ok(copy) = end.as_fd().try_clone_to_owned().and_then(register) {
         while let Ok(mut event) = copy.writable().await {
-            if event.ready().is_write_closed() {
+            if event.ready().is_write_closed() || is_done() {
                 return;
             }
             event.clear_ready();

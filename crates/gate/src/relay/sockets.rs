@@ -1,13 +1,18 @@
 //! Both directions of a connection, and how each way of ending it is passed on.
 
+use std::future::pending;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::pin::pin;
 use std::time::Duration;
 
-use rustix::net::sockopt::{set_socket_keepalive, set_socket_linger, set_tcp_keepidle};
+use rustix::net::sockopt::{
+    set_socket_keepalive, set_socket_linger, set_socket_oobinline, set_tcp_keepidle, socket_linger,
+    socket_oobinline,
+};
 use rustix::net::{Shutdown, shutdown};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use super::copy::{self, Flushes, Stop};
 use super::end::{End, deserted, is_deserted};
@@ -19,42 +24,71 @@ pub(super) const AHEAD_BYTES: usize = 16 << 20;
 const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// A reset discards what is unsent, so it waits for a peer that reads at least this often.
 const RESET_PATIENCE: Duration = Duration::from_secs(2);
+/// The end of a run waits for a peer that reads at least this often.
+const END_PATIENCE: Duration = Duration::from_secs(5);
+/// The kernel does not say when a peer has taken bytes, so the keeper looks, ever less often.
+const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(250)];
+/// What the end of a stream counts for among the bytes that TCP confirms. A peer is in no hurry to confirm it.
+const END_OF_FILE: usize = 1;
+/// With this, closing a socket resets it.
+const RESETS: Option<Duration> = Some(Duration::ZERO);
 
 /// Joins two connected stream sockets until both directions have ended. Bytes, an end of file and
-/// a reset go inward at once, and outward after passing the gate.
-/// Once `no_members` resolves, it no longer waits for a peer that never closes.
-pub async fn relay(
+/// a reset go inward at once, and outward after passing the gate. `has_left` says whether the member has closed its end.
+///
+/// Once there are `no_members`, it no longer waits for a peer that never closes. If the peer does not read
+/// either, it calls `on_stall`, and carries on.
+pub(crate) async fn relay(
     gate: &Gate,
-    inside: OwnedFd,
-    outside: OwnedFd,
-    no_members: impl Future<Output = ()>,
+    [inside, outside]: [OwnedFd; 2],
+    has_left: impl Fn() -> bool + Send + Sync + 'static,
+    no_members: &CancellationToken,
+    on_stall: impl FnOnce(),
 ) -> io::Result<()> {
-    let (inside, outside) = (End::socket(inside)?, End::socket(outside)?);
-    let mut joined = pin!(join(gate, &inside, &outside, None));
+    let (mut inside, outside) = (End::socket(inside)?, &End::socket(outside)?);
+    inside.has_left = Box::new(has_left);
+    let inside = &inside;
+    [inside, outside].into_iter().try_for_each(prepare)?;
+    let mut joined = pin!(async {
+        let stop = copy_both_ways(gate, inside, outside, None, no_members.cancelled()).await;
+        gate.pass().await.map_err(|_| io::ErrorKind::ConnectionAborted)?;
+        if let Stop::Ended = stop {
+            // Any word from the peer would make a closed socket drop the rest.
+            discard_during(outside, confirmed(outside, END_OF_FILE)).await;
+            discard_unread(outside);
+            return [inside, outside].iter().try_for_each(|end| Ok(set_socket_linger(end, None)?));
+        }
+        tokio::join!(ready_for_reset(inside), ready_for_reset(outside));
+        Ok(())
+    });
     tokio::select! {
         outcome = &mut joined => return outcome,
-        () = no_members => { _ = shutdown(&outside, Shutdown::Read) }
+        () = async { no_members.cancelled().await; stalled(outside, END_PATIENCE).await } => on_stall(),
     }
     joined.await
 }
 
-/// Only an inherited socket has `flushes`.
-pub(super) async fn join(
+/// The same for the caller's socket, which gets its options back unless the gate is shut.
+pub(super) async fn relay_inherited(
     gate: &Gate,
     inside: &End,
     outside: &End,
-    flushes: Option<Flushes>,
+    flushes: Flushes,
 ) -> io::Result<()> {
-    let linger = |time| [inside, outside].iter().try_for_each(|end| set_socket_linger(end, time));
-    // However this ends, even by the keeper's death, a stream that was cut short must not look whole.
-    linger(Some(Duration::ZERO))?;
-    let stop = copy_both_ways(gate, inside, outside, flushes).await;
+    // Another run that shares the socket may have set it to reset, and may end first.
+    let linger = socket_linger(outside)?.filter(|time| !time.is_zero());
+    let is_inline = socket_oobinline(outside)?;
+    [inside, outside].into_iter().try_for_each(prepare)?;
+    copy_both_ways(gate, inside, outside, Some(flushes), pending()).await;
     gate.pass().await.map_err(|_| io::ErrorKind::ConnectionAborted)?;
-    if let Stop::Ended = stop {
-        return Ok(linger(None)?);
-    }
-    tokio::join!(sent(inside), sent(outside));
-    Err(io::ErrorKind::ConnectionReset.into())
+    Ok(set_socket_linger(outside, linger).and(set_socket_oobinline(outside, is_inline))?)
+}
+
+fn prepare(end: &End) -> io::Result<()> {
+    // However this ends, even by the keeper's death, a stream that was cut short must not look whole.
+    set_socket_linger(end, RESETS)?;
+    // Otherwise a read skips an urgent byte.
+    Ok(set_socket_oobinline(end, true)?)
 }
 
 async fn copy_both_ways(
@@ -62,11 +96,20 @@ async fn copy_both_ways(
     inside: &End,
     outside: &End,
     flushes: Option<Flushes>,
+    no_members: impl Future<Output = ()>,
 ) -> Stop {
     let is_inherited = flushes.is_some();
     let mut outward = pin!(async {
         let mut flushes = flushes;
-        let stop = copy::outward(gate, inside, outside, AHEAD_BYTES, flushes.as_mut()).await;
+        let stop = tokio::select! {
+            biased;
+            stop = copy::outward(gate, inside, outside, AHEAD_BYTES, flushes.as_mut()) => stop,
+            () = outside.refuses_writes() => Stop::Unwritable(io::ErrorKind::BrokenPipe.into()),
+        };
+        // The member's next write fails, as it would have on the peer's own socket.
+        if matches!(stop, Stop::Unwritable(_)) && inside.is_unix() {
+            _ = shutdown(inside, Shutdown::Read);
+        }
         // The caller may go on writing to its socket after the command has closed its own copy.
         if matches!(stop, Stop::Ended) && !(is_inherited && is_deserted(inside)) {
             _ = shutdown(outside, Shutdown::Write);
@@ -86,52 +129,79 @@ async fn copy_both_ways(
                 _ = set_tcp_keepidle(inside, PROBE_AFTER).and(set_socket_keepalive(inside, true));
                 tokio::select! {
                     biased;
-                    stop = inward => stop,
+                    stop = inward => match stop {
+                        Stop::Unwritable(_) if outside.unconfirmed() > END_OF_FILE => Stop::Ended,
+                        stop => stop,
+                    },
                     () = deserted(inside) => Stop::Ended,
+                    () = no_members => Stop::Ended,
                 }
             }
-            Stop::Unwritable(_) => {
-                discard_during(inside, inward).await;
-                stop
-            }
+            Stop::Unwritable(_) => tokio::select! {
+                _ = discard_during(inside, inward) => stop,
+                () = deserted(inside) => stop,
+            },
             Stop::Reset | Stop::Shut => stop,
         },
         stop = &mut inward => match stop {
             Stop::Ended => outward.await,
             // The rest of the input is the caller's.
             Stop::Unwritable(_) if is_inherited => outward.await,
-            Stop::Unwritable(_) => {
-                discard_during(outside, outward).await;
-                stop
-            }
+            Stop::Unwritable(_) => discard_during(outside, outward).await,
             Stop::Reset | Stop::Shut => stop,
         },
     }
 }
 
 /// A program that is stuck in a write to a peer that has gone would never read that peer's last words.
-async fn discard_during(from: &End, last_words: impl Future<Output = Stop>) {
+async fn discard_during<T>(from: &End, last_words: impl Future<Output = T>) -> T {
     let discard = async {
-        while from.read().await.is_ok_and(|bytes| !bytes.is_empty()) {}
-        std::future::pending().await
+        while from.read().await.is_ok_and(|chunk| !chunk.bytes.is_empty()) {}
+        pending().await
     };
     tokio::select! {
-        _ = last_words => {}
-        () = discard => {}
+        outcome = last_words => outcome,
+        outcome = discard => outcome,
     }
 }
 
-async fn sent(socket: &End) {
-    let (mut least, mut since) = (libc::c_int::MAX, Instant::now());
-    while !is_deserted(socket) && since.elapsed() < RESET_PATIENCE {
-        let mut unsent: libc::c_int = 0;
-        // SAFETY: it writes one integer. It fails for a Unix socket, which has nothing unsent.
-        unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::SIOCOUTQNSD as _, &mut unsent) };
-        if unsent == 0 {
-            return;
-        } else if unsent < least {
-            (least, since) = (unsent, Instant::now());
-        }
-        sleep(Duration::from_millis(5)).await;
+/// A socket that is closed with anything unread is reset. This does not chase a peer that goes on writing.
+fn discard_unread(from: &End) {
+    let mut left = rustix::io::ioctl_fionread(from).unwrap_or(0) as usize;
+    while left > 0
+        && let Ok(length @ 1..) = from.read_now().map(|chunk| chunk.bytes.len())
+    {
+        left = left.saturating_sub(length);
     }
+}
+
+async fn ready_for_reset(socket: &End) {
+    tokio::select! {
+        () = confirmed(socket, 0) => {}
+        () = stalled(socket, RESET_PATIENCE) => {}
+    }
+}
+
+/// Resolves once the peer's kernel has all but `spared` of what was written, or nothing more can come from it.
+async fn confirmed(socket: &End, spared: usize) {
+    let since = Instant::now();
+    while socket.unconfirmed() > spared && !is_deserted(socket) {
+        pause(since).await;
+    }
+}
+
+/// Resolves once bytes have waited for the peer, which has taken none, for `patience`.
+async fn stalled(socket: &End, patience: Duration) {
+    let (began, mut since, mut last) = (Instant::now(), Instant::now(), None);
+    while since.elapsed() < patience {
+        pause(began).await;
+        let backlog = socket.backlog();
+        if std::mem::replace(&mut last, backlog) != backlog || backlog.is_none() {
+            since = Instant::now();
+        }
+    }
+}
+
+async fn pause(began: Instant) {
+    sleep((began.elapsed() / 8).clamp(PAUSES[0], PAUSES[1])).await;
 }

@@ -239,3 +239,35 @@ fn a_download_arrives_whole_and_one_that_is_cut_short_says_so() {
         assert_eq!(member.answer(), expected);
     }
 }
+
+/// The kernel gives up on a closed socket after some minutes, which an outage can outlast.
+#[test]
+fn what_a_closed_socket_has_yet_to_send_is_taken_during_an_outage_and_survives_a_word_from_the_peer()
+ {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    outsider.run("l = listening(('127.0.0.1', 80))");
+    member.run("c = connected(('127.0.0.1', 80))");
+    host.hold();
+    let sent = member.ask("sent = fill(c, 256 << 20); c.close(); sent");
+    outsider.run("c, _ = l.accept(); c.send(b'receiving')");
+    let is_sending = "any(row.split()[3] == '04' for row in open('/proc/net/tcp'))";
+    eventually(|| member.ask(is_sending) == "False");
+    host.release();
+    assert_eq!(outsider.ask("len(read_all(c))"), sent);
+}
+
+#[test]
+fn an_urgent_byte_stays_urgent_in_each_direction() {
+    let host = Host::new();
+    let (mut sender, mut receiver) = host.actors();
+    receiver.run("l = listening(('127.0.0.1', 80))");
+    sender.run("c = connected(('127.0.0.1', 80))");
+    receiver.run("c, _ = l.accept()");
+    for _ in 0..2 {
+        sender.run("c.send(b'ab!', socket.MSG_OOB); c.send(b'cd'); c.shutdown(socket.SHUT_WR)");
+        let hear = "select.select([], [], [c], 60); c.recv(1, socket.MSG_OOB), read_all(c)";
+        assert_eq!(receiver.ask(hear), "(b'!', b'abcd')");
+        std::mem::swap(&mut sender, &mut receiver);
+    }
+}

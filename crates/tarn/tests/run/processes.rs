@@ -133,3 +133,23 @@ fn nothing_can_be_mounted_inside() {
     1
     ");
 }
+
+#[test]
+fn a_peer_that_reads_only_after_the_run_and_its_mount_have_ended_gets_every_byte() {
+    let rig = &Rig::new();
+    let mount = rig.testbed.mount();
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = server.local_addr().unwrap().port();
+    let upload = format!(
+        "import contextlib, socket
+client, sent = socket.create_connection(('127.0.0.1', {port})), 0
+client.settimeout(1)
+with contextlib.suppress(TimeoutError):
+    while True: sent += client.send(bytes(1 << 16))
+print(sent)"
+    );
+    let sent = rig.run(&mount, &format!("tarn run . -- python3 -c \"{upload}\""));
+    mount.unmount();
+    let got = std::io::copy(&mut server.accept().unwrap().0, &mut std::io::sink()).unwrap();
+    assert_eq!(got.to_string(), sent);
+}

@@ -1,13 +1,4 @@
-"""After a run that inherited a TCP socket and left input on it unread, the caller's own later reply is cut short when the caller closes it.
-
-Kind: lost-data
-Needs: plain use (a script under inetd or a socket unit, or one with `exec 3<>/dev/tcp/...`, that calls `tarn run` and then sends a result)
-Promise: 145, "all output arrives", and 147. gate/README.md admits only that "input is read ahead".
-Cause: `join` in gate/src/relay/sockets.rs sets SO_LINGER 0 on the caller's socket, and clears it only after `Stop::Ended`. A command that ends
-    with unread input resets its stand-in, so the option stays, and the caller's `close` drops what is unsent. Traced by reading the option.
-Fix: put an inherited socket's own setting back unless the run has failed.
-Seen: 3 of 3 runs; the control held in 2 of 2.
-"""
+"""After a run that left input unread on an inherited socket, the caller's own reply on it arrives whole."""
 import contextlib
 import os
 import socket

@@ -4,7 +4,9 @@ use std::io;
 use std::time::Instant;
 
 use rustix::event::epoll;
+use rustix::fs::fstat;
 use rustix::io::Errno;
+use socket2::SockAddr;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -14,11 +16,21 @@ use crate::net::unix::UnixSockets;
 pub(super) async fn accept(call: &Call, unix: &UnixSockets) -> io::Result<Answer> {
     let [_, address_at, length_at, flags, ..] = call.arguments();
     let flags = if call.number() == libc::SYS_accept4 { flags as i32 } else { 0 };
-    let began = Instant::now();
+    let (began, first) = (Instant::now(), fstat(call.socket()?)?.st_ino);
     loop {
         let listener = call.socket()?;
-        if let Some((socket, peer)) = unix.accept(&listener)? {
-            socket.set_nonblocking(flags & libc::SOCK_NONBLOCK != 0)?;
+        // Another thread has closed it, and its number now belongs to another socket.
+        if fstat(&listener)?.st_ino != first {
+            return Err(Errno::BADF.into());
+        }
+        let reserve = |placeholder: &_| call.give(placeholder, None, flags & libc::SOCK_CLOEXEC);
+        if let Some((number, client)) = unix.accept(&listener, reserve)? {
+            let (socket, peer) = client.unzip();
+            if let Some(socket) = socket {
+                socket.set_nonblocking(flags & libc::SOCK_NONBLOCK != 0)?;
+                call.give(&socket, Some(number), flags & libc::SOCK_CLOEXEC)?;
+            }
+            let peer = peer.map_or_else(|| SockAddr::unix(""), Ok)?;
             if address_at != 0 {
                 let mut room = [0; 4];
                 call.read(length_at, &mut room)?;
@@ -29,7 +41,7 @@ pub(super) async fn accept(call: &Call, unix: &UnixSockets) -> io::Result<Answer
                 })?;
                 call.write(length_at, &peer.len().to_ne_bytes())?;
             }
-            return Ok(Answer::Descriptor(socket, flags & libc::SOCK_CLOEXEC));
+            return Ok(Answer::Descriptor(number));
         } else if listener.nonblocking()?
             || listener.read_timeout()?.is_some_and(|limit| began.elapsed() >= limit)
         {

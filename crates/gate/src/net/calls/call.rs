@@ -88,8 +88,8 @@ pub(super) enum Answer {
     GoAhead,
     /// The keeper has made it.
     Done,
-    /// The keeper has made it, and it returns this descriptor, with these flags.
-    Descriptor(Socket, i32),
+    /// The keeper has made it, and it returns this descriptor, which the caller has been given.
+    Descriptor(i32),
 }
 
 #[derive(Clone)]
@@ -114,27 +114,27 @@ impl Call {
     pub(super) fn answer(self, outcome: io::Result<Answer>) {
         let mut response =
             libc::seccomp_notif_resp { id: self.notice.id, val: 0, error: 0, flags: 0 };
-        let filled = outcome.and_then(|answer| {
-            match answer {
-                Answer::GoAhead => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
-                Answer::Done => {}
-                Answer::Descriptor(socket, flags) => {
-                    response.val = self.give(&socket, flags)?.into()
-                }
-            }
-            Ok(())
-        });
-        response.error = filled.err().map_or(0, |error| -error.raw_os_error().unwrap_or(libc::EIO));
+        match outcome {
+            Ok(Answer::GoAhead) => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
+            Ok(Answer::Done) => {}
+            Ok(Answer::Descriptor(number)) => response.val = number.into(),
+            Err(error) => response.error = -error.raw_os_error().unwrap_or(libc::EIO),
+        }
         // SAFETY: the request reads a `seccomp_notif_resp`. It fails only if the caller has been killed.
         unsafe {
             libc::ioctl(self.listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &mut response)
         };
     }
 
-    fn give(&self, socket: &Socket, flags: i32) -> io::Result<i32> {
-        let (id, srcfd) = (self.notice.id, socket.as_raw_fd() as u32);
-        let gift =
-            libc::seccomp_notif_addfd { id, flags: 0, srcfd, newfd: 0, newfd_flags: flags as u32 };
+    /// Gives the caller a socket, in the place of its descriptor `number`, or else under the first that is free.
+    pub(super) fn give(&self, socket: &Socket, number: Option<i32>, flags: i32) -> io::Result<i32> {
+        let gift = libc::seccomp_notif_addfd {
+            id: self.notice.id,
+            flags: number.map_or(0, |_| libc::SECCOMP_ADDFD_FLAG_SETFD as u32),
+            srcfd: socket.as_raw_fd() as u32,
+            newfd: number.unwrap_or(0) as u32,
+            newfd_flags: flags as u32,
+        };
         // SAFETY: the request reads a `seccomp_notif_addfd`.
         let given = unsafe {
             libc::ioctl(self.listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_ADDFD, &gift)

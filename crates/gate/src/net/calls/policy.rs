@@ -57,6 +57,11 @@ pub(super) fn program() -> Program {
     let argument = |index: i32| half(2 * index);
     // Signal 0 only asks whether a process exists.
     let signal = |call, index| on(call, &[argument(index), when(0, &[allow()]), report()]);
+    // With 32 and 33 the C library cancels a thread of its own process, or has each change its ids. It takes any
+    // failure, even EINTR, for a thread that has ended.
+    let among_threads = |tgkill| {
+        on(tgkill, &[argument(2), [0, 32, 33].map(|it| when(it, &[allow()])).concat(), report()])
+    };
 
     // Programs that ask for multipath TCP, as Go's servers do, fall back on TCP.
     let internet = [argument(2), when_at_least(256, &[refuse(libc::EPROTONOSUPPORT)]), allow()];
@@ -86,6 +91,7 @@ pub(super) fn program() -> Program {
         on(libc::SYS_socket, &families),
         // A ring connects and sends without system calls.
         on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
+        among_threads(libc::SYS_tgkill),
         SIGNALS.map(|(call, _, index)| signal(call, index)).concat(),
         allow(),
     ];
@@ -93,6 +99,7 @@ pub(super) fn program() -> Program {
         load_word(offset_of!(seccomp_data, nr) as i32),
         narrow::SOCKET_CALLS.iter().flat_map(|call| on(*call, &[refuse(libc::EACCES)])).collect(),
         on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
+        among_threads(narrow::TGKILL),
         SIGNALS.map(|(_, call, index)| signal(call, index)).concat(),
         allow(),
     ];

@@ -20,7 +20,8 @@ impl End {
         }
         let Ok((outlet, inlet)) = pipe_with(PipeFlags::CLOEXEC) else { return Ok(()) };
         _ = fcntl_setpipe_size(&inlet, PIPE_BYTES);
-        loop {
+        while from.count(libc::FIONREAD as _) > 0 && !from.is_at_urgent_byte() && !(self.has_left)()
+        {
             let taken = splice(from, None, &inlet, None, PIPE_BYTES, SpliceFlags::NONBLOCK);
             let Ok(mut left @ 1..) = from.note_reset(taken) else { return Ok(()) };
             while left > 0 {
@@ -30,5 +31,6 @@ impl End {
                 left -= self.descriptor.async_io(Interest::WRITABLE, give).await?;
             }
         }
+        Ok(())
     }
 }
