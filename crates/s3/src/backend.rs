@@ -124,9 +124,13 @@ impl S3Backend {
         let Some(credentials) = &self.credentials else { return send().await };
         let keys = credentials.current();
         let outcome = send().await;
-        let is_disowned =
-            outcome.as_ref().err().and_then(Rejection::behind).is_some_and(Rejection::disowns_keys);
-        if is_disowned && credentials.have_outlived(keys).await { send().await } else { outcome }
+        let are_keys_blamed =
+            outcome.as_ref().err().and_then(Rejection::behind).is_some_and(Rejection::blames_keys);
+        if are_keys_blamed && credentials.have_outlived(keys).await {
+            send().await
+        } else {
+            outcome
+        }
     }
 
     async fn get_range(

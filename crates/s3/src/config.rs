@@ -14,7 +14,7 @@ use reqsign_aws_core::SharedConfig;
 use reqwest::Certificate;
 use tarn_format::{Cipher, Encryption};
 
-use crate::credentials::{self, Credentials};
+use crate::credentials::{self, Credentials, KEYS_FROM_PROFILE, are_keys_from_profile};
 use crate::http_client::{Roots, is_yes};
 use crate::rejection::root_cause;
 use crate::route::{Route, Way};
@@ -85,8 +85,19 @@ impl S3Config {
         }))
     }
 
+    /// The environment in which an heir has this process's settings, and its sources of keys.
+    pub fn environment_for_heir() -> impl Iterator<Item = (OsString, OsString)> {
+        let config = Self::from_env();
+        let choices = [("TARN_LOG_", config.for_fast_log()), ("AWS_", config)];
+        let choices = choices.into_iter().filter(|(_, config)| !config.has_keys());
+        Self::environment().chain(choices.map(|(prefix, Self { variables, .. })| {
+            let is_so = block_on(are_keys_from_profile(&credentials::context(variables, None)));
+            (format!("{prefix}{KEYS_FROM_PROFILE}").into(), is_so.to_string().into())
+        }))
+    }
+
     /// This process's environment, in a form that gives the same settings in any working directory.
-    pub fn environment() -> impl Iterator<Item = (OsString, OsString)> {
+    fn environment() -> impl Iterator<Item = (OsString, OsString)> {
         std::env::vars_os().map(|(name, value)| {
             let is_file =
                 name.to_str().is_some_and(|name| FILES.iter().any(|it| name.ends_with(it)));

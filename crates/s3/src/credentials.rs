@@ -4,9 +4,14 @@
 //! They are renewed in the background long before they expire, because a lease renewal cannot
 //! afford to wait for a token service.
 
-use std::sync::{Arc, OnceLock};
+mod source;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
+pub(crate) use self::source::{KEYS_FROM_PROFILE, are_keys_from_profile};
+use self::source::{NO_SOURCE, Sources};
 use crate::http_client::{PlainClient, Roots};
 use crate::rejection::NoCredentials;
 use async_trait::async_trait;
@@ -14,11 +19,8 @@ use bytes::Bytes;
 use object_store::aws::AwsCredential;
 use object_store::client::HttpService;
 use object_store::{ClientOptions, CredentialProvider};
-use reqsign_aws_core::{Credential, DefaultCredentialProvider, IMDSv2CredentialProvider};
 use reqsign_command_execute_tokio::TokioCommandExecute;
-use reqsign_core::{
-    Context, Error, FileRead, HttpSend, ProvideCredential, ProvideCredentialChain, StaticEnv,
-};
+use reqsign_core::{Context, Error, FileRead, HttpSend, StaticEnv};
 use reqsign_crypto_rustcrypto::RustCryptoProvider;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{sleep, timeout};
@@ -44,9 +46,9 @@ pub(crate) fn context(
     env.home_dir = env.envs.get("HOME").map(Into::into).or_else(std::env::home_dir);
     Context::new()
         .with_env(env)
-        .with_file_read(Files)
+        .with_file_read(Files::default())
         .with_http_send(Http { roots, client: OnceCell::new() })
-        .with_command_execute(TokioCommandExecute)
+        .with_command_execute(TokioCommandExecute.with_timeout(FETCH_DEADLINE))
         .with_crypto(RustCryptoProvider)
 }
 
@@ -113,7 +115,7 @@ impl CredentialProvider for Credentials {
 }
 
 async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: &Notify) {
-    let mut sources = Sources::new();
+    let mut sources = Sources::new(context);
     loop {
         let renew_after = match fetch(&mut sources, context).await {
             Ok((keys, renew_after)) => {
@@ -136,43 +138,16 @@ async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: 
     }
 }
 
-/// The chain of sources, which passes over one that fails. It ends with the machine's role, which
-/// is there without having been chosen, and must not displace one that has been.
-struct Sources {
-    chosen: DefaultCredentialProvider,
-    has_chosen_answered: bool,
-}
-
-impl Sources {
-    fn new() -> Self {
-        let chosen = DefaultCredentialProvider::builder().no_imds().build();
-        Self { chosen, has_chosen_answered: false }
-    }
-
-    async fn ask(&mut self, context: &Context) -> reqsign_core::Result<Option<Credential>> {
-        let outcome = self.chosen.provide_credential(context).await;
-        self.has_chosen_answered |= matches!(outcome, Ok(Some(_)));
-        match outcome {
-            _ if self.has_chosen_answered => outcome,
-            // A profile may assume its role with the machine's keys.
-            Err(_) => DefaultCredentialProvider::new().provide_credential(context).await,
-            Ok(_) => {
-                let machine = IMDSv2CredentialProvider::default();
-                ProvideCredentialChain::new().push(machine).provide_credential(context).await
-            }
-        }
-    }
-}
-
 /// Gives keys, and how long to wait before fetching the next ones.
 async fn fetch(
     sources: &mut Sources,
     context: &Context,
 ) -> Result<(AwsCredential, Duration), NoCredentials> {
-    let found = match timeout(FETCH_DEADLINE, sources.ask(context)).await {
+    let context = context.clone().with_file_read(Files::default());
+    let found = match timeout(FETCH_DEADLINE, sources.ask(&context)).await {
         Ok(Ok(Some(found))) => Ok(found),
-        Ok(Ok(None)) => Err("AWS_ACCESS_KEY_ID is unset, and no profile or role gave any".into()),
-        Ok(Err(error)) => Err(error.to_string()),
+        Ok(Ok(None)) => Err(NO_SOURCE.into()),
+        Ok(Err(error)) => Err([&[error.to_string()], error.context()].concat().join("; ")),
         Err(_) => Err("their source did not answer".into()),
     };
     let found = found.map_err(NoCredentials)?;
@@ -187,13 +162,23 @@ async fn fetch(
     Ok((keys, renew_after))
 }
 
-/// Reads without a runtime, so that a profile can be consulted before there is one.
-#[derive(Debug)]
-struct Files;
+/// Reads each file once, so that a choice and what follows from it agree. It needs no runtime, so that a profile can be
+/// consulted before there is one.
+#[derive(Default)]
+struct Files(Mutex<HashMap<String, std::io::Result<Vec<u8>>>>);
 
 impl FileRead for Files {
     async fn file_read(&self, path: &str) -> reqsign_core::Result<Vec<u8>> {
-        std::fs::read(path).map_err(|error| failure(format!("{path}: {error}")))
+        let mut files = self.0.lock().expect("nothing panics under it");
+        let read = files.entry(path.to_owned()).or_insert_with(|| std::fs::read(path));
+        read.as_ref().cloned().map_err(|error| failure(format!("{path}: {error}")))
+    }
+}
+
+/// The files hold secrets.
+impl std::fmt::Debug for Files {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Files")
     }
 }
 

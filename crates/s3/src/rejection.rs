@@ -76,7 +76,7 @@ impl Rejection {
     }
 
     /// Whether it is the keys themselves that are wrong, and not what they were used for.
-    pub(crate) fn disowns_keys(&self) -> bool {
+    fn disowns_keys(&self) -> bool {
         self.status == StatusCode::UNAUTHORIZED
             || matches!(
                 self.kind(),

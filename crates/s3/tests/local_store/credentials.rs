@@ -98,3 +98,19 @@ async fn having_no_keys_at_all_is_said_plainly() {
     let error = backend.get("head", None).await.unwrap_err();
     assert!(matches!(&error, Refused(why) if why.starts_with("no AWS credentials")), "{error:?}");
 }
+
+#[tokio::test]
+async fn a_missing_profile_is_not_replaced_by_the_containers_role() {
+    let agent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    agent.set_nonblocking(true).unwrap();
+    let uri = format!("http://{}/role", agent.local_addr().unwrap());
+    for choice in [("AWS_PROFILE", "mistyped"), ("AWS_KEYS_FROM_PROFILE", "true")] {
+        let home = TempDir::new().unwrap();
+        let role = ("AWS_CONTAINER_CREDENTIALS_FULL_URI", uri.as_str());
+        let backend =
+            client(&home, "", &[("AWS_ENDPOINT_URL", "http://127.0.0.1:1"), role, choice]);
+        let error = backend.get("head", None).await.unwrap_err();
+        assert!(matches!(&error, Refused(why) if why.contains("is missing")), "{error:?}");
+        assert!(agent.accept().is_err());
+    }
+}

@@ -403,7 +403,7 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
 }
 
 async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure> {
-    let mut bequest = Bequest::new(S3Config::environment());
+    let mut bequest = Bequest::new(S3Config::environment_for_heir());
     let prepared = match deposit {
         Some(deposit) => heir::prepare(args, deposit).await?,
         None => prepare(args).await?,

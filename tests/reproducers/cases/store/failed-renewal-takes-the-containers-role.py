@@ -1,17 +1,4 @@
-"""If a mount's `credential_process` fails once, the mount drops its good keys and signs with the role of the task or pod that it runs in.
-
-Kind: security
-Needs: one ordinary fault (the source of keys fails at one renewal, on a host that has a container's role, as on ECS or with EKS Pod Identity)
-Promise: 322, "Tarn ... never falls back from given keys to the machine's role"; crates/tarn/README.md: "Once another source has given
-credentials, a mount never falls back on the machine's role". A mount that was confined to one volume (110) then acts with the wider role.
-The source is not asked again until a refusal,
-or until half of the role's six hours have passed.
-Cause: `Sources` in crates/s3/src/credentials.rs leaves only IMDS out of reqsign's chain. Its `fallback` chain (web identity, process,
-container) passes over a source that fails, and so ends at the container's role. Read in both, and seen in the requests' signatures.
-Fix: remember which source first answered, and ask only that one. By reading, a failing web identity, and a file of keys that is missing
-for a moment, fall through the same chain.
-Seen: 4 of 4 runs; the control held in 1 of 1.
-"""
+"""A mount whose `credential_process` fails at a renewal keeps its keys, and never signs with its container's role."""
 import http.server
 import json
 import os

@@ -1,13 +1,4 @@
-"""If a mount's `credential_process` is failing during `tarn upgrade`, the upgrade succeeds, and the mount signs with the role of its task or pod from then on.
-
-Kind: security
-Needs: one ordinary fault (the source of keys fails during an upgrade, on a host that has a container's role)
-Promise: 322, "Tarn ... never falls back from given keys to the machine's role", and 157, "If the heir cannot start ... the old build goes on".
-Cause: read, and seen in the requests' signatures. An heir begins with a new `Sources` (s3/src/credentials.rs), and knows nothing of which source its predecessor used.
-Fix: let a profile that names a source exclude all others, from the first try. Remembering which source first answered, as would mend
-    `failed-renewal-takes-the-containers-role`, is not enough unless the heir is told. By reading, an heir falls back on the instance's role too.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A mount whose `credential_process` is failing during `tarn upgrade` never signs with its container's role."""
 import http.server
 import json
 import os
