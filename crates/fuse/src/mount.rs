@@ -170,7 +170,7 @@ impl Serving {
     /// file may be committed. And the kernel has no pages that would go out of date.
     pub async fn until(mut self, stop: impl Future<Output = ()>) {
         tokio::select! {
-            () = self.readers.ended() => {}
+            () = self.readers.ended() => tracing::info!("the mount has been unmounted or aborted"),
             () = stop => {
                 // Holding on makes the mount busy, which would fail a `tarn umount` that has the lock.
                 self.attachment.lock();

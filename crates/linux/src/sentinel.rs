@@ -40,7 +40,7 @@ pub use self::signals::admit_stop_signals;
 pub use self::watch::serve_if_sentinel;
 use crate::bequest::{Deposit, Word, keep_open_in};
 use crate::dentry::NodeId;
-use crate::device::hold_namespace;
+use crate::device::{hold_namespace, is_connected};
 use crate::mount_table::{MountEntry, abort_switch};
 use crate::notifier::message_to_resend;
 
@@ -97,7 +97,9 @@ impl Sentinel {
         let abort = abort_switch(entry).map(Stdio::from).or_else(|error| {
             rustix::io::write(device, &message_to_resend()).map(|_| Stdio::null()).or(Err(error))
         });
-        command.stdout(abort?).stderr(hold_namespace()?);
+        // A mount that has gone has given up its number, so that switch may be any other mount's.
+        let abort = if is_connected(device) { abort? } else { Stdio::null() };
+        command.stdout(abort).stderr(hold_namespace()?);
         keep_open_in(&mut command, shared);
         let prepare = || {
             // Within a session any user may send SIGCONT, and give the daemon as its sender.
