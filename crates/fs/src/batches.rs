@@ -49,6 +49,8 @@ pub enum BatchKind {
 struct Batch {
     /// If it is a run, the spell with whose end it fails.
     spell: Option<Spell>,
+    /// The user who began it, unless it is inherited from a daemon that recorded none.
+    maker: Option<u32>,
     /// `None` once it is ending.
     tag: Option<BatchTag>,
     /// The handles, open for writing, that members have closed and the kernel has not yet released.
@@ -77,8 +79,14 @@ impl Batches {
         Self { context, running, gated, gated_count }
     }
 
-    /// Begins a batch, which lasts until it is ended or `directory` is released. `outer` is its maker's own tag.
-    pub fn begin(&self, directory: Handle, kind: BatchKind, outer: BatchTag) -> Result<BatchTag> {
+    /// Begins a batch, which lasts until it is ended or `directory` is released. `outer` is the batch that its `maker` is in.
+    pub fn begin(
+        &self,
+        directory: Handle,
+        kind: BatchKind,
+        maker: u32,
+        outer: Option<BatchTag>,
+    ) -> Result<BatchTag> {
         let open = self.context.open.handle(directory)?;
         require(open.is_directory, libc::ENOTDIR)?;
         let spell = (kind == BatchKind::Run).then(|| self.context.mount.spell()).transpose()?;
@@ -87,10 +95,10 @@ impl Batches {
         let mut batches = self.running.lock();
         require(!batches.contains_key(&directory), libc::EBUSY)?;
         require(batches.len() < BATCHES_MAX, libc::EAGAIN)?;
-        let batch = Batch { spell, tag: Some(tag), ..Batch::default() };
+        let batch = Batch { spell, maker: Some(maker), tag: Some(tag), ..Batch::default() };
         batches.insert(directory, batch);
         self.change_gated(|gated| {
-            let run = spell.map(|spell| (directory, spell)).or(gated.get(&outer).copied());
+            let run = spell.map(|spell| (directory, spell)).or_else(|| gated.get(&outer?).copied());
             gated.extend(run.map(|run| (tag, run)));
         });
         self.record(directory, &batches[&directory]);
@@ -104,6 +112,12 @@ impl Batches {
         let mut gated = self.gated.write();
         change(&mut gated);
         self.gated_count.store(gated.len(), Ordering::SeqCst);
+    }
+
+    /// Whether a process that carries `tag` is a member of a batch. It must have `come_from` the user who began that.
+    pub fn admits(&self, tag: BatchTag, comes_from: impl FnOnce(u32) -> bool) -> bool {
+        let maker = || Some(self.running.lock().values().find(|it| it.tag == Some(tag))?.maker);
+        BatchTag::RANGE.contains(&tag.0) && maker().is_some_and(|it| it.is_none_or(comes_from))
     }
 
     /// How many batches and runs there are.

@@ -60,17 +60,22 @@ impl Rebuildable {
         Self { context, recent_names: RecentNames::default() }
     }
 
-    /// Marks the directory `name` in `parent` as rebuildable, if `user` is its owner or root.
+    /// Marks the directory `name` in `parent` as rebuildable, if the caller `may_act_as` its owner.
     ///
     /// The mark also covers any later directory of that name that has the same owner.
-    pub async fn mark(&self, parent: Ino, name: &[u8], user: u32) -> Result<()> {
+    pub async fn mark(
+        &self,
+        parent: Ino,
+        name: &[u8],
+        may_act_as: impl Fn(u32) -> bool + Sync,
+    ) -> Result<()> {
         let entry = inode::entry_key(parent, name)?;
         let key = RebuildableMark { parent, name }.key();
         self.context
             .change(|transaction, _| {
                 let entry: Entry = transaction.get(&entry)?.ok_or(Errno(libc::ENOENT))?;
                 let owner = inode::load_directory(transaction, entry.ino)?.uid;
-                require(user == owner || user == 0, libc::EPERM)?;
+                require(may_act_as(owner), libc::EPERM)?;
                 make_room_for(transaction, &key)?;
                 transaction.put(key.clone(), &u64::from(owner));
                 inode::touch_root(transaction)
@@ -78,13 +83,19 @@ impl Rebuildable {
             .await
     }
 
-    /// Removes a mark, if `user` is root or the owner that it names. ENODATA if there is none.
-    pub async fn unmark(&self, parent: Ino, name: &[u8], user: u32) -> Result<()> {
+    /// Removes a mark, if the caller `may_act_as` the owner that it names. ENODATA if there is none.
+    pub async fn unmark(
+        &self,
+        parent: Ino,
+        name: &[u8],
+        may_act_as: impl Fn(u32) -> bool + Sync,
+    ) -> Result<()> {
+        inode::entry_key(parent, name)?;
         let key = RebuildableMark { parent, name }.key();
         self.context
             .change(|transaction, _| {
                 let owner: u64 = transaction.get(&key)?.ok_or(Errno(libc::ENODATA))?;
-                require(u64::from(user) == owner || user == 0, libc::EPERM)?;
+                require(may_act_as(owner as u32), libc::EPERM)?;
                 transaction.delete(key.clone());
                 inode::touch_root(transaction)
             })

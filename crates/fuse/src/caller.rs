@@ -12,7 +12,7 @@
 
 use rustix::thread::CapabilitySet;
 use tarn_format::Attributes;
-use tarn_fs::BatchTag;
+use tarn_fs::{BatchTag, Batches};
 use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::id_maps::{self, IdMaps, Mappable};
@@ -20,7 +20,7 @@ use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::request::Request;
 use tarn_linux::threads::{Thread, field};
 
-use crate::ioctls::TAG_LIMIT;
+use crate::membership;
 
 pub(crate) const READ: u16 = 4;
 pub(crate) const WRITE: u16 = 2;
@@ -93,12 +93,11 @@ impl Caller {
         matches!(self.origin, Origin::Own(_) | Origin::Replay)
     }
 
-    /// The value of the resource limit that would carry its batch tag. For most threads it
-    /// matches no batch. `None` if the thread cannot be seen.
+    /// The tag of the batch that it is a member of, if any.
     ///
     /// The thread is waiting for our reply, so its id cannot have passed to another.
-    pub(crate) fn batch_tag(self) -> Option<BatchTag> {
-        batch_tag_of(self.thread)
+    pub(crate) fn batch_tag(self, batches: &Batches) -> Option<BatchTag> {
+        membership::batch_of(batches, self.thread, Some(self.user))
     }
 
     /// Whether `group` is its own, or is seen among its supplementary groups.
@@ -139,7 +138,12 @@ impl Caller {
 
     /// Whether the caller may do what only the owner of `inode` may.
     pub(crate) fn owns(self, inode: &Attributes) -> bool {
-        let owner = self.maps().map_or(Some(inode.uid), |it| it.users.on_machine(inode.uid));
+        self.may_act_as(inode.uid)
+    }
+
+    /// The same, given what the volume calls that `owner`.
+    pub(crate) fn may_act_as(self, owner: u32) -> bool {
+        let owner = self.maps().map_or(Some(owner), |it| it.users.on_machine(owner));
         owner.is_some_and(|it| {
             self.user == it || self.has(CapabilitySet::FOWNER, &[("uid_map", it)])
         })
@@ -159,10 +163,17 @@ impl Caller {
     pub(crate) fn has_everywhere(self, capability: CapabilitySet) -> bool {
         match self.thread.is_unseen() {
             true => self.user == 0,
-            false => {
-                self.has(capability, &[]) && self.thread.shares_user_namespace() != Some(false)
-            }
+            false => self.has(capability, &[]) && self.is_in_our_user_namespace(),
         }
+    }
+
+    /// Seeing a namespace takes the right to trace. Anybody may read its map, and only an administrator of ours could give
+    /// another the same one. Without `/proc`, it is enough that the request is root's.
+    fn is_in_our_user_namespace(self) -> bool {
+        self.thread.shares_user_namespace().unwrap_or_else(|| match self.thread.read("uid_map") {
+            Some(map) => Some(map) == Thread::current().read("uid_map"),
+            None => !self.thread.is_visible() && self.user == 0,
+        })
     }
 
     /// Whether the caller has `capability` in a user namespace whose named maps include these `ids`.
@@ -184,24 +195,5 @@ impl Caller {
             Some((first..first + count).contains(&id.into()))
         };
         self.thread.read(map).is_some_and(|map| map.lines().any(|line| covers(line) == Some(true)))
-    }
-}
-
-/// See [`Caller::batch_tag`].
-pub(crate) fn batch_tag_of(thread: Thread) -> Option<BatchTag> {
-    // To `prlimit`, 0 means the daemon itself.
-    if thread.is_unseen() {
-        return None;
-    }
-    let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: it sets nothing, and writes to `limit` alone.
-    match unsafe { libc::prlimit64(thread.0 as _, TAG_LIMIT as _, std::ptr::null(), &mut limit) } {
-        0 => Some(BatchTag(limit.rlim_cur)),
-        // Asking about another user's process takes a capability, but anybody may read this file.
-        _ => {
-            let limits = thread.read("limits")?;
-            let soft = limits.split_once("Max file locks")?.1.split_whitespace().next()?;
-            Some(BatchTag(soft.parse().unwrap_or(libc::RLIM64_INFINITY)))
-        }
     }
 }

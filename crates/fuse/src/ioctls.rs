@@ -3,11 +3,9 @@
 //! Unlike the daemon's socket, that reaches the daemon from any user and any container that can see the
 //! mount. This file has the numbers and the caller's side; `adapter/ioctls.rs` has the daemon's.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStrExt;
 
 use rustix::ioctl::opcode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -16,13 +14,10 @@ use tarn_fs::BatchTag;
 use crate::timing::OUTAGE_REST;
 
 const GROUP: u8 = b'T';
-/// A name, filled up with zeros.
-type Name = [u8; 256];
 
 pub(crate) const BEGIN_BATCH: u32 = opcode::read::<u64>(GROUP, 0x10) as _;
 pub(crate) const END_BATCH: u32 = opcode::write::<u64>(GROUP, 0x11) as _;
-pub(crate) const MARK_REBUILDABLE: u32 = opcode::write::<Name>(GROUP, 0x12) as _;
-pub(crate) const UNMARK_REBUILDABLE: u32 = opcode::write::<Name>(GROUP, 0x13) as _;
+// 0x12 and 0x13 have been released, and must not be used again.
 pub(crate) const COUNT_LOSSES: u32 = opcode::read::<u64>(GROUP, 0x14) as _;
 pub(crate) const BEGIN_RUN: u32 = opcode::read::<u64>(GROUP, 0x15) as _;
 pub(crate) const SETTLE_RUN: u32 = opcode::none(GROUP, 0x16) as _;
@@ -122,14 +117,6 @@ impl Run {
 pub fn count_losses(directory: &File) -> io::Result<u64> {
     let mut count = 0u64;
     request(directory, COUNT_LOSSES, &mut count).map(|()| count)
-}
-
-/// Marks the directory `name` in `parent` as rebuildable, or removes that mark.
-pub fn set_rebuildable(parent: &File, name: &OsStr, is_rebuildable: bool) -> io::Result<()> {
-    let mut padded: Name = [0; _];
-    let room = padded.get_mut(..name.len()).ok_or(io::ErrorKind::InvalidFilename)?;
-    room.copy_from_slice(name.as_bytes());
-    request(parent, if is_rebuildable { MARK_REBUILDABLE } else { UNMARK_REBUILDABLE }, &mut padded)
 }
 
 fn request<T>(directory: &File, number: u32, argument: &mut T) -> io::Result<()> {

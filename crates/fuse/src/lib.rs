@@ -42,6 +42,8 @@ mod ioctls;
 mod kernel_attributes;
 mod kernel_cache;
 mod locks;
+mod marks;
+mod membership;
 mod mount;
 mod names;
 mod namespace;
@@ -62,6 +64,7 @@ pub use tarn_linux::sentinel::{admit_stop_signals, serve_if_sentinel};
 
 pub use bulk_stat::{Stamp, bulk_stat};
 pub use dispatch::{Drained, Timings, Vigil};
-pub use ioctls::{Batch, Run, count_losses, set_rebuildable};
+pub use ioctls::{Batch, Run, count_losses};
+pub use marks::set_rebuildable;
 pub use mount::{Mount, Serving, Testator};
 pub use tables::remove_abandoned_tables;

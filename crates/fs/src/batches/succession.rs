@@ -15,6 +15,7 @@ struct CommandRecord {
     /// The handle and the spell of the run that gates it.
     #[n(2)] gate: Option<(u64, Spell)>,
     #[n(3)] has_lost_writes: bool,
+    #[n(4)] maker: Option<u32>,
 }
 
 /// All is recorded under the lock of `running`.
@@ -26,6 +27,7 @@ impl Batches {
             tag: batch.tag.map(|BatchTag(tag)| tag),
             gate: batch.tag.and_then(gate),
             has_lost_writes: batch.has_lost_writes,
+            maker: batch.maker,
         });
     }
 
@@ -55,9 +57,14 @@ impl Batches {
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         let (open, mut batches) = (&self.context.open, self.running.lock());
         let commands = open.estate.take::<CommandRecord>(Section::Command)?;
-        for (&Id(number, _), &CommandRecord { spell, tag, gate, has_lost_writes }) in &commands {
+        for (&Id(number, _), &CommandRecord { spell, tag, gate, has_lost_writes, maker }) in
+            &commands
+        {
             let (directory, tag) = (Handle(number), tag.map(BatchTag));
-            batches.insert(directory, Batch { spell, tag, has_lost_writes, ..Batch::default() });
+            batches.insert(
+                directory,
+                Batch { spell, maker, tag, has_lost_writes, ..Batch::default() },
+            );
             let gate = gate.filter(|(run, _)| commands.contains_key(&Id::from(*run)));
             let gate = gate.map(|(run, spell)| (Handle(run), spell));
             self.change_gated(|gated| gated.extend(tag.zip(gate)));

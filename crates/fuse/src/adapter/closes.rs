@@ -25,7 +25,8 @@ impl Adapter {
         nodes.note_close(file.ino, handle, file.access);
         *file.closing.lock() = Closing::InDoubt;
         file.holders.lock().note_close(lock_owner, thread);
-        let is_in_batch = filesystem.batches.enter(handle, || caller.batch_tag());
+        let is_in_batch =
+            filesystem.batches.enter(handle, || caller.batch_tag(&filesystem.batches));
         let caught_up = match file.access.writes && !is_in_batch {
             true => filesystem.handles.catch_up(handle).await,
             false => Ok(()),

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_format::Ino;
 use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Result};
 use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
@@ -13,12 +12,10 @@ use tokio::time::sleep;
 
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
-use crate::ioctls::{
-    BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, SETTLE_RUN,
-    UNMARK_REBUILDABLE,
-};
+use crate::ioctls::{BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, SETTLE_RUN};
 use crate::kernel_cache::KernelCache;
 use crate::locks::LockWaits;
+use crate::membership::{tag_of, user_of};
 use crate::open_files::OpenFiles;
 use crate::timing::LOOK_INTERVAL;
 use crate::write_calls::Proof;
@@ -57,9 +54,11 @@ impl Ioctls {
             BEGIN_BATCH | BEGIN_RUN => {
                 // If we cannot see the caller's limits, we could recognise none of the batch's members,
                 // and the batch would only mislead its user.
-                let outer = caller.batch_tag().ok_or(Errno(libc::ESRCH))?;
+                let maker = tag_of(caller.thread).and(user_of(caller.thread, Some(caller.user)));
+                let (maker, batches) = (maker.ok_or(Errno(libc::ESRCH))?, &self.filesystem.batches);
                 let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
-                let BatchTag(tag) = self.filesystem.batches.begin(handle, kind, outer)?;
+                let BatchTag(tag) =
+                    batches.begin(handle, kind, maker, caller.batch_tag(batches))?;
                 if kind == BatchKind::Run {
                     self.replay.eavesdroppers.note_run().await;
                 }
@@ -89,11 +88,6 @@ impl Ioctls {
                     &argument,
                 )
                 .await;
-            }
-            MARK_REBUILDABLE | UNMARK_REBUILDABLE => {
-                let name = argument.split(|byte| *byte == 0).next().unwrap_or_default();
-                let is_rebuildable = number == MARK_REBUILDABLE;
-                self.set_rebuildable(caller, self.nodes.ino(node), name, is_rebuildable).await?;
             }
             _ => return Err(Errno(libc::ENOTTY)),
         }
@@ -129,19 +123,5 @@ impl Ioctls {
             }
         }
         Ok(())
-    }
-
-    async fn set_rebuildable(
-        &self,
-        caller: Caller,
-        parent: Ino,
-        name: &[u8],
-        is_rebuildable: bool,
-    ) -> Result<()> {
-        let user = caller.user_in_volume();
-        match is_rebuildable {
-            true => self.filesystem.rebuildable.mark(parent, name, user).await,
-            false => self.filesystem.rebuildable.unmark(parent, name, user).await,
-        }
     }
 }

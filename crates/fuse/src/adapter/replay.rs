@@ -13,9 +13,9 @@ use tarn_linux::threads::Thread;
 use tarn_mirror::timing::LOOK_INTERVAL;
 use tokio::runtime::Handle;
 
-use crate::caller::batch_tag_of;
 use crate::driver::Mirror;
 use crate::kernel_cache::KernelCache;
+use crate::membership::batch_of;
 use crate::namespace::{Entry, Namespace};
 use crate::open_files::OpenFiles;
 
@@ -78,7 +78,7 @@ impl Hook for Lookups {
     }
 
     fn is_in_run(&self, process: Thread) -> bool {
-        self.batches.run_of(|| batch_tag_of(process)).is_some()
+        self.batches.run_of(|| batch_of(&self.batches, process, None)).is_some()
     }
 
     async fn await_release(&self) {

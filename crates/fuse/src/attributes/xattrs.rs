@@ -11,6 +11,7 @@ use tarn_mirror::Nodes;
 
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
+use crate::marks::{self, MARK, UNMARK};
 use crate::permissions::Check;
 
 const GUARDED_PREFIXES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
@@ -57,6 +58,11 @@ impl Xattrs {
         value: Vec<u8>,
         mode: XattrMode,
     ) -> Result<()> {
+        if let MARK | UNMARK = &name[..] {
+            let entry = (self.nodes.ino(node), &value[..]);
+            let _holding = self.notifier.holding(node);
+            return marks::answer(&self.filesystem, check.caller, entry, name == MARK).await;
+        }
         let (ino, name) = (self.nodes.ino(node), settable(&name)?);
         self.cache.end_write_call(ino).await;
         match name == CAPABILITIES {

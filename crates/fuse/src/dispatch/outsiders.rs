@@ -28,7 +28,7 @@ impl Dispatcher {
             Origin::Own(_) | Origin::Replay => Party::Mount,
             Origin::Unseen => Party::Outsider(None),
             Origin::Program => {
-                let spell = batches.run_of(|| caller.batch_tag());
+                let spell = batches.run_of(|| caller.batch_tag(batches));
                 let outsider = Party::Outsider(Some(CallerId(caller.thread.0)));
                 spell.map_or(outsider, Party::Member)
             }

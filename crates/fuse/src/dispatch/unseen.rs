@@ -11,7 +11,7 @@ use tarn_linux::request::Request;
 
 use super::Dispatcher;
 use crate::caller::{Caller, Origin};
-use crate::ioctls::{BEGIN_BATCH, BEGIN_RUN, MARK_REBUILDABLE, UNMARK_REBUILDABLE};
+use crate::ioctls::{BEGIN_BATCH, BEGIN_RUN};
 use crate::kernel_cache::KernelCache;
 
 impl Dispatcher {
@@ -48,9 +48,9 @@ fn changes_or_locks(request: &Request<'_>) -> bool {
         Ok(kind @ (FUSE_SETLK | FUSE_SETLKW)) => {
             request.peek::<fuse_lk_in>(kind).is_some_and(|it| it.lk.type_ != libc::F_UNLCK as u32)
         }
-        Ok(FUSE_IOCTL) => request.peek::<fuse_ioctl_in>(FUSE_IOCTL).is_some_and(|it| {
-            matches!(it.cmd, BEGIN_BATCH | BEGIN_RUN | MARK_REBUILDABLE | UNMARK_REBUILDABLE)
-        }),
+        Ok(FUSE_IOCTL) => request
+            .peek::<fuse_ioctl_in>(FUSE_IOCTL)
+            .is_some_and(|it| matches!(it.cmd, BEGIN_BATCH | BEGIN_RUN)),
         _ => request.is_change(),
     }
 }

@@ -265,7 +265,8 @@ impl Handles {
         self.files.insert(handle, file)?;
         self.nodes.note_held(ino);
         if access.writes {
-            self.filesystem.batches.note_open(handle, || open.caller.batch_tag());
+            let batches = &self.filesystem.batches;
+            batches.note_open(handle, || open.caller.batch_tag(batches));
         }
         if open.can_call_read() {
             self.cache.sentinel.guard(handle.0, ino.into());

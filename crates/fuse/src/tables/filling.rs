@@ -47,14 +47,17 @@ impl Filling<'_, '_> {
     /// Checks that the audience could get into the directory from its root. A program may name any inode.
     fn reach(&mut self) -> Option<()> {
         let audience = &self.table.audience;
+        let is_known = |ino: Ino| ino == audience.root || self.table.table().inode(ino.0).is_some();
         // A mount point's inode is not known for sure, so where there is any, only names show the way.
-        let is_uncovered = audience.covered.is_empty()
-            || self.directory == audience.root
-            || self.table.table().inode(self.directory.0).is_some();
-        let mut ino = is_uncovered.then_some(self.directory)?;
+        let is_uncovered = audience.covered.is_empty() || is_known(self.directory);
+        let (mut ino, mut is_way_known) = (is_uncovered.then_some(self.directory)?, true);
         for _ in 0..ANCESTORS_MAX {
-            let attributes =
-                self.at_hand.directory(ino).filter(|it| audience.may(SEARCH, ino, it))?;
+            // A name that the audience has never given is a secret, unless its directory can be listed.
+            let leads_on = |it: &_| {
+                audience.may(SEARCH, ino, it) && (is_way_known || audience.may(READ, ino, it))
+            };
+            let attributes = self.at_hand.directory(ino).filter(leads_on)?;
+            is_way_known = is_known(ino);
             if ino == audience.root {
                 return Some(());
             }

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{self, Path, PathBuf};
 
 use tarn_api::Kind;
-use tarn_fuse::set_rebuildable;
+use tarn_fuse::{count_losses, set_rebuildable};
 
 use crate::failure::Failure;
 use crate::mount_point::{not_in_a_mount, open_directory};
@@ -50,7 +50,11 @@ fn set(given: &Path, is_rebuildable: bool) -> Result<(), Failure> {
         outcome = fs::create_dir_all(&path).and_then(|()| set_rebuildable(&parent, name, true));
     }
     outcome.and_then(|()| parent.sync_all()).map_err(|error| match error.raw_os_error() {
-        Some(libc::ENOTTY) => not_in_a_mount(given)
+        Some(libc::EOPNOTSUPP) if count_losses(&parent).is_ok() => {
+            Failure::new("the mount's daemon is of an earlier release")
+                .hint("Use that release's command, or `tarn upgrade` the mount.")
+        }
+        Some(libc::EOPNOTSUPP) => not_in_a_mount(given)
             .hint("A mount's root cannot be marked. For that, mount with --async-close."),
         Some(libc::ENODATA) => {
             Failure::of(Kind::Absent, format!("{} has no mark", given.display()))

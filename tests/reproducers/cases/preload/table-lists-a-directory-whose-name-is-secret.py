@@ -1,16 +1,4 @@
-"""Any user can list what lies below a directory of mode 0711, with sizes, owners and times, without knowing the names that lead there.
-
-Kind: security
-Needs: plain use (an ordinary user of a shared mount; nobody need use `tarn preload` or `tarn run`)
-Promise: 182, "A table holds only what its readers may see", and 41. On ext4 a subdirectory of a 0711 directory, such as a home
-directory, is out of reach until its name is known. Tarn's own tables in /dev/shm are guarded in just that way.
-Cause: `Filling::reach` in crates/fuse/src/tables/filling.rs. A request names its directory by inode number, and `reach` only checks
-that each ancestor may be searched, not that the audience could have learnt the way. Inode numbers are consecutive, so the user
-counts back from one of their own. Read, and confirmed by the control.
-Fix: accept a directory only if the table already holds it, as `reach` demands where there are mount points, or if each ancestor
-may be read too.
-Seen: 4 of 4 runs; the control held in 2 of 2.
-"""
+"""A table shows nothing below a directory of mode 0711, until its readers have named the way there."""
 import contextlib
 import os
 import struct

@@ -1,15 +1,4 @@
-"""One user can make another's `tarn run` or `tarn batch` fail with 125, by joining it and losing a write to a file of their own.
-
-Kind: security
-Needs: plain use (two users on one mount; here a quota is what lets a user lose a write at will)
-Promise: 62, "Only descendants are in a batch"; 114, "A user at any limit gives others no error"; 145, "Otherwise all output arrives in
-order, with the command's status".
-Cause: `Batches::enter` and `note_open` in crates/fs/src/batches.rs go by the tag alone. It is drawn at random to be a secret, but it
-travels as a resource limit, and Linux lets anybody read /proc/PID/limits. Read, and confirmed by the control, in which the other user loses
-the same write without the tag.
-Fix: count a caller in only if it also descends from the batch's maker, or at least has the user of one of its processes.
-Seen: 4 of 4 runs; the control held in 2 of 2.
-"""
+"""A user who takes on the tag of another's run or batch is no member, and cannot fail it."""
 import mmap
 import os
 import resource
