@@ -102,6 +102,17 @@ impl Estate {
         minicbor::decode(&left.get(&(section as u8))?.first()?.1).ok()
     }
 
+    /// One entry of those that are still to be taken.
+    pub fn peek<T: for<'a> Decode<'a, ()>>(
+        &self,
+        section: Section,
+        id: impl Into<Id>,
+    ) -> Option<T> {
+        let (left, id) = (self.0.inheritance.as_ref()?.lock(), id.into());
+        let (_, value) = left.get(&(section as u8))?.iter().find(|(other, _)| *other == id)?;
+        minicbor::decode(value).ok()
+    }
+
     /// The ids of what is still to be taken in `section`.
     pub fn peek_ids(&self, section: Section) -> Vec<Id> {
         let left = self.0.inheritance.as_ref().map(Mutex::lock);

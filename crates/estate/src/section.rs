@@ -54,6 +54,10 @@ pub enum Section {
     MainNode = 22,
     /// A request that has come while no heir could serve, by its first id.
     Arrival = 23,
+    /// The room under a quota that a file keeps for a handle which has shrunk it, by that handle.
+    Rewriter = 24,
+    /// The last synchronous `write` of a file that was saved at its first piece, by the inode and the handle.
+    SavedCall = 25,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -12,8 +12,10 @@
 mod charges;
 mod following;
 mod nameless;
+mod recount;
 mod requests;
 mod reservations;
+mod succession;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -80,6 +82,9 @@ pub struct Quotas {
     reserved: Mutex<Told>,
     reservations_made: AtomicU64,
     is_trim_due: AtomicBool,
+    /// Whether the volume had a quota when its use was last added up.
+    had_quota: AtomicBool,
+    is_recount_due: Notify,
 }
 
 impl Quotas {
@@ -97,6 +102,8 @@ impl Quotas {
             reserved,
             reservations_made,
             is_trim_due,
+            had_quota: AtomicBool::new(false),
+            is_recount_due: Notify::new(),
         })
     }
 
@@ -138,7 +145,13 @@ impl Quotas {
     }
 
     fn count_in(&self, transaction: &mut Transaction<'_>) -> Result<Option<Space>, Incomplete> {
-        if usage::quota(transaction)?.is_none() {
+        let has_quota = usage::quota(transaction)?.is_some();
+        // The feed shows a new quota too, but it pauses under load.
+        if self.had_quota.load(Relaxed) != has_quota {
+            self.had_quota.store(has_quota, Relaxed);
+            self.recount_soon();
+        }
+        if !has_quota {
             return Ok(None);
         }
         let mut accounts = Accounts::default();
@@ -211,7 +224,7 @@ impl Quotas {
 
     /// Notes that `handle` has removed bytes from `file`, and may mean to replace them.
     pub(crate) fn begin_rewrite(&self, file: &OpenFile, handle: Handle) {
-        file.account.lock().rewriters.insert(handle);
+        file.account.lock().add_rewriter(&self.context.open.estate, handle);
     }
 
     /// Notes that `handle` is done with `file`, so that it will not come back for the room.
@@ -240,7 +253,11 @@ impl Quotas {
 
     /// Notes that `file`'s staged writes have been thrown away.
     pub(crate) fn note_discard(&self, file: &OpenFile) {
-        file.account.lock().release();
+        {
+            let mut account = file.account.lock();
+            account.release();
+            account.record(&self.context.open.estate, 0);
+        }
         self.trim_reservation_soon();
     }
 
@@ -252,9 +269,10 @@ impl Quotas {
         file: &OpenFile,
         (old, new): (Attributes, Attributes),
     ) -> Result<Option<Settlement>> {
-        let account = file.account.lock();
+        let mut account = file.account.lock();
+        let before = account.charge();
         let tally = |left: u64| {
-            let bytes = account.charge().saturating_sub(left);
+            let bytes = before.saturating_sub(left);
             self.tallied.fetch_add(bytes, Relaxed);
             Tallied { bytes, total: self.tallied.clone() }
         };
@@ -271,6 +289,8 @@ impl Quotas {
         let is_over = |space: Space| !quota.allows_bytes(space.bytes);
         let keeps_room = is_rewritten && self.count_in(transaction)?.is_some_and(is_over);
         let charge = if keeps_room { unused } else { 0 };
+        // Now, since a daemon can be killed between the commit and its return.
+        account.record(&self.context.open.estate, charge);
         let total = self.charge().saturating_sub(account.charge()) + charge;
         // What this commit tallies must not count as reserved too, even for a moment.
         let has_shrunk = charge < account.charge() && total < self.reserved_charge();

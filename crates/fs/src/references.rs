@@ -14,6 +14,9 @@ pub trait References: Send + Sync {
     /// Those of `inodes` that programs hold, or may hold. It answers within half a second.
     fn among(&self, inodes: Vec<Ino>) -> BoxFuture<'static, Vec<Ino>>;
 
+    /// Every regular file that programs may hold, in order. Most are merely cached.
+    fn files(&self) -> Vec<Ino>;
+
     /// Notes that `ino` has lost a name. `charge` is to be kept for as long as the inode is held.
     fn note_unlinked(&self, ino: Ino, charge: Option<Arc<dyn Any + Send + Sync>>);
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::FutureExt;
 use tarn_coordination::MountError;
 use tarn_estate::{Estate, Section};
 use tarn_format::Ino;
@@ -66,6 +65,7 @@ impl Succession {
     pub fn bequeath(&self) {
         self.context.mount.bequeath();
         self.context.open.bequeath();
+        self.quotas.bequeath();
         self.locks.bequeath();
         self.batches.bequeath();
     }
@@ -73,6 +73,7 @@ impl Succession {
     pub(crate) async fn inherit(&self, left: Inheritance) -> Result<(), MountError> {
         let Context { mount, open, .. } = &*self.context;
         open.inherit(mount, left.handles)?;
+        self.quotas.inherit()?;
         self.batches.inherit()?;
         let unread = |_| MountError::Stuck("the locks that programs hold cannot be read".into());
         self.locks.inherit(left.lockers).await.map_err(unread)?;
@@ -86,14 +87,6 @@ impl Succession {
     /// Call this in an heir, once it [heeds](crate::Filesystem::heed) its kernel's references and listens for alerts.
     pub fn finish_inheriting(&self) {
         self.context.mount.finish_inheriting();
-        let files = Vec::from_iter(self.context.open.files().iter().map(|file| file.ino));
-        let quotas = self.quotas.clone();
-        let count_nameless = async move {
-            for ino in files {
-                quotas.charge_if_unlinked(ino).await;
-            }
-        };
-        self.context.host.spawn(count_nameless.boxed());
     }
 
     /// Every handle that is open.

@@ -262,6 +262,10 @@ impl References for KernelReferences {
         }
     }
 
+    fn files(&self) -> Vec<Ino> {
+        self.0.upgrade().map(|mirror| mirror.nodes.files()).unwrap_or_default()
+    }
+
     fn note_unlinked(&self, ino: Ino, charge: Option<Arc<dyn Any + Send + Sync>>) {
         if let Some(mirror) = self.0.upgrade() {
             mirror.nodes.note_unlinked(ino, charge);

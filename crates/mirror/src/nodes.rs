@@ -140,6 +140,12 @@ impl Nodes {
         nodes.into_iter().map(|(_, id)| id).collect()
     }
 
+    /// Every regular file that the kernel holds, in order.
+    pub fn files(&self) -> Vec<Ino> {
+        let files = self.nodes.iter().filter(|node| node.kind == Some(Kind::File));
+        Vec::from_iter(BTreeSet::from_iter(files.map(|node| node.ino)))
+    }
+
     /// Every node of these `inodes`.
     pub(crate) fn of(&self, inodes: &HashSet<Ino>) -> Vec<NodeId> {
         self.nodes.iter().filter(|node| inodes.contains(&node.ino)).map(|it| *it.key()).collect()

@@ -174,6 +174,7 @@ impl Shared {
         tracing::info!("this mount is idle, and is dormant until its next call");
         self.disconnect(state);
         self.handle_roster(state, Roster::default());
+        self.nameless.forget_others();
         self.liveness.lock().start_afresh(state.now);
         state.view.switch_index(&self.setup);
         state.taps.clear();

@@ -70,6 +70,14 @@ impl Nameless {
         }
     }
 
+    /// Call this when no steward will say that the others have let go. The next welcome tells of all that they hold.
+    pub(super) fn forget_others(&self) {
+        let mut table = self.table.lock();
+        let files = table.files.keys().copied().collect();
+        table.forget(files);
+        table.inherited.clear();
+    }
+
     /// At a welcome, this mount and the steward each tell the other all that they know.
     pub(super) fn note_welcome(
         &self,

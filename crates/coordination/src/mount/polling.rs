@@ -87,6 +87,7 @@ pub(super) fn begin(
     }
     shared.disconnect(state);
     shared.handle_roster(state, Roster::default());
+    shared.nameless.forget_others();
     let looking = join(
         keep_polling(shared.clone(), head.clone(), state.link_number, pages_from, stood),
         bridge_terms(shared.clone(), head.clone(), pages_from),

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_coordination::Incomplete;
 use tarn_format::{Attributes, Batch, Ino, Part, QuotaKey, Value};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -37,27 +36,23 @@ impl Quotas {
             self.follow_cap(&has_new_cap),
             self.charge_while_held(&unlinked),
             self.evict_removed(),
+            self.recount_when_due(),
             self.context.mount.tell_of_nameless()
         );
     }
 
     async fn follow_feed(&self, unlinked: &Unlinked, has_new_cap: &Notify) {
-        let cap = QuotaKey::Requests.key();
+        let (cap, limits) = (QuotaKey::Requests.key(), QuotaKey::Limits.key());
         loop {
             let mut feed = self.context.mount.feed();
             has_new_cap.notify_one();
-            for file in self.context.open.files() {
-                let life = file.staged.lock().life;
-                let has_lapsed =
-                    self.context.mount.glimpse(|it| Ok::<_, Incomplete>(it.has_lapsed_since(life)));
-                if has_lapsed.await.is_ok_and(|it| it) {
-                    self.note_discard(&file);
-                }
-                unlinked.note(file.ino);
-            }
+            self.recount_soon();
             while let Some(batch) = feed.next().await {
                 if batch.changes.iter().any(|(key, _)| *key == cap) {
                     has_new_cap.notify_one();
+                }
+                if batch.changes.iter().any(|(key, _)| *key == limits) {
+                    self.recount_soon();
                 }
                 if !feed.is_own(&batch) {
                     self.follow_batch(&batch, unlinked).await;

@@ -8,6 +8,7 @@ use tarn_coordination::Transaction;
 use tarn_format::{Quota, QuotaKey, Reservation, WriterId};
 
 use super::Quotas;
+use crate::{Result, usage};
 
 /// A mount reserves again once its charges have grown by this part of the quota,
 const STEPS: u64 = 1000;
@@ -89,15 +90,40 @@ impl Quotas {
         quota.bytes.is_some_and(|limit| growth >= step(limit))
     }
 
-    /// A failure is no reason to fail the caller's operation, and the next one tries again.
+    /// Replaces the stored reservation if it does not fit the charges, or is not what this mount believes it to be.
+    pub(super) async fn correct_reservation(&self) -> Result<()> {
+        let stored = self.context.mount.glimpse(|transaction| {
+            let (writer, key) = (transaction.writer(), QuotaKey::Reservation(transaction.seat()));
+            self.reserved.lock().void_unless_by(writer);
+            let own = transaction.glimpse::<Reservation>(&key.key())?;
+            let bytes = own.filter(|it| it.writer == writer).map_or(0, |it| it.bytes);
+            let may_write = !transaction.has_lapsed_since(transaction.life());
+            Ok(usage::quota(transaction)?.filter(|_| may_write).map(|quota| (quota, bytes)))
+        });
+        let Some((quota, stored)) = stored.await? else { return Ok(()) };
+        if stored != self.reserved_charge()
+            || self.has_room_to_give()
+            || self.has_grown(quota, self.charge())
+        {
+            self.try_to_reserve().await?;
+        }
+        Ok(())
+    }
+
+    /// A failure is no reason to fail the caller's operation.
     async fn reserve(&self) {
+        if self.try_to_reserve().await.is_err() {
+            self.recount_soon();
+        }
+    }
+
+    async fn try_to_reserve(&self) -> Result<()> {
         let put = |transaction: &mut Transaction<'_>, _| {
             Ok(self.put_reservation(transaction, self.charge()))
         };
-        let reserved = self.context.change_then(put, |told| self.note_told(told));
-        if reserved.await.is_ok() {
-            self.context.mount.hurry(DELAY);
-        }
+        self.context.change_then(put, |told| self.note_told(told)).await?;
+        self.context.mount.hurry(DELAY);
+        Ok(())
     }
 
     /// Stores `bytes` as the sum of this mount's charges.

@@ -1,0 +1,32 @@
+//! Leaving to an heir the room that rewrites have kept. It works all other charges out afresh (`recount.rs`).
+
+use tarn_estate::{Id, Section, Unreadable};
+
+use super::Quotas;
+use crate::Handle;
+
+impl Quotas {
+    pub(crate) fn bequeath(&self) {
+        for file in self.context.open.files() {
+            let mut account = file.account.lock();
+            let charge = account.charge();
+            account.record(&self.context.open.estate, charge);
+        }
+    }
+
+    /// Call this once the handles have been inherited.
+    pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
+        let files = &self.context.open;
+        for (id @ Id(handle, _), charge) in files.estate.take::<u64>(Section::Rewriter)? {
+            files.estate.remove(Section::Rewriter, id);
+            if let Ok(open) = files.handle(Handle(handle))
+                && !open.losses.lock().has_failed_for_good()
+            {
+                let mut account = open.file.account.lock();
+                account.set_charge(&self.charges, charge);
+                account.add_rewriter(&files.estate, open.handle);
+            }
+        }
+        Ok(())
+    }
+}
