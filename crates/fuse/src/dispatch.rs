@@ -43,7 +43,7 @@ use self::lasting::make_lasting;
 use self::lost_locks::LostLocks;
 pub use self::meter::Timings;
 use self::meter::{Meter, Operation};
-use self::predecessor::{Predecessor, is_unrepeatable};
+use self::predecessor::Predecessor;
 use self::queues::{Queues, give_way_to};
 use self::replies::Reply;
 pub use self::vigil::Vigil;
@@ -117,7 +117,7 @@ impl Dispatcher {
         {
             return Some(answer_to(id, Err(refusal), false));
         }
-        let is_change = is_unrepeatable(&request) || request.is_write_back();
+        let is_change = self.must_be_drained(&request);
         if is_change {
             self.channel.begin_change();
             if (!caller.is_own() || request.is_write_back()) && self.holds_back(&request) {

@@ -72,6 +72,7 @@ impl Adapter {
                 }
             }
         })?;
+        self.cache.files.inherit_saved_calls()?;
         self.listings.inherit(&self.namespace)?;
         let openings = estate.take::<u64>(Section::Opening)?;
         openings.iter().for_each(|(Id(handle, _), id)| _ = self.openings.insert(*handle, *id));
@@ -87,6 +88,7 @@ impl Adapter {
         self.locks.inherit((handle, &file), owners);
         if file.access.reads {
             filesystem.handles.note_inherited_mappable(handle, nodes.may_be_mapped(file.ino));
+            self.reads.note_inherited(file.ino);
         }
         if file.access.reads && !file.access.executes() {
             sentinel.guard(handle.0, file.ino.into());

@@ -39,6 +39,12 @@ pub(super) struct Heading {
     pub(super) looked_up: Option<u64>,
 }
 
+/// The arguments of a READ whose bytes go straight to its caller's buffer.
+pub(super) fn direct_read(request: &Request<'_>) -> Option<fuse_read_in> {
+    let read = request.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
+    read.filter(|read| read.read_flags & FUSE_READ_LOCKOWNER != 0)
+}
+
 impl Heading {
     /// Call this before taking any argument.
     pub(super) fn of(request: &Request<'_>) -> Self {
@@ -46,7 +52,7 @@ impl Heading {
             (request.id(), request.kind(), request.node(), request.thread());
         let read = request.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
         let read_from = read.as_ref().map(|read| read.offset);
-        let fills_pages = read.is_some_and(|read| read.read_flags & FUSE_READ_LOCKOWNER == 0);
+        let fills_pages = read.is_some() && direct_read(request).is_none();
         let second_node =
             [fuse_opcode::FUSE_LINK, fuse_opcode::FUSE_RENAME, fuse_opcode::FUSE_RENAME2]
                 .into_iter()

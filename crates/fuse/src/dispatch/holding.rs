@@ -1,7 +1,7 @@
 //! Holding changes back, so that the daemon can end at a moment when that loses nothing.
 //!
 //! The kernel sends an heir every request that has had no reply. Most can simply be carried out again, so only the others
-//! must not be under way, and nothing may be staged. Reads go on meanwhile.
+//! must not be under way, and nothing may be staged. Most reads go on meanwhile.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -17,6 +17,8 @@ use tarn_linux::request::Request;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Dispatcher;
+use super::heading::direct_read;
+use super::predecessor::is_unrepeatable;
 use crate::files::between_calls;
 use crate::kernel_cache::KernelCache;
 use crate::timing::{
@@ -41,7 +43,7 @@ struct Held {
 /// Which changes go ahead all the same. Each lets fewer pass than the last.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Passage {
-    /// Those to a file that is being rewritten, too.
+    /// Those to a file that is being rewritten, too, and the reads that it may be copied from.
     Rewrites,
     /// The rest of a `write` call, and write-backs, which the changes under way may be waiting for.
     Sequels,
@@ -61,6 +63,13 @@ impl Holding {
 }
 
 impl Dispatcher {
+    /// Whether `request` counts as a change, since an heir could not simply carry it out again.
+    pub(super) fn must_be_drained(&self, request: &Request<'_>) -> bool {
+        is_unrepeatable(request)
+            || request.is_write_back()
+            || direct_read(request).is_some() && self.adapter.reads.must_be_drained()
+    }
+
     /// Returns whether it has kept `request`, which must have been counted as being under way, for later.
     pub(super) fn holds_back(&self, request: &Request<'_>) -> bool {
         if !self.holding.is_on.load(SeqCst) {
@@ -86,7 +95,7 @@ impl Dispatcher {
         passage != Passage::Nothing
             && (request.is_write_back()
                 || is_sequel()
-                || passage == Passage::Rewrites && is_rewrite())
+                || passage == Passage::Rewrites && (is_rewrite() || direct_read(request).is_some()))
     }
 
     /// Fails, and leaves the daemon at work, unless that takes only a short pause.

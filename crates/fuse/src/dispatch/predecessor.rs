@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::{
     FATTR_FH, FUSE_READ_LOCKOWNER, fuse_copy_file_range_in, fuse_ioctl_in, fuse_lk_in,
-    fuse_read_in, fuse_setattr_in,
+    fuse_read_in, fuse_setattr_in, fuse_write_in,
 };
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
@@ -141,7 +141,17 @@ impl Dispatcher {
     pub(super) fn admit_as_heir(self: &Arc<Self>, request: &Request<'_>) -> Result<()> {
         let is_refused = request.is_resent() && !self.may_repeat(request)
             || !self.predecessor.failures.is_empty() && self.meets_failure(request);
-        if is_refused { Err(Errno(libc::EIO)) } else { Ok(()) }
+        if is_refused && !self.is_saved(request) { Err(Errno(libc::EIO)) } else { Ok(()) }
+    }
+
+    /// Whether `request` is a piece of a `write` that an earlier daemon has saved, and so has only to be confirmed.
+    fn is_saved(&self, request: &Request<'_>) -> bool {
+        let write = request.peek::<fuse_write_in>(FUSE_WRITE).filter(|_| !request.is_write_back());
+        write.is_some_and(|fuse_write_in { fh, offset, .. }| {
+            self.adapter.cache.files.get(Handle(fh)).is_ok_and(|file| {
+                file.write_calls.inherited_call(Handle(fh), request.thread(), offset).is_some()
+            })
+        })
     }
 
     fn may_repeat(self: &Arc<Self>, request: &Request<'_>) -> bool {

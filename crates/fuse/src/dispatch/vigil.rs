@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use fuse_abi::linux::fuse_opcode::*;
-use fuse_abi::linux::{fuse_interrupt_in, fuse_lk_in};
+use fuse_abi::linux::{fuse_interrupt_in, fuse_lk_in, fuse_write_in};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use rustix::buffer::spare_capacity;
@@ -26,6 +26,7 @@ use tokio::time::timeout;
 use super::heading::Heading;
 use super::queues::Queues;
 use crate::timing::{VIGIL_DELAY, VIGIL_INTERVAL};
+use crate::write_calls::SavedCall;
 
 /// An heir's vigil, which lasts until that serves or ends.
 pub struct Vigil {
@@ -139,8 +140,16 @@ impl Watch {
         };
         let lock = request.peek::<fuse_lk_in>(FUSE_SETLK).or_else(|| request.peek(FUSE_SETLKW));
         let is_unlock = lock.is_some_and(|it| it.lk.type_ == libc::F_UNLCK as u32);
-        let has_deadline = !is_unlock && !heading.fills_pages;
+        let has_deadline = !is_unlock && !heading.fills_pages && !self.is_saved(request);
         self.held.insert(id, Held { heading, since, has_deadline, is_interrupted: false });
+    }
+
+    /// Whether `request` is a piece of a `write` that is stored. To fail it would have its program write it again.
+    fn is_saved(&self, request: &Request<'_>) -> bool {
+        request.peek(FUSE_WRITE).is_some_and(|fuse_write_in { fh, offset, .. }| {
+            let call = self.estate.peek::<SavedCall>(Section::SavedCall, Id(request.node().0, fh));
+            call.is_some_and(|call| call.includes(request.thread(), offset))
+        })
     }
 
     fn fail_overdue(&mut self) {

@@ -74,6 +74,16 @@ impl Reads {
         }
     }
 
+    /// Notes that a predecessor has left a handle on `ino`. A READ that is sent again may have pinned its pages.
+    pub(crate) fn note_inherited(&self, ino: Ino) {
+        self.buffers.note_pages_read(ino);
+    }
+
+    /// Whether a direct READ may stage bytes, and so must not be under way when the daemon is replaced.
+    pub(crate) fn must_be_drained(&self) -> bool {
+        self.buffers.are_any()
+    }
+
     pub(crate) async fn read(&self, handle: Handle, thread: Thread, read: Read) -> Result<Bytes> {
         let Read { offset, length, caller } = read;
         let (ino, access, bypass) =

@@ -103,6 +103,17 @@ impl OpenFiles {
         Ok(missing.into_keys().map(|Id(ino, _)| Ino(ino)).collect())
     }
 
+    /// Takes over the calls that a predecessor has saved, for the files that have been reopened.
+    pub(crate) fn inherit_saved_calls(&self) -> Result<(), Unreadable> {
+        for (id @ Id(_, handle), call) in self.estate().take(Section::SavedCall)? {
+            match self.get(Handle(handle)) {
+                Ok(file) => file.write_calls.inherit(Handle(handle), call),
+                Err(_) => self.estate().remove(Section::SavedCall, id),
+            }
+        }
+        Ok(())
+    }
+
     fn estate(&self) -> &Estate {
         &self.twin_room.estate
     }

@@ -22,7 +22,7 @@ const PAGE_BYTES: usize = 4096;
 #[derive(Clone, Copy)]
 pub(crate) struct Piece {
     pub(super) writer: Caller,
-    handle: Handle,
+    pub(super) handle: Handle,
     start: u64,
     end: u64,
     /// The request bypassed the kernel's page cache.
@@ -72,6 +72,11 @@ impl Piece {
 
     pub(crate) fn bytes(&self) -> Range<u64> {
         self.start..self.end
+    }
+
+    /// An empty piece of the same call, which this one continues.
+    pub(super) fn start(self) -> Self {
+        Self { end: self.start, ..self }
     }
 
     /// Works out from its intent what follows it. `last` is the piece before it.

@@ -46,7 +46,7 @@ impl MappedBuffers {
         Self { cache: cache.clone(), known: Mutex::default() }
     }
 
-    /// Notes that the kernel is about to be given pages of `ino`.
+    /// Notes that the kernel is about to be given pages of `ino`, or may have had some from an earlier daemon.
     pub(super) fn note_pages_read(&self, ino: Ino) {
         if self.may_be_buffer(ino) {
             let mut known = self.known.lock();
@@ -60,6 +60,15 @@ impl MappedBuffers {
         }
     }
 
+    /// Whether any read could make stores.
+    pub(super) fn are_any(&self) -> bool {
+        let mut known = self.known.lock();
+        while known.files.first().is_some_and(|ino| !self.cache.nodes.may_be_dirty(*ino)) {
+            known.files.pop_first();
+        }
+        !known.files.is_empty()
+    }
+
     /// The stores that `reader` makes by reading the bytes of `source` in `read`.
     pub(super) async fn stores(
         self: &Arc<Self>,
@@ -67,14 +76,11 @@ impl MappedBuffers {
         source: Ino,
         read: Range<u64>,
     ) -> Vec<Store> {
+        if !self.are_any() || !reader.is_visible() {
+            return Vec::new();
+        }
         let (pages_read, bystander) = {
-            let mut known = self.known.lock();
-            while known.files.first().is_some_and(|ino| !self.cache.nodes.may_be_dirty(*ino)) {
-                known.files.pop_first();
-            }
-            if known.files.is_empty() || !reader.is_visible() {
-                return Vec::new();
-            }
+            let known = self.known.lock();
             (known.pages_read, known.bystanders.get(&reader).copied())
         };
         if bystander.is_some() && bystander == reader.incarnation() {
