@@ -7,24 +7,24 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{self, Command, ExitStatus};
 use std::{io, mem};
 
-use libc::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGWINCH, c_int};
+use libc::SIGCHLD;
 use nix::sys::signal::{SigSet, Signal};
-use rustix::process::{
-    DumpableBehavior, Pid, WaitOptions, getpid, getsid, set_dumpable_behavior, wait,
-};
+use rustix::process::{DumpableBehavior, Pid, WaitOptions, set_dumpable_behavior, wait};
 
 use crate::signals::Blocked;
+use crate::witnesses::Witnesses;
 
 /// Runs `command` to its end. This process must have one thread, and those signals stay blocked in it.
 pub fn run(mut command: Command) -> io::Result<ExitStatus> {
     let blocked = Blocked::new(&[])?;
+    let witnesses = Witnesses::start(&mut command)?;
     // SAFETY: it makes two system calls.
     let child = Pid::from_child(&unsafe { command.pre_exec(move || blocked.restore()) }.spawn()?);
     loop {
         // SAFETY: all zeros are a valid `siginfo_t`, which is all that the call writes.
-        let (signal, origin) = unsafe {
+        let (signal, sender) = unsafe {
             let mut details: libc::siginfo_t = mem::zeroed();
-            (libc::sigwaitinfo(blocked.awaited.as_ref(), &mut details), details.si_code)
+            (libc::sigwaitinfo(blocked.awaited.as_ref(), &mut details), details.si_pid())
         };
         if signal == SIGCHLD {
             // As the first process of a container, this one also inherits the orphans.
@@ -33,20 +33,17 @@ pub fn run(mut command: Command) -> io::Result<ExitStatus> {
                     return Ok(ExitStatus::from_raw(status.as_raw()));
                 }
             }
-        } else if signal > 0 && !has_reached_command(signal, origin) {
+        } else if signal > 0
+            && !witnesses.has_reached(
+                nix::unistd::Pid::from_raw(child.as_raw_pid()),
+                signal,
+                sender,
+            )
+        {
             // SAFETY: it touches no memory. The child has not been reaped, so the id is still its own.
             unsafe { libc::kill(child.as_raw_pid(), signal) };
         }
     }
-}
-
-/// The terminal signals a whole process group, except that it hangs up on the session's leader alone.
-fn has_reached_command(signal: c_int, origin: c_int) -> bool {
-    origin == libc::SI_KERNEL
-        && match signal {
-            SIGHUP => getsid(None) != Ok(getpid()),
-            signal => matches!(signal, SIGINT | SIGQUIT | SIGWINCH),
-        }
 }
 
 /// Ends this process as the command ended. A shell stops its script only for a death by SIGINT.

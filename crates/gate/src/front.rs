@@ -21,6 +21,7 @@ use crate::link::{Link, Report, Resume};
 use crate::plan::{Barrier, Failure, Plan};
 use crate::signals::Blocked;
 use crate::terminal::Terminal;
+use crate::witnesses::Witnesses;
 use crate::{keeper, members};
 
 /// How long a run that has been told to end, and whose command has, still waits for its last barrier.
@@ -31,7 +32,7 @@ const OWN_GROUP: Pid = Pid::from_raw(0);
 ///
 /// This process must have one thread. If the command did not start, the process is left as it was.
 /// Otherwise it has closed its outputs and blocked signals, and should exit.
-pub fn run(plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure> {
+pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure> {
     members::check_numbering()?;
     let (mut terminal, slave) = Terminal::open()?.unzip();
     let inherited = Inherited::survey(&plan, terminal.as_ref())?;
@@ -43,7 +44,11 @@ pub fn run(plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure> {
     let blocked = Blocked::new(if terminal.is_some() { &job_control } else { &[] })?;
     let flags = SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK;
     let signals = SignalFd::with_flags(&blocked.awaited, flags).map_err(io::Error::from)?;
+    // With a terminal, the command has a process group of its own.
+    let witnesses = terminal.is_none().then(|| Witnesses::start(&mut plan.command)).transpose()?;
     let in_foreground = terminal.as_mut().is_some_and(Terminal::take);
+    let may_ask_for_keyboard =
+        !in_foreground && terminal.as_ref().is_some_and(Terminal::is_in_foreground);
     let is_login = getsid(None) == Ok(getpid());
     let describe_refusal = plan.describe_refusal;
     // SAFETY: this process has one thread.
@@ -51,7 +56,12 @@ pub fn run(plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure> {
         Ok(ForkResult::Parent { child }) => child,
         Ok(ForkResult::Child) => {
             drop((link, signals));
-            let session = slave.map(|terminal| Session { terminal, in_foreground, is_login });
+            let session = slave.map(|terminal| Session {
+                terminal,
+                in_foreground,
+                may_ask_for_keyboard,
+                is_login,
+            });
             let screen = terminal.map(Terminal::into_channel);
             keeper::keep(
                 Launch { plan, inherited, blocked, session, screen },
@@ -68,6 +78,7 @@ pub fn run(plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure> {
     let mut front = Front {
         link,
         signals,
+        witnesses,
         terminal,
         inherited,
         describe_refusal,
@@ -103,6 +114,7 @@ enum Stage {
 struct Front {
     link: Link,
     signals: SignalFd,
+    witnesses: Option<Witnesses>,
     /// `None` also once it has hung up.
     terminal: Option<Terminal>,
     inherited: Inherited,
@@ -178,6 +190,12 @@ impl Front {
         let Ok(signal) = Signal::try_from(details.ssi_signo as i32) else { return };
         if let SIGINT | SIGQUIT | SIGTERM = signal {
             self.told_to_end = Some(Instant::now());
+        }
+        if let (Some(witnesses), Stage::Running(command)) = (&self.witnesses, self.stage)
+            && signal != SIGCHLD
+            && witnesses.has_reached(command, signal as i32, details.ssi_pid as i32)
+        {
+            return;
         }
         match (signal, &self.terminal, self.stage) {
             // As the first process of a container, this one also inherits its orphans.

@@ -1,8 +1,8 @@
 //! The gate, at which all that would leave the run waits for a barrier.
 
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use tokio::sync::{mpsc, oneshot};
@@ -19,19 +19,30 @@ pub struct Shut;
 pub struct Gate {
     waiting: mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>,
     held_bytes: Arc<AtomicUsize>,
+    chore: Arc<OnceLock<Chore>>,
 }
+
+type Chore = Box<dyn Fn() + Send + Sync>;
 
 impl Gate {
     /// `barrier` is called on a thread of its own, and may block for as long as it must.
     pub fn new(mut barrier: impl FnMut() -> std::io::Result<()> + Send + 'static) -> Gate {
         let (waiting, mut arrivals) = mpsc::unbounded_channel::<Box<dyn FnOnce() + Send>>();
+        let gate = Gate { waiting, held_bytes: Arc::default(), chore: Arc::default() };
+        let chore = gate.chore.clone();
         std::thread::spawn(move || {
             let mut actions = Vec::new();
             while arrivals.blocking_recv_many(&mut actions, usize::MAX) > 0 && barrier().is_ok() {
+                chore.get().inspect(|chore| chore());
                 actions.drain(..).for_each(|action| action());
             }
         });
-        Gate { waiting, held_bytes: Arc::default() }
+        gate
+    }
+
+    /// Sets the one brief `chore` that is done before anything passes.
+    pub(crate) fn after_each_barrier(&self, chore: impl Fn() + Send + Sync + 'static) {
+        _ = self.chore.set(Box::new(chore));
     }
 
     /// Resolves after a barrier that began after this call, however late it is first polled.

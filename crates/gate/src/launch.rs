@@ -16,7 +16,7 @@ use crate::members;
 use crate::net::{Network, NetworkOptions};
 use crate::plan::{Account, Failure, Plan};
 use crate::relay::{Channel, Relays};
-use crate::signals::Blocked;
+use crate::signals::{Blocked, heed_keyboard_stops};
 
 /// A child can report only an error number. This is added to those of entering the run, to tell them from `exec`'s.
 const NOT_ENTERED: i32 = 1 << 16;
@@ -26,6 +26,8 @@ const NOT_ENTERED: i32 = 1 << 16;
 pub(crate) struct Session {
     pub(crate) terminal: OwnedFd,
     pub(crate) in_foreground: bool,
+    /// The keyboard could be had, and is left alone until the command reads it.
+    pub(crate) may_ask_for_keyboard: bool,
     /// Whether the front leads the caller's session, as the command would have.
     pub(crate) is_login: bool,
 }
@@ -83,13 +85,14 @@ impl Launch {
             session.begin(&mut command)?;
         }
 
+        let may_ask = session.as_ref().is_some_and(|session| session.may_ask_for_keyboard);
         let entrance = network.entrance();
         let enter = move || {
-            unshare(CloneFlags::CLONE_NEWIPC)?;
             entrance()?;
             account.iter().try_for_each(Account::assume)?;
             setrlimit(Resource::Nofile, files)?;
-            blocked.restore()
+            blocked.restore()?;
+            if may_ask { heed_keyboard_stops() } else { Ok(()) }
         };
         let mark = |error: io::Error| {
             io::Error::from_raw_os_error(NOT_ENTERED + error.raw_os_error().unwrap_or(libc::EINVAL))

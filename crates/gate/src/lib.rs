@@ -20,6 +20,7 @@ mod plan;
 mod relay;
 mod signals;
 mod terminal;
+mod witnesses;
 
 pub use front::run;
 pub use gate::{Gate, Passing, Shut};

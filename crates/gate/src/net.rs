@@ -15,6 +15,7 @@ mod namespace;
 mod netlink;
 mod outbound;
 mod packets;
+mod reservations;
 mod sides;
 mod sockets;
 mod unix;
@@ -69,6 +70,11 @@ impl Network {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
         }
         let sides = Arc::new(Sides::new(gate, options.user)?);
+        // A member that finds a free port by binding it, and closes it, may then name it to an outsider.
+        let weak = Arc::downgrade(&sides);
+        sides.gate.after_each_barrier(move || {
+            _ = weak.upgrade().map(|it| it.reservations.prune(&it.census))
+        });
         let outbound = Arc::new(Outbound::new(sides.clone()));
         let supervisor = Arc::new(Supervisor {
             inbound: Inbound::new(sides.clone(), outbound.clone()),

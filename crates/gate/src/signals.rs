@@ -31,3 +31,13 @@ impl Blocked {
         Ok(self.inherited.thread_set_mask()?)
     }
 }
+
+/// Has this process stop when it wants the keyboard, though a shell has it ignore that, as in a substitution.
+/// The kernel would otherwise fail its read, and tell nobody. This may be called between `fork` and `exec`.
+pub(crate) fn heed_keyboard_stops() -> std::io::Result<()> {
+    for stop in [SIGTTIN, SIGTTOU] {
+        // SAFETY: the default action runs no code.
+        unsafe { signal(stop, SigHandler::SigDfl) }?;
+    }
+    Ok((SIGTTIN | SIGTTOU).thread_unblock()?)
+}

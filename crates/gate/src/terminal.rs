@@ -22,6 +22,8 @@ use crate::relay::{Channel, Kind, is_deserted};
 
 /// As much as a terminal's queue of input holds.
 const INPUT_BYTES: usize = 4096;
+/// Marks the raw modes that a run has set, for other runs on the same terminal. Linux gives this code no meaning.
+const RAW_MARK: (SpecialCodeIndex, u8) = (SpecialCodeIndex::VSWTC, 0xf4);
 
 pub(crate) struct Terminal {
     outer: OwnedFd,
@@ -46,7 +48,9 @@ impl Terminal {
         unlockpt(&master)?;
         let slave = ioctl_tiocgptpeer(&master, flags)?;
         rustix::io::ioctl_fionbio(&master, true)?;
-        tcsetattr(&slave, OptionalActions::Now, &tcgetattr(&outer)?)?;
+        if let Some(modes) = Some(tcgetattr(&outer)?).filter(|modes| !is_a_runs(modes)) {
+            tcsetattr(&slave, OptionalActions::Now, &modes)?;
+        }
         let is_piped = [stdout(), stderr()].into_iter().flat_map(fstat).any(|stat| {
             matches!(FileType::from_raw_mode(stat.st_mode), FileType::Fifo | FileType::Socket)
         });
@@ -97,12 +101,14 @@ impl Terminal {
             self.give_back();
         } else if let Ok(mut modes) = tcgetattr(&self.outer) {
             // Until now the outer terminal may have had the modes of a shell's line editor.
-            if !std::mem::replace(&mut self.was_ever_taken, true) {
+            if !std::mem::replace(&mut self.was_ever_taken, true) && !is_a_runs(&modes) {
                 _ = tcsetattr(&self.master, OptionalActions::Now, &modes);
             }
             self.read_whole_lines(&modes);
+            self.saved.take_if(|saved| is_a_runs(saved));
             let saved = self.saved.get_or_insert(modes.clone());
             modes.make_raw();
+            modes.special_codes[RAW_MARK.0] = RAW_MARK.1;
             if self.is_piped {
                 modes.output_modes = saved.output_modes;
             }
@@ -113,7 +119,8 @@ impl Terminal {
 
     pub(crate) fn give_back(&mut self) {
         let Some(modes) = self.saved.take() else { return };
-        if self.is_in_foreground() {
+        // Of several runs, only the first knows the caller's modes.
+        if self.is_in_foreground() && !is_a_runs(&modes) {
             _ = tcsetattr(&self.outer, OptionalActions::Now, &modes);
         }
     }
@@ -174,6 +181,11 @@ impl Terminal {
             .into_iter()
             .find_map(|(key, signal)| keys[..length].contains(&codes[key]).then_some(signal))
     }
+}
+
+fn is_a_runs(modes: &Termios) -> bool {
+    // `stty sane` need not clear the mark of a run that was killed.
+    modes.special_codes[RAW_MARK.0] == RAW_MARK.1 && !modes.local_modes.contains(LocalModes::ISIG)
 }
 
 /// The terminal of the standard streams, or else the controlling one, which `/dev/tty` would reach.

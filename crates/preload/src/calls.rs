@@ -7,6 +7,7 @@
 /// - `otherwise` is the system call to make if the C library is too old to have the function. A program may look for it by name.
 /// - `never_waits` says whether a call that has been interrupted is made again.
 /// - `sends` names the socket and the flags of a call that is then made again, if it need not wait.
+/// - `connects` names the socket of a `connect`, which is made again if it had not begun.
 /// - `last` is done after the real call.
 ///
 /// A variadic function is declared with all the arguments that it can have, which this architecture passes in the same way.
@@ -16,7 +17,8 @@ macro_rules! stand_in {
     };
     ($name:ident ($($argument:ident: $type:ty),*) -> $result:ty, {
         $(first: $first:expr,)? $(answer: $answer:expr,)? $(otherwise: ($($call:expr),+),)?
-        $(never_waits: $never_waits:expr,)? $(sends: ($socket:ident, $flags:ident),)? $(last: $last:expr,)?
+        $(never_waits: $never_waits:expr,)? $(sends: ($socket:ident, $flags:ident),)?
+        $(connects: $dialling:ident,)? $(last: $last:expr,)?
     }) => {
         #[unsafe(no_mangle)]
         #[allow(unused_variables, unreachable_code, reason = "each part of the body is optional")]
@@ -37,6 +39,7 @@ macro_rules! stand_in {
                 let call = |$($flags: core::ffi::c_int)?| core::mem::transmute::<usize, Real>(real)($($argument),*);
                 $(return $crate::calls::errno::despite_signals(call, || $never_waits);)?
                 $(return $crate::calls::supervised::send($socket, $flags, call);)?
+                $(return $crate::calls::supervised::connect_despite_signals($dialling, call);)?
                 let result = call($($flags)?);
                 $($last;)?
                 result

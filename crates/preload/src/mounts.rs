@@ -26,7 +26,9 @@ struct Question {
 struct Description {
     size: u64,
     mask: u64,
-    before: [u32; 23],
+    before: [u32; 10],
+    short_id: u32,
+    between: [u32; 12],
     point: u32,
     after: [u64; 50],
     strings: [u8; 512],
@@ -60,11 +62,24 @@ impl Question {
     }
 }
 
-/// Not inlined, since a signal handler's stack may be small, and few calls get here.
-#[inline(never)]
 fn digest_of_point(mount: u64) -> Option<u64> {
     const STATMOUNT_MNT_POINT: u64 = 0x10;
-    let question = Question::new(mount, STATMOUNT_MNT_POINT);
+    describe(mount, STATMOUNT_MNT_POINT, |found| {
+        let path = found.strings.get(found.point as usize..)?.split(|byte| *byte == 0).next()?;
+        path.rsplit(|byte| *byte == b'/').next().filter(|name| !name.is_empty()).map(digest)
+    })
+}
+
+/// The id that `statx` gives for a mount, unless it is asked for the unique one.
+pub(crate) fn short_id(mount: u64) -> Option<u64> {
+    const STATMOUNT_MNT_BASIC: u64 = 0x2;
+    describe(mount, STATMOUNT_MNT_BASIC, |found| Some(found.short_id.into()))
+}
+
+/// Not inlined, since a signal handler's stack may be small.
+#[inline(never)]
+fn describe(mount: u64, wanted: u64, read: fn(&Description) -> Option<u64>) -> Option<u64> {
+    let question = Question::new(mount, wanted);
     // SAFETY: it consists of integers.
     let mut found: Description = unsafe { core::mem::zeroed() };
     // SAFETY: it reads the question, and keeps within the description.
@@ -76,9 +91,7 @@ fn digest_of_point(mount: u64) -> Option<u64> {
             size_of::<Description>()
         )
     };
-    let path = found.strings.get(found.point as usize..)?.split(|byte| *byte == 0).next()?;
-    let name = path.rsplit(|byte| *byte == b'/').next()?;
-    (result == 0 && found.mask & STATMOUNT_MNT_POINT != 0 && !name.is_empty()).then(|| digest(name))
+    (result == 0 && found.mask & wanted != 0).then(|| read(&found))?
 }
 
 fn digest(name: &[u8]) -> u64 {

@@ -24,8 +24,9 @@ use super::datagrams::Datagrams;
 use super::inbound::Inbound;
 use super::kept::KeptSockets;
 use super::outbound::Outbound;
+use super::packets::ignore_other_machines;
 use super::sides::Sides;
-use super::sockets::{canonical, loopback_like};
+use super::sockets::{canonical, local_address, loopback_like};
 use super::unix::{UnixSockets, refuse_descriptors};
 use call::{Address, Answer, Call, Calls};
 pub(super) use entrance::Entrance;
@@ -48,6 +49,7 @@ enum Work {
     Accept,
     Reach(Vec<PathBuf>),
     Signal,
+    Ipc,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -100,6 +102,7 @@ impl Supervisor {
                 let screened = self.is_open_to_outsiders(&socket)? && socket.is_listener()?;
                 Ok(screened.then_some(Work::Accept))
             }
+            number if policy::IPC_CALLS.contains(&number) => Ok(Some(Work::Ipc)),
             _ => Ok((!signals::is_for_own_process(call)).then_some(Work::Signal)),
         }
     }
@@ -115,7 +118,15 @@ impl Supervisor {
         if addresses.is_empty() {
             return Ok(None);
         }
-        let (kind, mut paths) = (self.kind(&call.socket()?)?, Vec::new());
+        let socket = call.socket()?;
+        let (kind, mut paths) = (self.kind(&socket)?, Vec::new());
+        // Its first datagram binds it to any address.
+        if kind == Kind::Udp
+            && call.number() != libc::SYS_connect
+            && local_address(&socket)?.port() == 0
+        {
+            ignore_other_machines(&socket, &self.sides.namespace)?;
+        }
         for address in addresses {
             match (kind, address) {
                 (Kind::Unix, Address::Path(path)) => paths.push(path),
@@ -126,8 +137,9 @@ impl Supervisor {
                     } else if !self.sides.namespace.is_own(to.ip()) {
                         self.sides.namespace.follow_route(to)?;
                     }
-                    if kind == Kind::Tcp {
-                        self.outbound.expect(to)?;
+                    match kind {
+                        Kind::Tcp => self.outbound.expect(to)?,
+                        _ => self.datagrams.expect(to)?,
                     }
                 }
                 _ => {}
@@ -191,7 +203,7 @@ impl Supervisor {
             Work::ListenAtPath => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Accept => accept::accept(&call, &self.unix).await,
             Work::Signal if signals::stays_inside(&call) => Ok(Answer::GoAhead),
-            Work::Signal => self.sides.pass().await.map(|()| Answer::GoAhead),
+            Work::Signal | Work::Ipc => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Reach(paths) => reach::reach(&self, &call, paths).await,
         };
         call.answer(outcome);

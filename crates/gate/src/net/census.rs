@@ -1,6 +1,6 @@
 //! Which sockets exist inside, by sock_diag(7). The keeper holds none of the members' TCP or UDP sockets, or they could not close them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Read};
 use std::net::{IpAddr, SocketAddr};
 
@@ -23,6 +23,7 @@ const SHUT_BOTH_WAYS: u8 = 3;
 const DESTROY_GROUPS: u32 = 0b1111;
 pub(super) const SYN_SENT: u8 = 2;
 pub(super) const LISTENING: u8 = 10;
+const BOUND_INACTIVE: u8 = 13;
 
 fn open(namespace: &Namespace) -> io::Result<Socket> {
     namespace.socket(libc::AF_NETLINK.into(), Type::RAW, libc::NETLINK_SOCK_DIAG)
@@ -43,7 +44,7 @@ impl Census {
     /// Fails if the kernel lacks a part of sock_diag, which later would look like there being no such socket.
     pub(super) fn new(namespace: &Namespace) -> io::Result<Census> {
         let census = Census(Mutex::new(open(namespace)?));
-        let tried = census.tcp_listeners().and(census.udp_ports()).and(census.unix_files());
+        let tried = census.tcp_listeners().and(census.udp_sockets()).and(census.unix_files());
         let lacking = |error| format!("the kernel needs tcp_diag, udp_diag and unix_diag: {error}");
         tried.map(|_| census).map_err(|error| io::Error::other(lacking(error)))
     }
@@ -82,8 +83,18 @@ impl Census {
         self.list(libc::IPPROTO_TCP, 1 << LISTENING)
     }
 
-    pub(super) fn udp_ports(&self) -> io::Result<HashSet<u16>> {
-        Ok(self.list(libc::IPPROTO_UDP, u32::MAX)?.iter().map(SocketAddr::port).collect())
+    /// The TCP sockets that have a port, and neither listen nor are connected. Before Linux 6.8, only those that are dialling.
+    pub(super) fn tcp_bound(&self) -> io::Result<HashSet<SocketAddr>> {
+        self.list(libc::IPPROTO_TCP, 1 << BOUND_INACTIVE | 1 << SYN_SENT)
+    }
+
+    /// Their addresses, by port.
+    pub(super) fn udp_sockets(&self) -> io::Result<HashMap<u16, Vec<IpAddr>>> {
+        let mut sockets = HashMap::<_, Vec<_>>::new();
+        for address in self.list(libc::IPPROTO_UDP, u32::MAX)? {
+            sockets.entry(address.port()).or_default().push(address.ip());
+        }
+        Ok(sockets)
     }
 
     pub(super) fn unix_files(&self) -> io::Result<Vec<BoundFile>> {

@@ -1,6 +1,8 @@
 //! UDP. Each socket inside that is bound, or sends to the outside, has a *twin* on the host.
 
-use std::collections::HashMap;
+mod claim;
+
+use std::collections::{HashMap, HashSet};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
@@ -17,6 +19,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 
+use self::claim::Claim;
 use super::packets::{Packet, as_v6, ignore_other_machines};
 use super::sides::Sides;
 use super::sockets::{Flow, canonical, local_address, on_a_free_port, register, set_option};
@@ -30,6 +33,10 @@ pub(super) struct Datagrams {
     sides: Arc<Sides>,
     /// By their port inside, the newest last.
     twins: Mutex<HashMap<u16, Vec<Twin>>>,
+    /// By port, the sockets that may have received a datagram whose copy a tap still has.
+    receivers: Mutex<HashMap<u16, HashSet<Claim>>>,
+    /// Held while receivers are forgotten, so that none is bound again and closed meanwhile.
+    forgetting: Mutex<()>,
     /// Held while twins close, so that whoever finds one gone also finds its port free.
     closing: tokio::sync::Mutex<()>,
     room: Arc<Semaphore>,
@@ -37,24 +44,23 @@ pub(super) struct Datagrams {
 }
 
 struct Twin {
-    inside: SocketAddr,
-    both_families: bool,
+    claim: Claim,
     socket: Arc<AsyncFd<Socket>>,
     receiver: JoinHandle<()>,
 }
 
-impl Twin {
-    fn sends_for(&self, source: IpAddr) -> bool {
-        let bound = self.inside.ip().to_canonical();
-        bound == source
-            || bound.is_unspecified() && (self.both_families || bound.is_ipv4() == source.is_ipv4())
-    }
-}
-
 impl Datagrams {
     pub(super) fn new(sides: Arc<Sides>) -> Datagrams {
-        let (twins, closing, opened) = Default::default();
-        Datagrams { sides, twins, closing, room: Arc::new(Semaphore::new(MOST_HELD)), opened }
+        let (twins, receivers, forgetting, closing, opened) = Default::default();
+        Datagrams {
+            sides,
+            twins,
+            receivers,
+            forgetting,
+            closing,
+            room: Arc::new(Semaphore::new(MOST_HELD)),
+            opened,
+        }
     }
 
     /// Binds a member's socket, and its twin to the same address.
@@ -64,29 +70,90 @@ impl Datagrams {
             ignore_other_machines(member, &self.sides.namespace)?;
         }
         let _closed = self.closing.lock().await;
+        let both_families = address.is_ipv6() && !member.only_v6()?;
+        let claim = |address| Claim { address, both_families, is_bound: true };
+        let bind_inside = |address: SocketAddr| {
+            let mut receivers = self.receivers.lock();
+            member.bind(&address.into())?;
+            receivers.entry(address.port()).or_default().insert(claim(address));
+            io::Result::Ok(())
+        };
         let mut twins = self.twins.lock();
-        if twins.get(&address.port()).into_iter().flatten().any(|twin| twin.inside == address) {
-            return member.bind(&address.into());
+        if twins
+            .get(&address.port())
+            .into_iter()
+            .flatten()
+            .any(|twin| twin.claim.address == address)
+        {
+            return bind_inside(address);
         }
         let twin = on_a_free_port(address.port(), || {
             let socket = self.sides.twin(member, address)?;
             socket.set_reuse_address(member.reuse_address()?)?;
             let address = bind_outside(&socket, address)?;
-            member.bind(&address.into())?;
-            self.open(socket, address)
+            bind_inside(address)?;
+            self.open(socket, claim(address))
         })?;
-        twins.entry(twin.inside.port()).or_default().push(twin);
+        twins.entry(twin.claim.address.port()).or_default().push(twin);
+        Ok(())
+    }
+
+    /// Prepares for a member's datagram to `to`, which must go outside if the socket there has closed.
+    pub(super) fn expect(&self, to: SocketAddr) -> io::Result<()> {
+        let any = Flow { from: (to.ip(), 0).into(), to };
+        match self.had_receiver(to) && !self.sides.census.has_udp_receiver(any)? {
+            true => self.forget_closed(Some(to.port())),
+            false => Ok(()),
+        }
+    }
+
+    fn had_receiver(&self, to: SocketAddr) -> bool {
+        let covers = |claims: &HashSet<Claim>| claims.iter().any(|claim| claim.covers(to.ip()));
+        self.sides.namespace.is_own(to.ip())
+            && self.receivers.lock().get(&to.port()).is_some_and(covers)
+    }
+
+    /// Forgets the receivers that have closed, on one port or on all, once the taps have no copy of what they got.
+    fn forget_closed(&self, port: Option<u16>) -> io::Result<()> {
+        let _alone = self.forgetting.lock();
+        let mut closed: Vec<Claim> = on_port(&self.receivers.lock(), port).copied().collect();
+        self.retain_closed(&mut closed, |claim| *claim)?;
+        if closed.is_empty() {
+            return Ok(());
+        }
+        self.sides.packets.take_datagrams(|flow, payload| _ = self.send(flow, payload));
+        let mut receivers = self.receivers.lock();
+        self.retain_closed(&mut closed, |claim| *claim)?;
+        for claim in closed {
+            receivers.entry(claim.address.port()).and_modify(|claims| _ = claims.remove(&claim));
+        }
+        receivers.retain(|_, claims| !claims.is_empty());
+        Ok(())
+    }
+
+    fn retain_closed<T>(&self, all: &mut Vec<T>, claim: impl Fn(&T) -> Claim) -> io::Result<()> {
+        if !all.is_empty() {
+            let sockets = self.sides.census.udp_sockets()?;
+            all.retain(|it| !claim(it).is_among(&sockets));
+        }
         Ok(())
     }
 
     /// Sends a member's datagram on, after the gate, unless it was for another member.
     pub(super) fn send(&self, flow: Flow, payload: &[u8]) -> io::Result<()> {
-        if self.sides.namespace.is_own(flow.to.ip()) && self.sides.census.has_udp_receiver(flow)? {
+        let sender = Claim { address: flow.from, both_families: false, is_bound: false };
+        if self.receivers.lock().entry(flow.from.port()).or_default().insert(sender) {
+            self.opened.notify_one();
+        }
+        if self.had_receiver(flow.to)
+            || self.sides.namespace.is_own(flow.to.ip())
+                && self.sides.census.has_udp_receiver(flow)?
+        {
             return Ok(());
         }
         let mut twins = self.twins.lock();
         let twins = twins.entry(flow.from.port()).or_default();
-        let found = twins.iter().rposition(|twin| twin.sends_for(flow.from.ip()));
+        let found = twins.iter().rposition(|twin| twin.claim.covers(flow.from.ip()));
         // A new twin counts too, so that look-ups in an outage do not use up the keeper's descriptors.
         let cost = payload.len() + if found.is_some() { OVERHEAD } else { 16 * OVERHEAD };
         let room =
@@ -96,12 +163,12 @@ impl Datagrams {
             // A member may tell others its port, so the twin has the same one if that is free.
             bind_outside(&socket, flow.from)
                 .or_else(|_| bind_outside(&socket, (flow.from.ip(), 0).into()))?;
-            twins.push(self.open(socket, flow.from)?);
+            twins.push(self.open(socket, sender)?);
             self.opened.notify_one();
         }
         let twin = &twins[found.unwrap_or(twins.len() - 1)];
         let (socket, ipv6, payload) =
-            (twin.socket.clone(), twin.inside.is_ipv6(), payload.to_vec());
+            (twin.socket.clone(), twin.claim.address.is_ipv6(), payload.to_vec());
         self.sides.gate.on_passing(move || {
             // The first try may only collect the error of an earlier datagram.
             let send = || send_from(socket.get_ref(), ipv6, flow, &payload);
@@ -116,47 +183,56 @@ impl Datagrams {
         self.opened.notified().await;
     }
 
-    fn open(&self, socket: Socket, inside: SocketAddr) -> io::Result<Twin> {
-        let both_families = inside.is_ipv6() && !socket.only_v6()?;
+    fn open(&self, socket: Socket, claim: Claim) -> io::Result<Twin> {
         let socket = Arc::new(register(socket)?);
-        let receiver = tokio::spawn(receive(self.sides.clone(), socket.clone(), inside.port()));
-        Ok(Twin { inside, both_families, socket, receiver })
+        let receiver =
+            tokio::spawn(receive(self.sides.clone(), socket.clone(), claim.address.port()));
+        Ok(Twin { claim, socket, receiver })
     }
 
     /// Closes the twins whose sockets have closed, on one port or on all.
     pub(super) async fn prune(&self, port: Option<u16>) -> io::Result<()> {
-        let newest = |twins: &[Twin]| twins.last().map(|twin| twin.receiver.id());
-        let chosen = |(&at, twins): (&u16, &Vec<Twin>)| {
-            port.is_none_or(|port| at == port).then(|| (at, newest(twins)))
-        };
-        let mut orphans: HashMap<_, _> = self.twins.lock().iter().filter_map(chosen).collect();
-        if !orphans.is_empty() {
-            let ports = self.sides.census.udp_ports()?;
-            orphans.retain(|port, _| !ports.contains(port));
-        }
+        self.forget_closed(port)?;
+        let mut orphans: Vec<_> = on_port(&self.twins.lock(), port)
+            .map(|twin| (twin.claim, twin.receiver.id()))
+            .collect();
+        self.retain_closed(&mut orphans, |(claim, _)| *claim)?;
         if orphans.is_empty() {
             return Ok(());
         }
         self.sides.pass().await?;
         let _closing = self.closing.lock().await;
-        let closed: Vec<_> = {
+        let mut closed = Vec::new();
+        {
             let mut twins = self.twins.lock();
             // A new socket may have been given the port meanwhile, and be using the twin.
-            let ports = self.sides.census.udp_ports()?;
-            twins
-                .extract_if(|port, twins| {
-                    !ports.contains(port) && orphans.get(port) == Some(&newest(twins))
-                })
-                .collect()
-        };
-        for (_, twins) in closed {
-            for twin in twins {
-                twin.receiver.abort();
-                _ = twin.receiver.await;
+            self.retain_closed(&mut orphans, |(claim, _)| *claim)?;
+            for (claim, id) in orphans {
+                let on_port = twins.entry(claim.address.port()).or_default();
+                closed.extend(on_port.extract_if(.., |twin| twin.receiver.id() == id));
             }
+            twins.retain(|_, on_port| !on_port.is_empty());
+        }
+        for twin in closed {
+            twin.receiver.abort();
+            _ = twin.receiver.await;
         }
         Ok(())
     }
+}
+
+/// What a table has for one port, or for all.
+fn on_port<'a, T>(
+    table: &'a HashMap<u16, T>,
+    port: Option<u16>,
+) -> impl Iterator<Item = <&'a T as IntoIterator>::Item>
+where
+    &'a T: IntoIterator,
+{
+    table
+        .iter()
+        .filter(move |(at, _)| port.is_none_or(|port| **at == port))
+        .flat_map(|(_, all)| all)
 }
 
 fn bind_outside(socket: &Socket, address: SocketAddr) -> io::Result<SocketAddr> {

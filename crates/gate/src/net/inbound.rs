@@ -38,11 +38,12 @@ impl Inbound {
         self.prune(Some(address.port())).await?;
         let twins = self.twins.lock().await;
         on_a_free_port(address.port(), || {
-            let mut address = address;
-            if !twins.contains_key(&address) {
-                address = local_address(&self.reserve(member, address)?)?;
-            }
-            self.outbound.make_way(address.port(), || bind_past_connections(member, address))
+            let is_ours = twins.contains_key(&address) || self.sides.reservations.has(address);
+            let twin = (!is_ours).then(|| self.reserve(member, address)).transpose()?;
+            let address = twin.as_ref().map_or(Ok(address), local_address)?;
+            self.outbound.make_way(address.port(), || bind_past_connections(member, address))?;
+            twin.into_iter().for_each(|twin| self.sides.reservations.add(address, twin));
+            Ok(())
         })
     }
 
@@ -54,6 +55,7 @@ impl Inbound {
         let address = local_address(member)?;
         self.prune(Some(address.port())).await?;
         let mut twins = self.twins.lock().await;
+        self.sides.reservations.redeem(address);
         let twin =
             (!twins.contains_key(&address)).then(|| self.reserve(member, address)).transpose()?;
         // The queue is as long as the twin's, or each burst from there would overflow it and lose a second.
@@ -72,11 +74,13 @@ impl Inbound {
 
     fn reserve(&self, member: &Socket, address: SocketAddr) -> io::Result<Socket> {
         let twin = self.sides.twin(member, address)?;
+        twin.set_reuse_address(member.reuse_address()?)?;
         bind_past_connections(&twin, address).map(|()| twin)
     }
 
     /// Closes the twins whose listeners have closed, on one port or on all.
     pub(super) async fn prune(&self, port: Option<u16>) -> io::Result<()> {
+        self.sides.reservations.prune(&self.sides.census);
         let twins = self.twins.lock().await;
         let chosen = twins.iter().filter(|(at, _)| port.is_none_or(|port| at.port() == port));
         let mut orphans: Vec<_> = chosen.map(|(at, task)| (*at, task.id())).collect();

@@ -53,9 +53,9 @@ impl KeptSockets {
         }
     }
 
-    /// Closes one socket, or every one, after the gate, unless a member has it.
-    pub(super) async fn prune(&self, only: Option<u64>) -> io::Result<()> {
-        let orphans = self.orphans(|inode| only.is_none_or(|only| inode == only)).await?;
+    /// Closes some sockets, or every one, after the gate, unless a member has it.
+    pub(super) async fn prune(&self, only: Option<&[u64]>) -> io::Result<()> {
+        let orphans = self.orphans(|inode| only.is_none_or(|only| only.contains(&inode))).await?;
         if !orphans.is_empty() {
             self.sides.pass().await?;
             // One search can miss a server that is forking into the background.

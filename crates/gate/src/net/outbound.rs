@@ -166,7 +166,13 @@ impl Outbound {
         }
         let socket = self.sides.outside(flow.to, Type::STREAM)?;
         set_option(&socket, libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
-        socket.bind(&SocketAddr::new(flow.from.ip(), 0).into())?;
+        if self.sides.reservations.redeem(flow.from) {
+            socket.set_reuse_address(true)?;
+            socket.set_reuse_port(true)?;
+            socket.bind(&flow.from.into())?;
+        } else {
+            socket.bind(&SocketAddr::new(flow.from.ip(), 0).into())?;
+        }
         dial(socket, flow.to).await
     }
 

@@ -29,6 +29,8 @@ const SYN: u32 = 0x02;
 const ACK: u32 = 0x10;
 const HOPS: u8 = 64;
 const TAP_BYTES: i32 = 8 << 20;
+/// The kernel doubles that size, and counts over 512 bytes for any packet.
+const TAP_PACKETS: i32 = TAP_BYTES / 256;
 
 pub(super) enum Packet<'a> {
     Syn(Flow, TcpHeader),
@@ -127,6 +129,18 @@ impl Packets {
         // The datagrams of one call with UDP_SEGMENT, as QUIC makes, would reach a tap as one.
         disable_on_loopback(&raw_v4, c"tx-udp-segmentation")?;
         Ok(Packets { taps, raw_v4, raw_v6 })
+    }
+
+    /// Handles every datagram that the taps have now, but does not chase a member that goes on sending.
+    pub(super) fn take_datagrams(&self, handle: impl Fn(Flow, &[u8])) {
+        let handle = |packet: Packet| {
+            if let Packet::Datagram(flow, payload) = packet {
+                handle(flow, payload);
+            }
+        };
+        for tap in self.taps.iter().filter(|tap| tap.protocol == libc::IPPROTO_UDP) {
+            _ = (0..TAP_PACKETS).try_for_each(|_| tap.take(handle));
+        }
     }
 
     pub(super) fn inject(&self, packet: &Packet) -> io::Result<()> {

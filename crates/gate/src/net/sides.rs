@@ -13,6 +13,7 @@ use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 use super::census::Census;
 use super::namespace::Namespace;
 use super::packets::Packets;
+use super::reservations::Reservations;
 use super::sockets::{Flow, User, local_address};
 use crate::gate::Gate;
 use crate::relay::relay;
@@ -25,6 +26,7 @@ pub(super) struct Sides {
     pub(super) namespace: Namespace,
     pub(super) census: Arc<Census>,
     pub(super) packets: Packets,
+    pub(super) reservations: Reservations,
     user: Option<User>,
     relays: TaskTracker,
     /// The relays that the end of the run no longer waits for, since their peers do not read.
@@ -36,8 +38,18 @@ impl Sides {
     pub(super) fn new(gate: Gate, user: Option<User>) -> io::Result<Sides> {
         let namespace = Namespace::new()?;
         let (census, packets) = (Arc::new(Census::new(&namespace)?), Packets::new(&namespace)?);
-        let (relays, stalled, deserted) = Default::default();
-        Ok(Sides { gate, namespace, census, packets, user, relays, stalled, deserted })
+        let (reservations, relays, stalled, deserted) = Default::default();
+        Ok(Sides {
+            gate,
+            namespace,
+            census,
+            packets,
+            reservations,
+            user,
+            relays,
+            stalled,
+            deserted,
+        })
     }
 
     pub(super) async fn pass(&self) -> io::Result<()> {

@@ -38,7 +38,10 @@ type Client = (Socket, SockAddr);
 /// Where the socket at a path is.
 pub(super) enum Place {
     Exempt,
-    Inside { socket: u64 },
+    /// The connections that a listener has accepted count as bound to its file too.
+    Inside {
+        sockets: Vec<u64>,
+    },
     Outside,
 }
 
@@ -75,8 +78,9 @@ impl UnixSockets {
         }
         // Twice, since a member may bind it between the two questions.
         for _ in 0..2 {
-            if let Some(socket) = self.bound_inside(member, file)? {
-                return Ok(Place::Inside { socket });
+            let sockets = self.bound_inside(member, file)?;
+            if !sockets.is_empty() {
+                return Ok(Place::Inside { sockets });
             }
             ensure_bound(file)?;
         }
@@ -108,8 +112,8 @@ impl UnixSockets {
         }
     }
 
-    /// The socket that is bound to `file` in the run's namespace, or in that of the member's sandbox.
-    fn bound_inside(&self, member: &Socket, file: &OwnedFd) -> io::Result<Option<u64>> {
+    /// The sockets that are bound to `file` in the run's namespace, or in that of the member's sandbox.
+    fn bound_inside(&self, member: &Socket, file: &OwnedFd) -> io::Result<Vec<u64>> {
         let file = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::INO | StatxFlags::MNT_ID)?;
         let is_its_filesystem = |(major, minor)| {
             // On btrfs and overlayfs, `stat` gives another number than the filesystem's own.
@@ -121,15 +125,17 @@ impl UnixSockets {
                     .is_ok_and(|mounts| String::from_utf8_lossy(&mounts).lines().any(is_its_mount))
         };
         let search = |census: &Census| {
-            let mut bound = census.unix_files()?.into_iter();
+            let bound = census.unix_files()?.into_iter();
             let found =
-                bound.find(|it| it.inode == file.stx_ino as u32 && is_its_filesystem(it.device));
-            io::Result::Ok(found.map(|it| it.socket))
+                bound.filter(|it| it.inode == file.stx_ino as u32 && is_its_filesystem(it.device));
+            io::Result::Ok(found.map(|it| it.socket).collect::<Vec<_>>())
         };
         let Sides { namespace, census, .. } = &*self.sides;
         let is_sandboxed = !namespace.contains(member)? && !namespace.is_hosts(member)?;
         match search(census)? {
-            None if is_sandboxed => search(&Census::beside(namespace, member)?),
+            found if found.is_empty() && is_sandboxed => {
+                search(&Census::beside(namespace, member)?)
+            }
             found => Ok(found),
         }
     }

@@ -113,6 +113,11 @@ impl End {
         if self.is_unix() { 0 } else { self.count(libc::TIOCOUTQ as _) }
     }
 
+    /// How much of that has not even been sent.
+    pub(super) fn unsent(&self) -> usize {
+        self.count(libc::SIOCOUTQNSD as _)
+    }
+
     /// `None` unless bytes wait for the peer. It changes whenever the peer takes some.
     pub(super) fn backlog(&self) -> Option<(usize, usize)> {
         let queued = self.count(libc::TIOCOUTQ as _);

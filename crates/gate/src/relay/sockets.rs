@@ -11,7 +11,7 @@ use rustix::net::sockopt::{
     socket_oobinline,
 };
 use rustix::net::{Shutdown, shutdown};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::copy::{self, Flushes, Stop};
@@ -126,16 +126,21 @@ async fn copy_both_ways(
     tokio::select! {
         stop = &mut outward => match stop {
             Stop::Ended => {
-                _ = set_tcp_keepidle(inside, PROBE_AFTER).and(set_socket_keepalive(inside, true));
-                tokio::select! {
+                let is_refused = tokio::select! {
                     biased;
                     stop = inward => match stop {
-                        Stop::Unwritable(_) if outside.unconfirmed() > END_OF_FILE => Stop::Ended,
-                        stop => stop,
+                        Stop::Unwritable(_) => true,
+                        stop => return stop,
                     },
-                    () = deserted(inside) => Stop::Ended,
-                    () = no_members => Stop::Ended,
+                    is_refused = departure(inside) => is_refused,
+                    () = no_members => false,
+                };
+                // With bytes still unsent, the member might not have ended yet on the host.
+                if !is_refused || is_inherited || outside.unsent() > 0 {
+                    return Stop::Ended;
                 }
+                discard_during(outside, confirmed(outside, END_OF_FILE)).await;
+                Stop::Reset
             }
             Stop::Unwritable(_) => tokio::select! {
                 _ = discard_during(inside, inward) => stop,
@@ -151,6 +156,16 @@ async fn copy_both_ways(
             Stop::Reset | Stop::Shut => stop,
         },
     }
+}
+
+/// Resolves once a member that has ended its output has also closed its socket. Says whether it has reset it by itself.
+async fn departure(inside: &End) -> bool {
+    if timeout(PROBE_AFTER, deserted(inside)).await.is_ok() {
+        return !inside.is_unix();
+    }
+    _ = set_tcp_keepidle(inside, PROBE_AFTER).and(set_socket_keepalive(inside, true));
+    deserted(inside).await;
+    false
 }
 
 /// A program that is stuck in a write to a peer that has gone would never read that peer's last words.

@@ -72,3 +72,20 @@ fn a_32_bit_program_runs_with_its_signals_held_and_no_sockets() {
     assert_eq!(member.answer(), "0");
     assert_eq!(outsider.ask("w.recv(1)"), "b''");
 }
+
+#[test]
+fn a_message_queue_is_the_machines_and_a_message_is_held() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    let queue = outsider.ask("libc = ctypes.CDLL(None); queue = libc.msgget(0, 0o600); queue");
+    let receive = "libc.msgrcv(queue, ctypes.create_string_buffer(16), 8, 0, 0o4000)";
+    host.hold();
+    member
+        .begin(&format!("ctypes.CDLL(None).msgsnd({queue}, struct.pack('l4s', 1, b'done'), 4, 0)"));
+    host.await_waiter();
+    let early = outsider.ask(receive);
+    host.release();
+    let heard = [early, member.answer(), outsider.ask(receive)];
+    outsider.run("libc.msgctl(queue, 0, None)");
+    assert_eq!(heard, ["-1", "0", "4"]);
+}

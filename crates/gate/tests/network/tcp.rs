@@ -271,3 +271,14 @@ fn an_urgent_byte_stays_urgent_in_each_direction() {
         std::mem::swap(&mut sender, &mut receiver);
     }
 }
+
+#[test]
+fn a_port_that_a_member_has_only_tried_is_free_as_soon_as_it_could_say_so() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    for _ in 0..200 {
+        let port = member.ask("bound(('127.0.0.1', 0)).getsockname()[1]");
+        host.pass();
+        outsider.run(&format!("listening(('127.0.0.1', {port}))"));
+    }
+}

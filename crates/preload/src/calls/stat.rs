@@ -7,11 +7,14 @@ use crate::kernel::number::{FSTAT, NEWFSTATAT, STATX};
 use crate::kernel::{
     AT_EMPTY_PATH, AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW, Place, Stat, Statx,
 };
+use crate::mounts;
 use crate::walk::{Answer, Need, resolve};
 
 const STATX_BASIC_STATS: u32 = 0x7ff;
 /// A mount never gives a time of birth.
 const STATX_BTIME: u32 = 0x800;
+/// The kernel gives it unasked.
+const STATX_MNT_ID: u32 = 0x1000;
 
 stand_in!([stat, stat64](path: *const c_char, out: *mut Stat) -> c_int, {
     answer: answer(AT_FDCWD, path, 0, out, plain),
@@ -60,7 +63,7 @@ unsafe fn answer<T>(
     path: *const c_char,
     flags: c_int,
     out: *mut T,
-    convert: fn(Place, tarn_table::Stat) -> T,
+    convert: fn(Place, tarn_table::Stat) -> Option<T>,
 ) -> Option<c_int> {
     if out.is_null() || flags & !(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMPTY_PATH) != 0 {
         return None;
@@ -70,7 +73,7 @@ unsafe fn answer<T>(
         let Answer::Found(place, stat) = resolve(at, path, flags, Need::Attributes)? else {
             return Some(fail(ENOENT));
         };
-        out.write_unaligned(convert(place, stat));
+        out.write_unaligned(convert(place, stat)?);
     }
     Some(0)
 }
@@ -98,10 +101,10 @@ unsafe fn answer_for_descriptor(file: c_int, out: *mut Stat) -> Option<c_int> {
     (file >= 0).then(|| unsafe { answer(file, c"".as_ptr(), AT_EMPTY_PATH, out, plain) })?
 }
 
-fn plain(place: Place, stat: tarn_table::Stat) -> Stat {
+fn plain(place: Place, stat: tarn_table::Stat) -> Option<Stat> {
     let tarn_table::Stat { mode, links, uid, gid, device, block_bytes, size, blocks, times } = stat;
     let (major, minor) = place.device;
-    Stat {
+    Some(Stat {
         device: (minor & 0xff | major << 8 | (minor & !0xff) << 12).into(),
         ino: place.ino,
         links: links.into(),
@@ -115,14 +118,15 @@ fn plain(place: Place, stat: tarn_table::Stat) -> Stat {
         blocks,
         times,
         unused: [0; _],
-    }
+    })
 }
 
-fn extended(place: Place, stat: tarn_table::Stat) -> Statx {
+fn extended(place: Place, stat: tarn_table::Stat) -> Option<Statx> {
     let tarn_table::Stat { mode, links, uid, gid, device, block_bytes, size, blocks, times } = stat;
     let [accessed, modified, changed] = times;
-    Statx {
-        mask: STATX_BASIC_STATS,
+    Some(Statx {
+        mask: STATX_BASIC_STATS | STATX_MNT_ID,
+        mount: mounts::short_id(place.mount)?,
         block_bytes,
         attributes: place.attributes,
         links,
@@ -137,5 +141,5 @@ fn extended(place: Place, stat: tarn_table::Stat) -> Statx {
         special_device: [device >> 8 & 0xfff, device & 0xff | device >> 12 & !0xff],
         device: place.device.into(),
         ..Statx::default()
-    }
+    })
 }

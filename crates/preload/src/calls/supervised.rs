@@ -7,7 +7,11 @@ use core::cell::Cell;
 use core::ffi::c_int;
 
 use super::errno::{EAGAIN, EINTR, despite_signals, errno, fail};
-use crate::kernel::sockets::{is_datagram, is_nonblocking, is_readable};
+use crate::kernel::sockets::{
+    is_datagram, is_idle_tcp, is_nonblocking, is_readable, is_unix, set_nonblocking,
+};
+
+const IPC_NOWAIT: c_int = 0o4000;
 
 stand_in!(raise(signal: c_int) -> c_int, {
     never_waits: true,
@@ -18,8 +22,14 @@ stand_in!([kill, killpg, listen](first: c_int, second: c_int) -> c_int, {
 stand_in!([sigqueue, tgkill, bind](first: c_int, second: usize, third: usize) -> c_int, {
     never_waits: true,
 });
+stand_in!([semget, semctl, msgget, msgctl](first: c_int, second: c_int, third: usize, fourth: usize) -> c_int, {
+    never_waits: true,
+});
+stand_in!(semop(set: c_int, steps: *const [i16; 3], count: usize) -> c_int, {
+    never_waits: (0..count).map(|at| *steps.add(at)).all(|[_, change, flags]| change > 0 || c_int::from(flags) & IPC_NOWAIT != 0),
+});
 stand_in!(connect(socket: c_int, address: usize, length: u32) -> c_int, {
-    never_waits: is_nonblocking(socket) || is_datagram(socket),
+    connects: socket,
 });
 stand_in!([accept, accept4](socket: c_int, address: usize, length: usize, flags: c_int) -> c_int, {
     never_waits: is_nonblocking(socket) || is_readable(socket),
@@ -48,4 +58,18 @@ fn send<T: PartialEq + From<i8>>(socket: c_int, flags: c_int, call: impl Fn(c_in
         fail(EINTR);
     }
     result
+}
+
+/// A program takes an interrupted `connect` for one that goes on, so one that had not begun is made again.
+fn connect_despite_signals(socket: c_int, call: impl Fn() -> c_int) -> c_int {
+    let never_waits = || is_nonblocking(socket) || is_datagram(socket);
+    let result = despite_signals(&call, || never_waits() || is_idle_tcp(socket));
+    if result == 0 || errno() != EINTR || !is_unix(socket) {
+        return result;
+    }
+    // A Unix socket waits only if the server's queue is full, which only trying shows.
+    set_nonblocking(socket, true);
+    let result = despite_signals(call, || true);
+    set_nonblocking(socket, false);
+    if result != 0 && errno() == EAGAIN { fail(EINTR) } else { result }
 }

@@ -1,12 +1,4 @@
-"""A TCP port that a program in a run has bound is not reserved on the host, and its connections come from another port.
-
-Kind: broken-promise
-Needs: plain use (`curl --local-port`, active FTP, or a server that binds early and listens once it is ready)
-Promise: 331 with docs/run.md: programs use TCP "as if they were on the host", and outsiders "can tell at once that a port has been reserved".
-Cause: `Inbound::bind` in gate/src/net/inbound.rs drops the twin that `reserve` returns, and `dial_outside` in outbound.rs binds port 0. Read.
-Fix: keep the twin from `bind` until the member's socket closes, and listen or dial with it.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A TCP port that a member has bound is reserved on the host, and its connection comes from that port."""
 import contextlib
 import os
 import socket

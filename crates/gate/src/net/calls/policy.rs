@@ -21,6 +21,9 @@ mod narrow {
     pub(super) const ARCHITECTURE: u32 = 0x4000_0003;
     /// `socketcall`, `socket`, `bind`, `connect`, `listen`, `accept4`, `sendto`, `sendmsg` and `sendmmsg`.
     pub(super) const SOCKET_CALLS: &[i64] = &[102, 359, 361, 362, 363, 364, 369, 370, 345];
+    /// `ipc`, and the calls that are like those of [`super::IPC_CALLS`].
+    pub(super) const IPC_CALLS: &[i64] =
+        &[117, 277, 278, 279, 280, 393, 394, 399, 400, 401, 402, 418, 419, 420];
     pub(super) const TGKILL: i64 = 270;
     pub(super) const RT_TGSIGQUEUEINFO: i64 = 335;
 }
@@ -29,6 +32,9 @@ mod narrow {
     pub(super) const ARCHITECTURE: u32 = 0x4000_0028;
     /// `socket`, `bind`, `connect`, `listen`, `accept`, `accept4`, `sendto`, `sendmsg` and `sendmmsg`.
     pub(super) const SOCKET_CALLS: &[i64] = &[281, 282, 283, 284, 285, 366, 290, 296, 374];
+    /// The calls that are like those of [`super::IPC_CALLS`].
+    pub(super) const IPC_CALLS: &[i64] =
+        &[274, 275, 276, 277, 298, 299, 300, 301, 302, 303, 304, 312, 418, 419, 420];
     pub(super) const TGKILL: i64 = 268;
     pub(super) const RT_TGSIGQUEUEINFO: i64 = 363;
 }
@@ -43,10 +49,29 @@ const SIGNALS: [(i64, i64, i32); 6] = [
     (libc::SYS_pidfd_send_signal, 424, 1),
 ];
 
-/// The number that a reported call has in a 64-bit program.
+/// The calls that can change a semaphore or a message queue, which are the machine's.
+pub(super) const IPC_CALLS: [i64; 12] = [
+    libc::SYS_semget,
+    libc::SYS_semop,
+    libc::SYS_semtimedop,
+    libc::SYS_semctl,
+    libc::SYS_msgget,
+    libc::SYS_msgsnd,
+    libc::SYS_msgrcv,
+    libc::SYS_msgctl,
+    libc::SYS_mq_open,
+    libc::SYS_mq_unlink,
+    libc::SYS_mq_timedsend,
+    libc::SYS_mq_timedreceive,
+];
+
+/// The number that a reported call has in a 64-bit program. One of [`IPC_CALLS`] stands for them all.
 pub(super) fn native_number(call: &seccomp_data) -> i64 {
+    if call.arch == ARCHITECTURE {
+        return call.nr.into();
+    }
     let signal = SIGNALS.iter().find(|(_, narrow, _)| *narrow == i64::from(call.nr));
-    signal.filter(|_| call.arch != ARCHITECTURE).map_or(call.nr.into(), |(native, ..)| *native)
+    signal.map_or(libc::SYS_semop, |(native, ..)| *native)
 }
 
 pub(super) fn program() -> Program {
@@ -91,6 +116,7 @@ pub(super) fn program() -> Program {
         on(libc::SYS_socket, &families),
         // A ring connects and sends without system calls.
         on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
+        IPC_CALLS.map(|call| on(call, &[report()])).concat(),
         among_threads(libc::SYS_tgkill),
         SIGNALS.map(|(call, _, index)| signal(call, index)).concat(),
         allow(),
@@ -99,6 +125,7 @@ pub(super) fn program() -> Program {
         load_word(offset_of!(seccomp_data, nr) as i32),
         narrow::SOCKET_CALLS.iter().flat_map(|call| on(*call, &[refuse(libc::EACCES)])).collect(),
         on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
+        narrow::IPC_CALLS.iter().flat_map(|call| on(*call, &[report()])).collect(),
         among_threads(narrow::TGKILL),
         SIGNALS.map(|(_, call, index)| signal(call, index)).concat(),
         allow(),

@@ -23,7 +23,7 @@ pub(super) async fn reach(
         match tokio::task::spawn_blocking(locate).await?? {
             Place::Exempt => {}
             // A socket that members have closed must not seem open to them.
-            Place::Inside { socket } => supervisor.kept.prune(Some(socket)).await?,
+            Place::Inside { sockets } => supervisor.kept.prune(Some(&sockets)).await?,
             Place::Outside => return connect(supervisor, call, &path).await.map(|()| Answer::Done),
         }
     }

@@ -1,0 +1,123 @@
+//! Whether a signal was sent to this whole process group, and so has reached the command already.
+//!
+//! The kernel does not say, so an idle child stays in the group. Another stays outside it, since whoever picks
+//! processes by their name or their program, as `pkill` does, signals both of them and not the command.
+
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+
+use nix::sys::signal::{SigSet, Signal};
+use nix::unistd::{ForkResult, Pid, fork, getpgid, getpgrp, setpgid};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{PidfdFlags, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid};
+
+/// A witness may have been stopped. Without its answer, a signal is passed on.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// In the place of a signal, this has a witness forget all that it has had, and answer nothing.
+const FORGET: u8 = 0;
+const NO_SENDER: i32 = -1;
+
+pub(crate) struct Witnesses {
+    in_group: Witness,
+    outside: Witness,
+}
+
+impl Witnesses {
+    /// This process must have one thread, and have blocked the signals that it will ask about.
+    pub(crate) fn start(command: &mut Command) -> io::Result<Self> {
+        let (outside, in_group) = (Witness::start(false)?, Witness::start(true)?);
+        let line = in_group.line.try_clone()?;
+        // What came before there was a command has not reached it. The question only waits for the witness.
+        let forget = move || {
+            _ = (&line).write_all(&[FORGET]).and_then(|()| sender_of(&line, libc::SIGCHLD));
+            Ok(())
+        };
+        // SAFETY: it only makes system calls.
+        unsafe { command.pre_exec(forget) };
+        Ok(Self { in_group, outside })
+    }
+
+    /// Call this once for each signal that comes.
+    pub(crate) fn has_reached(&self, command: Pid, signal: i32, sender: i32) -> bool {
+        let senders = [&self.in_group, &self.outside].map(|it| sender_of(&it.line, signal));
+        matches!(senders, [Ok(in_group), Ok(outside)] if in_group == sender && outside != sender)
+            && getpgid(Some(command)) == Ok(getpgrp())
+    }
+}
+
+struct Witness {
+    line: UnixStream,
+    process: OwnedFd,
+}
+
+impl Witness {
+    fn start(stays_in_group: bool) -> io::Result<Self> {
+        let (line, its_line) = UnixStream::pair()?;
+        line.set_read_timeout(Some(PATIENCE))?;
+        // SAFETY: the child only makes system calls.
+        let ForkResult::Parent { child } = unsafe { fork() }? else { testify(&its_line) };
+        if !stays_in_group {
+            setpgid(child, child)?;
+        }
+        let child = rustix::process::Pid::from_raw(child.as_raw()).expect("a child has an id");
+        Ok(Self { line, process: pidfd_open(child, PidfdFlags::empty())? })
+    }
+}
+
+impl Drop for Witness {
+    fn drop(&mut self) {
+        _ = pidfd_send_signal(&self.process, rustix::process::Signal::KILL);
+        _ = poll(
+            &mut [PollFd::new(&self.process, PollFlags::IN)],
+            PATIENCE.try_into().ok().as_ref(),
+        );
+        _ = waitid(
+            WaitId::PidFd(self.process.as_fd()),
+            WaitIdOptions::EXITED | WaitIdOptions::NOHANG,
+        );
+    }
+}
+
+/// Who has sent a witness `signal` since it was last asked.
+fn sender_of(mut line: &UnixStream, signal: i32) -> io::Result<i32> {
+    let mut sender = [0; 4];
+    let answered = line.write_all(&[signal as u8]).and_then(|()| line.read_exact(&mut sender));
+    // A late answer must not be taken for the next one.
+    answered.inspect_err(|_| _ = line.shutdown(std::net::Shutdown::Both))?;
+    Ok(i32::from_ne_bytes(sender))
+}
+
+fn testify(mut line: &UnixStream) -> ! {
+    _ = SigSet::all().thread_block();
+    _ = nix::sys::prctl::set_name(c"tarn-witness");
+    _ = rustix::process::chdir(c"/");
+    let kept = line.as_raw_fd() as u32;
+    for (first, last) in [(0, kept - 1), (kept + 1, u32::MAX)] {
+        // SAFETY: it uses none of them again.
+        unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) };
+    }
+    let mut asked = [0];
+    while line.read_exact(&mut asked).is_ok() {
+        match Signal::try_from(i32::from(asked[0])) {
+            Ok(signal) => {
+                _ = line.write_all(&take(signal.into()).unwrap_or(NO_SENDER).to_ne_bytes())
+            }
+            Err(_) => while take(SigSet::all()).is_some() {},
+        }
+    }
+    // SAFETY: it only ends this process.
+    unsafe { libc::_exit(0) }
+}
+
+/// Takes one of these signals if it is pending, and gives its sender.
+fn take(signals: SigSet) -> Option<i32> {
+    // SAFETY: all zeros are valid for both structures, and the call writes only the first.
+    unsafe {
+        let (mut details, at_once): (libc::siginfo_t, libc::timespec) = std::mem::zeroed();
+        (libc::sigtimedwait(signals.as_ref(), &mut details, &at_once) > 0).then(|| details.si_pid())
+    }
+}
