@@ -295,6 +295,9 @@ class Run:
                         if figures["revivals_total"] > node.revivals:
                             node.revivals = figures["revivals_total"]
                             self.event("lapsed", life=life)
+                        elif figures["lapsed"] and "needs `tarn rejoin`" in self.rig.log(node.name).rpartition("this mount has lapsed")[2]:
+                            self.event("told", life=life)
+                            self.rig.tarn("rejoin", self.home / node.name)
                     elif figures["lapsed"] and node.lapsed_at is None and figures["revivals_total"] >= node.revivals:
                         node.lapsed_at = self.now()
                         self.event("lapsed", life=life)

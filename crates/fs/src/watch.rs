@@ -84,6 +84,20 @@ impl Changes {
         }
         Ok(Watcher { names, feed: Some(feed), _root })
     }
+
+    /// The paths whose changes had returned, and may have gone with the last lapse. A lost directory stands for all below it.
+    pub async fn lost_paths(&self) -> Result<BTreeSet<Vec<u8>>, ReadError> {
+        let lost = self.context.mount.lost_changes();
+        if lost.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let names = self.watch().await?.names;
+        let (entries, inodes): (Vec<_>, Vec<_>) = lost.iter().partition(|key| is_name(key));
+        let links = inodes.iter().flat_map(|key| names.links_to(key.ino()));
+        let changes = links.chain(entries).filter_map(|it| names.change(PathEvent::Modified, it));
+        let root = lost.contains(&Key::first_of(Ino::ROOT)).then(|| b".".to_vec());
+        Ok(changes.map(|change| change.path).chain(root).collect())
+    }
 }
 
 impl Watcher {

@@ -44,6 +44,8 @@ pub(crate) enum Question {
     Watch,
     /// Has a lapsed mount write again. Whether it had lapsed, or null if it has not reached its volume in time.
     Rejoin,
+    /// The paths whose changes the last lapse may have lost, or null if they cannot be read just now.
+    LostPaths,
 }
 
 /// Every counter of a mount, at one moment.
@@ -138,7 +140,14 @@ impl Observer {
                 let rejoined = timeout(REJOIN_DEADLINE, self.filesystem.rejoining.rejoin()).await;
                 send(&mut client, [rejoined.ok().and_then(Result::ok)]).await
             }
+            Question::LostPaths => send(&mut client, [self.lost_paths().await]).await,
         }
+    }
+
+    async fn lost_paths(&self) -> Option<Vec<String>> {
+        let paths =
+            timeout(STORE_DEADLINE, self.filesystem.changes.lost_paths()).await.ok()?.ok()?;
+        Some(paths.iter().map(|path| String::from_utf8_lossy(path).into()).collect())
     }
 
     async fn marks(&self, in_force: bool) -> Option<Vec<String>> {

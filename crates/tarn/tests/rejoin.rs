@@ -205,6 +205,7 @@ fn a_lost_lock_is_not_mistaken_for_a_held_one() {
     let rival = File::open(steward.join("file")).unwrap();
     rival.try_lock().unwrap();
     assert_eio(open_to_write(&zombie, "file"));
+    assert!(testbed.vitals(&zombie)["lapse"].to_string().contains("the lock that it lost"));
     assert_eio(holder.unlock());
     let newcomer = open_to_write(&zombie, "file").unwrap();
     assert!(matches!(newcomer.try_lock(), Err(TryLockError::WouldBlock)));
@@ -214,7 +215,7 @@ fn a_lost_lock_is_not_mistaken_for_a_held_one() {
 
 /// A lone mount's rename has no second copy.
 #[test]
-fn an_fsync_does_not_vouch_for_a_lost_rename() {
+fn a_lost_rename_needs_the_command_and_no_fsync_vouches_for_it() {
     let _alone = alone();
     let testbed = Testbed::with_volume(TARN);
     let zombie = testbed.mount_with(|it| it.arg("--rejoin"));
@@ -230,6 +231,10 @@ fn an_fsync_does_not_vouch_for_a_lost_rename() {
         let now = testbed.vitals(&zombie);
         (is_stored || now["writer"].as_u64() > before) && now["is_served"] == true
     });
+    assert_eq!(fs::create_dir(zombie.join("unasked")).is_ok(), is_stored);
+    assert_eq!(testbed.vitals(&zombie)["lapse"].to_string().contains("tarn rejoin"), !is_stored);
+    let said = succeed(testbed.tarn().arg("rejoin").arg(zombie.path()));
+    assert_eq!(said.contains("\"draft\"") && said.contains("\"final\""), !is_stored, "{said}");
     assert_eq!(File::open(zombie.path()).unwrap().sync_all().is_ok(), is_stored);
     assert_eq!(newcomer.join("final").exists(), is_stored);
     File::open(zombie.path()).unwrap().sync_all().unwrap();

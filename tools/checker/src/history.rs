@@ -153,6 +153,8 @@ pub(crate) struct Fault {
 }
 
 impl Fault {
+    /// The label of a `tarn rejoin`, after which a mount goes on although it may have lost its last changes.
+    pub(crate) const REJOIN: &str = "`tarn rejoin`";
     /// A fault is recorded as ended just before it is undone, and retries take a moment to notice.
     const AFTERMATH: Time = 2 * SECOND;
 

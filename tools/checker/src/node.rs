@@ -129,6 +129,7 @@ fn await_order(
     let mut output = client.stdout.take().expect("stdout is a pipe");
     let gave_up = thread::spawn(move || output.read_exact(&mut [0]));
     loop {
+        session.rejoin_if_needed();
         match orders.recv_timeout(POLL_INTERVAL) {
             Ok(Order::Replace { label, kills, _done }) => {
                 session.replace_daemon(&label, kills);

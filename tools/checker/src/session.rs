@@ -6,6 +6,7 @@ mod series;
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -121,6 +122,9 @@ pub(crate) struct Session<'a> {
     daemon: Child,
     heir: Option<u32>,
     recorder: Recorder,
+    /// The part of the daemon's log that has yet to be read.
+    log: BufReader<File>,
+    needs_rejoin: bool,
 }
 
 impl<'a> Session<'a> {
@@ -159,7 +163,25 @@ impl<'a> Session<'a> {
             daemon,
             heir: None,
             recorder,
+            log: BufReader::new(File::open(machine.evidence_file(number, "log"))?),
+            needs_rejoin: false,
         }))
+    }
+
+    /// Does the operator's part for a mount with `--rejoin` that says that it cannot rejoin by itself.
+    pub(crate) fn rejoin_if_needed(&mut self) {
+        if !self.machine.mode().rejoin {
+            return;
+        }
+        let mut lines = (&mut self.log).lines().map_while(Result::ok);
+        self.needs_rejoin |= lines.any(|line| line.contains("needs `tarn rejoin`"));
+        if self.needs_rejoin {
+            let fault = self.kill_fault(Fault::REJOIN, now());
+            let mut command = Command::new(&self.machine.volume.tarn);
+            command.arg("rejoin").arg(self.machine.mount_point());
+            self.needs_rejoin = process::run(&mut command, PATIENCE).is_err();
+            self.recorder.fault(Fault { kind: FaultKind::Nuisance, ended: now(), ..fault });
+        }
     }
 
     /// Starts this program's `verb` on the mount.

@@ -72,7 +72,7 @@ fn roster() -> Roster {
 }
 
 pub(super) fn greetings() -> Vec<Greeting> {
-    let join = Join {
+    let join = |doubted| Join {
         writer: Some(WRITER),
         address: "here:1".into(),
         epoch: Epoch(17),
@@ -88,9 +88,11 @@ pub(super) fn greetings() -> Vec<Greeting> {
         read_leases_left: Some((42, Duration::new(1, 2))),
         resumption: Some(Resumption { slot: 299, carried: vec![BATCH], outbox: Vec::new() }),
         levels: LEVELS,
+        doubted,
     };
     vec![
-        Greeting::Join(Box::new(join)),
+        Greeting::Join(Box::new(join(None))),
+        Greeting::Join(Box::new(join(Some(BATCH)))),
         Greeting::Summons { writer: WRITER, steward: whereabouts() },
         Greeting::Died(WRITER),
         Greeting::Status,
@@ -199,6 +201,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::CaughtUp(Missed { batches: vec![(sent, durable().remove(0))], gap: Some(lease) }),
         ToMount::UnspokenLevel(Level(2)),
         ToMount::Debt(Duration::new(1, 2)),
+        ToMount::Survived(BATCH),
     ]
 }
 

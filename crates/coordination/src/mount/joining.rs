@@ -95,12 +95,13 @@ impl Shared {
             progress: state.progress().filter(|_| self.setup.may_store && resumption.is_none()),
             leases,
             offers,
-            lapse: state.lapse.clone().filter(|_| !state.may_revive()),
+            lapse: state.lasting_lapse(&self.in_use),
             kept,
             may_store: self.setup.may_store,
             heartbeat,
             resumption,
             levels: Levels::SPOKEN,
+            doubted: state.doubt.map(|doubt| doubt.last_returned),
             read_leases_left: state
                 .read_leases_end
                 .map(|(revision, end)| (revision, end - state.now)),

@@ -4,20 +4,54 @@
 //! on keys, and cannot store its changes until it has resumed. If it lapses, it loses those changes,
 //! and with them its right to write.
 
-use tarn_format::{Ino, WriterId};
+use tarn_format::{BatchId, Ino, WriterId};
 use tarn_host::Moment;
 
 use super::deputy::Kept;
 use super::outbox::Loss;
 use super::own_lane::OwnLane;
 use super::shared::Shared;
-use super::state::State;
+use super::state::{Doubt, State};
 use super::writer::Writer;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
 
 impl State {
+    fn note_lost_changes(&mut self) {
+        let outbox = self.writer.as_ref().map(|writer| &writer.outbox);
+        self.lost_changes = outbox.iter().flat_map(|it| it.returned_changes()).collect();
+        let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch).unwrap_or_default();
+        self.doubt = outbox.filter(|_| !self.lost_changes.is_empty()).map(|outbox| {
+            let writer = outbox.open_id().writer;
+            let has_carried = outbox.closed().any(|it| it.loose.batch.id.writer != writer);
+            Doubt {
+                last_returned: BatchId { writer, sequence: outbox.promised },
+                carried_in: has_carried.then_some(welcomed_in),
+            }
+        });
+    }
+
+    pub(super) fn note_survival(&mut self, batch: BatchId) {
+        let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch);
+        if let Some(Doubt { last_returned, carried_in }) = self.doubt
+            && last_returned == batch
+            && (carried_in.is_none() || carried_in == welcomed_in)
+        {
+            (self.lost_changes, self.doubt) = Default::default();
+            self.record_standing();
+        }
+    }
+
+    /// To be called when a steward has answered a heartbeat, since word of a survival comes before that.
+    pub(super) fn end_doubt(&mut self) {
+        if self.doubt.take().is_some() {
+            tracing::error!(
+                "changes that had returned may be lost, so this mount needs `tarn rejoin`"
+            );
+        }
+    }
+
     fn unsaved_inodes(&self) -> impl Iterator<Item = Ino> {
         let losses = self.writer.iter().flat_map(|writer| writer.outbox.losses());
         losses.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino)
@@ -114,9 +148,9 @@ impl Shared {
     }
 
     pub(super) fn lapse(&self, state: &mut State, reason: &str) {
-        let until =
-            if state.may_revive() { "has rejoined" } else { "is mounted again or told to rejoin" };
-        tracing::error!("this mount has lapsed, and refuses writes until it {until}: {reason}");
+        if state.lapse.is_none() {
+            state.note_lost_changes();
+        }
         state.lapse = Some(reason.into());
         state.spells.send_modify(|spells| *spells += 1);
         self.in_use.forfeit_stakes();
@@ -124,6 +158,9 @@ impl Shared {
         for (ino, loss) in state.writer.iter().flat_map(|writer| writer.outbox.losses()) {
             state.lost.entry(ino).and_modify(|known| *known = loss.max(*known)).or_insert(loss);
         }
+        tracing::error!(
+            "this mount has lapsed, and refuses writes until it rejoins or is mounted again: {reason}"
+        );
         self.start_afresh(state);
     }
 

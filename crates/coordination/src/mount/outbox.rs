@@ -380,6 +380,22 @@ impl Outbox {
             (key.ino(), if key.part() == Some(Part::Locks) { Loss::Lock } else { loss })
         })
     }
+
+    /// The keys of the names, and of the inodes' attributes, that have a change here on which a program may have acted.
+    pub(super) fn returned_changes(&self) -> impl Iterator<Item = Key> {
+        let has_returned =
+            |id: BatchId| id.writer != self.open_id.writer || id.sequence <= self.promised;
+        let closed = self.closed.iter().map(|pending| &pending.loose.batch);
+        let closed = closed.filter(move |it| has_returned(it.id)).flat_map(|it| &it.changes);
+        let open = self.open.changes.keys().filter(move |_| has_returned(self.open_id));
+        closed.map(|(key, _)| key).chain(open).filter_map(|key| match key.part()? {
+            // Those under inode 0 are the volume's accounts.
+            _ if key.ino() == Ino(0) => None,
+            Part::Entry(_) => Some(key.clone()),
+            Part::Locks | Part::Tally(_) => None,
+            _ => Some(Key::first_of(key.ino())),
+        })
+    }
 }
 
 /// The marks of runs, and the keys that are [withheld](super::withheld) for them.

@@ -2,47 +2,71 @@
 //!
 //! A lapsed mount registers again in any case, so that it can read. Reviving only lets it write
 //! too. Its callers must then refuse whatever began in an earlier [`Life`], unless it has lost nothing.
+//!
+//! Unasked, a mount revives only when no program can be building on what it has lost. So a change that had returned
+//! keeps it lapsed until `tarn rejoin`, and a lock until its holder gives it up (journal/rejoining-only-without-loss.md).
 
 use std::collections::BTreeSet;
 
-use tarn_format::Ino;
+use tarn_format::{Ino, Key};
 
 use super::in_use::{Call, Registry};
 use super::outbox::Loss;
 use super::shared::Mount;
-use super::state::{EarlierLoss, Revivals, State};
+use super::state::{EarlierLoss, State};
 use super::writer::Life;
 use crate::Unavailable;
 use crate::message::ToSteward;
 
+/// Why a lapse does not end.
+enum Hindrance {
+    NotAllowed,
+    /// No steward has yet said whether its last changes have survived.
+    Doubt,
+    LostChanges,
+    LostLock(Ino),
+}
+
 impl Mount {
-    /// From now on a lapse lasts only until this mount has a lease as a new writer.
+    /// From now on a lapse that has lost no change which had returned lasts only until this mount has a lease as a
+    /// new writer, and its lost locks have been given up.
     pub fn allow_revival(&self) {
-        self.shared.with_state(|state| state.revivals = Revivals::Always);
+        self.shared.with_state(|state| state.revives_unasked = true);
     }
 
-    /// The same for the present lapse alone. Returns false if there is none.
+    /// Lets the present lapse end, whatever it has lost. Returns false if there is none.
     pub fn allow_one_revival(&self) -> bool {
         self.shared.with_state(|state| {
-            if state.lapse.is_some() && state.revivals == Revivals::Never {
-                state.revivals = Revivals::Once;
-            }
-            state.lapse.is_some()
+            state.is_revival_asked = state.lapse.is_some();
+            state.is_revival_asked
         })
     }
 
-    /// Waits until this mount is not lapsed. It fails at once if that has not been allowed. So it does for a caller
+    /// Waits until this mount is not lapsed. It fails at once if that is not allowed as things stand. So it does for a caller
     /// that `has_call`, while the revival is waiting for any [`Call`], since that may be its own.
     pub async fn await_revival(&self, has_call: bool) -> Result<(), Unavailable> {
         let (shared, _waiting) = (&self.shared, self.shared.waiting());
         let outcome = |state: &mut State| {
-            let is_hopeless = !state.may_revive() || has_call && shared.in_use.has_misled_calls();
+            state.revive_if_served(&shared.in_use);
+            let is_hopeless =
+                !matches!(state.hindrance(&shared.in_use), None | Some(Hindrance::Doubt))
+                    || has_call && shared.in_use.has_misled_calls();
             match state.lapse {
                 None => Some(Ok(())),
                 Some(_) => is_hopeless.then_some(Err(Unavailable::Lapsed)),
             }
         };
         shared.wait(outcome).await?
+    }
+
+    /// Says that a lost lock has been given up, which may be all that a revival was waiting for.
+    pub fn note_lost_lock_given_up(&self) {
+        self.shared.with_state(|state| state.revive_if_served(&self.shared.in_use));
+    }
+
+    /// The keys of the names, and of the inodes' attributes, whose changes had returned and may have gone with the last lapse.
+    pub fn lost_changes(&self) -> BTreeSet<Key> {
+        self.shared.with_state(|state| state.lost_changes.clone())
     }
 
     /// Fails if this mount has been revived since `life`.
@@ -84,16 +108,19 @@ impl Mount {
 impl State {
     /// To be called when a steward has answered a heartbeat.
     pub(super) fn revive_if_allowed(&mut self, in_use: &Registry) {
-        if self.may_revive() && !in_use.has_misled_calls() && self.lapse.take().is_some() {
+        // An heir learns of its programs' locks only as it takes them over.
+        let is_allowed = self.lapse.is_some()
+            && self.hindrance(in_use).is_none()
+            && !in_use.has_misled_calls()
+            && !in_use.is_inheriting();
+        if is_allowed {
+            (self.lapse, self.is_revival_asked) = (None, false);
             tracing::warn!("this mount writes again, but not to open files that have lost changes");
             let mut lost = std::mem::take(&mut self.lost);
             lost.retain(|_, loss| *loss > Loss::Lock);
             self.note_earlier_losses(lost.into_keys());
             self.life.0 += 1;
-            if self.revivals == Revivals::Once {
-                self.revivals = Revivals::Never;
-                self.send(&ToSteward::Revived);
-            }
+            self.send(&ToSteward::Revived);
             self.record_standing();
         }
     }
@@ -103,7 +130,43 @@ impl State {
         self.lost_earlier.extend(inodes.into_iter().map(|ino| (ino, loss())));
     }
 
-    pub(super) fn may_revive(&self) -> bool {
-        self.revivals != Revivals::Never
+    pub(super) fn revive_if_served(&mut self, in_use: &Registry) {
+        if self.has_read_lease() {
+            self.revive_if_allowed(in_use);
+        }
+    }
+
+    fn hindrance(&self, in_use: &Registry) -> Option<Hindrance> {
+        if self.is_revival_asked {
+            None
+        } else if !self.lost_changes.is_empty() && self.doubt.is_none() {
+            Some(Hindrance::LostChanges)
+        } else if !self.revives_unasked {
+            Some(Hindrance::NotAllowed)
+        } else {
+            in_use
+                .lost_locks()
+                .pop_first()
+                .map(Hindrance::LostLock)
+                .or(self.doubt.map(|_| Hindrance::Doubt))
+        }
+    }
+
+    /// Why this mount has lapsed and stays so, unless that is about to end.
+    pub(super) fn lasting_lapse(&self, in_use: &Registry) -> Option<String> {
+        let reason = self.lapse.as_ref()?;
+        Some(match self.hindrance(in_use)? {
+            Hindrance::NotAllowed | Hindrance::Doubt => reason.clone(),
+            Hindrance::LostChanges => {
+                format!(
+                    "{reason}; changes that had returned may be lost, so it needs `tarn rejoin`"
+                )
+            }
+            Hindrance::LostLock(ino) => {
+                format!(
+                    "{reason}; it rejoins once the lock that it lost on inode {ino} is given up"
+                )
+            }
+        })
     }
 }

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_estate::Estate;
-use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
+use tarn_format::{BatchId, Epoch, Head, Ino, Key, KeyRange, WriterId};
 use tarn_host::{Moment, Secret, Task};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -27,16 +27,6 @@ use crate::MountError;
 use crate::keeper::Deputy;
 use crate::message::{Roster, ToSteward};
 use crate::timing::drift_over;
-
-/// How often a lapse may end.
-#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
-#[cbor(index_only)]
-#[rustfmt::skip]
-pub(super) enum Revivals {
-    #[n(0)] Never,
-    #[n(1)] Once,
-    #[n(2)] Always,
-}
 
 /// Where a mount is in falling asleep and waking (see `dormancy.rs`).
 #[derive(Clone, Copy)]
@@ -58,6 +48,15 @@ pub(super) enum Dormancy {
 pub(super) struct EarlierLoss {
     #[n(0)] pub(super) life: Life,
     #[n(1)] pub(super) is_reported: bool,
+}
+
+/// What would show that a lapse has lost no change that had returned, since the keeper has stored them all.
+#[derive(Clone, Copy)]
+pub(super) struct Doubt {
+    /// This batch is durable.
+    pub(super) last_returned: BatchId,
+    /// If the mount carried any batch, the steward that has it on offer is still in office.
+    pub(super) carried_in: Option<Epoch>,
 }
 
 pub(super) struct State {
@@ -102,7 +101,13 @@ pub(super) struct State {
     pub(super) lapse: Option<String>,
     /// The inodes whose changes were lost to the lapse, each with the gravest.
     pub(super) lost: BTreeMap<Ino, Loss>,
-    pub(super) revivals: Revivals,
+    /// See [`Mount::lost_changes`](super::Mount::lost_changes).
+    pub(super) lost_changes: BTreeSet<Key>,
+    /// Set until a steward has had the chance to say that those changes have survived.
+    pub(super) doubt: Option<Doubt>,
+    pub(super) revives_unasked: bool,
+    /// Whether the present lapse may end, whatever it has lost.
+    pub(super) is_revival_asked: bool,
     pub(super) life: Life,
     /// How often this mount has lapsed, or given up changes that it carried.
     pub(super) spells: watch::Sender<u64>,
@@ -195,7 +200,10 @@ impl State {
             changed_at: None,
             lapse: None,
             lost: BTreeMap::new(),
-            revivals: Revivals::Never,
+            lost_changes: BTreeSet::new(),
+            doubt: None,
+            revives_unasked: false,
+            is_revival_asked: false,
             life: Life::default(),
             spells: watch::Sender::default(),
             lost_earlier: BTreeMap::new(),

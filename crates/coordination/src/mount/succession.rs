@@ -8,20 +8,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use tarn_estate::{Estate, Id, Section, Unreadable};
-use tarn_format::{BatchId, Ino, LooseBatch, Seat, WriterId};
+use tarn_format::{BatchId, Ino, Key, LooseBatch, Seat, WriterId};
 use tarn_host::{HostRef, Moment, Secret};
 
 use super::in_use::Stake;
 use super::outbox::{Loss, Outbox};
 use super::own_lane::{Contents, OwnLane};
 use super::shared::{Mount, Shared};
-use super::state::{EarlierLoss, Revivals, State};
+use super::state::{EarlierLoss, State};
 use super::writer::{Life, Writer};
 use crate::message::{GENERATION_SHIFT, Stored};
 use crate::news::News;
 use crate::timing::{HEARTBEAT, LEASE};
+
+/// How often a lapse may end.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
+enum Revivals {
+    #[n(0)] Never,
+    #[n(1)] Once,
+    #[n(2)] Always,
+}
 
 /// What outlasts a writer id.
 #[derive(Encode, Decode)]
@@ -38,6 +49,7 @@ struct Standing {
     #[n(8)] dead: BTreeSet<WriterId>,
     #[n(9)] secret: Secret,
     #[n(10)] remains: BTreeMap<Ino, Vec<u8>>,
+    #[n(11)] lost_changes: Option<Vec<ByteVec>>,
 }
 
 #[derive(Encode, Decode)]
@@ -122,6 +134,7 @@ impl Mount {
             self.shared.in_use.tell_of_all().inspect(|open| state.send(open));
             (state.inherited_stake, state.inherited_feed) = (None, None);
             state.alert(None, Vec::new());
+            state.revive_if_served(&self.shared.in_use);
         });
     }
 }
@@ -133,12 +146,12 @@ impl Shared {
         let Some(standing) = state.estate.take_one::<Standing>(Section::Standing)? else {
             return Ok(());
         };
-        let spells;
+        let (spells, revivals, lost_changes);
         Standing {
             generation: state.generation,
             lapse: state.lapse,
             lost: state.lost,
-            revivals: state.revivals,
+            revivals,
             life: state.life,
             spells,
             lost_earlier: state.lost_earlier,
@@ -146,7 +159,17 @@ impl Shared {
             dead: state.dead,
             secret: state.secret,
             remains: state.view.remains,
+            lost_changes,
         } = standing;
+        state.is_revival_asked = revivals == Revivals::Once;
+        state.revives_unasked = revivals == Revivals::Always;
+        state.lost_changes = match lost_changes {
+            Some(keys) => keys.iter().map(|key| Key::from_bytes(key)).collect(),
+            None => {
+                let lost = state.lost.iter().filter(|(_, loss)| **loss > Loss::Lock);
+                lost.map(|(ino, _)| Key::first_of(*ino)).collect()
+            }
+        };
         state.spells.send_replace(spells);
         state.generation += 1;
         state.link_number = state.generation << GENERATION_SHIFT;
@@ -216,7 +239,11 @@ impl State {
             generation: self.generation,
             lapse: self.lapse.clone(),
             lost: self.lost.clone(),
-            revivals: self.revivals,
+            revivals: match (self.is_revival_asked, self.revives_unasked) {
+                (true, _) => Revivals::Once,
+                (false, true) => Revivals::Always,
+                (false, false) => Revivals::Never,
+            },
             life: self.life,
             spells: *self.spells.borrow(),
             lost_earlier: self.lost_earlier.clone(),
@@ -224,6 +251,9 @@ impl State {
             dead: self.dead.clone(),
             secret: self.secret,
             remains: self.view.remains.clone(),
+            lost_changes: Some(
+                self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),
+            ),
         });
     }
 

@@ -52,7 +52,10 @@ impl Mount {
             is_left_behind: left_behind.is_some(),
             is_dormant: is_dormant(state),
             is_steward: state.session.as_ref().is_some_and(|session| session.hosts_steward),
-            lapse: left_behind.map(|why| why.to_string()).or_else(|| state.lapse.clone()),
+            lapse: left_behind
+                .map(|why| why.to_string())
+                .or_else(|| state.lasting_lapse(&self.shared.in_use))
+                .or_else(|| state.lapse.clone()),
             revivals: state.life.0,
             undurable_bytes: state.writer.as_ref().map_or(0, |it| it.outbox.bytes() as u64),
             lease_requests: state.requests_made,

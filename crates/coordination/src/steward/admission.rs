@@ -134,6 +134,7 @@ impl Steward {
             }),
             heartbeat: Some((join.heartbeat, now)),
             lapse: join.lapse,
+            doubted: join.doubted,
             may_store: join.may_store,
             valid_until: peer.valid_until,
             in_arrears_since,
@@ -199,6 +200,9 @@ impl Steward {
         self.peers[writer].demands.remove(&Demand::SignOfLife);
         self.table.forget_recalls(self.peers[writer].record.seat);
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
+        if let Some(batch) = self.peers[writer].doubted.filter(|it| self.ledger.has_survived(*it)) {
+            self.peers[writer].send(&ToMount::Survived(batch));
+        }
         if self.fitness.is_unfit() {
             self.peers[writer].send(&ToMount::Unfit);
         }

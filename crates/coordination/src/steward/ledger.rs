@@ -1,6 +1,6 @@
 //! The durable batches that are not yet in the index, in order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tarn_format::{BatchId, DurableBatch, Member, QuotaKey, WriterId};
 
@@ -10,11 +10,15 @@ use crate::weight::Weight;
 
 /// A decoded key costs several times its stored size.
 const METADATA_WEIGHT: usize = 8;
+/// So many of the writers that have been dismissed are remembered.
+const DISMISSED_MAX: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
     /// How far each listed writer's batches are published, and its lane is known.
     watermarks: BTreeMap<WriterId, Watermark>,
+    /// The last durable batches of the writers that this steward has dismissed, oldest first.
+    dismissed: VecDeque<Watermark>,
     /// The batches that have been published, each after all that it depends on.
     tail: Vec<DurableBatch>,
     totals: Totals,
@@ -51,7 +55,16 @@ impl Ledger {
 
     /// From now on, late copies of `writer`'s batches are ignored.
     pub(super) fn dismiss(&mut self, writer: WriterId) {
-        self.watermarks.remove(&writer);
+        self.dismissed.extend(self.watermarks.remove(&writer));
+        if self.dismissed.len() > DISMISSED_MAX {
+            self.dismissed.pop_front();
+        }
+    }
+
+    /// Whether `batch` is known to be durable, even if its writer has been dismissed.
+    pub(super) fn has_survived(&self, batch: BatchId) -> bool {
+        let mut known = self.watermarks.values().chain(&self.dismissed);
+        known.any(|it| it.writer == batch.writer && batch.sequence <= it.sequence)
     }
 
     pub(super) fn watermark(&self, writer: WriterId) -> Watermark {

@@ -77,6 +77,8 @@ pub(super) struct Peer {
     pub(super) is_unreached: bool,
     /// Why the mount has lapsed, if it has.
     pub(super) lapse: Option<String>,
+    /// As in its join.
+    pub(super) doubted: Option<BatchId>,
     /// False if it has said that it is a read-only mount.
     pub(super) may_store: bool,
     /// Its request to resume, until its lane can be opened again.
@@ -193,6 +195,7 @@ impl Peer {
             is_long_silent: false,
             is_unreached: false,
             lapse: None,
+            doubted: None,
             may_store: true,
             resumption: None,
             cutoffs: Vec::new(),

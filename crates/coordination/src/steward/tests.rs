@@ -116,6 +116,7 @@ impl Rig {
             resumption,
             read_leases_left: None,
             levels: self.levels,
+            doubted: None,
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);

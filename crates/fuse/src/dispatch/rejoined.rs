@@ -6,11 +6,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fuse_abi::linux::fuse_opcode::*;
+use futures::future::join_all;
 use tarn_format::Ino;
 use tarn_linux::request::Request;
+use tokio::time::timeout;
 
 use super::Dispatcher;
 use crate::caller::Caller;
+use crate::timing::LOST_LOCKS_PATIENCE;
 
 impl Dispatcher {
     /// Returns true if it has left `request` to a task, which first sees to those two things.
@@ -37,6 +40,7 @@ impl Dispatcher {
         let this = self.clone();
         tokio::spawn(async move {
             let rejoining = &this.adapter.cache.filesystem.rejoining;
+            let lost = this.still_lost(lost).await;
             let vetted = match lost.is_empty() {
                 true => Ok(()),
                 false => this.lost_locks.require_none_held(caller, lost).await,
@@ -54,6 +58,19 @@ impl Dispatcher {
             }
         });
         true
+    }
+
+    /// Those of the `lost` locks that outlast the releases under way. A `close` ends a `flock` only after it has returned.
+    async fn still_lost(&self, lost: BTreeSet<Ino>) -> BTreeSet<Ino> {
+        if lost.is_empty() {
+            return lost;
+        }
+        let released = async {
+            self.channel.catch_up().await;
+            join_all(lost.iter().map(|ino| self.adapter.locks.await_releases(*ino))).await;
+        };
+        let _ = timeout(LOST_LOCKS_PATIENCE, released).await;
+        self.adapter.cache.filesystem.locks.lost()
     }
 }
 

@@ -105,11 +105,10 @@ pub(crate) struct Args {
     #[arg(long, value_name = "COUNT", default_value_t = runtime::FEW_THREADS)]
     #[arg(value_parser = clap::value_parser!(u8).range(2..=64))]
     threads: u8,
-    // Spares a lapsed mount's programs the remount; that gain was not measured. It is off because a
-    // process that writes under another program's lock can then go on writing, though the lock has
-    // gone. Turn it on for unattended workers whose programs take their own locks. See
-    // `journal/rejoining.md`.
-    /// After a lapse, write again as a new writer; open files that have lost changes go on failing
+    // Spares a lapsed mount's programs the remount; that gain was not measured. It is off because the
+    // fourth promise has every fsync fail after a lapse. Turn it on for unattended workers. See
+    // `journal/rejoining.md` and `journal/rejoining-only-without-loss.md`.
+    /// Write again after a lapse that has lost no close, name or attribute, once its lost locks are given up
     #[arg(long, conflicts_with = "read_only")]
     rejoin: bool,
     // Gains a mount that outlasts its daemon, in containers too. It is off because killing the daemon is how scripts end

@@ -40,6 +40,7 @@ fn a_lapse_fails_a_run_for_good_and_its_members_change_nothing_after_the_rejoin(
         mount.signal(Signal::CONT);
         assert_eq!(failure.join().unwrap().raw_os_error(), Some(libc::EIO));
     });
+    succeed(testbed.tarn().arg("rejoin").arg(mount.path()));
     wait_until("it has rejoined", || std::fs::write(mount.join("later"), "").is_ok());
     assert!(run.barrier().is_err() && run.settle().is_err());
     assert!(!member(&run, &mount, "bash", "mkdir done").status().unwrap().success());

@@ -194,6 +194,7 @@ fn it_fails_if_the_mount_lapses_even_if_that_has_rejoined() {
     steward.run("flock contested true");
     mount.signal(Signal::CONT);
     wait_until("the mount has lapsed", || mount.log().contains("this mount has lapsed"));
+    tarn_testbed::succeed(testbed.tarn().arg("rejoin").arg(mount.path()));
     wait_until("it writes again", || fs::write(mount.join("later"), "").is_ok());
     assert_eq!(batch.finish("echo more > other"), "125");
     assert_eq!(Waiting::start(rig, &mount, "echo again > file").finish(":"), "0");

@@ -54,6 +54,8 @@ def run(rig):
             put(second, name, f"during{number}")
         rig.resume(name)
         time.sleep(5)
+        if name == "rejoining":
+            rig.tarn("rejoin", mount, check=True)
         third = start(mount, name)
         for number in range(3):
             for label, process in ("first", first), ("second", second), ("third", third):

@@ -1,5 +1,6 @@
-"""A program locks one file in order to guard others. Its mount stalls for over 30 s, lapses and rejoins, and another mount has the lock by then. Neither the
-program nor its children can change anything until it gives the lock up, even by a call that the stall had held up. Other programs can.
+"""A program locks one file in order to guard others. Its mount stalls for over 30 s, and lapses, and another mount has the lock by then. The mount does
+not rejoin by itself. After `tarn rejoin`, neither the program nor its children can change anything until it gives the lock up,
+even by a call that the stall had held up. Other programs can.
 """
 import contextlib
 import fcntl
@@ -41,6 +42,9 @@ def run(rig):
         mode = (steward / "guarded").stat().st_mode
         time.sleep(32)
         rig.resume("zombie")
+        time.sleep(5)
+        rig.expect(subprocess.run(["mkdir", zombie / "early"], check=False).returncode, "the mount has rejoined under a lost lock")
+        rig.tarn("rejoin", zombie, check=True)
         deadline = time.monotonic() + 30
         while not (steward / "bystander").exists() and time.monotonic() < deadline:
             with contextlib.suppress(OSError):

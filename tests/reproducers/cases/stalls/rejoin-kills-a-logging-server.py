@@ -1,7 +1,7 @@
 """After a long pause and a rejoin, a server goes on writing to its log, all of which had been stored. So does one whose line the pause held up.
 
-Neither is stopped by another program's lost lock. That program's own log stays refused until it gives the lock up, even for a line
-that the pause held up.
+A mount on which a lost lock is still held waits for `tarn rejoin`. That lock then stops no other program. Its holder's own log stays refused until it
+gives the lock up, even for a line that the pause held up.
 """
 import fcntl
 import subprocess
@@ -34,25 +34,26 @@ def ask(server, line):
 
 def run(rig):
     rig.start(latency="5")
-    b, a = rig.mount("b"), rig.mount("a", "--rejoin")
+    b, a, c = rig.mount("b"), rig.mount("a", "--rejoin"), rig.mount("c", "--rejoin")
     (a / "lock").touch()
-    arguments = {"quiet": [], "chatty": [], "holder": [a / "lock"]}
-    servers = {name: subprocess.Popen([sys.executable, "-c", SERVER, a / name, *more], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    arguments = {"quiet": [a / "quiet"], "chatty": [c / "chatty"], "holder": [a / "holder", a / "lock"]}
+    servers = {name: subprocess.Popen([sys.executable, "-c", SERVER, *more], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
                for name, more in arguments.items()}
     chatty, holder = servers["chatty"], servers["holder"]
     assert all(ask(server, line) == "ok" for server in servers.values() for line in ("up", "sync"))
-    rig.pause("a")
+    rig.pause("a"), rig.pause("c")
     for server in chatty, holder:
         print("held up", file=server.stdin, flush=True)
     with open(b / "lock") as lock, open(b / "quiet", "a") as log:
         fcntl.flock(lock, fcntl.LOCK_EX)
         time.sleep(33)
         log.write("elsewhere\n")
-    rig.resume("a")
+    rig.resume("a"), rig.resume("c")
     rig.expect(answer(chatty) == "ok", "the line that the pause held up was refused")
     rig.expect(answer(holder) != "ok", "a line that the pause held up was written under a lost lock")
-    while "writes again" not in rig.log("a"):
-        time.sleep(0.1)
+    time.sleep(3)
+    rig.expect(ask(servers["quiet"], "early") != "ok", "the mount has rejoined under a lost lock")
+    rig.tarn("rejoin", a, check=True)
     rig.expect(ask(holder, "stale") != "ok", "a line was written under a lost lock")
     ask(holder, "unlock")
     with open(a / "quiet", "a") as log:

@@ -20,6 +20,8 @@ def run(rig):
     os.write(writer, b"new"), os.fsync(writer)
     rig.resume("a")
     os.listdir(a), time.sleep(1)
+    if FLAGS:
+        rig.tarn("rejoin", a, check=True)
     try:
         shown = (a / "file").read_text()
     except OSError:

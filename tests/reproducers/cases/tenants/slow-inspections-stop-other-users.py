@@ -22,6 +22,7 @@ def run(rig):
     fcntl.flock(os.open(a / "lock", os.O_RDONLY), fcntl.LOCK_EX)
     rig.heal("b")
     while "writes again" not in rig.log("b"):
+        rig.tarn("rejoin", b)
         time.sleep(0.1)
 
     def try_to_write():

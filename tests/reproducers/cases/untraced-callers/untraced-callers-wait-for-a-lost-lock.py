@@ -23,6 +23,7 @@ def run(rig):
     fcntl.flock(os.open(a / "lock", os.O_RDONLY), fcntl.LOCK_EX)
     rig.heal("b")
     while "writes again" not in rig.log("b"):
+        rig.tarn("rejoin", b)
         time.sleep(0.1)
     users = 0, 1000, 1001
     rig.expect(not any(may_write(b, user) for user in users), "a caller that cannot be judged has made a change")

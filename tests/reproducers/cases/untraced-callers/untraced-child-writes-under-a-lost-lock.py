@@ -19,6 +19,7 @@ def run(rig):
     rig.heal("b")
     deadline = time.monotonic() + 60
     while "writes again" not in rig.log("b") and time.monotonic() < deadline:
+        rig.tarn("rejoin", b)
         time.sleep(0.1)
     holder.communicate(b"\n")
     rig.expect(not (a / "made").exists(), "the child has made a directory while another mount has the lock")

@@ -2,13 +2,15 @@
 //!
 //! A close or fsync answers for its own change, and for all that its mount did before. So does a
 //! clean unmount. With `--async-close`, in a batch or below a mark, a close answers for nothing. A batch
-//! answers for all that its members did. With `--rejoin` a mount may have become another writer at any
-//! fault, which answers only for what came afterwards.
+//! answers for all that its members did. After `tarn rejoin` a mount answers only for what came
+//! afterwards. One that rejoins by itself has lost nothing.
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use super::{Action, Commit, EntryKind, FaultKind, History, Mode, Operation, SessionId, Time};
+use super::{
+    Action, Commit, EntryKind, Fault, FaultKind, History, Mode, Operation, SessionId, Time,
+};
 
 impl History {
     pub(crate) fn mode(&self, operation: &Operation) -> Mode {
@@ -76,12 +78,11 @@ impl History {
     }
 
     fn may_rejoin(&self, operation: &Operation, until: Time) -> bool {
-        self.mode(operation).rejoin
-            && self.faults.iter().any(|fault| {
-                fault.kind != FaultKind::Nuisance
-                    && fault.strikes(operation)
-                    && fault.touches(operation.start, until)
-            })
+        self.faults.iter().any(|fault| {
+            fault.label == Fault::REJOIN
+                && fault.strikes(operation)
+                && fault.touches(operation.start, until)
+        })
     }
 }
 

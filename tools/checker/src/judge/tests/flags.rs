@@ -46,13 +46,17 @@ fn an_async_close_is_seen_at_once() {
 }
 
 #[test]
-fn a_mount_that_rejoins_answers_only_for_what_it_did_since() {
+fn only_a_mount_that_is_told_to_rejoin_answers_for_nothing_before() {
     assert_breaks_in(
-        |wrong| Mode { rejoin: !wrong, ..REJOIN },
+        |_| REJOIN,
         &[Durable, Visible],
-        |story, _| {
+        |story, wrong| {
             lose_a_rename_after(story, |story| {
                 story.fault(FaultKind::Pause, 0, 5);
+                story.fault(FaultKind::Nuisance, 0, 0);
+                if let Some(Event::Fault(fault)) = story.events.last_mut().filter(|_| !wrong) {
+                    fault.label = Fault::REJOIN.into();
+                }
                 story.done(0, "g", SYNCED);
             });
         },
