@@ -227,7 +227,7 @@ class History:
                         if root == self.disk:
                             self.files.append(File(name, self.mounts, self.disk))
                 return None
-        return file.note_commit(mount)
+        return file.note_commit(file.writer if kind in ("sync", "rename") else mount)
 
 
 def in_own_process(work, *arguments):

@@ -3,6 +3,7 @@
 //! Nothing here does I/O. `docs/format.md` describes the same things in prose.
 
 mod batch;
+mod checksum;
 mod encryption;
 mod fast_log;
 pub mod frame;
@@ -26,6 +27,7 @@ pub mod tagged;
 mod value;
 
 pub use batch::{Batch, Change, DurableBatch, InlineChunk, LooseBatch, size_of_changes};
+pub use checksum::Checksum;
 pub use encryption::{Cipher, Encryption};
 pub use fast_log::FastLog;
 pub use frame::{Damaged, Identity};

@@ -17,6 +17,8 @@ use crate::staged::Author;
 use crate::write::Writes;
 use crate::{AttributeChanges, Errno, Handle, OpenMode, Permissions, Result, SetTime, Stat, inode};
 
+const SET_ID: u16 = (libc::S_ISUID | libc::S_ISGID) as u16;
+
 /// Inodes' attributes and link targets.
 pub struct Inodes {
     context: Arc<Context>,
@@ -60,6 +62,9 @@ impl Inodes {
         handle: Option<Handle>,
         mut changes: AttributeChanges,
     ) -> Result<Stat> {
+        if changes.mode.is_some_and(|mode| mode & SET_ID != 0) || self.commits.is_unsaved(ino) {
+            Box::pin(self.collect_early(ino, &mut changes)).await?;
+        }
         let mut truncated = None;
         if let Some(size) = changes.size {
             match handle {
@@ -101,8 +106,18 @@ impl Inodes {
                 return self.stat(ino).await;
             }
         }
+        let (mut recalled, mut seen) = (Vec::new(), None);
         let change = |transaction: &mut Transaction<'_>, now| {
-            Ok((store(transaction, now)?, self.context.stat_in(transaction, ino)?))
+            let old = inode::load(transaction, ino)?;
+            let changed = (store(transaction, now)?, self.context.stat_in(transaction, ino)?);
+            if old.kind == Kind::File && changes.grants(&old) {
+                if transaction.confirm().is_ok() && *seen.get_or_insert(old.version) != old.version
+                {
+                    self.commits.note_unseen(ino);
+                }
+                transaction.recall_tokens(ino, &mut recalled)?;
+            }
+            Ok(changed)
         };
         let outlast_writes = |(new, stat): (Attributes, Stat)| {
             let Some(file) = self.context.open.file(ino) else { return (stat, false) };
@@ -124,6 +139,23 @@ impl Inodes {
             // The truncation has been made, though the wait for its second copy may have used up the deadline.
             Err(error) => truncated.filter(|_| only_truncates && error.0 == libc::EIO).ok_or(error),
         }
+    }
+
+    /// Has other mounts commit their writes to `ino` if `changes` grant anything, where their transaction cannot see to
+    /// that: they have set-id bits, or may be part of a commit.
+    async fn collect_early(&self, ino: Ino, changes: &mut AttributeChanges) -> Result<()> {
+        if changes.mode.is_none() && changes.uid.or(changes.gid).is_none() {
+            return Ok(());
+        }
+        let old = self.context.inspect(|transaction| inode::load(transaction, ino)).await?;
+        if old.kind == Kind::File && changes.grants(&old) {
+            self.commits.collect_for_grant(ino).await?;
+            let is_lost = |mode: &u16| mode & SET_ID != 0 && self.commits.loses_privileges(ino);
+            if let Some(mode) = changes.mode.filter(is_lost) {
+                changes.mode = Some(mode & !SET_ID);
+            }
+        }
+        Ok(())
     }
 
     /// Whether `changes` must be part of the file's commit. One that grants access must never apply to the old bytes,

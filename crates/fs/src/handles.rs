@@ -16,7 +16,7 @@ use crate::inode::{Stat, require_file};
 use crate::locks::FileLocks;
 use crate::lost_pages::Discards;
 use crate::names::Made;
-use crate::open::OpenHandle;
+use crate::open::{OpenHandle, Syncer};
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
@@ -78,6 +78,7 @@ impl Handles {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
         let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
+        self.commits.note_seen(ino);
         if writes {
             self.context.mount.void_replica_of(ino);
         }
@@ -269,12 +270,9 @@ impl Handles {
         Ok(self.context.mount.check_life(open.life())?)
     }
 
-    /// fsync, of a file or a directory: commits, whoever wrote, and waits for every mount's changes.
+    /// fsync, of a file or a directory: has every mount commit, whoever wrote, and waits for every mount's changes.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
-        if !self.context.open.has_staged(open.file.ino) {
-            self.receive_changes(&open).await?;
-        }
         if let Err(errno) = self.commits.commit_file(&open.file).await {
             // If the writes have been thrown away, this is the fsync that says so. Another may never
             // arrive, since the kernel sends none after a page that we refuse.
@@ -283,6 +281,10 @@ impl Handles {
             }
             return Err(errno);
         }
+        if !open.is_directory {
+            self.commits.collect(open.file.ino).await?;
+        }
+        self.receive_changes(&open).await?;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
             self.context.mount.flush().await?;
@@ -299,6 +301,16 @@ impl Handles {
     pub async fn sync_committed(&self) -> Result<()> {
         self.context.mount.flush().await?;
         Ok(self.context.mount.check_lease()?)
+    }
+
+    /// Whether this mount has ever lost a write.
+    pub fn has_lost_any(&self) -> bool {
+        self.context.open.losses.has_any()
+    }
+
+    /// The end of a `syncfs`: fails if there has been a loss of which its descriptor has yet to hear.
+    pub fn report_losses_to(&self, syncer: Syncer<'_>) -> Result<()> {
+        self.context.open.report_losses_to(syncer)
     }
 
     /// Notes that a close of `handle` has failed, and that its program knows its writes not to be saved. The release

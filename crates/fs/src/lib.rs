@@ -84,6 +84,7 @@ pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use lost_pages::Discards;
 pub use names::{Listed, Made, Names};
+pub use open::Syncer;
 pub use outsiders::Outsiders;
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;

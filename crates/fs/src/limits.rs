@@ -29,7 +29,7 @@ pub(crate) const QUEUED_WAITERS_MAX: usize = 64;
 /// How many files and directories one mount may have open, at up to a kilobyte each.
 pub(crate) const HANDLES_MAX: usize = 1 << 19;
 
-/// How many separate runs of inode numbers a mount remembers as having lost writes.
+/// How many separate runs of inode numbers an heir is told of as having lost writes.
 pub(crate) const LOST_RANGES_MAX: usize = 4096;
 
 /// How many commands may be running under `tarn batch` on one mount.

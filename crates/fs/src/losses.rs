@@ -7,9 +7,14 @@
 //! - the next fsync through each handle that was open on the file, and the file's first through any other;
 //! - until that fsync, every close of a handle whose writes it may have taken. A close does not count as
 //!   having told anybody, since programs ignore its errors, and `exec` closes duplicates unasked;
-//! - until then too, a rename or a link of the file, if pages were refused and such a handle is still open;
+//! - a rename or a link of the file, until any fsync has reported the loss or the file has been written afresh. If
+//!   pages were refused, they also fail for as long as a close would;
+//! - the next `syncfs`, and [one through each descriptor](hearing) that was open by then;
 //! - the batch that answers for such a handle.
 
+pub(crate) mod hearing;
+
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use minicbor::{Decode, Encode};
@@ -18,6 +23,7 @@ use rangemap::RangeSet;
 use tarn_estate::{Estate, Section, Unreadable};
 use tarn_format::Ino;
 
+use self::hearing::{Hearing, Listener, News};
 use crate::errno::require;
 use crate::limits::LOST_RANGES_MAX;
 use crate::{Errno, Result};
@@ -38,11 +44,22 @@ pub(crate) enum Loss {
 /// The losses of one mount's files, which outlast their handles.
 #[derive(Default)]
 pub(crate) struct Losses {
-    /// The inode numbers of the files with a loss that no fsync has reported.
-    unreported: Mutex<RangeSet<u64>>,
+    ledger: Mutex<Ledger>,
     counts: [AtomicU64; COUNTS],
     /// The releases that have failed to commit. Their writes are lost, or left to another handle.
     failed_releases: AtomicU64,
+}
+
+/// Its sets are of inode numbers.
+#[derive(Default)]
+struct Ledger {
+    /// The files with a loss that no fsync has reported.
+    unreported: RangeSet<u64>,
+    /// Those of them that have since been written afresh.
+    rewritten: RangeSet<u64>,
+    /// All of `unreported`, in few enough ranges to be recorded for an heir at every change.
+    outline: RangeSet<u64>,
+    hearing: Hearing,
 }
 
 /// The losses of a file while one handle has been open on it.
@@ -62,8 +79,10 @@ pub(crate) struct HandleLosses {
 #[derive(Encode, Decode)]
 #[rustfmt::skip]
 struct LossesRecord {
-    #[n(0)] unreported: Vec<std::ops::Range<u64>>,
+    #[n(0)] unreported: Vec<Range<u64>>,
     #[n(1)] total: u64,
+    #[n(2)] rewritten: Option<Vec<Range<u64>>>,
+    #[n(3)] news: Option<News>,
 }
 
 impl Loss {
@@ -77,26 +96,61 @@ impl Loss {
 
 impl Losses {
     pub(crate) fn record(&self, estate: &Estate) {
-        let unreported = self.unreported.lock();
+        let ledger = self.ledger.lock();
         estate.put(Section::Losses, (), || LossesRecord {
-            unreported: unreported.iter().cloned().collect(),
+            unreported: ledger.outline.iter().cloned().collect(),
             total: self.total(),
+            rewritten: Some(ledger.rewritten.iter().take(LOST_RANGES_MAX).cloned().collect()),
+            news: Some(ledger.hearing.news),
         });
     }
 
     pub(crate) fn inherit(&self, estate: &Estate) -> Result<(), Unreadable> {
-        if let Some(LossesRecord { unreported, total }) = estate.take_one(Section::Losses)? {
-            self.unreported.lock().extend(unreported);
-            self.failed_releases.store(total, Ordering::Relaxed);
-        }
+        let Some(record) = estate.take_one::<LossesRecord>(Section::Losses)? else { return Ok(()) };
+        let outline = RangeSet::from_iter(record.unreported);
+        let news = record.news.or((record.total > 0).then_some(News::Unheard));
+        *self.ledger.lock() = Ledger {
+            unreported: outline.clone(),
+            rewritten: record.rewritten.into_iter().flatten().collect(),
+            outline,
+            hearing: Hearing::of(news.unwrap_or_default()),
+        };
+        self.failed_releases.store(record.total, Ordering::Relaxed);
         Ok(())
     }
 
     pub(crate) fn note(&self, ino: Ino) {
         self.counts[ino.0 as usize % COUNTS].fetch_add(1, Ordering::Relaxed);
-        let mut unreported = self.unreported.lock();
-        unreported.insert(ino.0..ino.0.saturating_add(1));
-        bound(&mut unreported);
+        let mut ledger = self.ledger.lock();
+        ledger.unreported.insert(alone(ino));
+        ledger.rewritten.remove(alone(ino));
+        ledger.outline.insert(alone(ino));
+        bound(&mut ledger.outline);
+        ledger.hearing = Hearing::of(News::Unheard);
+    }
+
+    /// Notes that all of the file's bytes are from after its losses. Returns whether it has any.
+    pub(crate) fn note_rewritten(&self, ino: Ino) -> bool {
+        let mut ledger = self.ledger.lock();
+        let has_any = ledger.unreported.contains(&ino.0);
+        ledger.rewritten.extend(has_any.then(|| alone(ino)));
+        has_any
+    }
+
+    /// Whether the file lacks writes, and no fsync has said so.
+    pub(crate) fn is_incomplete(&self, ino: Ino) -> bool {
+        let ledger = self.ledger.lock();
+        ledger.unreported.contains(&ino.0) && !ledger.rewritten.contains(&ino.0)
+    }
+
+    /// Whether this mount has ever lost anything.
+    pub(crate) fn has_any(&self) -> bool {
+        !matches!(self.ledger.lock().hearing.news, News::None)
+    }
+
+    /// Returns whether this `syncfs` must fail.
+    pub(crate) fn tell(&self, listener: Listener) -> bool {
+        self.ledger.lock().hearing.tell(listener)
     }
 
     /// A number that rises with each loss of `ino`.
@@ -115,18 +169,26 @@ impl Losses {
 
     /// Forgets the losses of `ino`, and returns whether any had not been reported.
     pub(crate) fn take(&self, ino: Ino) -> bool {
-        let mut unreported = self.unreported.lock();
-        let has_any = unreported.contains(&ino.0);
+        let mut ledger = self.ledger.lock();
+        let has_any = ledger.unreported.contains(&ino.0);
         if has_any {
-            unreported.remove(ino.0..ino.0 + 1);
-            bound(&mut unreported);
+            let Ledger { unreported, rewritten, outline, .. } = &mut *ledger;
+            [unreported, rewritten, outline].into_iter().for_each(|it| it.remove(alone(ino)));
+            bound(&mut ledger.outline);
+        }
+        if ledger.unreported.is_empty() {
+            ledger.outline.clear();
         }
         has_any
     }
 }
 
-/// Joins the two nearest ranges if there are too many. A file between them then fails an fsync for
-/// nothing, which is better than forgetting a loss.
+fn alone(ino: Ino) -> Range<u64> {
+    ino.0..ino.0.saturating_add(1)
+}
+
+/// Joins the two nearest ranges if there are too many. An heir then takes the files between them to have lost
+/// writes, which is better than forgetting a loss.
 fn bound(inodes: &mut RangeSet<u64>) {
     if inodes.len() > LOST_RANGES_MAX {
         let gaps = inodes.iter().zip(inodes.iter().skip(1)).map(|(low, high)| low.end..high.start);
@@ -197,8 +259,10 @@ mod tests {
         let losses = Losses::default();
         let inodes = (1..LOST_RANGES_MAX as u64 * 2).map(|number| Ino(number * number * 2));
         inodes.clone().for_each(|ino| losses.note(ino));
-        assert_eq!(losses.unreported.lock().len(), LOST_RANGES_MAX);
+        assert_eq!(losses.ledger.lock().outline.len(), LOST_RANGES_MAX);
+        assert!(inodes.clone().all(|ino| losses.ledger.lock().outline.contains(&ino.0)));
+        assert!(!inodes.clone().any(|ino| losses.take(Ino(ino.0 + 1))));
         assert!(inodes.rev().all(|ino| losses.take(ino)));
-        assert!(losses.unreported.lock().len() <= LOST_RANGES_MAX);
+        assert!(losses.ledger.lock().outline.is_empty());
     }
 }

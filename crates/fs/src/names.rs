@@ -199,8 +199,10 @@ impl Names {
     ) -> Result<Stat> {
         let key = inode::entry_key(parent, name)?;
         self.commits.commit_inode(ino).await?;
+        let mut recalled = Vec::new();
         self.context
             .change(|transaction, now| {
+                self.context.open.require_complete(ino)?;
                 let mut attributes = inode::load(transaction, ino)?;
                 require(transaction.get_bytes(&key)?.is_none(), libc::EEXIST)?;
                 require(attributes.kind != Kind::Directory, libc::EPERM)?;
@@ -218,7 +220,9 @@ impl Names {
                     Some(Entry { ino, kind: attributes.kind }),
                     now,
                 )?;
-                self.context.stat_in(transaction, ino)
+                let stat = self.context.stat_in(transaction, ino)?;
+                transaction.recall_tokens(ino, &mut recalled)?;
+                Ok(stat)
             })
             .await
     }
@@ -253,10 +257,20 @@ impl Names {
             caller.remove(&Place::load(transaction, &key, Some(entry))?)?;
             check(entry.kind)?;
             inode::drop_link(transaction, entry, now)?;
-            inode::set_entry(transaction, &key, Some(entry), None, now).map(|()| entry.ino)
+            inode::set_entry(transaction, &key, Some(entry), None, now)?;
+            Ok((entry.ino, self.removed_file(transaction, entry)?))
         });
-        self.quotas.charge_if_unlinked(removed.await?).await;
+        let (ino, removed) = removed.await?;
+        removed.into_iter().for_each(|ino| self.context.open.note_removed(ino));
+        self.quotas.charge_if_unlinked(ino).await;
         Ok(())
+    }
+
+    /// The file of `entry`, if it has no name left and its losses may need forgetting.
+    fn removed_file(&self, transaction: &mut Transaction<'_>, entry: Entry) -> Result<Option<Ino>> {
+        let may_have_losses = entry.kind == Kind::File && self.context.open.losses.has_any();
+        let is_removed = may_have_losses && inode::load(transaction, entry.ino)?.links == 0;
+        Ok(is_removed.then_some(entry.ino))
     }
 }
 

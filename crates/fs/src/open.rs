@@ -1,5 +1,6 @@
 //! Open files and their handles.
 
+mod reporting;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,15 +8,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, InUse, Life, Party, Spell, Stake};
+use tarn_coordination::{CallerId, Generation, InUse, Life, Party, Spell, Stake};
 use tarn_estate::{Entry, Estate, Section};
 use tarn_format::{Attributes, Ino, Kind, Time};
 
+pub use self::reporting::Syncer;
 pub(crate) use self::succession::Inherited;
 use crate::account::Account;
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
-use crate::losses::{HandleLosses, Loss, Losses};
+use crate::losses::{HandleLosses, Losses};
 use crate::lost_pages::LostPages;
 use crate::openers::Openers;
 use crate::staged::Staged;
@@ -48,6 +50,8 @@ pub(crate) struct OpenFile {
     pub(crate) nameless: Mutex<Option<Arc<dyn Send + Sync>>>,
     /// Whether a read has found bytes of it damaged or missing.
     pub(crate) is_damaged: AtomicBool,
+    /// Whether this mount has taken its last name, so that its losses end with its handles.
+    is_removed: AtomicBool,
     estate: Estate,
     /// Its entries for the handles that have staged anything in this round.
     unsaved: Mutex<BTreeMap<Handle, Entry>>,
@@ -84,6 +88,8 @@ pub(crate) struct OpenHandle {
     pub(crate) whole_in: Mutex<Option<Generation>>,
     /// The spell of the run whose member has opened it.
     spell: Option<Spell>,
+    /// The thread that has opened it, if that was under this daemon.
+    opened_by: Option<CallerId>,
     /// Present if it is open for writing.
     stake: Option<Stake>,
     _in_use: InUse,
@@ -313,6 +319,7 @@ impl OpenFiles {
                 account: Mutex::default(),
                 nameless: Mutex::default(),
                 is_damaged: AtomicBool::new(false),
+                is_removed: AtomicBool::new(false),
                 estate: self.estate.clone(),
                 unsaved: Mutex::default(),
             })
@@ -327,6 +334,7 @@ impl OpenFiles {
             spell: if let Party::Member(spell) = opener { Some(spell) } else { None },
             is_finished: AtomicBool::new(false),
             opened_in: life,
+            opened_by: CallerId::current(),
             resumed: Mutex::default(),
             failed_up_to: Mutex::default(),
             wrote_in: AtomicU64::new(0),
@@ -356,6 +364,9 @@ impl OpenFiles {
         handles.remove(&handle);
         if handles.is_empty() {
             tables.files.remove(&open.file.ino);
+            if open.file.is_removed.load(Ordering::Relaxed) {
+                self.forget_losses(open.file.ino);
+            }
         }
     }
 
@@ -376,40 +387,6 @@ impl OpenFiles {
         let tables = self.tables.lock();
         let handles = tables.files.get(&ino).into_iter().flat_map(|(_, handles)| handles);
         handles.map(|handle| tables.handles[handle].clone()).collect()
-    }
-
-    /// Records that `ino` has lost writes. If they are staged, call it before discarding them.
-    pub(crate) fn note_loss(&self, ino: Ino, loss: Loss) {
-        self.losses.note(ino);
-        self.losses.record(&self.estate);
-        for open in self.handles_of(ino) {
-            let is_own = match loss {
-                Loss::Discarded => open.has_staged(),
-                Loss::Refused(_) => open.may_have_stored(),
-            };
-            open.losses.lock().note(loss, is_own);
-            open.record();
-        }
-    }
-
-    /// Fails stores that come through `open` as its writes would fail, unless they may be those of a
-    /// program that has lost writes too, and has been told so through another handle.
-    pub(crate) fn check_stores(&self, open: &OpenHandle) -> Result<()> {
-        let may_store = |other: &Arc<OpenHandle>| {
-            other.may_have_stored() && other.losses.lock().has_been_told()
-        };
-        let own = open.losses.lock().check_write();
-        own.or_else(|errno| require(self.handles_of(open.file.ino).iter().any(may_store), errno.0))
-    }
-
-    /// Fails if the file has lost writes that an fsync through `open` must report.
-    pub(crate) fn report_loss(&self, open: &OpenHandle) -> Result<()> {
-        let is_unreported = self.losses.take(open.file.ino);
-        let outcome = open.losses.lock().report().and(require(!is_unreported, libc::EIO));
-        outcome.inspect_err(|_| {
-            self.losses.record(&self.estate);
-            open.record();
-        })
     }
 
     pub(crate) fn handle(&self, handle: Handle) -> Result<Arc<OpenHandle>> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tarn_format::Checksum;
 
 use crate::{Errno, Result};
 
@@ -29,6 +30,7 @@ pub(crate) struct Parked {
     parking: Arc<Parking>,
     offset: u64,
     length: usize,
+    checksum: Checksum,
 }
 
 impl Parking {
@@ -44,7 +46,8 @@ impl Parking {
             taken.end += content.len() as u64;
             taken.end - content.len() as u64
         };
-        let parked = Parked { parking: self.clone(), offset, length: content.len() };
+        let (length, checksum) = (content.len(), Checksum::of(content));
+        let parked = Parked { parking: self.clone(), offset, length, checksum };
         self.file.write_all_at(content, offset).ok().map(|()| parked)
     }
 }
@@ -52,7 +55,8 @@ impl Parking {
 impl Parked {
     pub(crate) fn read(&self) -> Result<Bytes> {
         let mut content = vec![0; self.length];
-        self.parking.file.read_exact_at(&mut content, self.offset).map_err(|error| {
+        let read = self.parking.file.read_exact_at(&mut content, self.offset);
+        read.and_then(|()| self.checksum.verify(&content)).map_err(|error| {
             tracing::error!(%error, "the cache's disk has lost unsaved bytes");
             Errno(libc::EIO)
         })?;

@@ -108,6 +108,11 @@ impl Xattrs {
         mode: XattrMode,
     ) -> Result<()> {
         let key = Key::new(ino, Part::Xattr(name));
+        let mut is_cleared = false;
+        if name == CAPABILITIES && value.is_some() {
+            Box::pin(self.commits.collect_for_grant(ino)).await?;
+            is_cleared = self.commits.loses_privileges(ino);
+        }
         let store = |transaction: &mut Transaction<'_>, now| {
             let mut attributes = inode::load(transaction, ino)?;
             let inode = Stat { ino, attributes: attributes.clone() };
@@ -120,7 +125,7 @@ impl Xattrs {
             }
             attributes.changed = now;
             inode::store(transaction, ino, &attributes);
-            transaction.put_bytes(key.clone(), value.clone());
+            transaction.put_bytes(key.clone(), value.clone().filter(|_| !is_cleared));
             Ok(())
         };
         // The kernel removes capabilities by itself, before a write and so perhaps in the middle of a rewrite.

@@ -54,7 +54,7 @@ impl Names {
         let _changing = self.namespace.changing(dentry.directory);
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
-        self.cache.write_back_whole(ino).await?;
+        self.cache.write_back(ino).await?;
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
         self.filesystem.commits.publish(ino).await?;
         let unsent = self.nodes.begin_unconditional(node, check.caller.thread, node);
@@ -118,7 +118,7 @@ impl Names {
         let moving = if mode == RenameMode::Exchange { &locked[..] } else { &locked[..1] };
         for ino in moving.iter().flatten() {
             self.cache.end_write_call(*ino).await;
-            self.cache.write_back_whole(*ino).await?;
+            self.cache.write_back(*ino).await?;
         }
         let may_move = |at_source, at_target: Option<Ino>| {
             self.cache.mirror.may_move(from, at_source)

@@ -39,6 +39,11 @@ tokio::task_local! {
 pub struct CallerId(pub u32);
 
 impl CallerId {
+    /// The one that the running work is for.
+    pub fn current() -> Option<Self> {
+        CALLER.try_with(|caller| *caller).ok()
+    }
+
     /// Runs `work` for this thread.
     pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
         CALLER.scope(self, work)
@@ -119,7 +124,7 @@ impl Queue {
 impl Bursts {
     /// Whether `queue` has waited for all the time that it may, and the mount has made no pause. If not, this counts one more wait.
     pub(super) fn is_crowded(&mut self, now: Moment, queue: Option<Queue>) -> bool {
-        let Some((queue, caller)) = queue.zip(CALLER.try_with(|it| *it).ok()) else { return false };
+        let Some((queue, caller)) = queue.zip(CallerId::current()) else { return false };
         if self.queues.len() >= CALLERS_MAX {
             self.queues.retain(|_, (empty_at, _)| *empty_at > now);
         }
@@ -136,7 +141,7 @@ impl Bursts {
 
     /// Counts a change by the present caller, and returns whether it is one of a burst.
     pub(super) fn count(&mut self, now: Moment, subject: Subject) -> bool {
-        let Ok(caller) = CALLER.try_with(|caller| *caller) else { return false };
+        let Some(caller) = CallerId::current() else { return false };
         self.pause = now - std::mem::replace(&mut self.last_busy, now);
         if self.callers.len() >= CALLERS_MAX {
             self.callers.retain(|_, caller| caller.bucket_between_closes.empty_at > now);
@@ -171,7 +176,7 @@ impl Bursts {
     }
 
     fn present(&mut self) -> Option<&mut Caller> {
-        self.callers.get_mut(&CALLER.try_with(|caller| *caller).ok()?)
+        self.callers.get_mut(&CallerId::current()?)
     }
 }
 

@@ -55,6 +55,19 @@ impl Mount {
         Ok(token)
     }
 
+    /// Returns once the other mounts have given up the write tokens that they have of `ino`. A mount that may not
+    /// store gets no exclusive lease, and so leaves them those for appends.
+    pub async fn recall_tokens(&self, ino: Ino) -> Result<(), Unavailable> {
+        self.check_lease()?;
+        let right = if self.shared.setup.may_store { Right::Change } else { Right::Append };
+        // It is asked for alone, as a token is.
+        self.transact(|transaction| {
+            transaction.need(right.key(ino).alone(), right.mode());
+            Ok(())
+        })
+        .await
+    }
+
     /// Whether the steward has been answering, even if it has had no read lease to give.
     pub fn is_in_touch(&self) -> bool {
         self.shared.with_state(|state| state.is_in_touch())
@@ -62,6 +75,27 @@ impl Mount {
 }
 
 impl Transaction<'_> {
+    /// Whether another mount can have a write token of `ino`.
+    pub fn may_have_other_writers(&self, ino: Ino) -> bool {
+        !self.holdings.covers(&Right::Change.key(ino).alone(), Mode::Exclusive)
+    }
+
+    /// As [`Mount::recall_tokens`], for an operation that keeps its turn meanwhile. It comes last in the attempt.
+    /// `recalled` lasts through the attempts, and has the files for which that has been done.
+    pub fn recall_tokens(&mut self, ino: Ino, recalled: &mut Vec<Ino>) -> Result<(), Incomplete> {
+        if recalled.contains(&ino) {
+            return Ok(());
+        } else if !self.may_have_other_writers(ino) {
+            recalled.push(ino);
+            return Ok(());
+        }
+        self.confirm()?;
+        // It is asked for alone, as a token is.
+        self.effects.leases.clear();
+        self.need(Right::Change.key(ino).alone(), Mode::Exclusive);
+        self.confirm()
+    }
+
     /// Confirms the attempt, and takes a token.
     pub fn take_token(&mut self, ino: Ino, right: Right) -> Result<Token, Incomplete> {
         self.need(right.key(ino).alone(), right.mode());

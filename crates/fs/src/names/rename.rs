@@ -10,14 +10,15 @@ use crate::{Errno, Permissions, Place, RenameMode, Result, inode};
 
 /// How one transaction of a rename ended.
 enum Attempt {
-    Done,
+    /// With the file that has lost its last name.
+    Done(Option<Ino>),
     Declined,
     NeedsCommit(Ino),
 }
 
 impl Names {
-    /// Renames, having first committed the staged writes of what moves: a program that writes a
-    /// new file and renames it over the old one must never publish it empty.
+    /// Renames, having first committed every mount's staged writes to what moves: a program that writes a
+    /// new file and renames it over the old one must never publish it empty. So it fails if this mount has lost any.
     ///
     /// ESTALE if that needs a commit of a file for which `is_between_writes` cannot vouch.
     pub async fn rename(
@@ -44,7 +45,7 @@ impl Names {
         may_move: impl Fn(Ino, Option<Ino>) -> bool,
     ) -> Result<bool> {
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
-        let (mut committed, mut replaced) = (Vec::new(), None);
+        let (mut committed, mut recalled, mut replaced) = (Vec::new(), Vec::new(), None);
         loop {
             let attempt = self.context.change(|transaction, now| {
                 let source: Entry = transaction.get(&from)?.ok_or(Errno(libc::ENOENT))?;
@@ -55,23 +56,33 @@ impl Names {
                     return Ok(Attempt::Declined);
                 }
                 self.rebuildable.note_name(source, &to);
-                let mut moving = [source].into_iter().chain(exchanged);
-                match moving.find(|entry| {
-                    !committed.contains(&entry.ino) && self.context.open.has_staged(entry.ino)
-                }) {
-                    Some(entry) => Ok(Attempt::NeedsCommit(entry.ino)),
-                    None => rename(transaction, caller, (&from, source), (&to, target), mode, now)
-                        .map(|()| Attempt::Done),
+                let moving = [source].into_iter().chain(exchanged);
+                let files = moving.filter(|entry| entry.kind == Kind::File).map(|entry| entry.ino);
+                for ino in files.clone() {
+                    if !committed.contains(&ino) && self.context.open.has_staged(ino) {
+                        return Ok(Attempt::NeedsCommit(ino));
+                    }
+                    self.context.open.require_complete(ino)?;
                 }
+                rename(transaction, caller, (&from, source), (&to, target), mode, now)?;
+                for ino in files.filter(|_| target != Some(source)) {
+                    transaction.recall_tokens(ino, &mut recalled)?;
+                }
+                let removed = replaced.map(|entry| self.removed_file(transaction, entry));
+                Ok(Attempt::Done(removed.transpose()?.flatten()))
             });
-            let ino = match attempt.await? {
-                Attempt::Done => break,
+            match attempt.await? {
+                Attempt::Done(removed) => {
+                    removed.into_iter().for_each(|ino| self.context.open.note_removed(ino));
+                    break;
+                }
                 Attempt::Declined => return Ok(false),
-                Attempt::NeedsCommit(ino) => ino,
-            };
-            require(is_between_writes(ino), libc::ESTALE)?;
-            self.commits.publish(ino).await?;
-            committed.push(ino);
+                Attempt::NeedsCommit(ino) => {
+                    require(is_between_writes(ino), libc::ESTALE)?;
+                    self.commits.publish(ino).await?;
+                    committed.push(ino);
+                }
+            }
         }
         if let Some(entry) = replaced {
             self.quotas.charge_if_unlinked(entry.ino).await;

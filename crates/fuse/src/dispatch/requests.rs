@@ -241,7 +241,7 @@ impl Exchange<'_> {
                 let sync = adapter.writes.sync(Handle(request.take()?), thread);
                 self.answer_for_open_file(Operation::Fsync, sync)
             }
-            FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all()),
+            FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all(thread)),
             FUSE_RELEASE => {
                 self.acknowledge(adapter.release(adapter.note_released(Handle(request.take()?))))
             }

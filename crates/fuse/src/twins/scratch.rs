@@ -7,6 +7,7 @@ use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
 use rustix::param::page_size;
+use tarn_format::Checksum;
 
 pub(super) struct Scratch {
     file: File,
@@ -26,6 +27,7 @@ pub(super) struct Slot {
     scratch: Arc<Scratch>,
     place: usize,
     length: usize,
+    checksum: Checksum,
 }
 
 impl Scratch {
@@ -39,7 +41,8 @@ impl Scratch {
         let place = places.free.pop().unwrap_or(places.count);
         places.count = places.count.max(place + 1);
         drop(places);
-        let slot = Slot { scratch: self.clone(), place, length: page.len() };
+        let (length, checksum) = (page.len(), Checksum::of(page));
+        let slot = Slot { scratch: self.clone(), place, length, checksum };
         let written = self.file.write_all_at(page, slot.offset()).inspect_err(|error| {
             self.warning.call_once(|| {
                 tracing::warn!(%error, "the cache's disk takes no more, so large mappings are slow");
@@ -53,7 +56,7 @@ impl Slot {
     pub(super) fn read(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.length];
         self.scratch.file.read_exact_at(&mut bytes, self.offset())?;
-        Ok(bytes)
+        self.checksum.verify(&bytes).map(|()| bytes)
     }
 
     fn offset(&self) -> u64 {
@@ -78,6 +81,14 @@ mod tests {
     use rustix::fs::{MemfdFlags, memfd_create};
 
     use super::*;
+
+    #[test]
+    fn a_page_that_the_disk_has_changed_is_not_given_back() {
+        let scratch = Scratch::new(memfd_create("scratch", MemfdFlags::CLOEXEC).unwrap().into());
+        let slot = scratch.put(b"page").unwrap();
+        scratch.file.write_all_at(b"r", 0).unwrap();
+        assert_eq!(slot.read().unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
 
     #[test]
     fn places_are_used_again_and_the_file_is_emptied_with_its_last_slot() {

@@ -1,17 +1,4 @@
-"""On a volume near its quota, `program tmp && mv tmp file` succeeds, and replaces a saved file by one that is half zeros, if the program writes through a mapping.
-
-It reserves the room with `posix_fallocate`, and checks every call. None fails. It closes its descriptor once it has the mapping, as mmap(2) allows.
-Leaving that close to the exit does the same.
-
-Kind: lost-data
-Needs: plain use (a quota that has no room for a second copy of the file)
-Promise: 20, "`rename` or `link` commits the file, so no empty one is published", and 3, "An unsynced write vanishes whole or not at all". semantics.md lets a store
-    that does not fit be lost, but says that "`msync`, `fsync` or `close` gives `EDQUOT`", and that "Only a rename always replaces a file whole".
-Cause: read, not traced. `require_none_refused`, through `write_back_whole` (fuse/src/kernel_cache/dirty_pages.rs), fails a rename only while a handle that
-    may have lost stores is open. Once the mapping has gone, the loss is only in `Losses::unreported` (fs/src/losses.rs), which fsync alone looks at.
-Fix: as for `rename-after-an-outage-publishes-an-empty-file`. Also have `fallocate` give `EDQUOT` if its bytes do not fit now, which is how such a program expects to be told.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""On a volume near its quota, `program tmp && mv tmp file` leaves the old file or the new one, even if the program writes through a mapping whose descriptor it has closed."""
 import os
 import subprocess
 

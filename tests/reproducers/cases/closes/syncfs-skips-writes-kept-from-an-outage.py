@@ -1,12 +1,4 @@
-"""In an outage, syncfs succeeds at once though an ended program's writes are unsaved, and a crash then loses them.
-
-Kind: lost-data
-Needs: one ordinary fault (an outage of over 40 s across a writer's exit); the loss also takes a crash before its end
-Promise: 133: once syncfs has succeeded, all that had been written to this mount's open files is durable. The daemon keeps this file open under 303, but its program has ended, so also 49: as on a local disk.
-Cause: fuse/src/files/handles/sync_all.rs, sync_all, walks only `files`. release_after_outage keeps this handle in `releasing`. Only read.
-Fix: Commit every file that has staged writes in fs's own table, as an unmount does.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""In an outage, `syncfs` does not succeed while an ended program's writes are unsaved."""
 import ctypes
 import os
 import subprocess

@@ -1,14 +1,4 @@
-"""A private file's secret is overwritten by a program that keeps it open, and its owner then makes it public from another mount. Any user there reads the secret, and for good if the first mount dies.
-
-Kind: security
-Needs: plain use (for good only after one ordinary fault, a killed daemon)
-Promise: 131, "A wider mode, new owner or capability never applies to a rewrite's old bytes." semantics.md also lists "another mount's
-change to the file" among what commits it.
-Cause: `Inodes::set_attributes` in crates/fs/src/attributes.rs asks `must_commit` only if the file is open on its own mount. It does not take
-the file's write token, as a write or a truncation does, so the mount that has the rewrite staged is never asked to commit. Only read.
-Fix: a change that grants anything takes the token first. `chown`, and `setcap` in crates/fs/src/xattr.rs, look the same.
-Seen: 3 of 3 runs; the control, with the chmod on the writer's mount, held in 1 of 1. On ext4 the reader gets the new bytes.
-"""
+"""A secret that a program has overwritten, and whose file it keeps open, is not shown by a `chmod` on another mount."""
 import os
 import subprocess
 import time

@@ -1,13 +1,4 @@
-"""A secret is overwritten by a program that keeps its file open, and another mount then gives the file to a user or a group. They read the secret. A capability that it sets lands on the old bytes too.
-
-Kind: security
-Needs: plain use
-Promise: 131, "A wider mode, new owner or capability never applies to a rewrite's old bytes."
-Cause: as in `other-mounts-chmod-exposes-old-bytes`, and only read. Neither `Inodes::set_attributes` (fs/src/attributes.rs) nor the setting of
-    `security.capability` (fs/src/xattr.rs) takes the file's write token, so the mount that has the rewrite staged is never asked to commit.
-Fix: a change that grants anything takes the token first, in both places.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""Neither a new owner, a new group nor a capability from another mount applies to bytes that a program has overwritten and not yet closed."""
 import os
 import struct
 import subprocess

@@ -1,0 +1,114 @@
+//! Entering [losses](crate::losses) in their record, and consulting it for the calls that confirm or publish.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tarn_coordination::CallerId;
+use tarn_format::Ino;
+
+use super::{OpenFiles, OpenHandle};
+use crate::errno::require;
+use crate::losses::Loss;
+use crate::losses::hearing::{Descriptor, Listener};
+use crate::{Handle, Result};
+
+/// What is known of the caller of a `syncfs`.
+pub struct Syncer<'a> {
+    /// What it was called on.
+    pub descriptor: Descriptor,
+    /// The inode behind that.
+    pub ino: Option<Ino>,
+    /// Whether a thread belongs to its process.
+    pub has_thread: &'a dyn Fn(CallerId) -> bool,
+}
+
+impl OpenFiles {
+    /// Records that `ino` has lost writes. If they are staged, call it before discarding them.
+    pub(crate) fn note_loss(&self, ino: Ino, loss: Loss) {
+        if let Some(file) = self.file(ino) {
+            file.staged.lock().is_fresh_start = false;
+        }
+        self.losses.note(ino);
+        self.losses.record(&self.estate);
+        for open in self.handles_of(ino) {
+            let is_own = match loss {
+                Loss::Discarded => open.has_staged(),
+                Loss::Refused(_) => open.may_have_stored(),
+            };
+            open.losses.lock().note(loss, is_own);
+            open.record();
+        }
+    }
+
+    /// Notes a commit that has replaced all that `ino` had before its losses.
+    pub(crate) fn note_fresh_start(&self, ino: Ino) {
+        if self.losses.note_rewritten(ino) {
+            self.losses.record(&self.estate);
+        }
+    }
+
+    /// Notes that `ino` has lost its last name.
+    pub(crate) fn note_removed(&self, ino: Ino) {
+        match self.tables.lock().files.get(&ino) {
+            Some((file, _)) => file.is_removed.store(true, Ordering::Relaxed),
+            None => self.forget_losses(ino),
+        }
+    }
+
+    pub(super) fn forget_losses(&self, ino: Ino) {
+        if self.losses.take(ino) {
+            self.losses.record(&self.estate);
+        }
+    }
+
+    /// Fails stores that come through `open` as its writes would fail, unless they may be those of a
+    /// program that has lost writes too, and has been told so through another handle.
+    pub(crate) fn check_stores(&self, open: &OpenHandle) -> Result<()> {
+        let may_store = |other: &Arc<OpenHandle>| {
+            other.may_have_stored() && other.losses.lock().has_been_told()
+        };
+        let own = open.losses.lock().check_write();
+        own.or_else(|errno| require(self.handles_of(open.file.ino).iter().any(may_store), errno.0))
+    }
+
+    /// Fails a call that would give `ino` a name though it lacks writes. Ask after seeing that nothing is staged.
+    pub(crate) fn require_complete(&self, ino: Ino) -> Result<()> {
+        if !self.losses.has_any() {
+            return Ok(());
+        }
+        self.handles_of(ino).iter().try_for_each(|open| open.losses.lock().check_stores())?;
+        require(!self.losses.is_incomplete(ino), libc::EIO).inspect_err(|_| {
+            tracing::warn!(
+                "inode {ino} has lost writes, so it gets no new name: write it afresh, \
+                 or accept it as it is with `sync FILE`"
+            );
+        })
+    }
+
+    /// Fails if the file has lost writes that an fsync through `open` must report.
+    pub(crate) fn report_loss(&self, open: &OpenHandle) -> Result<()> {
+        let is_unreported = self.losses.take(open.file.ino);
+        let outcome = open.losses.lock().report().and(require(!is_unreported, libc::EIO));
+        outcome.inspect_err(|_| {
+            self.losses.record(&self.estate);
+            open.record();
+        })
+    }
+
+    /// Fails if any file has lost writes that this `syncfs` must report.
+    pub(crate) fn report_losses_to(&self, syncer: Syncer<'_>) -> Result<()> {
+        let mut handles = syncer.ino.map(|ino| self.handles_of(ino)).unwrap_or_default();
+        if handles.is_empty() {
+            handles.extend(self.tables.lock().handles.values().cloned());
+        }
+        let own = handles.iter().find(|open| open.opened_by.is_some_and(syncer.has_thread));
+        let listener = Listener {
+            descriptor: syncer.descriptor,
+            oldest: own.or(handles.first()).map(|open| open.handle),
+            latest_issued: Handle(self.tables.lock().handles_issued),
+            surely_hears: syncer.descriptor.1.is_some() || own.is_some(),
+        };
+        require(!self.losses.tell(listener), libc::EIO)
+            .inspect_err(|_| self.losses.record(&self.estate))
+    }
+}

@@ -1,0 +1,13 @@
+# `syncfs` succeeded although writes were lost
+
+**Found by** a tester of the core, at f13bc70f.
+
+**How it showed.** After a kill under `--restart`, or a freeze under `--rejoin`, `syncfs` returned 0 through a descriptor from before the loss.
+
+**Cause.** It asked only the handles that were still open for writing.
+
+**Fix.** It ends by consulting [the record of losses](../no-success-on-a-loss.md), and fails once for each descriptor that a disk would fail.
+
+**Cost.** None until a mount has lost something. After that, each `syncfs` reads its caller's files in `/proc`.
+
+**Tests.** `syncfs-succeeds-although-writes-were-lost`, and `lost-writes-fail-every-call-that-publishes-or-confirms`.

@@ -1,0 +1,68 @@
+"""A file that has lost writes gets no new name until an fsync has said so, or it is written afresh. `syncfs` reports the loss as a disk's does.
+
+All of that outlasts a second kill of the daemon.
+"""
+import ctypes
+import errno
+import os
+import subprocess
+import time
+
+WRITER = """
+import os, sys
+for name in sys.argv[1:]:
+    os.write(os.open(name, os.O_WRONLY | os.O_CREAT), b"lost")
+print(flush=True), os.read(0, 1)
+"""
+RENAME_EXCHANGE = 2
+
+
+def fails(call, *arguments):
+    try:
+        call(*arguments)
+    except OSError as error:
+        assert error.errno == errno.EIO
+        return True
+    return False
+
+
+def run(rig):
+    libc = ctypes.CDLL(None)
+    rig.start()
+    a = rig.mount("a", "--restart")
+    (a / "saved").write_text("old")
+    first, second = os.open(a, os.O_RDONLY), os.open(a, os.O_RDONLY)
+    names = "rewritten", "synced", "removed", "appended"
+    writer = subprocess.Popen(["python3", "-c", WRITER, *names], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert writer.stdout.readline()
+
+    def restart():
+        os.kill(int((rig.home / "a.pid").read_text()), 9)
+        time.sleep(2)
+        os.listdir(a)
+
+    restart()
+    writer.communicate()
+    (a / "rewritten").write_text("new")
+    with open(a / "appended", "a") as file:
+        file.write("more")
+    restart()
+
+    for name in names[1:]:
+        rig.expect(fails(os.rename, a / name, a / "saved"), f"`{name}` was renamed")
+        rig.expect(fails(os.link, a / name, a / "link"), f"`{name}` was linked")
+        rig.expect(libc.renameat2(first, b"saved", first, name.encode(), RENAME_EXCHANGE) != 0, f"`{name}` was exchanged")
+    assert (a / "saved").read_text() == "old"
+
+    def newcomer():
+        return subprocess.run(["sync", "-f", a], check=False).returncode
+
+    found = [newcomer(), newcomer()] + [libc.syncfs(it) for it in (first, first, second, second)]
+    rig.expect(found == [1, 0, -1, 0, -1, 0], f"two new descriptors, and two old ones twice each, had {found} from syncfs")
+
+    with open(a / "synced") as file:
+        rig.expect(fails(os.fsync, file), "no fsync reported the loss")
+    (a / "removed").unlink()
+    for name in "synced", "rewritten":
+        rig.expect(not fails(os.rename, a / name, a / "saved"), f"`{name}` could not be renamed")
+    assert (a / "saved").read_text() == "new"
