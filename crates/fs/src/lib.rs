@@ -237,6 +237,11 @@ impl Filesystem {
         self.begin_waiting().run(self.commit_all_and_leave()).await
     }
 
+    /// Gives all the waits between now and the end of the unmount one deadline.
+    pub fn note_stopping(&self) {
+        self.context.mount.note_stopping();
+    }
+
     async fn commit_all_and_leave(&self) -> Result<()> {
         self.context.mount.begin_unmounting();
         let mut committed = Ok(());

@@ -44,7 +44,7 @@ use self::lost_locks::LostLocks;
 pub use self::meter::Timings;
 use self::meter::{Meter, Operation};
 use self::predecessor::Predecessor;
-use self::queues::{Queues, give_way_to};
+use self::queues::{Queues, give_way_to, hurry_for};
 use self::replies::Reply;
 pub use self::vigil::Vigil;
 use crate::adapter::{Adapter, Inherited};
@@ -225,6 +225,9 @@ impl<'a> Exchange<'a> {
             false => outcome,
         });
         let work = work.then(move |outcome| dispatcher.hold(heading, outcome));
+        let overdue = dispatcher.queues.overdue_for_page_of(heading);
+        let hurry = (!overdue.is_empty()).then(|| Box::pin(hurry_for(overdue, heading.thread)));
+        let work = OptionFuture::from(hurry).then(|_| work);
         let work = CallerId(heading.thread.0).run(party.run(work));
         let mut work = Box::pin(match began {
             Some(began) => began.run(work).left_future(),

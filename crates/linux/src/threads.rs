@@ -163,6 +163,11 @@ impl Thread {
         self.read("wchan").is_some_and(|channel| channel != "0")
     }
 
+    /// Whether it is in a deep sleep, as for a lock or a locked page.
+    pub fn is_held_up(self) -> bool {
+        self.state() == Some('D')
+    }
+
     /// How much processor time the thread has had, or `None` if it is not runnable.
     pub fn time_if_runnable(self) -> Option<Duration> {
         self.state().filter(|state| *state == 'R')?;

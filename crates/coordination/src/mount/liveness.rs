@@ -35,6 +35,8 @@ pub(super) struct Liveness {
     look_term_end: Moment,
     /// When a wait last ran out, and the end of the last read lease to come after a time without one.
     gave_up_at: Option<Moment>,
+    /// When the daemon was told to stop.
+    pub(super) stopping_since: Option<Moment>,
     regained_at: Moment,
     /// When this process last woke from a pause, during which the steward may have been paused too.
     woke_at: Moment,
@@ -90,6 +92,7 @@ impl Liveness {
             read_lease_end: Moment::default(),
             look_term_end: Moment::default(),
             gave_up_at: None,
+            stopping_since: None,
             regained_at: Moment::default(),
             woke_at: Moment::default(),
             starved_until: Moment::default(),

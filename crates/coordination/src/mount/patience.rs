@@ -78,6 +78,12 @@ impl Mount {
         self.shared.note_giving_up();
     }
 
+    /// Has every wait count from now at the latest. A daemon that is stopping waits for one request after another, and
+    /// they must not each have a deadline of their own.
+    pub fn note_stopping(&self) {
+        self.shared.liveness.lock().stopping_since.get_or_insert(self.shared.setup.host.now());
+    }
+
     /// Whether [`Self::outlast_outage`] would have to wait.
     pub fn is_out_of_reach(&self) -> bool {
         self.shared.with_state(|state| state.is_out_of_reach())
@@ -155,10 +161,11 @@ impl Shared {
 
     /// Whether the running call is out of time, given how long its present wait has lasted.
     fn is_overdue(&self, waited: Duration) -> bool {
-        let Some(began) = Began::current() else { return false };
+        let liveness = self.liveness.lock();
+        let began = Began::current().map(Began::moment).into_iter().chain(liveness.stopping_since);
         let now = self.setup.host.now();
-        now - began.moment() >= OPERATION_DEADLINE
-            && (waited > LEASE || self.liveness.lock().is_outage_proven(now))
+        began.min().is_some_and(|began| now - began >= OPERATION_DEADLINE)
+            && (waited > LEASE || liveness.is_outage_proven(now))
     }
 }
 

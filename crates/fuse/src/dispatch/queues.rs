@@ -43,21 +43,10 @@ struct Failures {
     /// Those that have only just failed, oldest first.
     fresh: VecDeque<(Instant, Heading)>,
     last_of: HashMap<Thread, Instant>,
-    /// The reads of pages that had their full time, and whose threads have yet to fail again.
+    /// The reads of pages that have lately failed after their full time. Their calls may try again.
     first_tries: Vec<(Instant, Heading)>,
     /// When the earliest of them arrived.
     first_arrival: Duration,
-}
-
-impl Failures {
-    /// Whether a thread whose time has run out is waiting for the page that `request` has locked. The kernel tries a
-    /// page twice for each call, and the threads that need it take their turns in any order.
-    fn is_in_way_of_second_try(&self, request: Heading) -> bool {
-        let is_waiting =
-            |(at, it): &(Instant, _)| at.elapsed() < SECOND_TRY_MAX && fill_same_page(request, *it);
-        self.fresh.iter().any(|(_, failed)| fill_same_page(request, *failed))
-            && self.first_tries.iter().any(is_waiting)
-    }
 }
 
 impl Default for Queues {
@@ -77,8 +66,7 @@ impl Queues {
             failures.first_arrival = arrival.moment().0;
         }
         failures.fresh.push_back((now, request));
-        (failures.first_tries)
-            .retain(|(at, it)| it.thread != request.thread && now - *at < SECOND_TRY_MAX);
+        failures.first_tries.retain(|(at, _)| now - *at < SECOND_TRY_MAX);
         if request.fills_pages && had_full_time {
             failures.first_tries.push((now, request));
         }
@@ -107,7 +95,6 @@ impl Queues {
             .fresh
             .iter()
             .any(|(_, failed)| repeats(request, *failed) || goes_on(request, *failed))
-            || failures.is_in_way_of_second_try(request)
         {
             return Began::LONG_AGO;
         }
@@ -131,6 +118,19 @@ impl Queues {
         // A close may be part of an `exec`, during which a look at its thread would wait for us.
         let age = || (request.kind != Ok(FUSE_FLUSH)).then(|| request.thread.age())?;
         since_failure.or_else(age).map_or(Began::LONG_AGO, |age| arrival.queued_for(age))
+    }
+
+    /// The threads whose time has run out over the page that `request` has locked, just after a failure to read it.
+    pub(super) fn overdue_for_page_of(&self, request: Heading) -> Vec<Thread> {
+        if !request.fills_pages || !self.has_failures.load(Ordering::Relaxed) {
+            return Vec::new();
+        }
+        let failures = self.failures.lock();
+        let follows_failure = failures.fresh.iter().any(|(_, it)| fill_same_page(request, *it));
+        let is_overdue = |(at, it): &&(Instant, Heading)| {
+            follows_failure && at.elapsed() < SECOND_TRY_MAX && fill_same_page(request, *it)
+        };
+        failures.first_tries.iter().filter(is_overdue).map(|(_, it)| it.thread).collect()
     }
 
     /// The threads that may have just been woken for a directory's lock, if `request` begins the next call of the
@@ -160,6 +160,21 @@ pub(super) async fn give_way_to(waiters: Vec<Thread>) {
         sleep(GIVING_WAY_INTERVAL).await;
         woken.retain(|(thread, used)| thread.time_if_runnable() == Some(*used));
     }
+}
+
+/// Leaves the running read of a page no time, if one of the `overdue` threads is its `reader`, or is waiting for the page.
+///
+/// The kernel tries a page several times for one call, and the threads that need it take their turns in any order. How
+/// often depends on the kernel and on the call, so this goes by what the threads are doing.
+pub(super) async fn hurry_for(overdue: Vec<Thread>, reader: Thread) {
+    let end = Instant::now() + GIVING_WAY_MAX;
+    while !overdue.iter().any(|it| *it == reader || it.is_held_up()) {
+        if overdue.iter().all(|it| it.has_run()) || Instant::now() >= end {
+            return;
+        }
+        sleep(GIVING_WAY_INTERVAL).await;
+    }
+    Began::LONG_AGO.make_current();
 }
 
 /// Whether it is the kernel's second try within one call, and not its program's next call.

@@ -131,6 +131,7 @@ impl KernelCache {
 
     /// Ends those waits, since writing a file's pages back needs the ones that they hold.
     pub(crate) fn note_stopping(&self) {
+        self.filesystem.note_stopping();
         let _ = self.stopping.set(());
     }
 
