@@ -36,7 +36,7 @@ struct Shared {
     inheritance: Option<Mutex<BTreeMap<u8, Encoded>>>,
 }
 
-type Encoded = Vec<(Id, Vec<u8>)>;
+type Encoded = BTreeMap<Id, Vec<u8>>;
 
 #[derive(Default)]
 struct Keeping {
@@ -63,7 +63,7 @@ impl Estate {
     pub fn inherit(file: File) -> io::Result<Self> {
         let (mut log, mut inheritance) = (Log::open(file)?, BTreeMap::<_, Encoded>::new());
         for ((section, id), value) in log.entries() {
-            inheritance.entry(section).or_default().push((id, value.to_vec()));
+            inheritance.entry(section).or_default().insert(id, value.to_vec());
         }
         let keeping = RefCell::new(Keeping { log: Some(log), depth: 0 }).into();
         Ok(Self(Arc::new(Shared {
@@ -99,7 +99,7 @@ impl Estate {
     /// The same, which leaves it to be taken.
     pub fn peek_one<T: for<'a> Decode<'a, ()>>(&self, section: Section) -> Option<T> {
         let left = self.0.inheritance.as_ref()?.lock();
-        minicbor::decode(&left.get(&(section as u8))?.first()?.1).ok()
+        minicbor::decode(left.get(&(section as u8))?.values().next()?).ok()
     }
 
     /// One entry of those that are still to be taken.
@@ -109,8 +109,7 @@ impl Estate {
         id: impl Into<Id>,
     ) -> Option<T> {
         let (left, id) = (self.0.inheritance.as_ref()?.lock(), id.into());
-        let (_, value) = left.get(&(section as u8))?.iter().find(|(other, _)| *other == id)?;
-        minicbor::decode(value).ok()
+        minicbor::decode(left.get(&(section as u8))?.get(&id)?).ok()
     }
 
     /// The ids of what is still to be taken in `section`.

@@ -36,7 +36,7 @@ use tarn_linux::scope::{Scope, scope};
 use tarn_linux::sharded::{Sharded, sharded};
 
 use self::fifos::Fifos;
-use self::heading::Heading;
+use self::heading::{Addressee, Heading};
 pub use self::holding::Drained;
 use self::holding::Holding;
 use self::lasting::make_lasting;
@@ -78,10 +78,6 @@ impl Server for Dispatcher {
     }
 }
 
-fn answer_to(id: u64, outcome: Result<Reply>, ends_change: bool) -> Answer<Reply> {
-    Answer { id, outcome: outcome.map_err(|Errno(number)| number), ends_change }
-}
-
 impl Dispatcher {
     pub(crate) fn new(
         adapter: Adapter,
@@ -109,13 +105,14 @@ impl Dispatcher {
 
     /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
     fn dispatch(self: &Arc<Self>, request: Request<'_>) -> Option<Answer<Reply>> {
-        let (id, is_release) = (request.id(), request.is_release());
+        let (addressee, is_release) = (Addressee::of(&request), request.is_release());
+        let id = addressee.id;
         self.adapter.cache.oversight.missing_requests.note_arrival(id);
         let caller = self.adapter.caller_of(&request);
         if let Err(refusal) =
             self.admit_as_heir(&request).and_then(|()| self.admit(&request, caller))
         {
-            return Some(answer_to(id, Err(refusal), false));
+            return Some(self.answer_to(addressee, Err(refusal), false));
         }
         let is_change = self.must_be_drained(&request);
         if is_change {
@@ -144,7 +141,7 @@ impl Dispatcher {
         if is_change && outcome.is_some() {
             self.calls.remove(&id);
         }
-        outcome.map(|outcome| answer_to(id, outcome, is_change))
+        outcome.map(|outcome| self.answer_to(addressee, outcome, is_change))
     }
 
     /// Lets the filesystem wait for the releases that the kernel has queued, before it refuses a lock or finds the volume full.
@@ -168,9 +165,18 @@ impl Dispatcher {
         filesystem.quotas.outlast_releases_with(Box::new(move || catch_up(weak.clone()).boxed()));
     }
 
-    fn answer_late(&self, id: u64, outcome: Result<Reply>) {
-        let is_change = self.calls.remove(&id).is_some();
-        self.channel.answer_late(answer_to(id, outcome, is_change));
+    /// Every reply is made here, so that the error does not depend on which step has failed.
+    fn answer_to(&self, addressee: Addressee, outcome: Result<Reply>, ends_change: bool) -> Answer<Reply> {
+        let outcome = outcome.map_err(|errno| match addressee.read_through {
+            Some(handle) => self.adapter.sqlite.read_error(handle, errno).0,
+            None => errno.0,
+        });
+        Answer { id: addressee.id, outcome, ends_change }
+    }
+
+    fn answer_late(&self, addressee: Addressee, outcome: Result<Reply>) {
+        let is_change = self.calls.remove(&addressee.id).is_some();
+        self.channel.answer_late(self.answer_to(addressee, outcome, is_change));
     }
 
     /// Returns the reply, if there is one to send now.
@@ -255,7 +261,6 @@ impl<'a> Exchange<'a> {
             };
             tracing::trace!(kind = ?heading.kind, ?heading.node, ?heading.thread, took = ?stopwatch.elapsed(), "a request has waited");
             drop(stopwatch);
-            // SQLite's reads time out with ENOLCK.
             let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));
             // A change of a name that waits to be stored succeeds even if its time runs out.
             let age = filesystem.begin_waiting().moment() - began.unwrap_or(arrival).moment();
@@ -267,7 +272,7 @@ impl<'a> Exchange<'a> {
                     dispatcher.queues.note_failure(Heading { node, ..heading }, arrival, false);
                 }
             }
-            dispatcher.answer_late(heading.id, outcome);
+            dispatcher.answer_late(heading.addressee, outcome);
         });
         Ok(None)
     }
@@ -292,8 +297,8 @@ impl<'a> Exchange<'a> {
         if let Some(outcome) = wait.as_mut().now_or_never() {
             return outcome.map(Some);
         }
-        let (dispatcher, id) = (self.scope.get(), self.heading.id);
-        self.scope.spawn(async move { dispatcher.answer_late(id, wait.await) });
+        let (dispatcher, addressee) = (self.scope.get(), self.heading.addressee);
+        self.scope.spawn(async move { dispatcher.answer_late(addressee, wait.await) });
         Ok(None)
     }
 

@@ -14,8 +14,7 @@ use zerocopy::FromBytes;
 
 #[derive(Clone, Copy)]
 pub(super) struct Heading {
-    /// The number that its reply must carry.
-    pub(super) id: u64,
+    pub(super) addressee: Addressee,
     pub(super) kind: Result<fuse_opcode>,
     pub(super) node: NodeId,
     pub(super) thread: Thread,
@@ -39,6 +38,21 @@ pub(super) struct Heading {
     pub(super) looked_up: Option<u64>,
 }
 
+/// What decides how a request's outcome is sent.
+#[derive(Clone, Copy)]
+pub(super) struct Addressee {
+    /// The number that its reply must carry.
+    pub(super) id: u64,
+    /// The handle, if it is a [`direct_read`].
+    pub(super) read_through: Option<Handle>,
+}
+
+impl Addressee {
+    pub(super) fn of(request: &Request<'_>) -> Self {
+        Self { id: request.id(), read_through: direct_read(request).map(|read| Handle(read.fh)) }
+    }
+}
+
 /// The arguments of a READ whose bytes go straight to its caller's buffer.
 pub(super) fn direct_read(request: &Request<'_>) -> Option<fuse_read_in> {
     let read = request.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
@@ -48,8 +62,7 @@ pub(super) fn direct_read(request: &Request<'_>) -> Option<fuse_read_in> {
 impl Heading {
     /// Call this before taking any argument.
     pub(super) fn of(request: &Request<'_>) -> Self {
-        let (id, kind, node, thread) =
-            (request.id(), request.kind(), request.node(), request.thread());
+        let (kind, node, thread) = (request.kind(), request.node(), request.thread());
         let read = request.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
         let read_from = read.as_ref().map(|read| read.offset);
         let fills_pages = read.is_some() && direct_read(request).is_none();
@@ -66,7 +79,7 @@ impl Heading {
                 .is_ok_and(|(_, name)| name.strip_suffix(b"\0") == Some(CAPABILITIES));
         let is_part_of_call = request.is_part_of_call();
         Self {
-            id,
+            addressee: Addressee::of(request),
             kind,
             node,
             thread,

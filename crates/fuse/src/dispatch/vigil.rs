@@ -14,7 +14,7 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use rustix::buffer::spare_capacity;
 use tarn_estate::{Estate, Id, Section};
-use tarn_fs::{Began, Timing};
+use tarn_fs::{Began, Errno, Timing};
 use tarn_host::{HostRef, Moment};
 use tarn_linux::channel::{Answer, Channel};
 use tarn_linux::dentry::NodeId;
@@ -23,8 +23,9 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use super::heading::Heading;
+use super::heading::{Addressee, Heading};
 use super::queues::Queues;
+use crate::programs::Sqlite;
 use crate::timing::{VIGIL_DELAY, VIGIL_INTERVAL};
 use crate::write_calls::SavedCall;
 
@@ -117,7 +118,7 @@ impl Watch {
         let (id, heading) = (Id::from(request.first_id()), Heading::of(request));
         if let Some(fuse_interrupt_in { unique }) = request.peek(FUSE_INTERRUPT) {
             // The kernel repeats this too, whenever it sends that request again.
-            self.held.values_mut().for_each(|it| it.is_interrupted |= it.heading.id == unique);
+            self.held.values_mut().for_each(|it| it.is_interrupted |= it.heading.addressee.id == unique);
             return;
         }
         if matches!(heading.kind, Ok(FUSE_FORGET | FUSE_BATCH_FORGET)) {
@@ -163,8 +164,12 @@ impl Watch {
             if is_overdue(&held) {
                 self.queues.note_failure(held.heading, Began::At(held.since), false);
             }
-            let outcome = Err(libc::EIO);
-            self.channel.send(Answer { id: held.heading.id, outcome, ends_change: false });
+            let Addressee { id: unique, read_through } = held.heading.addressee;
+            let Errno(errno) = match read_through {
+                Some(handle) => Sqlite::unserved_read_error(&self.estate, handle),
+                None => Errno(libc::EIO),
+            };
+            self.channel.send(Answer { id: unique, outcome: Err(errno), ends_change: false });
             match self.arrivals.remove(&id) {
                 Some(Arrival::Waiting { is_untouched: true, .. }) => {
                     self.estate.remove(Section::Arrival, id);

@@ -17,7 +17,7 @@ use super::{Closing, Holders, OpenFile, OpenFiles};
 #[derive(Encode, Decode)]
 #[rustfmt::skip]
 pub(crate) struct FileRecord {
-    #[n(0)] ino: Ino,
+    #[n(0)] pub(crate) ino: Ino,
     #[n(1)] reads: bool,
     #[n(2)] writes: bool,
     #[n(3)] is_direct: bool,
@@ -30,8 +30,15 @@ pub(crate) struct FileRecord {
     #[n(10)] is_locked_as_database: bool,
 }
 
+impl FileRecord {
+    /// See [`OpenFile::is_database`].
+    pub(crate) fn is_database(&self) -> bool {
+        self.has_read_header || self.is_locked_as_database
+    }
+}
+
 impl OpenFiles {
-    /// Call this before a lock is asked for through `handle`, and after it has lost an owner.
+    /// Call this before a lock is asked for through `handle`, after it has lost an owner, and once it is known for a database's.
     pub(crate) fn record(&self, handle: Handle, file: &OpenFile) {
         if !self.estate().is_kept() {
             return;

@@ -11,6 +11,7 @@ mod names;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use tarn_estate::{Estate, Section};
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
 use tarn_linux::dentry::Dentry;
@@ -21,7 +22,7 @@ use self::names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
 use super::git::LOCK_FILE_SUFFIX;
 use crate::caller::{Caller, WRITE};
 use crate::kernel_cache::KernelCache;
-use crate::open_files::{OpenFile, OpenFiles};
+use crate::open_files::{FileRecord, OpenFile, OpenFiles};
 use crate::write_calls::Proof;
 
 /// A connection with a rollback journal locks this byte of the database from the start of a change to its end.
@@ -32,6 +33,9 @@ const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
 const HEADER_BYTES: u32 = 100;
 /// A database is empty, or at least this long.
 const PAGE_BYTES_MIN: u64 = 512;
+
+/// What SQLite takes for a failure of I/O, and not for damage.
+const HARMLESS_ERROR: Errno = Errno(libc::ENOLCK);
 
 /// Treats the locks on a database's shared memory specially.
 pub(crate) struct Sqlite {
@@ -76,6 +80,7 @@ impl Sqlite {
         let size = || self.nodes.copy(file.ino, |copy| copy.least_size());
         if is_first && length == HEADER_BYTES && !(1..PAGE_BYTES_MIN).contains(&size()) {
             file.has_read_header.store(true, Ordering::Relaxed);
+            self.files.record(handle, &file);
         }
     }
 
@@ -93,7 +98,19 @@ impl Sqlite {
         let would_mislead = error == Errno(libc::EIO)
             && self.files.get(handle).is_ok_and(|file| is_sqlites(file.ino))
             && !self.filesystem.handles.is_damaged(handle);
-        if would_mislead { Errno(libc::ENOLCK) } else { error }
+        if would_mislead { HARMLESS_ERROR } else { error }
+    }
+
+    /// The same for a `read` whose time has run out before an heir could take over `estate`.
+    pub(crate) fn unserved_read_error(estate: &Estate, handle: Handle) -> Errno {
+        let record = |id| estate.peek::<FileRecord>(Section::File, id);
+        let would_mislead = record(handle.0.into()).is_some_and(|FileRecord { ino, .. }| {
+            let name = Nodes::inherited_name(estate, ino.into());
+            let is_journal = name.is_some_and(|name| may_be_journal(&name));
+            let mut files = estate.peek_ids(Section::File).into_iter().filter_map(record);
+            files.any(|file| file.is_database() && (is_journal || file.ino == ino))
+        });
+        if would_mislead { HARMLESS_ERROR } else { Errno(libc::EIO) }
     }
 
     /// Makes `request` exclude all other mounts, if `ino` is a database's shared memory.

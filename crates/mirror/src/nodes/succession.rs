@@ -12,6 +12,7 @@ use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::{Ino, Kind};
 use tarn_fs::Handle;
 use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::threads::Thread;
 
 use super::Nodes;
 use crate::copy::CopyRecord;
@@ -37,6 +38,7 @@ pub(super) struct Outline {
     #[n(12)] sole_directory: Option<u64>,
     /// Whether it is mapped, how it has been written, and how many of its handles have been closed.
     #[n(13)] open: Option<(bool, Writes, usize)>,
+    #[n(14)] closed_by: Option<u32>,
 }
 
 #[derive(Encode, Decode)]
@@ -72,7 +74,14 @@ impl MainNodes {
 }
 
 impl Outline {
-    pub(super) fn of(Node { ino, kind, lookups, copy, pages, open, place, .. }: &Node) -> Self {
+    pub(super) fn of(node: &Node) -> Self {
+        let Node {
+            ino, kind, lookups, copy, pages, open, closed_by, place,
+            // Its charge is worked out afresh, and the rest lasts for a call or describes cached names.
+            links: _,
+            // The cached names expire before an heir answers.
+            family: _,
+        } = node;
         Self {
             ino: *ino,
             kind: *kind,
@@ -88,6 +97,7 @@ impl Outline {
             is_layer: place.is_layer,
             sole_directory: place.shown_in.flatten().map(|NodeId(id)| id),
             open: open.as_ref().map(|open| (open.is_mapped, open.writes, open.closed.len())),
+            closed_by: closed_by.map(|Thread(id)| id),
         }
     }
 }
@@ -131,10 +141,16 @@ impl Nodes {
         Ok(reopened)
     }
 
+    /// The name that [`Self::dentry_of`] will give for `node`, while its record has yet to be taken over.
+    pub fn inherited_name(estate: &Estate, node: NodeId) -> Option<Vec<u8>> {
+        Some(estate.peek::<NodeRecord>(Section::Node, node.0)?.dentry?.1.into())
+    }
+
     fn restore(&self, NodeRecord { outline, closed, dentry, last_name }: NodeRecord) -> Node {
         let Outline { ino, kind, lookups, copy, open, .. } = outline;
         let mut node = Node { ino, kind, lookups, ..Node::default() };
         node.copy = copy.map(Into::into).unwrap_or_default();
+        node.closed_by = outline.closed_by.map(Thread);
         node.pages.has_had_any = outline.has_had_pages;
         node.open = open.map(|(is_mapped, writes, _)| {
             let (since, closed) = (self.order.next(), closed.into_iter().map(Handle).collect());
