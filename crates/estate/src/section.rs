@@ -58,6 +58,8 @@ pub enum Section {
     Rewriter = 24,
     /// The last synchronous `write` of a file that was saved at its first piece, by the inode and the handle.
     SavedCall = 25,
+    /// The commit that a thread's last `read` of several pieces began with, by that thread.
+    ReadCall = 26,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -166,7 +166,12 @@ impl Dispatcher {
     }
 
     /// Every reply is made here, so that the error does not depend on which step has failed.
-    fn answer_to(&self, addressee: Addressee, outcome: Result<Reply>, ends_change: bool) -> Answer<Reply> {
+    fn answer_to(
+        &self,
+        addressee: Addressee,
+        outcome: Result<Reply>,
+        ends_change: bool,
+    ) -> Answer<Reply> {
         let outcome = outcome.map_err(|errno| match addressee.read_through {
             Some(handle) => self.adapter.sqlite.read_error(handle, errno).0,
             None => errno.0,
@@ -174,7 +179,8 @@ impl Dispatcher {
         Answer { id: addressee.id, outcome, ends_change }
     }
 
-    fn answer_late(&self, addressee: Addressee, outcome: Result<Reply>) {
+    fn answer_late(&self, addressee: impl Into<Addressee>, outcome: Result<Reply>) {
+        let addressee = addressee.into();
         let is_change = self.calls.remove(&addressee.id).is_some();
         self.channel.answer_late(self.answer_to(addressee, outcome, is_change));
     }

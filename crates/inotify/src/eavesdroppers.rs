@@ -70,10 +70,15 @@ impl Eavesdroppers {
 
     /// Call this once a run has begun, and before it has members.
     pub async fn note_run(&self) {
+        let _ = timeout(SURVEY_PATIENCE, self.call_for_survey()).await;
+    }
+
+    /// Everything counts as watched until the survey has ended, and the result with it.
+    pub(crate) fn call_for_survey(&self) -> oneshot::Receiver<()> {
         let (sender, surveyed) = oneshot::channel();
         self.change(|known| known.beginning.push(sender));
         self.is_survey_awaited.notify_one();
-        let _ = timeout(SURVEY_PATIENCE, surveyed).await;
+        surveyed
     }
 
     /// Call this while there is a run, before an outsider's `thread` is told the attributes of `ino`.

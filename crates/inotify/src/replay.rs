@@ -52,14 +52,20 @@ impl Replay {
         hook: Box<dyn Hook>,
     ) -> Self {
         let (thread, scene, phantoms_made, writing) = Default::default();
-        let callers = Arc::new(Callers::new());
+        let (callers, eavesdroppers) = (Arc::new(Callers::new()), Eavesdroppers::default());
+        if filesystem.succession.estate().is_inherited() {
+            callers.meet_everybody();
+        }
+        if filesystem.batches.has_run() {
+            drop(eavesdroppers.call_for_survey());
+        }
         Self {
             filesystem,
             nodes,
             notifier,
             own_calls,
             hook,
-            eavesdroppers: Eavesdroppers::default(),
+            eavesdroppers,
             callers,
             thread,
             scene,

@@ -37,6 +37,11 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// The [version](Excerpt::version) that it is of.
+    pub fn version(&self) -> Option<u64> {
+        self.version
+    }
+
     /// Whether it is of this [version](Excerpt::version).
     pub fn is_of(&self, version: u64) -> bool {
         self.version == Some(version)

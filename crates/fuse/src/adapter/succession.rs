@@ -73,6 +73,7 @@ impl Adapter {
             }
         })?;
         self.cache.files.inherit_saved_calls()?;
+        self.reads.calls.inherit()?;
         self.listings.inherit(&self.namespace)?;
         let openings = estate.take::<u64>(Section::Opening)?;
         openings.iter().for_each(|(Id(handle, _), id)| _ = self.openings.insert(*handle, *id));

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use fuse_abi::linux::fuse_opcode::FUSE_SETATTR;
+use fuse_abi::linux::fuse_opcode::{FUSE_LOOKUP, FUSE_SETATTR};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_format::Ino;
@@ -45,7 +45,7 @@ struct Held {
 enum Passage {
     /// Those to a file that is being rewritten, too, and the reads that it may be copied from.
     Rewrites,
-    /// The rest of a `write` call, and write-backs, which the changes under way may be waiting for.
+    /// The rest of a `write` or a `read`, and the write-backs and lookups which the changes under way may be waiting for.
     Sequels,
     Nothing,
 }
@@ -67,7 +67,9 @@ impl Dispatcher {
     pub(super) fn must_be_drained(&self, request: &Request<'_>) -> bool {
         is_unrepeatable(request)
             || request.is_write_back()
-            || direct_read(request).is_some() && self.adapter.reads.must_be_drained()
+            // Its node would count a reply that the kernel never had, and so would never be forgotten.
+            || request.kind() == Ok(FUSE_LOOKUP)
+            || direct_read(request).is_some_and(|read| self.adapter.reads.must_be_drained(request.thread(), read.offset, read.size))
     }
 
     /// Returns whether it has kept `request`, which must have been counted as being under way, for later.
@@ -85,8 +87,12 @@ impl Dispatcher {
         let written = request.written_file().map(|node| Ino(node.0));
         let changed =
             written.or((request.kind() == Ok(FUSE_SETATTR)).then_some(Ino(request.node().0)));
-        let is_sequel =
-            || written.and_then(|ino| files.write_calls(ino)).is_some_and(|it| it.awaits_sequel());
+        let is_sequel = || match direct_read(request) {
+            Some(read) => self.adapter.reads.calls.is_continued_by(request.thread(), read.offset),
+            None => {
+                written.and_then(|ino| files.write_calls(ino)).is_some_and(|it| it.awaits_sequel())
+            }
+        };
         let is_rewrite = || {
             changed
                 .and_then(|ino| filesystem.succession.unsaved_of(ino))
@@ -94,6 +100,7 @@ impl Dispatcher {
         };
         passage != Passage::Nothing
             && (request.is_write_back()
+                || request.kind() == Ok(FUSE_LOOKUP)
                 || is_sequel()
                 || passage == Passage::Rewrites && (is_rewrite() || direct_read(request).is_some()))
     }
@@ -102,6 +109,9 @@ impl Dispatcher {
     pub(crate) async fn drain(self: &Arc<Self>) -> io::Result<Drained> {
         let attempts = async {
             for attempt in 0.. {
+                while self.adapter.namespace.has_guard() {
+                    sleep(DRAIN_REST).await;
+                }
                 self.commit_ahead().await;
                 if let Some(drained) = self.try_to_drain(attempt < COURTEOUS_ATTEMPTS).await {
                     return drained;
@@ -111,8 +121,15 @@ impl Dispatcher {
             }
             unreachable!("the attempts have no end");
         };
-        let refusal = "the writes that are under way could not be saved in a short pause";
         let drained = timeout(DRAIN_PATIENCE, attempts).await;
+        let refusal = match self.adapter.namespace.has_guard() {
+            true => {
+                "a directory that another mount has moved is open by its old path and its new one"
+            }
+            false => {
+                "the calls that are under way could not be finished and saved in a short pause"
+            }
+        };
         drained.map_err(|_| io::Error::new(io::ErrorKind::ResourceBusy, refusal))
     }
 
@@ -139,7 +156,11 @@ impl Dispatcher {
         self.holding.is_on.store(true, SeqCst);
         let drained = Drained(self.clone());
 
-        let is_quiet = || !self.channel.has_changes_under_way() && !cache.files.await_any_sequel();
+        let is_quiet = || {
+            !self.channel.has_changes_under_way()
+                && !cache.files.await_any_sequel()
+                && !self.adapter.reads.calls.await_any_sequel()
+        };
         let has_no_rewrite = || is_quiet() && !unsaved().iter().any(|it| it.is_rewrite);
         if !until(began + QUIETING_MAX, has_no_rewrite).await && is_courteous {
             return None;
@@ -156,7 +177,7 @@ impl Dispatcher {
         unsaved().is_empty().then_some(())?;
         cache.filesystem.succession.bequeath();
         self.predecessor.record_this_daemon(true);
-        self.channel.shut().then_some(drained)
+        (self.channel.shut() && !self.adapter.namespace.has_guard()).then_some(drained)
     }
 }
 

@@ -118,7 +118,9 @@ impl Watch {
         let (id, heading) = (Id::from(request.first_id()), Heading::of(request));
         if let Some(fuse_interrupt_in { unique }) = request.peek(FUSE_INTERRUPT) {
             // The kernel repeats this too, whenever it sends that request again.
-            self.held.values_mut().for_each(|it| it.is_interrupted |= it.heading.addressee.id == unique);
+            self.held
+                .values_mut()
+                .for_each(|it| it.is_interrupted |= it.heading.addressee.id == unique);
             return;
         }
         if matches!(heading.kind, Ok(FUSE_FORGET | FUSE_BATCH_FORGET)) {

@@ -18,7 +18,7 @@ use tarn_mirror::Nodes;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use self::calls::{ReadCall, ReadCalls, bytes_asked, may_have_sequel};
+use self::calls::{Earlier, ReadCall, ReadCalls, bytes_asked, may_have_sequel};
 use self::mapped_buffers::{MappedBuffers, Store};
 use super::logs::Logs;
 use crate::kernel_cache::KernelCache;
@@ -53,7 +53,7 @@ pub(crate) struct Reads {
     files: Arc<OpenFiles>,
     logs: Arc<Logs>,
     buffers: Arc<MappedBuffers>,
-    calls: ReadCalls,
+    pub(crate) calls: ReadCalls,
     /// Held while room is being made for twins.
     making_room: Arc<Mutex<()>>,
 }
@@ -69,7 +69,7 @@ impl Reads {
             files: cache.files.clone(),
             logs: logs.clone(),
             buffers: Arc::new(MappedBuffers::new(cache)),
-            calls: ReadCalls::default(),
+            calls: ReadCalls::new(cache.filesystem.succession.estate().clone()),
             making_room: Arc::default(),
         }
     }
@@ -79,9 +79,11 @@ impl Reads {
         self.buffers.note_pages_read(ino);
     }
 
-    /// Whether a direct READ may stage bytes, and so must not be under way when the daemon is replaced.
-    pub(crate) fn must_be_drained(&self) -> bool {
-        self.buffers.are_any()
+    /// Whether a direct READ may stage bytes or be one of several pieces, and so must not be under way when the daemon is replaced.
+    pub(crate) fn must_be_drained(&self, caller: Thread, offset: u64, length: u32) -> bool {
+        may_have_sequel(length as usize)
+            || self.calls.is_continued_by(caller, offset)
+            || self.buffers.are_any()
     }
 
     pub(crate) async fn read(&self, handle: Handle, thread: Thread, read: Read) -> Result<Bytes> {
@@ -225,7 +227,7 @@ impl Reads {
         (handle, ino): (Handle, Ino),
         read: Read,
         caller: Thread,
-        earlier: Option<ReadCall>,
+        earlier: Option<Earlier>,
     ) -> Result<Bytes> {
         let (piece, length) = (read.bytes(), read.length as usize);
         let excerpt = self.excerpt(handle, read).await?;
@@ -241,7 +243,20 @@ impl Reads {
                 let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
                 ReadCall { bytes, layout }
             }
-            (Some(bytes), Some(call)) if bytes.start < piece.start && bytes == call.bytes => call,
+            (Some(bytes), Some(Earlier::Own(call)))
+                if bytes.start < piece.start && bytes == call.bytes =>
+            {
+                call
+            }
+            (Some(bytes), Some(Earlier::Inherited(call)))
+                if bytes.start < piece.start && bytes == call.bytes =>
+            {
+                let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
+                if layout.version() != call.version {
+                    return Err(Errno(libc::EIO));
+                }
+                ReadCall { bytes, layout }
+            }
             _ => return Ok(excerpt.bytes),
         };
         // After an error the call returns what its earlier pieces have read.

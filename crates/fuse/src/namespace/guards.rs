@@ -23,6 +23,11 @@ const TRIES_MAX: usize = 32;
 const LOANS_MAX: usize = 16;
 
 impl Namespace {
+    /// Whether any node is guarded. A guard ends with its daemon, and a waiter would then get a lock that is held.
+    pub(crate) fn has_guard(&self) -> bool {
+        self.nodes.has_guard(OnceCell::<Guard>::initialized)
+    }
+
     /// Sees to it that `place` has a guard for `directory`. If none can be had, this fails, or the lock could get two holders.
     pub(super) async fn guard(
         self: &Arc<Self>,

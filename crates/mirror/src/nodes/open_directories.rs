@@ -42,6 +42,13 @@ impl Nodes {
         (Claim(self.clone(), ino, directory), guard)
     }
 
+    /// Whether any of the places that [`Self::claim`] has given out `is_filled`.
+    pub fn has_guard<Guard: Any>(&self, is_filled: impl Fn(&Guard) -> bool) -> bool {
+        self.open_directories.iter().any(|open| {
+            open.iter().filter_map(|it| it.guard.as_deref()?.downcast_ref()).any(&is_filled)
+        })
+    }
+
     /// The other node by which `directory` may be locked. One in a layer of overlayfs does not count, since it must
     /// stay where it is.
     pub fn rival_of(&self, directory: NodeId) -> Option<NodeId> {

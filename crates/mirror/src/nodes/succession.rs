@@ -76,7 +76,14 @@ impl MainNodes {
 impl Outline {
     pub(super) fn of(node: &Node) -> Self {
         let Node {
-            ino, kind, lookups, copy, pages, open, closed_by, place,
+            ino,
+            kind,
+            lookups,
+            copy,
+            pages,
+            open,
+            closed_by,
+            place,
             // Its charge is worked out afresh, and the rest lasts for a call or describes cached names.
             links: _,
             // The cached names expire before an heir answers.

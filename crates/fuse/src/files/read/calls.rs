@@ -3,39 +3,112 @@
 //! The kernel splits a large call into pieces, as it does a `write()`, and another mount's commit can
 //! fall between two. So the file's layout is kept from a call's first piece to its last. Only the calling
 //! thread shows which those are, and a new call must not be given an old layout.
+//!
+//! An upgrade waits for such a call. After a kill the layout is gone, so an heir goes on only if the file has had no commit.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
+use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
 use tarn_fs::Layout;
 use tarn_linux::threads::{Buffers, Looks, Thread};
+use tokio::time::Instant;
 
 use crate::write_calls::is_short_piece;
 
+/// A call that sends no piece for so long has probably met a bad address, and returned.
+const SEQUEL_PATIENCE: Duration = Duration::from_secs(3);
+
 /// The calls that have more pieces to send. One that fails stays until its thread reads again, or has ended.
+pub(crate) struct ReadCalls {
+    estate: Estate,
+    table: Mutex<Table>,
+}
+
 #[derive(Default)]
-pub(crate) struct ReadCalls(Mutex<HashMap<Thread, ReadCall>>);
+struct Table {
+    /// With the time of each one's last piece.
+    calls: HashMap<Thread, (ReadCall, Instant)>,
+    inherited: HashMap<Thread, CallRecord>,
+    /// The threads that have a record. It outlasts its call, since the last reply may yet be lost.
+    recorded: HashSet<Thread>,
+    /// How many there were when those that have ended were last weeded out.
+    recorded_kept: usize,
+}
 
 pub(crate) struct ReadCall {
     pub(crate) bytes: Range<u64>,
     pub(crate) layout: Layout,
 }
 
+/// The call that a thread's last piece has left unfinished.
+pub(crate) enum Earlier {
+    Own(ReadCall),
+    /// It may have ended under the last daemon.
+    Inherited(CallRecord),
+}
+
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+pub(crate) struct CallRecord {
+    #[n(0)] pub(crate) bytes: Range<u64>,
+    #[n(1)] pub(crate) version: Option<u64>,
+}
+
 impl ReadCalls {
+    pub(crate) fn new(estate: Estate) -> Self {
+        Self { estate, table: Mutex::default() }
+    }
+
+    pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
+        let mut table = self.table.lock();
+        for (Id(thread, _), record) in self.estate.take(Section::ReadCall)? {
+            table.inherited.insert(Thread(thread as u32), record);
+            table.recorded.insert(Thread(thread as u32));
+        }
+        Ok(())
+    }
+
     /// Call it for every piece, before anything can fail.
-    pub(crate) fn take(&self, thread: Thread) -> Option<ReadCall> {
-        self.0.lock().remove(&thread)
+    pub(crate) fn take(&self, thread: Thread) -> Option<Earlier> {
+        let mut table = self.table.lock();
+        let own = table.calls.remove(&thread).map(|(call, _)| Earlier::Own(call));
+        own.or_else(|| table.inherited.remove(&thread).map(Earlier::Inherited))
     }
 
     pub(crate) fn keep(&self, thread: Thread, call: ReadCall) {
-        self.0.lock().insert(thread, call);
+        let record = || CallRecord { bytes: call.bytes.clone(), version: call.layout.version() };
+        let mut table = self.table.lock();
+        self.estate.put(Section::ReadCall, u64::from(thread.0), record);
+        table.recorded.insert(thread);
+        table.calls.insert(thread, (call, Instant::now()));
+    }
+
+    /// Whether `thread` has a call that a piece at `offset` may continue.
+    pub(crate) fn is_continued_by(&self, thread: Thread, offset: u64) -> bool {
+        let table = self.table.lock();
+        let bytes = table.calls.get(&thread).map(|(call, _)| &call.bytes);
+        bytes.is_some_and(|bytes| bytes.start < offset && offset < bytes.end)
+    }
+
+    pub(crate) fn await_any_sequel(&self) -> bool {
+        self.table.lock().calls.values().any(|(_, since)| since.elapsed() < SEQUEL_PATIENCE)
     }
 
     /// Frees the layouts of calls whose threads were killed.
     pub(crate) fn forget_ended(&self) {
-        self.0.lock().retain(|thread, _| !thread.is_gone());
+        let mut table = self.table.lock();
+        table.calls.retain(|thread, _| !thread.is_gone());
+        if table.recorded.len() > 2 * table.recorded_kept {
+            for Thread(ended) in table.recorded.extract_if(|thread| thread.is_gone()) {
+                self.estate.remove(Section::ReadCall, u64::from(ended));
+            }
+            table.recorded_kept = table.recorded.len();
+        }
     }
 }
 
