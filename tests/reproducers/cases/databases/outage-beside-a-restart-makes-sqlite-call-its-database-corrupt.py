@@ -1,15 +1,4 @@
-"""If a daemon with `--restart` is killed in an outage of over 40 s, a SQLite query that only reads says "database disk image is malformed".
-
-Kind: wrong-answer
-Needs: rare (a killed daemon and an outage of over 40 s together)
-Promise: crates/fuse/README.md, "Deadlines and errors", beside 56 and 67: "A `read` of a database that SQLite has open on the same mount
-    fails with `ENOLCK` in place of `EIO`, unless its bytes are really damaged or missing."
-Cause: until an heir can serve, the vigil in crates/fuse/src/dispatch/vigil.rs fails each request whose time has run out with a plain `EIO`.
-    It does not go through `Sqlite::read_error`. Only read.
-Fix: have the vigil answer `ENOLCK` to a direct READ of a database or a journal; the estate records `has_read_header` and
-    `is_locked_as_database` for each handle. `restart-makes-sqlite-call-its-database-corrupt` is the same mistake in another place.
-Seen: 3 of 3 runs; the control, which has the outage alone, held in 1 of 1.
-"""
+"""If a daemon with `--restart` is killed in a long outage, a SQLite query may fail, but does not call its database corrupt."""
 import contextlib
 import os
 import signal

@@ -1,15 +1,4 @@
-"""In an outage, a SQLite query says "database disk image is malformed" of an intact database that a program in a `tarn run` has just touched.
-
-Kind: wrong-answer
-Needs: one ordinary fault (an outage of over 40 s), as a run changes the file and a program outside it is in a query on the same mount
-Promise: crates/fuse/README.md, "Deadlines and errors", beside 56, 67 and 142: "A `read` of a database that SQLite has open on the same mount
-    fails with `ENOLCK` in place of `EIO`, unless its bytes are really damaged or missing."
-Cause: `answer` in crates/fuse/src/dispatch.rs has `Dispatcher::hold` keep an outsider's reply until the run's change is durable. That wait's
-    `EIO` comes after the READ arm of dispatch/requests.rs has applied `Sqlite::read_error`. Only read.
-Fix: apply `read_error` where a READ's reply is sent. `await_mark` in the same function looks the same, and so does
-    `restart-makes-sqlite-call-its-database-corrupt`.
-Seen: 3 of 3 runs; the control, in which the same program is in no run, held in 1 of 1.
-"""
+"""In an outage, SQLite does not call a database corrupt that a program in a `tarn run` has just touched."""
 import contextlib
 import os
 import sqlite3

@@ -1,15 +1,4 @@
-"""A mount that slept while another held a removed file gives EDQUOT on an empty volume as it wakes, and its `df` shows the room as taken until then.
-
-Kind: wrong-answer
-Needs: plain use
-Promise: 101, "Room frees everywhere in 1 s", 99, "`df` shows the counts", and 195, "Every promise holds across such a sleep".
-Cause: read, not traced. `become_dormant` (coordination/src/mount/dormancy.rs) forgets the roster, but not what `Nameless`
-    (mount/nameless.rs) says that other mounts hold. `Quotas::space` adds those bytes on a dormant mount for as long as it sleeps.
-    On waking in a new epoch, `note_welcome` keeps them as inherited until a later heartbeat is answered, so the first writes are refused.
-Fix: forget all `elsewhere` in `become_dormant`. A read-only mount that begins to poll (`polling::begin`), and a mount that joins
-    under a new id after a long stall (`start_afresh`), keep the same table.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A mount that slept while another held a removed file does not count that file once it has been let go."""
 import os
 import time
 
