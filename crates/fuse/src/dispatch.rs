@@ -179,8 +179,7 @@ impl Dispatcher {
         Answer { id: addressee.id, outcome, ends_change }
     }
 
-    fn answer_late(&self, addressee: impl Into<Addressee>, outcome: Result<Reply>) {
-        let addressee = addressee.into();
+    fn answer_late(&self, addressee: Addressee, outcome: Result<Reply>) {
         let is_change = self.calls.remove(&addressee.id).is_some();
         self.channel.answer_late(self.answer_to(addressee, outcome, is_change));
     }

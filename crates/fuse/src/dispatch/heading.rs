@@ -53,13 +53,6 @@ impl Addressee {
     }
 }
 
-/// For a request that is no READ.
-impl From<u64> for Addressee {
-    fn from(id: u64) -> Self {
-        Self { id, read_through: None }
-    }
-}
-
 /// The arguments of a READ whose bytes go straight to its caller's buffer.
 pub(super) fn direct_read(request: &Request<'_>) -> Option<fuse_read_in> {
     let read = request.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);

@@ -12,6 +12,7 @@ use tarn_linux::request::Request;
 use tokio::time::timeout;
 
 use super::Dispatcher;
+use super::heading::Addressee;
 use crate::caller::Caller;
 use crate::timing::LOST_LOCKS_PATIENCE;
 
@@ -36,7 +37,7 @@ impl Dispatcher {
             return false;
         }
         let awaits_rejoin = request.written_file().is_some() || request.kind() == Ok(FUSE_FSYNC);
-        let (id, bytes) = (request.id(), request.to_bytes());
+        let (addressee, bytes) = (Addressee::of(request), request.to_bytes());
         let this = self.clone();
         tokio::spawn(async move {
             let rejoining = &this.adapter.cache.filesystem.rejoining;
@@ -54,7 +55,7 @@ impl Dispatcher {
             }
             let request = Request::parse(&bytes).expect("it has been parsed before");
             if let Some(outcome) = vetted.and_then(|()| this.start(request, caller)).transpose() {
-                this.answer_late(id, outcome);
+                this.answer_late(addressee, outcome);
             }
         });
         true

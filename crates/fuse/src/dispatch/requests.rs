@@ -180,10 +180,7 @@ impl Exchange<'_> {
                     adapter.sqlite.note_start_read(Handle(fh), size);
                 }
                 let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
-                let work = adapter.reads.read(handle, thread, read).map_err(move |error| {
-                    if caller.is_some() { adapter.sqlite.read_error(handle, error) } else { error }
-                });
-                self.answer_for_open_file(Operation::Read, work)
+                self.answer_for_open_file(Operation::Read, adapter.reads.read(handle, thread, read))
             }
             FUSE_WRITE => {
                 let fuse_write_in { fh, offset, size, write_flags, lock_owner, flags, .. } =
