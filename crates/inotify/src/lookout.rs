@@ -107,7 +107,7 @@ impl Callers {
 
     /// For an heir, which does not know who has used the mount.
     pub(crate) fn meet_everybody(&self) {
-        self.acquaintances.lock().extend(Thread::births().into_iter().map(|(leader, _)| leader));
+        self.acquaintances.lock().extend(Thread::births().map(|(leader, _)| leader));
     }
 
     pub(super) fn acquaintances(&self) -> Vec<Thread> {
