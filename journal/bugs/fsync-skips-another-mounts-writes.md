@@ -12,4 +12,5 @@
 
 **Tests.** `fsync-skips-another-mounts-writes`.
 
-**Changed test.** `histories.py`, behind the `like-ext4` cases, required that a sync or a rename on another mount leave the writer's bytes unseen. It now requires that every mount see them afterwards. It allows no more outcomes than before.
+**Changed tests.** `histories.py`, behind the `like-ext4` cases, required that a sync or a rename on another mount leave the writer's bytes unseen. It now requires that every mount see them afterwards. It allows no more outcomes than before.
+`handed-over-writes-are-as-durable-as-their-close` required that the second mount's write be absent after the first's `fsync`. It now requires that write too, on a third mount and after the crash.

@@ -15,9 +15,11 @@ def run(rig):
         first, second = (os.open(mounts[name] / "file", os.O_WRONLY) for name in (holder, "ab".replace(holder, "")))
         os.pwrite(first, b"the first write", 0), os.pwrite(second, b"second", 100)
         confirm(first)
-        os.sendfile(copy, reader, 0, 100)
+        # An fsync has the other mount commit too.
+        saved = b"the first write" if confirm is os.close else b"the first write".ljust(100, b"\0") + b"second"
+        os.sendfile(copy, reader, 0, 200)
         for mount in mounts.values():
             os.kill(rig.pids[mount.name], signal.SIGKILL)
-        rig.expect((sent := os.pread(copy, 100, 0)) == b"the first write", f"after the {confirm.__name__}, a third mount sent {sent}")
+        rig.expect((sent := os.pread(copy, 200, 0)) == saved, f"after the {confirm.__name__}, a third mount sent {sent}")
         found = (rig.mount(f"cold{number}", url=url) / "file").read_bytes()
-        rig.expect(found == b"the first write", f"after the {confirm.__name__} and a crash, the file holds {found}")
+        rig.expect(found == saved, f"after the {confirm.__name__} and a crash, the file holds {found}")
