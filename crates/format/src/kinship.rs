@@ -125,7 +125,12 @@ impl Pin {
         frame::encode(Identity::Pin, &postcard::to_stdvec(self).expect("a pin serialises"))
     }
 
-    /// The pin that is stored under `key` in this form.
+    /// The stored form of a pin that its holder has rewritten. It has one more byte, which readers pass over.
+    pub fn encode_rewritten(&self) -> Bytes {
+        frame::encode(Identity::Pin, &postcard::to_stdvec(&(self, true)).expect("a pin serialises"))
+    }
+
+    /// The pin that is stored under `key` in either form.
     pub fn decode(key: PinKey, bytes: &Bytes) -> Result<Self, Damaged> {
         let pin = postcard::from_bytes::<Self>(&frame::decode(Identity::Pin, bytes)?).ok();
         pin.filter(|pin| pin.base.digest() == key.digest).ok_or(Damaged("it is not that pin"))
@@ -135,6 +140,16 @@ impl Pin {
 impl PinKey {
     /// The directory that holds a volume's pins.
     pub const DIRECTORY: &str = "pin";
+
+    /// The name of a pin that does a [`Fence`]'s job for deleters of level 0, which know only pins. No fork has its id.
+    pub fn for_fence(digest: u64) -> Self {
+        Self { digest, fork: ForkId(0) }
+    }
+
+    /// Whether it is such a name. Whoever heeds fences passes over it.
+    pub fn stands_for_fence(self) -> bool {
+        self == Self::for_fence(self.digest)
+    }
 
     /// The inverse of `Display`; `None` for any key that is not a pin's.
     pub fn parse(key: &str) -> Option<Self> {

@@ -4,6 +4,7 @@
 //! there: whatever a fork writes, lists or deletes is under its own prefix.
 //!
 //! A fork that has been detached has copies of those objects in a directory of its own, and goes on using their old names.
+//! Its snapshots then have that directory as an ancestor.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,17 +29,32 @@ pub(crate) struct Relatives {
     lineage: OnceLock<Lineage>,
     /// Set once any head has shown the fork detached.
     detached: OnceLock<Kinship>,
+    /// Set once any head has shown a snapshot with other ancestors, since its volume has been detached.
+    redirected: OnceLock<Lineage>,
     /// Set if the first head is to be given for every later one.
     fixed_head: OnceLock<OnceLock<Object>>,
     /// Whether the head that was last read is another volume's, or has been rolled back.
     is_replaced: AtomicBool,
 }
 
+#[derive(Clone)]
 struct Lineage {
     kinship: Kinship,
     rolled_back_in: Option<Epoch>,
     /// One for each ancestor, made when it is first needed.
     backends: Vec<OnceLock<Result<Arc<dyn Backend>, String>>>,
+}
+
+impl Lineage {
+    /// What `head` says, unless it is only a claim.
+    fn of(head: &Object) -> Option<Self> {
+        let head = Head::decode_in_any_phase(&head.bytes).ok();
+        let Head { kinship, rolled_back_in, .. } =
+            head.filter(|it| it.phase() != Phase::Forking)?;
+        let kinship = *kinship.unwrap_or_default();
+        let backends = kinship.ancestors.iter().map(|_| OnceLock::new()).collect();
+        Some(Self { kinship, rolled_back_in, backends })
+    }
 }
 
 impl Relatives {
@@ -82,33 +98,32 @@ impl Relatives {
     }
 
     fn holder_of(&self, key: &str) -> Option<&Result<Arc<dyn Backend>, String>> {
-        let Lineage { kinship, backends, .. } =
-            self.lineage.get().filter(|lineage| !lineage.backends.is_empty())?;
+        let Lineage { kinship, backends, .. } = self
+            .redirected
+            .get()
+            .or(self.lineage.get())
+            .filter(|lineage| !lineage.backends.is_empty())?;
         let holder = kinship.holder_of(ObjectId::parse(key)?)?;
         Some(backends[holder].get_or_init(|| self.connect(&kinship.ancestors[holder].url)))
     }
 
-    /// The kinship by which objects are listed and deleted. It is that of the first head, since a steward that has slept
-    /// through a detaching may be about to "delete" inherited objects that the history needs.
-    fn first_kinship(&self) -> Option<&Kinship> {
-        self.lineage.get().map(|lineage| &lineage.kinship)
+    /// Learns from a `later` head of the same volume where a detaching has put the inherited objects.
+    fn follow_detaching(&self, later: Lineage) {
+        let first = self.lineage.get().filter(|first| first.kinship.id == later.kinship.id);
+        let Some(first) = first else { return };
+        if later.kinship.adopted.is_some() {
+            self.detached.get_or_init(|| later.kinship);
+        } else if later.kinship.ancestors != first.kinship.ancestors {
+            self.redirected.get_or_init(|| later);
+        }
     }
 
     /// Relatives have one volume id, so only this keeps a mount that has slept through a `destroy`
     /// from joining the next fork under its prefix. One that has slept through a rollback is kept out likewise.
     pub(crate) fn note_head(&self, head: &Object) -> Result<(), RequestError> {
-        let decoded = Head::decode_in_any_phase(&head.bytes).ok();
-        let Some(Head { kinship, rolled_back_in, .. }) =
-            decoded.filter(|it| it.phase() != Phase::Forking)
-        else {
-            return Ok(());
-        };
-        let kinship = *kinship.unwrap_or_default();
-        let id = kinship.id;
-        let lineage = self.lineage.get_or_init(|| {
-            let backends = kinship.ancestors.iter().map(|_| OnceLock::new()).collect();
-            Lineage { kinship: kinship.clone(), rolled_back_in, backends }
-        });
+        let Some(later) = Lineage::of(head) else { return Ok(()) };
+        let (id, rolled_back_in) = (later.kinship.id, later.rolled_back_in);
+        let lineage = self.lineage.get_or_init(|| later.clone());
         let is_replaced = (lineage.kinship.id, lineage.rolled_back_in) != (id, rolled_back_in);
         self.is_replaced.store(is_replaced, Ordering::Relaxed);
         if is_replaced {
@@ -116,9 +131,7 @@ impl Relatives {
             let why = format!("the volume has been {fate} since this process first read its head");
             return Err(RequestError::Refused(why));
         }
-        if kinship.adopted.is_some() {
-            self.detached.get_or_init(|| kinship);
-        }
+        self.follow_detaching(later);
         if let Some(fixed) = self.fixed_head.get() {
             fixed.get_or_init(|| head.clone());
         }
@@ -154,6 +167,7 @@ impl Backend for Router {
             let head = self.own.get_watched(key, range, progress).await?;
             return self.relatives.note_head(&head).map(|()| head);
         }
+        let was_redirected = self.relatives.redirected.get().is_some();
         let adopted = || adopted_key(self.relatives.detached.get(), key);
         let ancestor = match (adopted(), self.relatives.holder_of(key)) {
             (None, Some(ancestor)) => {
@@ -167,13 +181,16 @@ impl Backend for Router {
             }
         };
         let outcome = ancestor.get_watched(key, range.clone(), progress).await;
-        // A mount that has stalled through a detaching can find its next steward without reading the head.
+        // A mount that has stalled through a detaching can find its next steward without reading the head, and
+        // the reader of a snapshot or a point has no other reason to read it.
         if let Err(RequestError::NotFound | RequestError::Refused(_)) = outcome
             && let Ok(head) = self.own.get_watched(Head::KEY, None, progress).await
-            && self.relatives.note_head(&head).is_ok()
-            && let Some(key) = adopted()
+            && let Some(later) = Lineage::of(&head)
         {
-            return self.own.get_watched(&key, range, progress).await;
+            self.relatives.follow_detaching(later);
+            if adopted().is_some() || self.relatives.redirected.get().is_some() != was_redirected {
+                return self.get_watched(key, range, progress).await;
+            }
         }
         outcome
     }
@@ -199,7 +216,7 @@ impl Backend for Router {
 
     async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
         let mut page = self.own.list_page(listing).await?;
-        if let Some(kinship) = self.relatives.first_kinship().filter(|it| it.adopted.is_some()) {
+        if let Some(kinship) = self.relatives.detached.get() {
             let directory = kinship.adopted_directory();
             for listed in page.listed.iter_mut().filter(|it| it.key.starts_with(&directory)) {
                 if let Some(object) = Kinship::parse_adopted(&listed.key) {
@@ -211,7 +228,7 @@ impl Backend for Router {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
-        let kinship = self.relatives.first_kinship();
+        let kinship = self.relatives.detached.get();
         let stored = |key: &String| adopted_key(kinship, key).unwrap_or_else(|| key.clone());
         self.own.delete(&Vec::from_iter(keys.iter().map(stored))).await
     }

@@ -160,12 +160,12 @@ impl From<VolumeError> for Failure {
     fn from(error: VolumeError) -> Self {
         use VolumeError::*;
         let kind = match error {
-            Missing | NoSnapshot(_) | NoPoint | PointDropped | NoPath(_) => Kind::Absent,
+            Missing | NoSnapshot(_) | NoPoint | PointDropped | PinLost | NoPath(_) => Kind::Absent,
             Exists | CopyOfAnother(_) | CopyChanged | Taken(_) | Remains(_) | NameInUse(_)
             | NotEmpty(_) | PathExists(_) => Kind::Exists,
             OverQuota { .. } | Unpinned(_) | Uncheckpointed => Kind::Refused,
             Mounted(_) | HasSnapshots(_) | HasDependants(_) | Busy | Overtaken | Destroyed
-            | SourceChanged(_) => Kind::Busy,
+            | Purging | SourceChanged(_) => Kind::Busy,
             _ => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
@@ -176,6 +176,8 @@ impl From<VolumeError> for Failure {
             VolumeError::Scratch(_) => "Set TMPDIR to a directory with room for 300 bytes for each file.",
             VolumeError::Mount(error) => return error.into(),
             VolumeError::NoPoint | VolumeError::PointDropped => "`tarn history URL` lists its points.",
+            VolumeError::PinLost => "The volume has not been rolled back. Try again.",
+            VolumeError::Purging => "Finish it with `tarn history URL --purge`.",
             VolumeError::FutureTime => "Check its time zone: Z is UTC, and a time with no offset is this machine's.",
             VolumeError::NoPath(_) => "`tarn diff URL TIME` lists what has changed since that time.",
             VolumeError::PathExists(_) => "Move it aside, or pass --replace.",

@@ -9,6 +9,7 @@ use tarn_chunks::{ReadError, Reader};
 use tarn_format::{FileLock, Head, Ino, Key, Manifest, ObjectId, Part, Purge, Run, Totals};
 use tarn_index::{Merge, stored_bytes};
 
+use crate::audit::mentioned_by;
 use crate::chunk::LiveChunk;
 use crate::liveness::{Fact, Liveness, decode};
 use crate::moving::{self, Changes};
@@ -67,7 +68,8 @@ impl Upkeep {
         let cleared = self.rescue(&survey, &condemned, &mut output, &mut changes).await?;
         changes.extend(output.close_packs().await?);
         let new_packs = moving::packs_in(&changes);
-        let inodes = self.rewrite(&survey.head, changes, &condemned, &mut output).await?;
+        let (inodes, mentioned) =
+            self.rewrite(&survey.head, changes, &condemned, &mut output).await?;
         let runs = output.flush().await?;
 
         let spared = survey.orphans.values().flatten();
@@ -86,10 +88,13 @@ impl Upkeep {
         };
         let replaced =
             survey.head.manifest.runs.iter().map(|run| (run.contents.object, stored_bytes(run)));
-        let garbage = replaced
+        let mut garbage: BTreeMap<_, _> = replaced
             .chain(dropped.iter().map(|(pack, size)| (**pack, **size)))
             .chain(survey.leaks)
             .collect();
+        for (object, _) in garbage.extract_if(.., |object, _| mentioned.contains(object)) {
+            tracing::error!("keeping object {object}, which was counted as unused but is in use");
+        }
         Ok(Compacted {
             surveyed: survey.head.manifest,
             runs,
@@ -141,16 +146,16 @@ impl Upkeep {
         }
     }
 
-    /// Writes what is live in the index under `changes`, and counts its inodes.
+    /// Writes what is live in the index under `changes`, and gives the number of its inodes and the objects that it mentions.
     async fn rewrite(
         &self,
         head: &Head,
         changes: Changes,
         condemned: &BTreeSet<Ino>,
         output: &mut Output,
-    ) -> Result<u64, UpkeepError> {
+    ) -> Result<(u64, BTreeSet<ObjectId>), UpkeepError> {
         let mut merge = Merge::open(&self.reader, &head.manifest.runs, changes).await?;
-        let (mut liveness, mut inodes) = (Liveness::default(), 0);
+        let (mut liveness, mut inodes, mut mentioned) = (Liveness::default(), 0, BTreeSet::new());
         while let Some((key, value)) = merge.next_live().await? {
             let dead = condemned.contains(&key.ino())
                 || matches!(liveness.read(&key, &value)?, Fact::Dead)
@@ -158,10 +163,11 @@ impl Upkeep {
                     && are_void(head, &decode::<Vec<_>>(&key, &value)?);
             if !dead {
                 inodes += u64::from(key.part() == Some(Part::Attributes));
+                mentioned.extend(mentioned_by(&key, &value)?);
                 output.push_entry(&key, Some(&value)).await?;
             }
         }
-        Ok(inodes)
+        Ok((inodes, mentioned))
     }
 }
 

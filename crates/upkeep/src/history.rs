@@ -6,9 +6,9 @@
 //!
 //! It is always safe to forget a retained object. A compaction then finds it as a leak, and it is retained again.
 
-mod holders;
 mod recording;
 mod thinning;
+mod undo;
 
 use std::collections::BTreeSet;
 
@@ -16,10 +16,13 @@ use tarn_chunks::ReadError;
 use tarn_format::{Head, History, Manifest, Millis, ObjectId, Purge, Timeline, VolumeId};
 use tarn_host::HostRef;
 use tarn_store::{Created, Store, Urgency};
+use tokio::time::sleep;
 
-pub use self::holders::Holders;
 pub use self::recording::{history_of, record, thinning_is_due};
 pub use self::thinning::history_bytes_max;
+use crate::audit::LastUser;
+use crate::holders::Holders;
+use crate::policy::REREAD_PAUSES;
 use crate::{Upkeep, UpkeepError};
 
 /// An archive that still cannot be read when the head has this many points is given up, lest the head grow for ever.
@@ -73,26 +76,81 @@ impl Upkeep {
         history: History,
         manifest: &Manifest,
     ) -> Result<Thinned, UpkeepError> {
-        let can_do_without = history.purge.is_some()
-            || history.keep_seconds == 0
-            || history.recent.points.len() >= UNARCHIVED_POINTS_MAX;
-        let mut timeline = match self.timeline(&history).await {
-            Err(error @ (ReadError::Missing(_) | ReadError::Damaged(..))) if can_do_without => {
-                tracing::error!("the older points of the history are lost: {error}");
-                history.recent.clone()
+        let mut timeline = self.timeline_to_thin(&history).await?;
+        let at = wall_clock(&self.destination.host);
+        let owed = undo::owed(&self.destination.store, &timeline.points, &history, at).await?;
+        let was_crowded = thinning::thin(&mut timeline, &history, manifest, &owed, at).await;
+        let mut garbage = match self.give_up_unneeded(&mut timeline, manifest).await {
+            Err(UpkeepError::Read(error @ (ReadError::Missing(_) | ReadError::Damaged(..))))
+                if !timeline.points.is_empty() =>
+            {
+                tracing::warn!(
+                    "keeping all that is retained, since an index cannot be read: {error}"
+                );
+                Vec::new()
             }
             outcome => outcome?,
         };
-        let at = wall_clock(&self.destination.host);
-        let was_crowded = thinning::thin(&mut timeline, &history, manifest, at).await;
-        let holders = Holders::of(&timeline.points);
-        let unneeded = timeline.retained.extract_if(.., |it| holders.needing(it).is_empty());
-        let garbage: BTreeSet<_> = unneeded.map(|it| it.object).chain(history.archive).collect();
-        // An object may have been retained twice, and is needed if either entry says so.
-        let needed = timeline.retained.iter().map(|it| it.object).collect();
-        let garbage = garbage.difference(&needed).copied().collect();
+        garbage.extend(history.archive);
         let (archive, archived_bytes) = self.archive(&timeline).await?;
         Ok(Thinned { before: history, archive, archived_bytes, at, was_crowded, garbage })
+    }
+
+    /// Takes from `timeline` what neither its points nor the index `manifest` need. A failure changes nothing.
+    async fn give_up_unneeded(
+        &self,
+        timeline: &mut Timeline,
+        manifest: &Manifest,
+    ) -> Result<Vec<ObjectId>, UpkeepError> {
+        let holders = Holders::of(&timeline.points);
+        let all = BTreeSet::from_iter(timeline.retained.iter().map(|it| it.object));
+        // An object may have been retained twice, and is needed if either entry says so.
+        let needed = timeline.retained.iter().filter(|it| !holders.needing(it).is_empty());
+        let unneeded = &all - &needed.map(|it| it.object).collect();
+        // Only a rollback brings objects back into use. What it got wrong is put right long before it falls due.
+        let has_undo = timeline.points.iter().any(|point| point.is_before_rollback);
+        let suspects = if has_undo { &all } else { &unneeded };
+        let misfiled = self.audit.misfiled(timeline, manifest, suspects).await?;
+        for (object, user) in &misfiled {
+            tracing::error!(
+                ?user,
+                "keeping object {object}, which was due for deletion but is in use"
+            );
+        }
+        timeline.retained.retain_mut(|retained| match misfiled.get(&retained.object) {
+            Some(LastUser::Present) => false,
+            Some(LastUser::Point(number)) => {
+                retained.unused_from = retained.unused_from.max(number + 1);
+                true
+            }
+            None => !holders.needing(retained).is_empty(),
+        });
+        Ok(unneeded.into_iter().filter(|object| !misfiled.contains_key(object)).collect())
+    }
+
+    /// All the points, or only the recent ones if the archive is lost and has to be given up.
+    async fn timeline_to_thin(&self, history: &History) -> Result<Timeline, UpkeepError> {
+        let must_go_on =
+            history.purge.is_some() || history.recent.points.len() >= UNARCHIVED_POINTS_MAX;
+        let mut pauses = REREAD_PAUSES.into_iter();
+        loop {
+            let error = match self.timeline(history).await {
+                Err(error @ (ReadError::Missing(_) | ReadError::Damaged(..)))
+                    if must_go_on || history.keep_seconds == 0 =>
+                {
+                    error
+                }
+                outcome => return Ok(outcome?),
+            };
+            if let Some(pause) = pauses.next() {
+                sleep(pause).await;
+            } else if must_go_on || !undo::may_be_owed(&self.destination.store).await? {
+                tracing::error!("the older points of the history are lost: {error}");
+                return Ok(history.recent.clone());
+            } else {
+                return Err(error.into());
+            }
+        }
     }
 
     pub(crate) async fn timeline(&self, history: &History) -> Result<Timeline, ReadError> {

@@ -9,6 +9,7 @@
 //! checkpoint read the *tails* of the lanes instead.
 
 mod ancestors;
+mod audit;
 mod changed;
 mod checkpoint;
 mod chunk;
@@ -16,6 +17,7 @@ mod compaction;
 mod difference;
 mod error;
 mod history;
+mod holders;
 mod leaks;
 mod liveness;
 mod moving;
@@ -33,20 +35,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tarn_chunks::Reader;
+use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Epoch, Head, Manifest, ObjectId};
 use tarn_host::HostRef;
 use tarn_store::Store;
 
 pub use ancestors::{LostAncestor, check_ancestors, pack_table};
+pub use audit::{Audit, LastUser};
 pub use changed::Changed;
 pub use compaction::Compacted;
 pub use difference::{Difference, Step};
 pub use error::UpkeepError;
 pub use history::{
-    Holders, Thinned, begin_history, history_bytes_max, history_of, read_timeline, record,
-    thinning_is_due, wall_clock,
+    Thinned, begin_history, history_bytes_max, history_of, read_timeline, record, thinning_is_due,
+    wall_clock,
 };
+pub use holders::Holders;
 pub use leaks::find_leaks;
 pub use moving::packs_in;
 pub use output::{Destination, Output};
@@ -90,6 +94,7 @@ pub struct Upkeep {
     reader: Reader,
     destination: Arc<Destination>,
     pins: Arc<Pins>,
+    audit: Arc<Audit>,
     /// Packs that stopped a compaction. Later ones leave them where they are.
     unreadable: Arc<Mutex<BTreeSet<ObjectId>>>,
 }
@@ -100,7 +105,8 @@ impl Upkeep {
         let pins = Arc::new(Pins::new(store.clone(), reader.clone()));
         let destination =
             Destination::new(host, store, reader.volume(), epoch, Some(reader.clone()));
-        Self { reader, destination, pins, unreadable: Arc::default() }
+        let audit = Arc::new(Audit::new(reader.clone()));
+        Self { reader, destination, pins, audit, unreadable: Arc::default() }
     }
 
     /// Deletes `garbage` that the committed `head` lists, except for what a fork still needs, which it
@@ -110,13 +116,41 @@ impl Upkeep {
         head: &Head,
         mut garbage: Vec<ObjectId>,
     ) -> Result<Vec<ObjectId>, UpkeepError> {
-        let unpinned = self.pins.unpinned(head, garbage.clone()).await?;
+        // If the fork has been detached since, these names stand for its own copies, which its history may need.
+        garbage.retain(|object| !head.inherits(*object));
+        let in_use = self.wrongly_condemned(head, &garbage).await?;
+        let unused = garbage.iter().copied().filter(|object| !in_use.contains(object)).collect();
+        let unpinned = self.pins.unpinned(head, unused).await?;
         let keys: Vec<_> = unpinned.iter().map(ObjectId::to_string).collect();
         let unpinned = BTreeSet::from_iter(unpinned);
         garbage.retain(|object| !unpinned.contains(object));
         self.destination.abandoned.lock().extend(&garbage);
         self.destination.store.delete(&keys).await?;
         Ok(garbage)
+    }
+
+    /// The packs among `garbage` that the index may use. After a rollback, a steward that made no audit may have listed some.
+    async fn wrongly_condemned(
+        &self,
+        head: &Head,
+        garbage: &[ObjectId],
+    ) -> Result<BTreeSet<ObjectId>, UpkeepError> {
+        if head.rolled_back_in.is_none() {
+            return Ok(BTreeSet::new());
+        }
+        let packs = Vec::from_iter(garbage.iter().copied().filter(pins::is_pack));
+        let kept = match self.audit.used_by(&head.manifest, packs.clone()).await {
+            Err(error @ UpkeepError::Read(ReadError::Store(_))) => return Err(error),
+            Err(error) => {
+                tracing::warn!("keeping every pack, since the index cannot be read: {error}");
+                return Ok(BTreeSet::from_iter(packs));
+            }
+            Ok(used) => used,
+        };
+        for object in &kept {
+            tracing::error!("keeping object {object}, which is listed as garbage but is in use");
+        }
+        Ok(kept)
     }
 
     /// How many times over enough has changed to pay for a compaction, once `crashed` more lanes have been sealed.

@@ -1,8 +1,17 @@
-//! Sparing the objects that forks and snapshots still need.
+//! Sparing the objects that forks, snapshots, readers and rollbacks still need.
 //!
-//! Whoever forks a volume writes a pin, and then checks that the head still uses all that the pin
-//! names. Whoever deletes commits a head that no longer uses an object, and then lists the pins. So
-//! either the deleter sees the pin, or the forker sees the new head and does not rely on the pin.
+//! # The rule for pins and fences
+//!
+//! It binds every command that reads or adopts objects, and holds however long a process stalls.
+//!
+//! 1. **Pin, then check.** A pin counts only if a head that was read after it was written still has the same runs, under
+//!    the same ancestors. Whoever deletes or detaches commits a head first, and then lists the pins. So one sees the other.
+//! 2. **A pin's name is never used again** once anybody may have asked to delete it, since that request can land at any
+//!    time. Whoever has lost a pin has only the right to start again at 1, under a new name.
+//! 3. **Whoever adopts objects secures them, and then proves that the pin was never lost.** A fork keeps its pin, and
+//!    proves that by replacing its claim, which is retired before the pin is taken. A rollback writes a [`Fence`], and then
+//!    reads its pin. Without the proof, the command fails. A reader needs none, since it checks all that it reads.
+//! 4. **A deleter takes a pin for gone only on the word of a listing**, and heeds the fences in that same listing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -44,8 +53,23 @@ enum Hold {
 
 /// The pins on a volume, in order.
 pub async fn list_pins(store: &Store) -> Result<Vec<PinKey>, StoreError> {
+    Ok(list(store).await?.0)
+}
+
+/// Its fences, oldest first.
+pub(crate) async fn list_fences(store: &Store) -> Result<Vec<Fence>, StoreError> {
+    Ok(list(store).await?.1)
+}
+
+async fn list(store: &Store) -> Result<(Vec<PinKey>, Vec<Fence>), StoreError> {
     let listing = store.list(PinKey::DIRECTORY, None).await?;
-    Ok(listing.iter().filter_map(|listed| PinKey::parse(&listed.key)).collect())
+    let keys = || listing.iter().map(|listed| listed.key.as_str());
+    let pins = keys().filter_map(PinKey::parse).filter(|key| !key.stands_for_fence());
+    Ok((pins.collect(), keys().filter_map(Fence::parse).collect()))
+}
+
+pub(crate) fn is_pack(object: &ObjectId) -> bool {
+    matches!(object, ObjectId::Pack { .. } | ObjectId::Repack { .. })
 }
 
 impl Pins {
@@ -62,8 +86,6 @@ impl Pins {
         mut objects: Vec<ObjectId>,
     ) -> Result<Vec<ObjectId>, UpkeepError> {
         let is_segment = |object: &ObjectId| matches!(object, ObjectId::Segment { .. });
-        let is_pack =
-            |object: &ObjectId| matches!(object, ObjectId::Pack { .. } | ObjectId::Repack { .. });
         if !head.has_pins() || objects.iter().all(is_segment) {
             return Ok(objects);
         }
@@ -95,23 +117,31 @@ impl Pins {
         Ok(objects)
     }
 
-    async fn holds(&self, head: &Head) -> Result<Vec<Hold>, StoreError> {
-        let listing = self.store.list(PinKey::DIRECTORY, None).await?;
-        let fence = listing.iter().filter_map(|listed| Fence::parse(&listed.key)).max();
+    /// The pins, unless a rollback has fenced `head` off.
+    async fn list_for(&self, head: &Head) -> Result<Option<Vec<PinKey>>, StoreError> {
+        let (pins, fences) = list(&self.store).await?;
+        let is_fenced = fences.iter().any(|fence| fence.0 > head.next_writer);
         // No rollback can follow a retired head.
-        if fence > Some(Fence(head.next_writer)) && head.phase() != Phase::Retired {
-            return Ok(vec![Hold::Everything]);
-        }
+        Ok((!is_fenced || head.phase() == Phase::Retired).then_some(pins))
+    }
+
+    async fn holds(&self, head: &Head) -> Result<Vec<Hold>, StoreError> {
+        let Some(pins) = self.list_for(head).await? else { return Ok(vec![Hold::Everything]) };
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for key in listing.iter().filter_map(|listed| PinKey::parse(&listed.key)) {
+        for key in pins {
             groups.entry(key.digest).or_default().push(key);
         }
         self.bases.lock().retain(|digest, _| groups.contains_key(digest));
-        let holds = stream::iter(groups).map(|(digest, keys)| self.hold_of(digest, keys));
+        let holds = stream::iter(groups).map(|(digest, keys)| self.hold_of(head, digest, keys));
         holds.buffered(READS_MAX).try_collect().await
     }
 
-    async fn hold_of(&self, digest: u64, keys: Vec<PinKey>) -> Result<Hold, StoreError> {
+    async fn hold_of(
+        &self,
+        head: &Head,
+        digest: u64,
+        keys: Vec<PinKey>,
+    ) -> Result<Hold, StoreError> {
         if let Some(known) = self.bases.lock().get(&digest) {
             return Ok(Hold::Base(known.clone()));
         }
@@ -134,10 +164,11 @@ impl Pins {
                 }
             }
         }
-        // A pin that was listed and then not found has gone only if a new listing agrees.
-        if !unread.is_empty()
-            && let Some(key) = list_pins(&self.store).await?.iter().find(|it| unread.contains(it))
-        {
+        if unread.is_empty() {
+            return Ok(hold);
+        }
+        let Some(pins) = self.list_for(head).await? else { return Ok(Hold::Everything) };
+        if let Some(key) = pins.iter().find(|it| unread.contains(it)) {
             tracing::warn!("object {key} is listed, but cannot be read");
             hold = Hold::Everything;
         }

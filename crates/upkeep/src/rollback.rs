@@ -1,11 +1,9 @@
 //! The index and the history of a volume that is put back as it was.
 
-use std::collections::BTreeSet;
-
 use tarn_chunks::Reader;
 use tarn_format::{
     Accounts, CHUNK_BYTES_MAX, Epoch, Head, History, Horizon, Ino, Manifest, Part, Place, Point,
-    QuotaKey, Retained, Timeline,
+    QuotaKey, Timeline,
 };
 use tarn_index::Merge;
 
@@ -13,6 +11,7 @@ use crate::chunk::{LiveChunk, Used};
 use crate::history::{history_of, wall_clock};
 use crate::liveness::decode;
 use crate::moving::{self, Changes};
+use crate::pins::packs_of;
 use crate::policy::UPLOADS_MAX;
 use crate::survey::read_index;
 use crate::{Output, Upkeep, UpkeepError};
@@ -80,11 +79,12 @@ impl Upkeep {
         Ok(manifest)
     }
 
-    /// The history of `present`, with its index as one more point, once it has been put back to `target`.
+    /// The history of `present`, with its index as one more point, once it has been put back to `target`, which `reader` reads.
     pub async fn history_after_rollback(
         &self,
         present: &Head,
         target: &Head,
+        reader: &Reader,
     ) -> Result<History, UpkeepError> {
         let (history, then) = (history_of(present), history_of(target));
         let point = history.latest(
@@ -98,13 +98,11 @@ impl Upkeep {
         let changes = timeline.changes_between(then.number, history.number).filter(|_| is_point);
         let next = changes.map(|inodes| (number, inodes));
         timeline.points.push(Point { next, is_before_rollback: true, ..point });
-        let runs: BTreeSet<_> =
-            target.manifest.runs.iter().map(|run| run.contents.object).collect();
-        let may_be_used_again = |&Retained { object, unused_from, .. }: &Retained| {
-            runs.contains(&object)
-                || then.horizon.covers(object) && (!is_point || then.number < unused_from)
-        };
-        timeline.retained.retain(|retained| !may_be_used_again(retained));
+        let mut used_again = packs_of(reader, &target.manifest.runs).await?;
+        used_again.extend(target.manifest.runs.iter().map(|run| run.contents.object));
+        // What a snapshot has under its own prefix is copied, and its name may be that of another object here.
+        used_again.retain(|object| is_point || target.inherits(*object));
+        timeline.retained.retain(|retained| !used_again.contains(&retained.object));
         let (archive, archived_bytes) = self.archive(&timeline).await?;
         let horizon = Horizon::before(Epoch(self.destination.epoch.0 + 1), present.next_writer);
         Ok(History {

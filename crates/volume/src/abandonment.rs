@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::VolumeError;
 use crate::first_contact::{first_contact, read_first};
+use crate::stored_view::current_head;
 
 const SUSPECT_AGE: Duration = Timing::LEASE.saturating_mul(2);
 /// Time is counted in looks, so that one which waits for the store counts no more than another.
@@ -51,6 +52,24 @@ pub(crate) async fn check_gone(
     let addresses: Vec<_> = members.into_iter().map(|member| member.address.clone()).collect();
     let are_gone = addresses.is_empty() || is_abandoned(store, Head::KEY, stored).await?;
     if are_gone { Ok(()) } else { Err(VolumeError::Mounted(addresses)) }
+}
+
+/// Waits until the head lists no mount but the caller's, which is at `address`. One that has only stalled may return for
+/// as long as it is listed, and this fails if it does.
+pub async fn await_solitude(store: &Store, address: &str) -> Result<Head, VolumeError> {
+    let mut patience = 2 * Timing::LEASE;
+    loop {
+        let head = current_head(store).await?;
+        if head.members.len() <= 1 {
+            return Ok(head);
+        }
+        if head.live_members().count() > 1 || patience.is_zero() {
+            let addresses = head.members.into_iter().map(|member| member.address);
+            return Err(VolumeError::Mounted(addresses.filter(|it| it != address).collect()));
+        }
+        sleep(LOOK_INTERVAL).await;
+        patience = patience.saturating_sub(LOOK_INTERVAL);
+    }
 }
 
 async fn stands_still(store: &Store, key: &str, stored: &Object) -> Result<bool, StoreError> {

@@ -48,6 +48,14 @@ pub enum VolumeError {
     /// A point was thinned, or purged, before it could be pinned.
     #[error("that point has just been dropped from its history")]
     PointDropped,
+    /// A rollback's pin has been taken away, so its target's objects may have been deleted.
+    #[error(
+        "its target was deleted, or this command stalled for so long that it is no longer kept"
+    )]
+    PinLost,
+    /// The purge would take a rollback's undo.
+    #[error("a purge of its history is unfinished")]
+    Purging,
     /// The point or snapshot has nothing at this path.
     #[error("the volume had no {0} then")]
     NoPath(PathBuf),

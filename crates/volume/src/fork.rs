@@ -7,12 +7,13 @@
 //! 2. Mark the parent's head, once in its life, so that whoever deletes from it looks for pins.
 //!    A volume that has been mounted has the mark already.
 //! 3. Write a pin, and check that the parent's head still uses all that the pin names. If it does
-//!    not, take the pin back and repeat this step with the newer head. If the parent is a fork,
-//!    check that it is pinned in its turn.
+//!    not, repeat this step with the newer head, and take the earlier pins back at the end. If the
+//!    parent is a fork, check that it is pinned in its turn. `upkeep/src/pins.rs` has the rule.
 //! 4. Checkpoint whatever is still only in the parent's lanes, stranded chunks included, into the
 //!    fork's own first runs and packs.
 //! 5. Replace the claim with the fork's head.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::{join, try_join};
@@ -203,18 +204,18 @@ impl Source {
         url: &str,
     ) -> Result<(Head, Pin), VolumeError> {
         self.mark().await?;
+        // Two attempts may come to one name, so none is deleted before the last is over.
+        let (mut superseded, mut pinned) = (BTreeSet::new(), Err(VolumeError::Busy));
         for _ in 0..ATTEMPTS_MAX {
             let pin = Pin { fork: url.to_owned(), base: base(&self.head, tails) };
             let key = PinKey { digest: pin.base.digest(), fork };
-            // Nobody else has this fork's id, so the name cannot be taken.
+            // Nobody else has this fork's id, so the name can be taken only by this very pin.
             let _ = self.store.create(&key.to_string(), pin.encode(), Urgency::Foreground).await?;
             // Only now, since a parent that is pinned keeps its own pin even if it is destroyed.
             let (store, head) = (self.store.clone(), self.head.clone());
             let (refreshed, lacking) = join(self.refresh(), lacks_pin(&store, &head)).await;
             refreshed?;
-            // If it has been detached meanwhile, nothing keeps the ancestors that the earlier head names.
-            let adopted = |head: &Head| head.kinship.as_ref().and_then(|it| it.adopted);
-            let is_as_attached = adopted(&head) == adopted(&self.head);
+            let is_as_attached = has_same_ancestors(store.url()?, &head, &self.head);
             if let Some(ancestor) = lacking?
                 && is_as_attached
                 && url != store.url()?
@@ -223,11 +224,14 @@ impl Source {
             }
             let (then, now) = (&head.manifest, &self.head.manifest);
             if then.runs == now.runs && then.hint == now.hint && is_as_attached {
-                return Ok((head, pin));
+                superseded.remove(&key.to_string());
+                pinned = Ok((head, pin));
+                break;
             }
-            self.store.delete(&[key.to_string()]).await?;
+            superseded.insert(key.to_string());
         }
-        Err(VolumeError::Busy)
+        self.store.delete(&Vec::from_iter(superseded)).await?;
+        pinned
     }
 
     /// Has the steward put all that is durable by now in the index, and returns whether it has.
@@ -295,6 +299,13 @@ pub(crate) fn base(head: &Head, tails: &Tails) -> Base {
         runs: head.manifest.runs.clone(),
         others: others.into_iter().collect(),
     }
+}
+
+/// Whether two heads of the volume or snapshot at `url` look for inherited objects in the same places. If not, a
+/// detaching has come between them, and nothing keeps the ancestors that the earlier one names.
+pub(crate) fn has_same_ancestors(url: &str, earlier: &Head, later: &Head) -> bool {
+    let of = |head: &Head| head.kinship.as_ref().map(|it| it.ancestors_to_pass_on(url));
+    of(earlier).unwrap_or_default() == of(later).unwrap_or_default()
 }
 
 /// The ancestors of a fork of the volume at `url`.

@@ -1,6 +1,7 @@
 //! Checking a volume from the store alone. It changes nothing, and the volume may be mounted.
 
 mod content;
+mod earlier_data;
 mod history;
 mod kinship;
 mod objects;
@@ -25,7 +26,7 @@ const WRONG_SIZE: Damaged = Damaged("it is not as long as it was");
 pub enum Depth {
     /// The head, the index and the lanes, and a listing of everything else.
     Metadata,
-    /// Every file's bytes as well.
+    /// Every file's bytes as well, in every point.
     Data,
 }
 
@@ -73,6 +74,13 @@ impl Report {
     /// Whether nothing is wrong with the volume, or with its history.
     pub fn is_sound(&self) -> bool {
         self.problems.is_empty() && self.history_problems.is_empty()
+    }
+
+    /// Many points, and many chunks, can lead to one problem.
+    fn note_in_history(&mut self, problem: Problem) {
+        if !self.history_problems.iter().rev().any(|noted| *noted == problem) {
+            self.history_problems.push(problem);
+        }
     }
 }
 

@@ -3,19 +3,21 @@
 //! A mount pins its snapshot as a fork would, so deleting the snapshot frees its name at once and its
 //! space when the last mount has gone. A fork's head shows whether its pin is still needed. A mount has
 //! no head, so its pin names the snapshot itself, and counts only while the mount keeps rewriting it.
-//! The pin of a point lies on its volume, and names that.
+//! The pin of a point lies on its volume, and names that. `upkeep/src/pins.rs` has the rule that all pins follow.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use tarn_format::{ForkId, Level, Pin, PinKey};
 use tarn_host::Task;
-use tarn_store::{Store, StoreError, Urgency};
+use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::{Tails, list_pins};
 
-use crate::fork::{Moment, Source, base, new_id};
+use crate::fork::{Moment, Source, base, has_same_ancestors, new_id};
 use crate::history::{reopen, volume_of};
+use crate::pins::holder_of;
 use crate::stored_view::current_head;
 use crate::{VolumeError, retire};
 
@@ -25,13 +27,16 @@ const RENEWAL: Duration = Duration::from_secs(20);
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
 const ATTEMPTS_MAX: usize = 20;
+/// In the id of a copy's pin, these bits are its target's. The others differ from run to run.
+const TARGET_BITS: u64 = u64::MAX << 40;
 
 /// One reader's pin on its snapshot or point.
 #[derive(Clone)]
 pub struct Hold {
     store: Store,
-    key: String,
-    pin: Bytes,
+    /// The last name under which the pin was written and then checked.
+    key: Arc<Mutex<PinKey>>,
+    pin: Pin,
 }
 
 impl Hold {
@@ -57,24 +62,33 @@ impl Hold {
             Source::read(store.clone()).await?.mark().await?;
         }
         let pin = Pin { fork: store.url()?.to_owned(), base: base(&head, &Tails::of(&head)) };
-        let key = PinKey { digest: pin.base.digest(), fork: new_id(&store) }.to_string();
-        let hold = Self { store, key, pin: pin.encode() };
-        hold.pin().await.map(|()| hold)
+        let hold = Self::new(new_id(&store), store, pin);
+        hold.pin(hold.key()).await.map(|()| hold)
     }
 
-    /// Pins `source` as it is with `tails`, in place of any pin that an earlier reader with this `id` has left.
+    fn new(fork: ForkId, store: Store, pin: Pin) -> Self {
+        Self { store, key: Arc::new(Mutex::new(PinKey { digest: pin.base.digest(), fork })), pin }
+    }
+
+    /// Pins `source` as it is with `tails`, in place of any pin that an earlier copy to `target` has left.
     ///
     /// There is no pin if these keys may not write one, or if that would convert a head of formats 1 to 8.
     pub(crate) async fn take_moment(
         source: &mut Source,
         tails: Tails,
-        id: ForkId,
+        target: ForkId,
     ) -> Result<(Moment, Option<Self>), VolumeError> {
         let store = source.store.clone();
         let would_convert = source.head.level == Level::POSITIONAL && !source.head.has_pins();
+        let id = ForkId(target.0 & TARGET_BITS | (store.host().random() & !TARGET_BITS).max(1));
         let pin = async {
-            let left = list_pins(&store).await?.into_iter().filter(|key| key.fork == id);
-            store.delete(&Vec::from_iter(left.map(|key| key.to_string()))).await?;
+            for key in list_pins(&store).await? {
+                if (key.fork.0 ^ target.0) & TARGET_BITS == 0
+                    && holder_of(&store, key).await?.as_deref() == Some(store.url()?)
+                {
+                    store.delete(&[key.to_string()]).await?;
+                }
+            }
             source.pin(&tails, id, store.url()?).await
         };
         let pinned = OptionFuture::from((!would_convert).then_some(pin)).await;
@@ -84,12 +98,18 @@ impl Hold {
             }
             Some(pinned) => pinned?,
         };
-        let key = PinKey { digest: pin.base.digest(), fork: id }.to_string();
-        Ok((Moment { head, tails }, Some(Self { store, key, pin: pin.encode() })))
+        Ok((Moment { head, tails }, Some(Self::new(id, store, pin))))
     }
 
-    pub(crate) fn key(&self) -> &str {
-        &self.key
+    fn key(&self) -> PinKey {
+        *self.key.lock()
+    }
+
+    /// Gives the pin of a point, if it has been in the store ever since it was checked.
+    pub(crate) async fn prove(&self) -> Result<Pin, VolumeError> {
+        let stored = self.store.read_if_present(&self.key().to_string()).await?;
+        let is_kept = stored.is_some_and(|it| it.bytes == self.pin.encode_rewritten());
+        is_kept.then(|| self.pin.clone()).ok_or(VolumeError::PinLost)
     }
 
     /// Keeps the pin for as long as `work` takes, and then tries to remove it.
@@ -106,7 +126,7 @@ impl Hold {
         let outcome = work.await;
         drop(keeping);
         if let Err(error) = self.release().await {
-            tracing::warn!("object {} stays until `tarn gc`: {error}", self.key);
+            tracing::warn!("object {} stays until `tarn gc`: {error}", self.key());
         }
         outcome
     }
@@ -127,35 +147,59 @@ impl Hold {
 
     /// Removes the pin, and finishes deleting the snapshot if only this was holding that up.
     pub async fn release(&self) -> Result<(), VolumeError> {
-        self.store.delete(std::slice::from_ref(&self.key)).await?;
+        self.remove(self.key()).await
+    }
+
+    async fn remove(&self, key: PinKey) -> Result<(), VolumeError> {
+        self.store.delete(&[key.to_string()]).await?;
         retire::reclaim_with_ancestors(&volume_of(&self.store)?).await.map(drop)
     }
 
     /// Whoever deletes the snapshot retires its head and then lists the pins, so one sees the other. So it is with
     /// a steward that drops the point.
-    async fn pin(&self) -> Result<(), VolumeError> {
-        let _ = self.store.create(&self.key, self.pin.clone(), Urgency::Foreground).await?;
-        match self.check().await {
-            Ok(()) => Ok(()),
-            Err(error @ VolumeError::Store(_)) => Err(error),
-            Err(error) => self.release().await.and(Err(error)),
-        }
-    }
-
-    async fn check(&self) -> Result<(), VolumeError> {
-        let runs = current_head(&self.store).await?.manifest.runs;
+    async fn pin(&self, key: PinKey) -> Result<(), VolumeError> {
+        let _ = self.store.create(&key.to_string(), self.pin.encode(), Urgency::Foreground).await?;
+        // A late copy of that request could bring a lost pin back, so a point's must be told from what that would write.
         if self.store.is_head_fixed()
-            && current_head(&reopen(&self.store).await?).await?.manifest.runs != runs
+            && let Some(stored) = self.store.read_if_present(&key.to_string()).await?
         {
-            return Err(VolumeError::PointDropped);
+            self.rewrite(key, &stored).await?;
+        }
+        match self.check().await {
+            Ok(()) => *self.key.lock() = key,
+            Err(error @ VolumeError::Store(_)) => return Err(error),
+            Err(error) => return self.remove(key).await.and(Err(error)),
         }
         Ok(())
     }
 
-    async fn renew(&self) -> Result<(), VolumeError> {
-        let Some(stored) = self.store.read_if_present(&self.key).await? else {
-            return self.pin().await;
+    async fn check(&self) -> Result<(), VolumeError> {
+        let shown = current_head(&self.store).await?;
+        let now = match self.store.is_head_fixed() {
+            true => current_head(&reopen(&self.store).await?).await?,
+            false => shown.clone(),
         };
-        Ok(self.store.replace(&self.key, &stored.version, self.pin.clone()).await.map(drop)?)
+        let is_kept = now.manifest.runs == self.pin.base.runs
+            && has_same_ancestors(self.store.url()?, &shown, &now);
+        if is_kept { Ok(()) } else { Err(VolumeError::PointDropped) }
+    }
+
+    async fn renew(&self) -> Result<(), VolumeError> {
+        let key = self.key();
+        if let Some(stored) = self.store.read_if_present(&key.to_string()).await? {
+            let was_lost = self.store.is_head_fixed() && stored.bytes == self.pin.encode();
+            if was_lost {
+                self.store.delete(&[key.to_string()]).await?;
+            } else if self.rewrite(key, &stored).await? {
+                return Ok(());
+            }
+        }
+        self.pin(PinKey { fork: new_id(&self.store), ..key }).await
+    }
+
+    /// Returns whether the pin is still there.
+    async fn rewrite(&self, key: PinKey, stored: &Object) -> Result<bool, StoreError> {
+        let body = self.pin.encode_rewritten();
+        Ok(self.store.replace(&key.to_string(), &stored.version, body).await?.is_some())
     }
 }

@@ -26,6 +26,7 @@ mod lookup;
 mod move_log;
 mod pins;
 mod problem;
+mod recovery;
 mod rekey;
 mod restore;
 mod retire;
@@ -37,6 +38,7 @@ mod snapshots;
 mod source;
 mod stored_view;
 
+pub use abandonment::await_solitude;
 pub use catalogue::{ListedVolume, VolumeState, list_forks, list_volumes};
 pub use copy::{Copied, copy};
 pub use create::{Settings, create};
@@ -53,10 +55,11 @@ pub use history::{Points, open_point};
 pub use hold::Hold;
 pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
+pub use recovery::{Stalled, recover};
 pub use rekey::rekey;
 pub use restore::{Existing, restore};
 pub use retire::release_stale_pins;
-pub use rollback::{recover, rollback};
+pub use rollback::rollback;
 pub use sizes::{Sizes, count_sizes, count_stored_bytes};
 pub use snapshot_name::SnapshotName;
 pub use snapshots::{

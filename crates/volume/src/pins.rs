@@ -35,8 +35,9 @@ pub(crate) async fn unpinned_ancestor(
     if let Some(parent) = lacks_pin(store, head).await? {
         return Ok(Some(parent));
     }
+    let attached = head.kinship.iter().filter(|kinship| kinship.adopted.is_none());
     // The oldest is no fork, and so needs no pin.
-    for ancestor in head.kinship.iter().flat_map(|it| it.ancestors.iter().skip(1).rev()) {
+    for ancestor in attached.flat_map(|it| it.ancestors.iter().skip(1).rev()) {
         let store = store.relative(&ancestor.url)?;
         let stored = match read_head(&store).await {
             Err(StoreError::Refused(_)) => continue,

@@ -19,6 +19,11 @@ pub enum Problem {
     /// An object that is referred to is about to be deleted.
     #[error("object {0} is both in use and on the garbage list")]
     Condemned(ObjectId),
+    /// The history has an object down as unused by an index that uses it.
+    #[error(
+        "object {0} is in use, but is due for deletion as points expire; `tarn gc` corrects that"
+    )]
+    Misfiled(ObjectId),
     /// A later batch of the same writer is in a lane, and this one is in none.
     #[error("batch {} of writer {} is in no lane", .0.sequence, .0.writer)]
     Skipped(BatchId),

@@ -100,23 +100,48 @@ pub(crate) async fn give_up_log(store: &Store) -> Result<Option<FastLog>, Volume
 
 /// The same, but it leaves a fast log, and takes every pin as needed. It does nothing to a volume that is not retired.
 pub(crate) async fn reclaim_with_ancestors(store: &Store) -> Result<Destroyed, VolumeError> {
-    let (mut destroyed, mut released) = reclaim(store).await?;
-    while let Some(parent) = released {
+    let (mut destroyed, emptied) = reclaim(store).await?;
+    let mut chain = Vec::from_iter(emptied);
+    while let Some(parent) = chain.last_mut().and_then(|emptied| emptied.parent.take()) {
         match reclaim(&parent).await {
-            Ok((more, next)) => {
+            Ok((more, emptied)) => {
                 destroyed.objects += more.objects;
                 destroyed.bytes += more.bytes;
-                released = next;
+                chain.extend(emptied);
             }
             Err(VolumeError::Store(StoreError::Refused(_))) => break,
             Err(error) => return Err(error),
         }
     }
+    // Only a volume's head leads a repeated command to its parent, so the oldest goes first.
+    for emptied in chain.iter().rev() {
+        emptied.free_name().await?;
+    }
     Ok(destroyed)
 }
 
-/// Does that for one volume, if it is retired. Gives its parent if that has lost a pin.
-async fn reclaim(store: &Store) -> Result<(Destroyed, Option<Store>), VolumeError> {
+/// A retired volume of which only the head is left.
+struct Emptied {
+    store: Store,
+    head: Head,
+    version: Version,
+    /// Its parent, if that has lost a pin.
+    parent: Option<Store>,
+}
+
+impl Emptied {
+    async fn free_name(&self) -> Result<(), StoreError> {
+        let Self { store, head, version, .. } = self;
+        let finished = StandIn { stage: Stage::Destroyed, next_writer: after(head.next_writer) };
+        if head.log.is_none() {
+            store.replace(Head::KEY, version, finished.encode()).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Deletes what nobody needs of one volume, if it is retired.
+async fn reclaim(store: &Store) -> Result<(Destroyed, Option<Emptied>), VolumeError> {
     let mut destroyed = Destroyed::default();
     let Some((head, stored)) = retired_head(store).await? else { return Ok((destroyed, None)) };
     let store = &store.main_bucket();
@@ -149,11 +174,7 @@ async fn reclaim(store: &Store) -> Result<(Destroyed, Option<Store>), VolumeErro
         }
         outcome => outcome?,
     };
-    let finished = StandIn { stage: Stage::Destroyed, next_writer: after(head.next_writer) };
-    if head.log.is_none() {
-        store.replace(Head::KEY, &stored.version, finished.encode()).await?;
-    }
-    Ok((destroyed, parent))
+    Ok((destroyed, Some(Emptied { store: store.clone(), head, version: stored.version, parent })))
 }
 
 async fn retired_head(store: &Store) -> Result<Option<(Head, Object)>, StoreError> {
@@ -261,7 +282,9 @@ async fn release_if_stale(
                 drop(turn);
                 visit_pins(&fork, turns).await?;
                 let _turn = turns.acquire().await;
-                return Ok(reclaim(&fork).await?.1.is_some());
+                let Some(emptied) = reclaim(&fork).await?.1 else { return Ok(false) };
+                emptied.free_name().await?;
+                return Ok(emptied.parent.is_some());
             }
         },
         Ok(_) | Err(HeadError::StandIn(_)) => true,

@@ -2,8 +2,8 @@
 //!
 //! 1. Pin the target, as a snapshot is already.
 //! 2. If mounts have died, serve as steward for a moment, which seals their lanes and checkpoints them.
-//! 3. Write a [`Fence`], and check that the pin is still there. Whoever is deleting the garbage of an earlier
-//!    head then sees one or the other.
+//! 3. Write a [`Fence`], and prove that the pin was never lost. Whoever is deleting the garbage of an earlier
+//!    head then sees one or the other. `upkeep/src/pins.rs` has the rule.
 //! 4. Replace the head. Its epoch and writer ids go on rising, and with them the names of objects and inodes.
 //!
 //! The seals stay, and a process that knew the old head refuses the new one.
@@ -13,14 +13,14 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use tarn_chunks::{CacheConfig, Reader};
-use tarn_coordination::{Mount, Setup, VolumeStatus};
-use tarn_format::{Epoch, Fence, Garbage, Head, Millis, PinKey};
-use tarn_store::{Object, Store, StoreError, Urgency};
+use tarn_coordination::Setup;
+use tarn_format::{Epoch, Fence, Garbage, Head, Level, Millis, Pin, PinKey};
+use tarn_store::{Store, StoreError, Urgency};
 use tarn_upkeep::{Upkeep, begin_history, history_of};
 
 use crate::deletion::after;
-use crate::head::{check_paused, read_head};
 use crate::history::volume_of;
+use crate::recovery::{Stalled, at_rest};
 use crate::stored_view::current_head;
 use crate::{Hold, VolumeError};
 
@@ -30,20 +30,39 @@ const CACHE_BYTES: u64 = 64 << 20;
 /// point that holds what it was until now.
 pub async fn rollback(setup: Setup, mut target: Store) -> Result<Millis, VolumeError> {
     if !target.is_head_fixed() {
-        let kinship = current_head(&target).await?.kinship.unwrap_or_default();
-        let pin = PinKey { digest: kinship.pin.ok_or(VolumeError::Overtaken)?, fork: kinship.id };
-        return to_pinned(setup, &target, &pin.to_string()).await;
+        let volume = setup.store.clone();
+        return to_pinned(setup, &target, || pin_of_snapshot(&volume, &target)).await;
     }
     let refused = || StoreError::Refused("these keys may not write the volume".into());
     let hold = Hold::take(&mut target).await?.ok_or_else(refused)?;
-    hold.during(to_pinned(setup, &target, hold.key())).await
+    hold.during(to_pinned(setup, &target, || hold.prove())).await
 }
 
-async fn to_pinned(setup: Setup, target: &Store, pin: &str) -> Result<Millis, VolumeError> {
+/// A snapshot loses its pin only once its head has been retired, and that is for good.
+async fn pin_of_snapshot(volume: &Store, snapshot: &Store) -> Result<Pin, VolumeError> {
+    let kinship = match current_head(snapshot).await {
+        Err(VolumeError::Head(_)) => return Err(VolumeError::PinLost),
+        head => head?.kinship.unwrap_or_default(),
+    };
+    let key = PinKey { digest: kinship.pin.ok_or(VolumeError::PinLost)?, fork: kinship.id };
+    let stored = volume.read_if_present(&key.to_string()).await?;
+    stored.and_then(|it| Pin::decode(key, &it.bytes).ok()).ok_or(VolumeError::PinLost)
+}
+
+/// `proof` gives the target's pin, if that has never been lost.
+async fn to_pinned(
+    setup: Setup,
+    target: &Store,
+    proof: impl AsyncFn() -> Result<Pin, VolumeError>,
+) -> Result<Millis, VolumeError> {
     let (host, store) = (setup.host.clone(), setup.store.clone());
-    let ((mut old, stored), then) = futures::try_join!(at_rest(setup), current_head(target))?;
+    let ((mut old, stored), then) =
+        futures::try_join!(at_rest(setup, Stalled::Suspend), current_head(target))?;
     if then.volume != old.volume {
         return Err(VolumeError::Overtaken);
+    }
+    if history_of(&old).purge.is_some() {
+        return Err(VolumeError::Purging);
     }
     begin_history(&mut old, &host);
     let (epoch, next_writer) = (Epoch(old.epoch.0 + 1), after(old.next_writer));
@@ -54,8 +73,8 @@ async fn to_pinned(setup: Setup, target: &Store, pin: &str) -> Result<Millis, Vo
     let upkeep = Upkeep::new(host.clone(), store.clone(), own, epoch);
     let (manifest, history, ()) = futures::try_join!(
         upkeep.index_after_rollback(&old, &then, &earlier).err_into(),
-        upkeep.history_after_rollback(&old, &then).err_into(),
-        fence(&store, Fence(next_writer), pin)
+        upkeep.history_after_rollback(&old, &then, &earlier).err_into(),
+        fence(&store, Fence(next_writer), old.level.min(then.level), proof)
     )?;
     let mut next = Head {
         revision: old.revision + 1,
@@ -81,35 +100,35 @@ async fn to_pinned(setup: Setup, target: &Store, pin: &str) -> Result<Millis, Vo
     // If our reply was lost, our own store refuses to show the new head.
     let has_won = outcome.as_ref().is_ok_and(|found| *found == Some(next.encode()))
         || current_head(&volume_of(&store)?).await?.secret == next.secret;
-    match has_won {
-        true => Ok(history_of(&old).time),
-        false => Err(outcome.map_or_else(Into::into, |_| VolumeError::Overtaken)),
+    if !has_won {
+        return Err(outcome.map_or_else(Into::into, |_| VolumeError::Overtaken));
     }
-}
-
-/// The head, once every lane has ended and is in the index.
-async fn at_rest(setup: Setup) -> Result<(Head, Object), VolumeError> {
-    let store = setup.store.clone();
-    let read = async || {
-        let stored = read_head(&store).await?.ok_or(VolumeError::Missing)?;
-        Ok::<_, VolumeError>((Head::decode(&stored.bytes)?, stored))
-    };
-    let (mut head, mut stored) = read().await?;
-    if check_paused(&head).is_err() && !VolumeStatus::take(&setup).await?.steward_answered {
-        // The head shows whether it could close the volume.
-        let _ = Mount::start(setup).await?.leave().await;
-        (head, stored) = read().await?;
+    if let Err(error) = renew(&store, Fence(next_writer)).await {
+        tracing::warn!("the day for which this can be undone counts from before it ended: {error}");
     }
-    check_paused(&head).map(|()| (head, stored))
+    Ok(history_of(&old).time)
 }
 
-/// Pauses a volume whose mounts have died, with all that they saved. It fails if any is alive.
-pub async fn recover(setup: Setup) -> Result<(), VolumeError> {
-    at_rest(setup).await.map(drop)
-}
-
-async fn fence(store: &Store, fence: Fence, pin: &str) -> Result<(), VolumeError> {
+/// Stops the deleters of earlier heads, whose builds may be of any level from `level` on.
+async fn fence(
+    store: &Store,
+    fence: Fence,
+    level: Level,
+    proof: impl AsyncFn() -> Result<Pin, VolumeError>,
+) -> Result<(), VolumeError> {
     // A rival's fence of the same name does as well.
     let _ = store.create(&fence.to_string(), Bytes::new(), Urgency::Foreground).await?;
-    store.read_if_present(pin).await?.map(drop).ok_or(VolumeError::Overtaken)
+    let pin = Pin { fork: store.url()?.to_owned(), ..proof().await? };
+    if level == Level::POSITIONAL {
+        let key = PinKey::for_fence(pin.base.digest());
+        let _ = store.create(&key.to_string(), pin.encode(), Urgency::Foreground).await?;
+        proof().await?;
+    }
+    Ok(())
+}
+
+/// The undo stays until the store says that the fence is a day old, and that may have been written long before the swap.
+async fn renew(store: &Store, fence: Fence) -> Result<(), StoreError> {
+    let stored = store.read(&fence.to_string(), None, Urgency::Foreground).await?;
+    store.replace(&fence.to_string(), &stored.version, Bytes::new()).await.map(drop)
 }

@@ -180,12 +180,18 @@ impl Mount {
     /// Has the steward checkpoint, compact and delete now, and waits for it.
     pub async fn collect_garbage(&self) -> Result<(), Unavailable> {
         self.wake().await?;
-        let (done, outcome) = oneshot::channel();
+        let (done, mut outcome) = oneshot::channel();
         self.shared.with_state(|state| {
             state.collections.push(done);
             state.send(&ToSteward::CollectGarbage);
         });
-        if outcome.await.unwrap_or(false) { Ok(()) } else { Err(Unavailable::Unreadable) }
+        // No steward will ever answer for a volume that has been rolled back or destroyed.
+        while !self.shared.setup.store.is_superseded() {
+            if let Ok(succeeded) = timeout(READ_LEASE, &mut outcome).await {
+                return if succeeded == Ok(true) { Ok(()) } else { Err(Unavailable::Unreadable) };
+            }
+        }
+        Err(Unavailable::Unreachable)
     }
 
     /// Fails once this mount has lost its right to write.

@@ -4,7 +4,7 @@ use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
 use tarn_format::Head;
 use tarn_s3::{S3Config, VolumeUrl};
-use tarn_volume::{Copied, Parent, VolumeError};
+use tarn_volume::{Copied, Parent, Stalled, VolumeError};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::gc;
@@ -64,7 +64,8 @@ async fn copy(Args { source, target: url, network, format }: &Args) -> Result<()
     };
     let Copied { inodes, sent_bytes, has_changed, needs_cleanup } = match attempt(target()?).await {
         Err(VolumeError::Mounted(_)) => {
-            let recovered = tarn_volume::recover(target()?.setup(network, None).await?).await;
+            let recovered =
+                tarn_volume::recover(target()?.setup(network, None).await?, Stalled::Outwait).await;
             recovered.map_err(|error| Failure::from(error).during("the target"))?;
             attempt(target()?).await?
         }

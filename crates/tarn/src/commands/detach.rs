@@ -3,7 +3,7 @@
 use indicatif::HumanBytes;
 use serde_json::json;
 use tarn_s3::VolumeUrl;
-use tarn_volume::{Detached, VolumeError};
+use tarn_volume::{Detached, Stalled, VolumeError};
 
 use crate::failure::Failure;
 use crate::output::Format;
@@ -40,7 +40,8 @@ async fn detach(Args { url, network, format }: &Args) -> Result<(), Failure> {
     };
     let Detached { parent, sent_bytes, has_left_pin } = match attempt(Volume::at(url)?).await {
         Err(VolumeError::Mounted(_)) => {
-            tarn_volume::recover(Volume::at(url)?.setup(network, None).await?).await?;
+            tarn_volume::recover(Volume::at(url)?.setup(network, None).await?, Stalled::Suspend)
+                .await?;
             attempt(Volume::at(url)?).await?
         }
         outcome => outcome?,

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanDuration};
 use jiff::SignedDuration;
 use serde_json::json;
-use tarn_coordination::{Mount, Retention, Timing};
+use tarn_coordination::{Mount, Retention};
 use tarn_format::{History, Point};
 use tarn_s3::VolumeUrl;
 use tarn_store::Store;
@@ -16,8 +16,6 @@ use crate::failure::Failure;
 use crate::output::Format;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{consent, runtime, when};
-
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -108,21 +106,9 @@ async fn purge(
     retention: Retention,
 ) -> Result<(), Failure> {
     let collect = async || mount.collect_garbage().await.map_err(|_| unfinished());
-    let mut patience = 2 * Timing::LEASE;
     // This seals the lanes of the dead, and puts the latest deletions in the index.
     collect().await?;
-    let next_writer = loop {
-        let head = tarn_volume::current_head(store).await?;
-        if head.members.len() <= 1 {
-            break head.next_writer;
-        }
-        if head.live_members().count() > 1 || patience.is_zero() {
-            let addresses = head.members.into_iter().map(|member| member.address);
-            return Err(VolumeError::Mounted(addresses.filter(|it| it != address).collect()).into());
-        }
-        tokio::time::sleep(LOOK_INTERVAL).await;
-        patience = patience.saturating_sub(LOOK_INTERVAL);
-    };
+    let next_writer = tarn_volume::await_solitude(store, address).await?.next_writer;
     mount.retain(retention).await?;
     collect().await?;
     match tarn_volume::current_head(store).await?.next_writer == next_writer {

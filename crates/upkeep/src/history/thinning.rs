@@ -1,11 +1,13 @@
 //! Which points to keep. Nothing here can harm a point that stays.
 
+use std::collections::BTreeSet;
+
 use tarn_format::{History, InodeRanges, Manifest, Millis, Point, Timeline};
 use tarn_index::stored_bytes;
 use tokio::task::yield_now;
 
-use super::holders::Holders;
 use crate::changed::RANGES_MAX;
+use crate::holders::Holders;
 
 /// A point is dropped if the points on either side of it are closer together than this fraction of their age.
 const GAPS_PER_AGE: u64 = 30;
@@ -32,34 +34,34 @@ pub fn history_bytes_max(history: &History, points: &[Point], manifest: &Manifes
     history.bytes_max.unwrap_or(2 * most + SPARE_BYTES)
 }
 
-/// Drops points, and returns whether any went for want of room.
+/// Drops points, and returns whether any went for want of room. Only a purge takes those whose numbers are `owed`.
 pub(super) async fn thin(
     timeline: &mut Timeline,
     history: &History,
     manifest: &Manifest,
+    owed: &BTreeSet<u64>,
     now: Millis,
 ) -> bool {
     drop_points(&mut timeline.points, |earlier, point, later| {
-        let mut window = history.keep_seconds;
-        if point.is_before_rollback {
-            window = window.max(History::DEFAULT_WINDOW.as_secs());
+        if owed.contains(&point.number) {
+            return history.purge.is_some();
         }
         let next = later.map_or(point.until, |later| later.time);
         let age = now.saturating_sub(next);
         let is_close =
             |earlier: &Point| age >= AGE_MIN && next.abs_diff(earlier.time) < age / GAPS_PER_AGE;
         history.purge.is_some()
-            || now.saturating_sub(point.until) / 1000 >= window
+            || now.saturating_sub(point.until) / 1000 >= history.keep_seconds
             || !point.is_before_rollback && earlier.is_some_and(is_close)
     });
     let (bytes_max, count) =
         (history_bytes_max(history, &timeline.points, manifest), timeline.points.len());
     loop {
-        let (bytes, shares) = shares(timeline);
-        if bytes <= bytes_max && timeline.points.len() <= POINTS_MAX {
+        let Shares { bytes, owed_bytes, each } = shares(timeline, owed);
+        if bytes <= bytes_max.max(owed_bytes) && timeline.points.len() <= POINTS_MAX + owed.len() {
             return timeline.points.len() < count;
         }
-        let dearest = dearest(&timeline.points, &shares, now);
+        let dearest = dearest(&timeline.points, &each, owed, now);
         drop_points(&mut timeline.points, |_, point, _| dearest.contains(&point.number));
         // The leases' messages share the thread.
         yield_now().await;
@@ -88,30 +90,46 @@ fn drop_points(
     }
 }
 
-/// The bytes that the points need, and each point's share if every object is divided among those that need it.
-fn shares(Timeline { points, retained }: &Timeline) -> (u64, Vec<f64>) {
-    let (holders, mut bytes, mut steps) = (Holders::of(points), 0, vec![0.0; points.len() + 1]);
+struct Shares {
+    /// What the points need.
+    bytes: u64,
+    /// How much of that the points which must stay need.
+    owed_bytes: u64,
+    /// Each point's share of the rest, if every object is divided among those that need it.
+    each: Vec<f64>,
+}
+
+fn shares(Timeline { points, retained }: &Timeline, owed: &BTreeSet<u64>) -> Shares {
+    let (holders, mut steps) = (Holders::of(points), vec![0.0; points.len() + 1]);
+    let staying = Vec::from_iter((0..points.len()).filter(|it| owed.contains(&points[*it].number)));
+    let (mut bytes, mut owed_bytes) = (0, 0);
     for retained in retained {
         let needing = holders.needing(retained);
-        if !needing.is_empty() {
-            bytes += retained.bytes;
+        if needing.is_empty() {
+            continue;
+        }
+        bytes += retained.bytes;
+        if staying.iter().any(|position| needing.contains(position)) {
+            owed_bytes += retained.bytes;
+        } else {
             let share = retained.bytes as f64 / needing.len() as f64;
             steps[needing.start] += share;
             steps[needing.end] -= share;
         }
     }
     (1..steps.len()).for_each(|position| steps[position] += steps[position - 1]);
-    (bytes, steps)
+    Shares { bytes, owed_bytes, each: steps }
 }
 
 /// The numbers of the points that cost most for the gap, against its age, that their going would leave.
-fn dearest(points: &[Point], shares: &[f64], now: Millis) -> Vec<u64> {
+fn dearest(points: &[Point], shares: &[f64], owed: &BTreeSet<u64>, now: Millis) -> Vec<u64> {
     let price = |position: usize| {
         let next = points.get(position + 1).map_or(points[position].until, |later| later.time);
         let gap = next.abs_diff(points[position.saturating_sub(1)].time);
         (shares[position] + 1.0) * (now.abs_diff(next) + gap + 1) as f64 / (gap + 1) as f64
     };
     let mut positions: Vec<_> = (0..points.len()).collect();
+    positions.retain(|position| !owed.contains(&points[*position].number));
     positions.sort_by(|one, other| price(*other).total_cmp(&price(*one)));
     positions.sort_by_key(|position| points[*position].is_before_rollback);
     positions.truncate(points.len().div_ceil(ROUNDS_TO_EMPTY));
@@ -126,6 +144,7 @@ mod tests {
 
     const DAY: Millis = 24 * 3600 * 1000;
     const GB: u64 = 1_000_000_000;
+    const NONE: &BTreeSet<u64> = &BTreeSet::new();
 
     fn history() -> History {
         History::new(History::DEFAULT_WINDOW, 0, Horizon::default())
@@ -153,7 +172,7 @@ mod tests {
             let now = (number + 1) * 10_000;
             push(&mut timeline, number, (now - 10_000, now), 0);
             if number % 8 == 7 {
-                assert!(!thin(&mut timeline, &history(), &Manifest::default(), now).await);
+                assert!(!thin(&mut timeline, &history(), &Manifest::default(), NONE, now).await);
             }
         }
         let points = &timeline.points;
@@ -173,7 +192,7 @@ mod tests {
         let mut timeline = Timeline::default();
         push(&mut timeline, 0, (0, 7 * DAY), 30 * GB);
         for (now, count) in [(8 * DAY - 1000, 1), (8 * DAY, 0)] {
-            assert!(!thin(&mut timeline, &history(), &Manifest::default(), now).await);
+            assert!(!thin(&mut timeline, &history(), &Manifest::default(), NONE, now).await);
             assert_eq!(timeline.points.len(), count);
         }
     }
@@ -186,8 +205,23 @@ mod tests {
             push(&mut timeline, number, (number * 10_000, (number + 1) * 10_000), bytes);
         }
         timeline.points[9].is_before_rollback = true;
-        assert!(thin(&mut timeline, &history(), &Manifest::default(), 240_000).await);
-        assert_eq!((shares(&timeline).0, timeline.points.len()), (2 * GB, 12));
+        assert!(thin(&mut timeline, &history(), &Manifest::default(), NONE, 240_000).await);
+        assert_eq!((shares(&timeline, NONE).bytes, timeline.points.len()), (2 * GB, 12));
         assert!(timeline.points.iter().any(|point| point.is_before_rollback));
+    }
+
+    #[tokio::test]
+    async fn an_undo_that_is_owed_outlasts_the_limit_and_the_window_but_not_a_purge() {
+        let (mut timeline, manifest, owed) = (Timeline::default(), Manifest::default(), [1].into());
+        for (number, bytes) in [(0, GB), (1, GB), (2, 0)] {
+            push(&mut timeline, number, (number, number + 1), bytes);
+        }
+        let mut history = History { bytes_max: Some(1), ..history() };
+        let purge = Some(tarn_format::Purge::Dropping);
+        for (now, purge, left) in [(3, None, &[1, 2][..]), (9 * DAY, None, &[1]), (3, purge, &[])] {
+            history.purge = purge;
+            thin(&mut timeline, &history, &manifest, &owed, now).await;
+            assert_eq!(Vec::from_iter(timeline.points.iter().map(|point| point.number)), left);
+        }
     }
 }

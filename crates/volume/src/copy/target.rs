@@ -17,8 +17,9 @@ use tarn_upkeep::{Changed, Revision, Upkeep, history_of, record, thinning_is_due
 use crate::VolumeError;
 use crate::create::check_vacant;
 use crate::fork::{Source, new_id};
-use crate::head::{check_paused, new_secret, read_head, swap_head};
+use crate::head::{new_secret, read_head, swap_head};
 use crate::history::volume_of;
+use crate::recovery::Stalled;
 use crate::stored_view::reader_of;
 
 pub(super) struct Target {
@@ -57,7 +58,7 @@ impl Target {
             if history_of(&head).number != found.point {
                 return Err(VolumeError::CopyChanged);
             }
-            check_paused(&head)?;
+            Stalled::Outwait.check_unmounted(&head)?;
             let (version, is_resumed) = (Some(stored.version), found.draft.is_some());
             return Ok(Self {
                 store,

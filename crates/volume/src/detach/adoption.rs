@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tarn_chunks::Reader;
 use tarn_format::{Head, Manifest, ObjectId};
 use tarn_store::Store;
 use tarn_upkeep::packs_of;
@@ -50,21 +51,25 @@ async fn used_objects(
     snapshots: &[Snapshot],
 ) -> Result<BTreeSet<ObjectId>, VolumeError> {
     let (reader, mut objects) = (reader_of(store, head.volume), BTreeSet::new());
-    let mut add = async |Manifest { runs, hint, .. }: &Manifest, may_have_other_packs: bool| {
+    let mut add = async |reader: &Reader,
+                         Manifest { runs, hint, .. }: &Manifest,
+                         may_have_other_packs: bool| {
         objects.extend(runs.iter().map(|run| run.contents).chain(*hint).map(|place| place.object));
         if may_have_other_packs {
-            objects.extend(packs_of(&reader, runs).await?);
+            objects.extend(packs_of(reader, runs).await?);
         }
         Ok::<_, VolumeError>(())
     };
     // Only a rollback gives a point an inherited pack that the point before it lacks.
     let mut may_follow_rollback = true;
     for point in Points::read(store).await?.timeline.points {
-        add(&point.manifest, may_follow_rollback).await?;
+        add(&reader, &point.manifest, may_follow_rollback).await?;
         may_follow_rollback = Some(point.horizon.next_repack.0) <= head.rolled_back_in;
     }
-    for head in snapshots.iter().map(|snapshot| &snapshot.head).chain([head]) {
-        add(&head.manifest, true).await?;
+    add(&reader, &head.manifest, true).await?;
+    // A snapshot may have runs under its own prefix.
+    for snapshot in snapshots {
+        add(&reader_of(&snapshot.store, head.volume), &snapshot.head.manifest, true).await?;
     }
     Ok(objects)
 }

@@ -11,7 +11,7 @@ use crate::pins::holder_of;
 use crate::{VolumeError, release_stale_pins};
 
 pub(super) struct Snapshot {
-    store: Store,
+    pub(super) store: Store,
     pub(super) head: Head,
     version: Version,
 }

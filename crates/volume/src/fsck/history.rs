@@ -3,31 +3,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tarn_chunks::ReadError;
-use tarn_format::{ObjectId, Timeline};
+use tarn_format::{ObjectId, Point, Timeline};
 use tarn_index::stored_bytes;
-use tarn_store::{Store, StoreError};
-use tarn_upkeep::{Holders, history_of, pack_table, read_timeline};
+use tarn_store::Store;
+use tarn_upkeep::{Audit, Holders, LastUser, UpkeepError, history_of, pack_table, read_timeline};
 
 use super::Report;
-use crate::Problem;
 use crate::stored_view::StoredView;
+use crate::{Problem, VolumeError};
 
-/// Gives the objects that the history retains. `sizes` has those that are in the store.
+/// Gives the points, and the objects that are retained for them. `sizes` has those that are in the store.
 pub(super) async fn check(
     store: &Store,
     view: &StoredView,
     sizes: &BTreeMap<ObjectId, u64>,
     report: &mut Report,
-) -> Result<BTreeSet<ObjectId>, StoreError> {
+) -> Result<(Vec<Point>, BTreeSet<ObjectId>), VolumeError> {
     let (head, history) = (&view.head, history_of(&view.head));
     report.history_bytes = history.bytes();
-    let Timeline { points, retained } = match read_timeline(store, head.volume, &history).await {
+    let timeline = match read_timeline(store, head.volume, &history).await {
         Ok(timeline) => timeline,
         Err(error) => {
             report.history_problems.push(Problem::of(error)?);
             history.recent
         }
     };
+    audit(view, &timeline, report).await?;
+    let Timeline { points, retained } = timeline;
     let runs = points.iter().flat_map(|point| &point.manifest.runs);
     let mut needed: BTreeMap<_, _> =
         runs.map(|run| (run.contents.object, stored_bytes(run))).collect();
@@ -37,17 +39,16 @@ pub(super) async fn check(
         let Some(last) = holders.needing(lost).last() else { continue };
         match pack_table(&view.reader, &points[last].manifest).await {
             Ok(packs) if !packs.contains(&lost.object) => {}
-            Err(ReadError::Store(error)) => return Err(error),
+            Err(ReadError::Store(error)) => return Err(error.into()),
             _ => drop(needed.insert(lost.object, lost.bytes)),
         }
     }
-    let garbage: BTreeSet<_> = head.garbage.objects.iter().collect();
     for (&object, bytes) in needed.iter().filter(|(object, _)| !head.inherits(**object)) {
-        report.history_problems.extend(match sizes.get(&object) {
-            None => Some(Problem::Missing(object)),
-            Some(size) if size != bytes => Some(Problem::Damaged(object, super::WRONG_SIZE)),
-            Some(_) => garbage.contains(&object).then_some(Problem::Condemned(object)),
-        });
+        match sizes.get(&object) {
+            None => report.note_in_history(Problem::Missing(object)),
+            Some(size) if size == bytes => {}
+            Some(_) => report.note_in_history(Problem::Damaged(object, super::WRONG_SIZE)),
+        }
     }
     let mut kept: BTreeSet<_> =
         retained.iter().map(|it| it.object).chain(needed.into_keys()).collect();
@@ -57,5 +58,36 @@ pub(super) async fn check(
     {
         kept.extend(sizes.keys().filter(|object| undone.horizon.covers(**object)));
     }
-    Ok(kept)
+    Ok((points, kept))
+}
+
+/// Reports what an index uses, though the history or the garbage list has it down for deletion.
+async fn audit(
+    StoredView { head, reader, .. }: &StoredView,
+    timeline: &Timeline,
+    report: &mut Report,
+) -> Result<(), VolumeError> {
+    // A fork deletes nothing of an ancestor's.
+    let garbage = head.garbage.objects.iter().copied().filter(|object| !head.inherits(*object));
+    let garbage = BTreeSet::from_iter(garbage);
+    let suspects = &garbage | &timeline.retained.iter().map(|it| it.object).collect();
+    match Audit::new(reader.clone()).misfiled(timeline, &head.manifest, &suspects).await {
+        Ok(misfiled) => {
+            for (object, user) in misfiled {
+                match (user, garbage.contains(&object)) {
+                    // The check of the index reports this.
+                    (LastUser::Present, true) => {}
+                    (LastUser::Present, false) => report.problems.push(Problem::Misfiled(object)),
+                    (_, true) => report.note_in_history(Problem::Condemned(object)),
+                    (_, false) => report.note_in_history(Problem::Misfiled(object)),
+                }
+            }
+        }
+        // Its point may have been dropped since. If not, the listing lacks it too.
+        Err(UpkeepError::Read(ReadError::Missing(_))) => {}
+        Err(UpkeepError::Read(error)) => report.note_in_history(Problem::of(error)?),
+        Err(UpkeepError::Value(key)) => report.note_in_history(Problem::Undecodable(key)),
+        Err(error) => return Err(error.into()),
+    }
+    Ok(())
 }

@@ -10,7 +10,7 @@ use tarn_format::{ChunkId, Epoch, Head, Ino, Member, ObjectId, Place, VolumeId};
 use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::find_leaks;
 
-use super::{Depth, Report, WRONG_SIZE, history};
+use super::{Depth, Report, WRONG_SIZE, earlier_data, history};
 use crate::groups::Groups;
 use crate::inode::Inode;
 use crate::stored_view::{StoredView, chunk_in};
@@ -131,7 +131,7 @@ impl References {
 
         // With no steward, the last one's epoch is over as well.
         let epoch = Epoch(head.epoch.0.saturating_add(head.steward.is_none().into()));
-        let retained = history::check(store, view, &sizes, report).await?;
+        let (points, retained) = history::check(store, view, &sizes, report).await?;
         let in_use = |object: &_| {
             self.packs.contains_key(object)
                 || self.holders.contains_key(object)
@@ -144,6 +144,15 @@ impl References {
         }
 
         self.check_data(store, head.volume, readable, &mut report.problems).await?;
+        if let Some(chunks) = &self.chunks {
+            let checked = |object| {
+                let used = self.holders.get(&object).map(|it| chunks.get(it.group)).transpose()?;
+                Ok(used.into_iter().flatten().map(|chunk| (chunk.id, chunk.place)).collect())
+            };
+            for problem in earlier_data::check(store, &view.reader, &points, checked).await? {
+                report.note_in_history(problem);
+            }
+        }
         Ok(unused)
     }
 

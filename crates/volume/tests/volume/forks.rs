@@ -8,11 +8,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tarn_chunks::{CacheConfig, Reader};
 use tarn_format::Head;
 use tarn_store::{
     Backend, Condition, Listing, MemoryBackend, Object, Page, Progress, RequestError, Store,
     Version,
 };
+use tarn_upkeep::Upkeep;
 use tarn_volume::{Depth, Problem, destroy, detach, fork, fsck, open_snapshot, take_snapshot};
 
 use crate::fixture::Fixture;
@@ -126,7 +128,10 @@ async fn a_process_that_outsleeps_a_detaching_reads_the_adopted_objects_and_dele
     destroy(at(TEMPLATE)).await.unwrap();
     assert_eq!(fixture.keys(), [Head::KEY]);
     assert!(sleeper.read_if_present(&run).await.unwrap().is_some());
-    sleeper.delete(&[run]).await.unwrap();
+    let cache = CacheConfig { memory_bytes: 1 << 20, disk: None };
+    let reader = Reader::new(fixture.host.clone(), sleeper.clone(), None, head.volume, cache);
+    let upkeep = Upkeep::new(fixture.host.clone(), sleeper, reader, head.epoch);
+    upkeep.delete(&head, vec![head.manifest.runs[0].contents.object]).await.unwrap();
     assert!(fsck(fixture.host.clone(), at(child), Depth::Data).await.unwrap().is_sound());
 }
 

@@ -1,0 +1,136 @@
+//! Checking, in the indexes themselves, that nothing uses what is about to be given up.
+//!
+//! The history tells what its points need from numbers and horizons. One slip in those must not cost a file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tarn_chunks::Reader;
+use tarn_format::{Key, Manifest, ObjectId, Part, Place, Run, Timeline};
+use tarn_index::Merge;
+use tokio::task::yield_now;
+
+use crate::UpkeepError;
+use crate::holders::Holders;
+use crate::liveness::decode;
+use crate::moving::Changes;
+use crate::pins::packs_of;
+
+const RUNS_AT_ONCE: usize = 16;
+
+/// Finds out what one volume's indexes use. It reads a run once, however many points share it.
+pub struct Audit {
+    reader: Reader,
+    /// The objects that each run mentions, in order. A later run may override the entry that does.
+    mentions: Mutex<BTreeMap<ObjectId, Arc<[ObjectId]>>>,
+}
+
+/// The latest index that uses an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LastUser {
+    /// The earlier point with this number.
+    Point(u64),
+    /// The volume as it is.
+    Present,
+}
+
+impl Audit {
+    /// With nothing read yet.
+    pub fn new(reader: Reader) -> Self {
+        Self { reader, mentions: Mutex::default() }
+    }
+
+    /// Those of `suspects` that the `present` index uses, or a point for which `timeline` does not retain them.
+    pub async fn misfiled(
+        &self,
+        timeline: &Timeline,
+        present: &Manifest,
+        suspects: &BTreeSet<ObjectId>,
+    ) -> Result<BTreeMap<ObjectId, LastUser>, UpkeepError> {
+        let earlier = timeline.points.iter().map(|it| (LastUser::Point(it.number), &it.manifest));
+        let indexes = Vec::from_iter(earlier.chain([(LastUser::Present, present)]));
+        let runs = indexes.iter().flat_map(|(_, manifest)| &manifest.runs);
+        let runs = BTreeMap::from_iter(runs.map(|run| (run.contents.object, run)));
+        self.mentions.lock().retain(|run, _| runs.contains_key(run));
+        if suspects.iter().any(may_hold_chunks) {
+            self.mentions_in(runs.into_values().collect()).await?;
+        }
+
+        let holders = Holders::of(&timeline.points);
+        let mut kept_for = BTreeMap::from_iter(suspects.iter().map(|object| (*object, Vec::new())));
+        for retained in timeline.retained.iter().filter(|it| suspects.contains(&it.object)) {
+            kept_for.entry(retained.object).or_default().push(holders.needing(retained));
+        }
+        let mut misfiled = BTreeMap::new();
+        for (position, (user, manifest)) in indexes.into_iter().enumerate().rev() {
+            if kept_for.is_empty() {
+                break;
+            }
+            let unkept = (kept_for.iter())
+                .filter(|(_, ranges)| !ranges.iter().any(|range| range.contains(&position)));
+            let unkept = unkept.map(|(object, _)| *object).collect();
+            for object in self.used_by(manifest, unkept).await? {
+                kept_for.remove(&object);
+                misfiled.insert(object, user);
+            }
+            // The leases' messages share the thread.
+            yield_now().await;
+        }
+        Ok(misfiled)
+    }
+
+    /// Those of `objects` that an index uses.
+    pub(crate) async fn used_by(
+        &self,
+        Manifest { runs, .. }: &Manifest,
+        objects: Vec<ObjectId>,
+    ) -> Result<BTreeSet<ObjectId>, UpkeepError> {
+        let (mut packs, mut used): (BTreeSet<_>, _) =
+            objects.into_iter().partition(may_hold_chunks);
+        used.retain(|object| runs.iter().any(|run| run.contents.object == *object));
+        if !packs.is_empty() {
+            let mentions = self.mentions_in(runs.iter().collect()).await?;
+            packs.retain(|pack| mentions.iter().any(|it| it.binary_search(pack).is_ok()));
+        }
+        if !packs.is_empty() {
+            used.extend(packs.intersection(&packs_of(&self.reader, runs).await?));
+        }
+        Ok(used)
+    }
+
+    async fn mentions_in(&self, runs: Vec<&Run>) -> Result<Vec<Arc<[ObjectId]>>, UpkeepError> {
+        let reads = Vec::from_iter(runs.into_iter().map(|run| self.mentions_of(run)));
+        stream::iter(reads).buffered(RUNS_AT_ONCE).try_collect().await
+    }
+
+    async fn mentions_of(&self, run: &Run) -> Result<Arc<[ObjectId]>, UpkeepError> {
+        if let Some(known) = self.mentions.lock().get(&run.contents.object) {
+            return Ok(known.clone());
+        }
+        let mut merge =
+            Merge::open(&self.reader, std::slice::from_ref(run), Changes::new()).await?;
+        let mut objects = BTreeSet::new();
+        while let Some((key, value)) = merge.next_live().await? {
+            objects.extend(mentioned_by(&key, &value)?);
+        }
+        let objects = Arc::from_iter(objects);
+        self.mentions.lock().insert(run.contents.object, objects.clone());
+        Ok(objects)
+    }
+}
+
+/// The object that an entry of the index refers to, whether or not a file still needs that entry.
+pub(crate) fn mentioned_by(key: &Key, value: &Bytes) -> Result<Option<ObjectId>, UpkeepError> {
+    Ok(match key.part() {
+        Some(Part::Pack(object)) => Some(object),
+        Some(Part::Chunk(_)) => Some(decode::<Place>(key, value)?.object),
+        _ => None,
+    })
+}
+
+fn may_hold_chunks(object: &ObjectId) -> bool {
+    matches!(object, ObjectId::Pack { .. } | ObjectId::Repack { .. } | ObjectId::Segment { .. })
+}
