@@ -1,0 +1,179 @@
+//! What random commands cannot reach: volumes that other releases have left, wrong clocks, and damage.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tarn_coordination::Retention;
+use tarn_format::{Head, History, ObjectId, PinKey, Purge, Retained, Timeline};
+use tarn_store::Urgency;
+use tarn_volume::{Depth, Problem, Report};
+use tokio::time::sleep;
+
+use super::endpoint::{Endpoint, Trap};
+use super::operator::{Operator, Outcome, State};
+use crate::Plan;
+use crate::run::enact;
+use crate::tests::forks::ROOT;
+
+/// Runs `script` on a volume whose one file has been written, and then replaced. It is given the packs of the two.
+fn on_a_volume(script: impl AsyncFnOnce(&Operator, [ObjectId; 2]) -> Outcome) {
+    let chronicle = enact(3 * History::DEFAULT_WINDOW, &Plan::calm(), 0, async |world| {
+        let operator = Operator::new(&Endpoint::new(world), Trap::default());
+        edit(&operator, |_, it| it.keep_seconds = History::DEFAULT_WINDOW.as_secs()).await;
+        for _ in 0..2 {
+            operator.session(ROOT, "file", Duration::ZERO).await.unwrap();
+        }
+        let packs = keys(&operator, "repack/").into_iter().filter_map(|key| ObjectId::parse(&key));
+        Box::pin(script(&operator, Vec::from_iter(packs).try_into().unwrap())).await.unwrap();
+        operator.endpoint.check().await;
+    });
+    assert!(chronicle.violations.is_empty(), "{:#?}", chronicle.violations);
+}
+
+fn keys(operator: &Operator, prefix: &str) -> Vec<String> {
+    operator.endpoint.contents()[ROOT]
+        .keys()
+        .filter(|key| key.starts_with(prefix))
+        .cloned()
+        .collect()
+}
+
+async fn fsck(operator: &Operator, depth: Depth) -> Outcome<Report> {
+    Ok(tarn_volume::fsck(operator.process.clone(), operator.store(ROOT), depth).await?)
+}
+
+/// Changes the head, with all of the history moved into it.
+async fn edit(operator: &Operator, change: impl FnOnce(&mut Head, &mut History)) {
+    let world = &operator.endpoint.world;
+    let mut head = world.head().await;
+    let mut history = head.history.take().unwrap();
+    if let Some(archive) = history.archive.take() {
+        let stored = &operator.endpoint.contents()[ROOT][&archive.to_string()];
+        let Timeline { points, retained } = Timeline::decode(head.volume, archive, stored).unwrap();
+        history.recent.points.splice(..0, points);
+        history.recent.retained.extend(retained);
+    }
+    change(&mut head, &mut history);
+    world.bucket.objects.overwrite(Head::KEY, Head { history: Some(history), ..head }.encode());
+}
+
+fn retained(operator: &Operator, object: ObjectId, unused_from: u64) -> Retained {
+    let bytes = operator.endpoint.contents()[ROOT][&object.to_string()].len() as u64;
+    Retained { object, bytes, unused_from }
+}
+
+/// This is what f13bc70f leaves if it compacts the latest point while it is rolling back to that.
+#[test]
+fn a_live_pack_that_a_rollback_left_retained_is_reported_and_kept() {
+    for wait in [Duration::ZERO, 2 * History::DEFAULT_WINDOW] {
+        on_a_volume(async |operator, [_, live]| {
+            operator.roll_back(ROOT, State::Point(0)).await?;
+            edit(operator, |_, it| {
+                it.recent.retained.push(retained(operator, live, it.number - 1))
+            })
+            .await;
+            assert_eq!(fsck(operator, Depth::Metadata).await?.problems, [Problem::Misfiled(live)]);
+            sleep(wait).await;
+            operator.collect(ROOT).await
+        });
+    }
+}
+
+#[test]
+fn a_live_pack_that_is_already_listed_as_garbage_is_kept() {
+    on_a_volume(async |operator, [_, live]| {
+        operator.roll_back(ROOT, State::Point(0)).await?;
+        edit(operator, |head, _| head.garbage.objects.push(live)).await;
+        assert_eq!(fsck(operator, Depth::Metadata).await?.problems, [Problem::Condemned(live)]);
+        operator.collect(ROOT).await
+    });
+}
+
+#[test]
+fn a_pack_that_is_not_retained_for_a_point_that_uses_it_is_reported_and_kept() {
+    on_a_volume(async |operator, [earlier, _]| {
+        operator.collect(ROOT).await?;
+        edit(operator, |_, it| it.recent.retained.iter_mut().for_each(|it| it.unused_from = 0))
+            .await;
+        let report = fsck(operator, Depth::Metadata).await?;
+        assert_eq!(report.history_problems, [Problem::Misfiled(earlier)]);
+        operator.collect(ROOT).await
+    });
+}
+
+#[test]
+fn fsck_reads_the_bytes_that_only_a_point_needs() {
+    on_a_volume(async |operator, [earlier, _]| {
+        let (objects, key) = (&operator.endpoint.world.bucket.objects, earlier.to_string());
+        let sound = objects.snapshot()[&key].clone();
+        objects.overwrite(&key, vec![0; sound.len()].into());
+        let Report { problems, history_problems, .. } = fsck(operator, Depth::Data).await?;
+        assert_eq!(problems, []);
+        assert!(matches!(history_problems[..], [Problem::Damaged(object, _)] if object == earlier));
+        objects.overwrite(&key, sound);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_undo_stays_for_the_stores_day_whatever_the_clocks_and_the_limit() {
+    on_a_volume(async |operator, _| {
+        operator.roll_back(ROOT, State::Point(1)).await?;
+        // As if the clock of whoever rolled back had been far behind.
+        edit(operator, |_, it| it.recent.points.iter_mut().for_each(|it| it.until = 1)).await;
+        operator.retain(ROOT, Retention { keep_seconds: 0, bytes_max: Some(1), purges: 0 }).await?;
+        assert_eq!(operator.times(ROOT).await?.len(), 2);
+        sleep(History::DEFAULT_WINDOW).await;
+        operator.collect(ROOT).await?;
+        assert_eq!(operator.times(ROOT).await?.len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rollback_refuses_while_an_unfinished_purge_would_take_its_undo() {
+    on_a_volume(async |operator, _| {
+        edit(operator, |_, history| history.purge = Some(Purge::Scrubbing)).await;
+        let error = operator.roll_back(ROOT, State::Point(1)).await.unwrap_err();
+        assert!(error.to_string().contains("purge"), "{error}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rollback_whose_lost_pin_a_late_request_has_brought_back_fails() {
+    for countdown in 1..8 {
+        on_a_volume(async |operator, _| {
+            let trap = Trap { prefix: "pin", countdown: Mutex::new(Some(1)), ..Trap::default() };
+            let stalled = Operator::new(&operator.endpoint, trap);
+            let mut rollback = pin!(stalled.roll_back(ROOT, State::Point(1)));
+            run_until_sprung(&stalled.trap, &mut rollback).await;
+            let key = keys(operator, PinKey::DIRECTORY).remove(0);
+            let first_form = operator.endpoint.contents()[ROOT][&key].clone();
+            if countdown > 1 {
+                *stalled.trap.countdown.lock() = Some(countdown - 2);
+                run_until_sprung(&stalled.trap, &mut rollback).await;
+            }
+            stalled.process.pause();
+            sleep(Duration::from_secs(70)).await;
+            operator
+                .retain(ROOT, Retention { keep_seconds: 0, bytes_max: None, purges: 0 })
+                .await?;
+            operator.collect(ROOT).await?;
+            let _ = operator.store(ROOT).create(&key, first_form, Urgency::Foreground).await?;
+            stalled.process.resume();
+            assert!(rollback.await.is_err());
+            Ok(())
+        });
+    }
+}
+
+async fn run_until_sprung(trap: &Arc<Trap>, command: impl Future) {
+    tokio::select! {
+        biased;
+        () = trap.sprung.notified() => {}
+        _ = command => panic!("the command has ended"),
+    }
+}
