@@ -1,15 +1,4 @@
-"""`tarn copy` replaces a target that is mounted and being written, if that mount stalls for some seconds. Its writes are lost, and every call gives EIO.
-
-Kind: broken-promise
-Needs: one ordinary fault (the target's only mount is paused for well under 30 s)
-Promise: 212, "It never replaces a mounted, changed or unrelated volume", whose only exception is a dormant mount, and 66, "After a stall of
-    under 30 s a mount has its files, locks and changes".
-Cause: read, not traced. `copy` in crates/tarn/src/commands/copy.rs answers `Mounted` with `recover`, which takes over and suspends the silent
-    mount. `check_paused` in crates/volume/src/head.rs then passes, though the head still lists that member as one that `may_return`, and
-    `Target::publish` drops it. `destroy`, `move-log`, `rekey` and a purge all wait for a whole lease instead.
-Fix: have `Target::find` refuse, or wait, while any member may return. A rollback takes a stalled mount's volume too, but is documented to.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""The only mount of a copy stalls for some seconds while it is being written. `tarn copy` must refuse or wait, and not replace the volume."""
 import os
 import time
 
