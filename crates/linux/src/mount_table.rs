@@ -290,6 +290,12 @@ impl MountEntry {
     }
 }
 
+/// Whether `file` is in a mount of any volume.
+pub fn is_in_volume(file: impl AsFd) -> io::Result<bool> {
+    let table = fs::read("/proc/self/mountinfo")?;
+    Ok(rows(&table).filter_map(|fields| MountEntry::of(&fields)).any(|mount| mount.holds(&file)))
+}
+
 /// Every directory or file on which anything is mounted.
 pub fn mount_points() -> io::Result<Vec<PathBuf>> {
     let table = fs::read("/proc/self/mountinfo")?;

@@ -14,6 +14,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 use rustix::process::geteuid;
 use tarn_format::{Kind, RebuildableMark, Tally, Time};
+use tarn_linux::mount_table::is_in_volume;
 
 use super::tree::Node;
 use crate::access_list;
@@ -101,9 +102,11 @@ pub(super) fn close(file: File) -> io::Result<()> {
 
 /// Waits until all that has been done to the filesystem of `directory` is durable.
 ///
-/// The kernel passes no `syncfs` on to most FUSE mounts, but in a volume `fsync` of a directory does the same.
+/// In a volume the `fsync` does that for every closed file, and `syncfs` would commit other programs' unfinished rewrites.
 pub(super) fn sync(directory: &File) -> io::Result<()> {
-    syncfs(directory)?;
+    if !is_in_volume(directory)? {
+        syncfs(directory)?;
+    }
     match fsync(directory) {
         // Some filesystems cannot sync a directory.
         Err(Errno::INVAL | Errno::NOTSUP) => Ok(()),
