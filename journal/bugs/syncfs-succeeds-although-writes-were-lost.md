@@ -6,7 +6,7 @@
 
 **Cause.** It asked only the handles that were still open for writing.
 
-**Fix.** It ends by consulting [the record of losses](../no-success-on-a-loss.md), and fails once for each descriptor that a disk would fail.
+**Fix.** It ends by consulting [the record of losses](../no-success-on-a-loss.md), and fails once for each descriptor that a disk would fail. The changes that a lapse has taken go into the same record, so they fail a rename too.
 
 **Cost.** None until a mount has lost something. After that, each `syncfs` reads its caller's files in `/proc`.
 

@@ -39,6 +39,15 @@ impl Context {
         Ok(self.mount.check_lease().and(self.mount.check_life(life))?)
     }
 
+    /// Enters what lapses have taken in the record of losses. A program that renames a file, and only then opens
+    /// the directory to sync it, would otherwise never learn of that.
+    pub(crate) fn update_losses(&self) {
+        self.mount.hand_over_losses(|lost| {
+            lost.into_iter().for_each(|ino| self.open.losses.enter(ino));
+            self.open.losses.record(&self.open.estate);
+        });
+    }
+
     /// See [`References::note_unlinked`].
     pub(crate) fn note_unlinked(&self, ino: Ino, charge: Option<Arc<dyn Any + Send + Sync>>) {
         if let Some(references) = self.references.get() {

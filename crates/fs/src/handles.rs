@@ -291,10 +291,9 @@ impl Handles {
         }
         self.await_saved(&open).await?;
         self.context.mount.confirm_lease().await?;
-        let mount = &self.context.mount;
-        mount.check_life(open.life())?;
-        let lapse = mount.report_loss(open.file.ino);
-        self.context.open.report_loss(&open).and(lapse.map_err(Errno::from))
+        self.context.mount.check_life(open.life())?;
+        self.context.update_losses();
+        self.context.open.report_loss(&open)
     }
 
     /// Waits until all that has been committed is durable. If it is, nobody is asked, since a machine's `sync` comes to every mount.
@@ -303,13 +302,15 @@ impl Handles {
         Ok(self.context.mount.check_lease()?)
     }
 
-    /// Whether this mount has ever lost a write.
+    /// Whether this mount has ever lost a write or a change.
     pub fn has_lost_any(&self) -> bool {
+        self.context.update_losses();
         self.context.open.losses.has_any()
     }
 
     /// The end of a `syncfs`: fails if there has been a loss of which its descriptor has yet to hear.
     pub fn report_losses_to(&self, syncer: Syncer<'_>) -> Result<()> {
+        self.context.update_losses();
         self.context.open.report_losses_to(syncer)
     }
 

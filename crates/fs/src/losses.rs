@@ -1,7 +1,7 @@
 //! The record of writes that were accepted, and will never be saved.
 //!
 //! A write is lost if it is still staged when its last writer goes, if its commit is refused, or if it is a
-//! store through a mapping whose page cannot be staged. Often no call is waiting to be told. So each
+//! store through a mapping whose page cannot be staged. A lapse can take committed changes too. Often no call is waiting to be told. So each
 //! loss is recorded here, and fails:
 //!
 //! - the next fsync through each handle that was open on the file, and the file's first through any other;
@@ -121,6 +121,11 @@ impl Losses {
 
     pub(crate) fn note(&self, ino: Ino) {
         self.counts[ino.0 as usize % COUNTS].fetch_add(1, Ordering::Relaxed);
+        self.enter(ino);
+    }
+
+    /// The same, for a loss that has been counted as a lapse.
+    pub(crate) fn enter(&self, ino: Ino) {
         let mut ledger = self.ledger.lock();
         ledger.unreported.insert(alone(ino));
         ledger.rewritten.remove(alone(ino));

@@ -198,6 +198,7 @@ impl Names {
         name: &[u8],
     ) -> Result<Stat> {
         let key = inode::entry_key(parent, name)?;
+        self.context.update_losses();
         self.commits.commit_inode(ino).await?;
         let mut recalled = Vec::new();
         self.context

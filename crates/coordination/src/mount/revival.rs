@@ -94,14 +94,18 @@ impl Mount {
             .with_state(|state| state.lost_earlier.get(&ino).is_some_and(|it| it.life >= life))
     }
 
-    /// Fails, once, if an earlier life lost changes to `ino`. A program that renames a file, and
-    /// only then opens the directory to sync it, would otherwise never learn of the loss.
-    pub fn report_loss(&self, ino: Ino) -> Result<(), Unavailable> {
-        let was_lost = self.shared.with_state(|state| {
-            let loss = state.lost_earlier.get_mut(&ino);
-            loss.is_some_and(|it| !std::mem::replace(&mut it.is_reported, true))
-        });
-        if was_lost { Err(Unavailable::Lapsed) } else { Ok(()) }
+    /// Gives `note` the inodes whose changes an earlier life has lost, if there are any that it has not had. The caller
+    /// answers for reporting them from then on.
+    pub fn hand_over_losses(&self, note: impl FnOnce(Vec<Ino>)) {
+        self.shared.with_state(|state| {
+            let lost = Vec::from_iter(state.lost_earlier.iter_mut().filter_map(|(ino, loss)| {
+                (!std::mem::replace(&mut loss.is_reported, true)).then_some(*ino)
+            }));
+            if !lost.is_empty() {
+                note(lost);
+                state.record_standing();
+            }
+        })
     }
 }
 

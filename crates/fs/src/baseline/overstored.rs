@@ -48,6 +48,10 @@ impl Overstored {
         }
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub(super) fn stretches(&self) -> Vec<Stretch> {
         self.0.values().cloned().collect()
     }

@@ -47,6 +47,7 @@ impl Names {
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
         let (mut committed, mut recalled, mut replaced) = (Vec::new(), Vec::new(), None);
         loop {
+            self.context.update_losses();
             let attempt = self.context.change(|transaction, now| {
                 let source: Entry = transaction.get(&from)?.ok_or(Errno(libc::ENOENT))?;
                 let target: Option<Entry> = transaction.get(&to)?;
