@@ -6,7 +6,7 @@
 
 **Cause.** A run turned on the hook. Git asks it before it rewrites that file, and then stages nothing, since the entry is marked as unchanged.
 
-**Fix.** A run sets nothing for git ([the decision](../fsmonitor.md#a-run-no-longer-turns-it-on)).
+**Fix.** A run sets nothing for git ([the decision](../fsmonitor.md#a-run-no-longer-turns-it-on)). For those who turn it on themselves, the hook now always names `.gitmodules` (`programs/fsmonitor.rs`).
 
 **Cost.** See that decision.
 

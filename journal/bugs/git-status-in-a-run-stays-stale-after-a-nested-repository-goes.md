@@ -6,7 +6,7 @@
 
 **Cause.** A run turned on `core.untrackedCache`, which records a nested repository only as a name in its parent.
 
-**Fix.** A run sets nothing for git ([the decision](../fsmonitor.md#a-run-no-longer-turns-it-on)).
+**Fix.** A run sets nothing for git ([the decision](../fsmonitor.md#a-run-no-longer-turns-it-on)). For those who turn it on themselves, the hook now names each untracked directory of which git has cached only the name (`programs/fsmonitor.rs`).
 
 **Cost.** See that decision.
 

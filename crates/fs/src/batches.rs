@@ -102,9 +102,7 @@ impl Batches {
             gated.extend(run.map(|run| (tag, run)));
         });
         self.record(directory, &batches[&directory]);
-        if kind == BatchKind::Run {
-            self.context.open.openers(|openers| openers.note_run(directory, open.file.ino));
-        }
+        self.context.open.openers(|openers| openers.note_run(directory, open.file.ino));
         Ok(tag)
     }
 

@@ -14,7 +14,11 @@ pub(crate) struct Openers {
     counts: BTreeMap<Ino, Counts>,
     /// The directories that both have open.
     pub(crate) shared_directories: BTreeSet<Ino>,
-    /// The handles on which runs were begun, which count for neither.
+    /// The same for files.
+    pub(crate) shared_files: BTreeSet<Ino>,
+    /// How many handles outsiders have on directories.
+    pub(crate) outsiders_directories: isize,
+    /// The handles on which runs and batches were begun, which count for neither.
     of_runs: BTreeSet<Handle>,
 }
 
@@ -47,10 +51,15 @@ impl Openers {
     fn count(&mut self, (ino, is_directory): (Ino, bool), is_member: bool, change: isize) {
         let counts = self.counts.entry(ino).or_default();
         *if is_member { &mut counts.members } else { &mut counts.outsiders } += change;
-        match is_directory && counts.members > 0 && counts.outsiders > 0 {
-            true => self.shared_directories.insert(ino),
-            false => self.shared_directories.remove(&ino),
+        let shared =
+            if is_directory { &mut self.shared_directories } else { &mut self.shared_files };
+        match counts.members > 0 && counts.outsiders > 0 {
+            true => shared.insert(ino),
+            false => shared.remove(&ino),
         };
+        if is_directory && !is_member {
+            self.outsiders_directories += change;
+        }
         if *counts == Counts::default() {
             self.counts.remove(&ino);
         }

@@ -65,6 +65,16 @@ impl Outsiders {
         self.context.open.is_any_directory_shared.load(Ordering::SeqCst)
     }
 
+    /// The files that an outsider and a member have open.
+    pub fn shared_files(&self) -> Vec<Ino> {
+        self.context.open.openers(|openers| openers.shared_files.iter().copied().collect())
+    }
+
+    /// Whether an outsider has any directory open.
+    pub fn have_any_directory_open(&self) -> bool {
+        self.context.open.openers(|openers| openers.outsiders_directories > 0)
+    }
+
     /// Notes that the running call is about to be let through `directory`.
     pub fn note_passage(&self, directory: Ino) {
         if matches!(Party::current(), Party::Outsider(_)) {

@@ -14,6 +14,7 @@ use tarn_linux::mount_table::MountEntry;
 
 use crate::caller::Caller;
 use crate::covered::covered;
+use crate::kernel_attributes::type_bits;
 
 /// The most that the number of an `ioctl` can describe on every architecture.
 const BUFFER_BYTES: usize = (1 << 13) - 1;
@@ -21,6 +22,8 @@ const BUFFER_BYTES: usize = (1 << 13) - 1;
 const PATHS_MAX: usize = 128;
 /// The number of the `ioctl`.
 pub(crate) const BULK_STAT: u32 = libc::_IOWR::<[u8; BUFFER_BYTES]>(b'T' as u32, 0x20) as u32;
+/// The same, of a daemon that follows the stamps with their modes.
+pub(crate) const BULK_STAT_WITH_MODES: u32 = BULK_STAT + 1;
 
 /// The attributes of which one at least differs after any change to an inode.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,6 +36,9 @@ pub struct Stamp {
     pub modified: Time,
     /// `st_ctime`, in nanoseconds.
     pub changed: Time,
+    /// `st_mode`.
+    #[serde(skip)]
+    pub mode: u32,
 }
 
 /// The stamp of each of `paths` below `directory`, which must be in a mount of Tarn.
@@ -53,11 +59,17 @@ pub fn bulk_stat(directory: BorrowedFd<'_>, paths: &[&[u8]]) -> io::Result<Vec<O
         let (group, mut buffer) = (&rest[..fit.count().max(1)], [0; BUFFER_BYTES]);
         postcard::to_slice(group, &mut buffer).map_err(io::Error::other)?;
         // SAFETY: the number says how large the buffer is, and the kernel keeps within that.
-        if unsafe { libc::ioctl(directory.as_raw_fd(), BULK_STAT as _, buffer.as_mut_ptr()) } != 0 {
+        if unsafe {
+            libc::ioctl(directory.as_raw_fd(), BULK_STAT_WITH_MODES as _, buffer.as_mut_ptr())
+        } != 0
+        {
             return Err(io::Error::last_os_error());
         }
-        match postcard::from_bytes::<Vec<Option<Stamp>>>(&buffer) {
-            Ok(answers) if answers.len() == group.len() => stamps.extend(answers),
+        match postcard::from_bytes::<(Vec<Option<Stamp>>, Vec<u32>)>(&buffer) {
+            Ok((answers, modes)) if [answers.len(), modes.len()] == [group.len(); 2] => {
+                let with_mode = |(stamp, mode): (Option<_>, _)| Some(Stamp { mode, ..stamp? });
+                stamps.extend(answers.into_iter().zip(modes).map(with_mode));
+            }
             _ => return Err(io::ErrorKind::InvalidData.into()),
         }
     }
@@ -85,14 +97,15 @@ pub(crate) async fn answer(
         }
         None => vec![None; paths.len()],
     };
-    let stamp = |Stat { ino, attributes: Attributes { size, modified, changed, .. } }| Stamp {
-        ino: ino.0,
-        size,
-        modified,
-        changed,
+    let stamp = |Stat {
+                     ino,
+                     attributes: Attributes { size, modified, changed, kind, mode, .. },
+                 }| {
+        Stamp { ino: ino.0, size, modified, changed, mode: type_bits(kind) | u32::from(mode) }
     };
     let stamps: Vec<_> = stats.into_iter().map(|stat| stat.map(stamp)).collect();
-    Ok(postcard::to_stdvec(&stamps).expect("stamps serialise").into())
+    let modes: Vec<_> = stamps.iter().map(|stamp| stamp.map_or(0, |it| it.mode)).collect();
+    Ok(postcard::to_stdvec(&(stamps, modes)).expect("stamps serialise").into())
 }
 
 /// Whether `caller` may search `directory`, judged by the user and group in the request alone. A

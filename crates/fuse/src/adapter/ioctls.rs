@@ -10,7 +10,7 @@ use tarn_linux::mount_table::MountEntry;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
-use crate::bulk_stat::{self, BULK_STAT};
+use crate::bulk_stat::{self, BULK_STAT, BULK_STAT_WITH_MODES};
 use crate::caller::Caller;
 use crate::ioctls::{BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, SETTLE_RUN};
 use crate::kernel_cache::KernelCache;
@@ -78,7 +78,7 @@ impl Ioctls {
                 let count = self.filesystem.batches.count_losses();
                 return Ok(Bytes::copy_from_slice(&count.to_ne_bytes()));
             }
-            BULK_STAT => {
+            BULK_STAT | BULK_STAT_WITH_MODES => {
                 let directory = self.nodes.ino(node);
                 return bulk_stat::answer(
                     &self.filesystem,

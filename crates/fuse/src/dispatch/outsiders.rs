@@ -2,7 +2,7 @@
 //!
 //! **A reply waits for the marks of whatever it lets an outsider learn.** For an outsider's own call, those are the
 //! marks of the keys that it has read. But the kernel also tells outsiders of a member's calls by itself: through a watch, a
-//! mapping, a FIFO, a directory's lock or `getcwd`. There the member is the one who waits.
+//! mapping, a file's size, a FIFO, a directory's lock or `getcwd`. There the member is the one who waits.
 
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
@@ -38,14 +38,30 @@ impl Dispatcher {
     /// What a member's request must wait for before it is carried out, since the kernel will tell an outsider of it.
     pub(super) fn mark_before(&self, request: Heading) -> Option<Mark> {
         let ino = || self.adapter.cache.nodes.ino(request.copied_to.unwrap_or(request.node));
-        // A truncation takes pages from the outsider's mapping, for one.
-        let changes_mapping = request.is_change
-            && self.adapter.cache.nodes.may_be_mapped(ino())
-            && self.outsiders().have_open(ino());
-        // A close waits afterwards, and so for itself too.
-        let is_overheard = request.kind != Ok(FUSE_FLUSH) && self.is_overheard(request);
-        let is_told = changes_mapping || is_overheard || self.moves_outsider(request);
+        // The kernel shows a change in a mapping, in the size that `FIONREAD` goes by, and to dnotify.
+        let changes_open_inode = request.is_change && self.outsiders().have_open(ino());
+        // A close waits afterwards, and so for itself too. dnotify has no event for it.
+        let is_overheard = request.kind != Ok(FUSE_FLUSH)
+            && (self.is_overheard(request) || self.may_reach_dnotify(request));
+        let is_told = changes_open_inode || is_overheard || self.moves_outsider(request);
         is_told.then(|| self.outsiders().last_close())?
+    }
+
+    /// The kernel does not say which of an outsider's open directories have such a watch.
+    fn may_reach_dnotify(&self, request: Heading) -> bool {
+        let nodes = &self.adapter.cache.nodes;
+        let is_watched = |node, _| {
+            (node == NodeId::ROOT || nodes.is_directory(node))
+                && self.outsiders().have_open(nodes.ino(node))
+        };
+        self.outsiders().have_any_directory_open() && self.raises_event(request, is_watched)
+    }
+
+    /// Whether a member could store to a page that an outsider can see, which sends no request.
+    fn may_share_pages(&self, is_chosen: impl Fn(Ino) -> bool) -> bool {
+        let may_store = |ino| is_chosen(ino) && self.adapter.cache.nodes.may_be_dirty(ino);
+        self.outsiders().last_close().is_some()
+            && self.outsiders().shared_files().into_iter().any(may_store)
     }
 
     /// Whether `request` may change the path that the kernel gives for an outsider's working directory or open file.
@@ -125,6 +141,14 @@ impl Dispatcher {
             }
             _ => {}
         }
+        is_joined |= match request.kind {
+            Ok(FUSE_LOOKUP | FUSE_GETATTR) => false,
+            // These can begin the sharing, while a close is pending.
+            Ok(FUSE_OPEN | FUSE_READ) if !request.is_change => {
+                self.may_share_pages(|it| it == ino())
+            }
+            _ => self.may_share_pages(|it| is_member || it == ino()),
+        };
         let Learnt { keys, tallies } = Learnt::current();
         let shows_tallies = match request.kind {
             _ if tallies.is_none() => false,
@@ -141,6 +165,14 @@ impl Dispatcher {
         if !eavesdroppers.has_any() {
             return false;
         }
+        self.raises_event(request, |node, only_reads| {
+            eavesdroppers.may_hear(cache.nodes.ino(node), only_reads)
+        })
+    }
+
+    /// `is_watched` is also told whether the event would be that of a mere read.
+    fn raises_event(&self, request: Heading, is_watched: impl Fn(NodeId, bool) -> bool) -> bool {
+        let cache = &self.adapter.cache;
         let writes = |handle| cache.files.get(handle).is_ok_and(|file| file.access.writes);
         let only_reads = match request.kind {
             _ if request.is_change => false,
@@ -148,7 +180,7 @@ impl Dispatcher {
             Ok(FUSE_OPEN | FUSE_READ | FUSE_FLUSH | FUSE_OPENDIR | FUSE_READDIR) => true,
             _ => return false,
         };
-        let is_watched = |node| eavesdroppers.may_hear(cache.nodes.ino(node), only_reads);
+        let is_watched = |node| is_watched(node, only_reads);
         let subject = request.copied_to.unwrap_or(request.node);
         self.files_locked_by(request).into_iter().chain([request.node]).any(is_watched)
             || !request.changes_names()

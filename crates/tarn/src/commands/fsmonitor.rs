@@ -18,13 +18,15 @@ use std::path::{Path, PathBuf};
 
 use tarn_fuse::bulk_stat;
 
-use self::git_index::{Trusted, TrustedPath};
+use self::git_index::{Trusted, TrustedPath, join};
 use crate::failure::Failure;
 
 /// The answer that makes git look at every path itself.
 const EVERYTHING: &[u8] = b"/";
 /// Git lists a directory again when it is told of any name in it, whether or not that exists.
 const ANY_NAME: &[u8] = b".tarn-fsmonitor";
+/// `git mv` and `git rm` rewrite this and stage it, after they have asked the hook.
+const SUBMODULES: &[u8] = b".gitmodules";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -59,13 +61,13 @@ pub(crate) fn run(Args { token, .. }: Args) -> Result<(), Failure> {
 
 /// What to tell a git that has read the index which holds `token`. The work tree is our directory.
 fn changed_paths(token: &[u8]) -> io::Result<Vec<Vec<u8>>> {
-    let Trusted { files, directories } = read_index(token)?;
+    let Trusted { files, directories, unlisted } = read_index(token)?;
     let (work_tree, covered) = (File::open(".")?, mount_points_below()?);
     let mut changed = changed_among(files, &work_tree, &covered)?;
     for directory in changed_among(directories, &work_tree, &covered)? {
-        let separator: &[u8] = if directory.is_empty() { b"" } else { b"/" };
-        changed.push([&directory, separator, ANY_NAME].concat());
+        changed.push(join(&directory, ANY_NAME));
     }
+    changed.extend(unlisted);
     Ok(changed)
 }
 
@@ -80,6 +82,7 @@ fn changed_among(
     let changed =
         trusted.into_iter().zip(stamps).filter(|(TrustedPath { path, recorded }, stamp)| {
             stamp.is_none_or(|stamp| !recorded.matches(&stamp))
+                || path == SUBMODULES
                 || covered.iter().any(|point| as_path(path).starts_with(point))
         });
     Ok(changed.map(|(trusted, _)| trusted.path).collect())

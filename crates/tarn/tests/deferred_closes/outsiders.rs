@@ -135,6 +135,29 @@ fn by_a_page_that_the_member_has_filled() {
     .check(ANYWHERE);
 }
 
+#[test]
+fn by_a_store_to_a_page_that_the_member_maps_after_its_close() {
+    Channel {
+        tell: "pages = mmap.mmap(file(), 1); pages[:] = b'1'",
+        outsider_prepares: "pages = mapped(); pages[0]",
+        listen: "until(lambda: pages[:1] == b'1')",
+        ..Channel::default()
+    }
+    .check(HERE);
+}
+
+#[test]
+fn by_dnotify_of_a_write_in_the_directory() {
+    Channel {
+        member_prepares: "sign = file()",
+        tell: "os.write(sign, b'1')",
+        outsider_prepares: "import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO]); \
+            fcntl.fcntl(os.open('signs', 0), fcntl.F_NOTIFY, fcntl.DN_MODIFY)",
+        listen: "signal.sigwait([signal.SIGIO])",
+    }
+    .check(HERE);
+}
+
 fn check_lock(opening: &str, lock: &str, outsiders: &[Outsider]) {
     let is_free = format!(
         "works({lock}, held, fcntl.LOCK_EX | fcntl.LOCK_NB) and works({lock}, held, fcntl.LOCK_UN)"

@@ -132,6 +132,23 @@ fn every_kind_of_change_on_another_mount_shows_at_once() {
     }
 }
 
+#[test]
+fn the_hook_sees_modes_submodules_and_nested_repositories() {
+    let testbed = testbed();
+    let mount = testbed.mount();
+    let repository = Repository::create(&testbed, &mount, "");
+    let script = "git config status.showUntrackedFiles all; git init -q nested; git init -q ignored/library
+        git -C ignored/library -c user.name=T -c user.email=t@example.org commit -qm first --allow-empty
+        git -c protocol.file.allow=always submodule -q add ./ignored/library lib; git commit -qm lib
+        chmod +x top; for turn in 1 2 3; do sleep 1.1; git -c core.fileMode=false status; done";
+    repository.run(&mount, script);
+    assert_eq!(repository.status(&mount), " M top\n?? nested/");
+    mount.run("rm -r nested/.git; touch nested/new lib/new");
+    assert_eq!(repository.status(&mount), " M lib\n M top\n?? nested/new");
+    let script = "git mv lib moved; git config --blob :.gitmodules submodule.lib.path";
+    assert_eq!(repository.run(&mount, script), "moved");
+}
+
 /// These write the index several times, or use one of their own.
 #[test]
 fn git_commands_act_on_changes_that_only_the_hook_has_told_them_of() {

@@ -2,6 +2,8 @@
 //!
 //! The format is in `gitformat-index(5)`. Whatever is not understood gives `None`.
 
+use std::collections::HashSet;
+
 use tarn_fuse::Stamp;
 
 /// The lengths of SHA-1 and SHA-256. The index does not say which it uses, but parses with only one.
@@ -11,11 +13,14 @@ const HAS_EXTENDED_FLAGS: u16 = 0x4000;
 const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 
 /// What git takes on trust.
+#[derive(Default)]
 pub(super) struct Trusted {
     /// The tracked files that it last found unchanged.
     pub(super) files: Vec<TrustedPath>,
     /// The directories whose untracked files it has cached. The root's path is empty.
     pub(super) directories: Vec<TrustedPath>,
+    /// The untracked directories of which it has cached only the name, as it does for a nested repository.
+    pub(super) unlisted: Vec<Vec<u8>>,
 }
 
 pub(super) struct TrustedPath {
@@ -30,6 +35,8 @@ pub(super) struct StatData {
     modified: [u32; 2],
     ino: u32,
     size: u32,
+    /// A cached directory has none.
+    mode: Option<u32>,
 }
 
 impl StatData {
@@ -40,7 +47,13 @@ impl StatData {
             [seconds as u32, time.rem_euclid(NANOSECONDS_PER_SECOND) as u32]
         };
         let (changed, modified) = (split(stamp.changed), split(stamp.modified));
-        *self == Self { changed, modified, ino: stamp.ino as u32, size: stamp.size as u32 }
+        // A submodule's is that of no file, so git always looks inside.
+        let mode = self.mode.map(|_| match stamp.mode & libc::S_IFMT {
+            libc::S_IFREG if stamp.mode & libc::S_IXUSR != 0 => libc::S_IFREG | 0o755,
+            libc::S_IFREG => libc::S_IFREG | 0o644,
+            kind => kind,
+        });
+        *self == Self { changed, modified, ino: stamp.ino as u32, size: stamp.size as u32, mode }
     }
 }
 
@@ -55,20 +68,20 @@ impl Trusted {
 
     fn parse_with(mut index: Reader<'_>, hash_bytes: usize, token: &[u8]) -> Option<Self> {
         let entries = entries(&mut index, hash_bytes)?;
-        let (mut is_dirty, mut directories) = (None, Vec::new());
+        let (mut is_dirty, mut cached) = (None, Self::default());
         while !index.0.is_empty() {
             let (signature, length) = (index.take(4)?, index.u32()?);
             let extension = Reader(index.take(length as usize)?);
             match signature {
                 b"FSMN" => is_dirty = Some(dirty_entries(extension, token, entries.len())?),
-                b"UNTR" => directories = cached_directories(extension, hash_bytes)?,
+                b"UNTR" => cached = cached_directories(extension, hash_bytes)?,
                 [b'A'..=b'Z', ..] => {}
                 // The others change what the entries mean, as that of a split index does.
                 _ => return None,
             }
         }
         let trusted = entries.into_iter().zip(is_dirty?).filter(|(_, is_dirty)| !is_dirty);
-        Some(Self { files: trusted.map(|(entry, _)| entry).collect(), directories })
+        Some(Self { files: trusted.map(|(entry, _)| entry).collect(), ..cached })
     }
 }
 
@@ -107,7 +120,7 @@ fn dirty_entries(mut extension: Reader<'_>, token: &[u8], count: usize) -> Optio
     extension.bitmap(count)
 }
 
-fn cached_directories(mut extension: Reader<'_>, hash_bytes: usize) -> Option<Vec<TrustedPath>> {
+fn cached_directories(mut extension: Reader<'_>, hash_bytes: usize) -> Option<Trusted> {
     // Git itself checks where the cache was made, its flags, and the files of patterns to ignore.
     let location_bytes = extension.varint()?;
     extension.take(location_bytes)?;
@@ -115,32 +128,45 @@ fn cached_directories(mut extension: Reader<'_>, hash_bytes: usize) -> Option<Ve
     extension.string()?;
 
     let mut paths: Vec<Vec<u8>> = Vec::new();
+    let mut unlisted = Vec::new();
     // The tree is listed depth first. These are the places in `paths` of the present directory's
     // ancestors, each with the number of its children that are still to come.
     let mut ancestors: Vec<(usize, usize)> = Vec::new();
     for _ in 0..extension.varint()? {
         let (untracked, children) = (extension.varint()?, extension.varint()?);
         let name = extension.string()?;
-        (0..untracked).try_for_each(|_| extension.string().map(drop))?;
+        let untracked: Vec<_> =
+            (0..untracked).map(|_| extension.string()).collect::<Option<_>>()?;
         while ancestors.pop_if(|(_, to_come)| *to_come == 0).is_some() {}
         let parent = ancestors.last_mut().map_or(&[][..], |(parent, to_come)| {
             *to_come -= 1;
             &paths[*parent]
         });
-        let path = if parent.is_empty() { name.to_vec() } else { [parent, b"/", name].concat() };
+        let path = join(parent, name);
+        unlisted.extend(
+            untracked.iter().filter_map(|name| Some(join(&path, name.strip_suffix(b"/")?))),
+        );
         ancestors.push((paths.len(), children));
         paths.push(path);
     }
     if paths.is_empty() {
-        return Some(Vec::new());
+        return Some(Trusted::default());
     }
     let is_valid = extension.bitmap(paths.len())?;
     let _is_check_only = extension.bitmap(paths.len())?;
     let _has_gitignore = extension.bitmap(paths.len())?;
     let valid = paths.into_iter().zip(is_valid).filter(|(_, is_valid)| *is_valid);
-    valid
+    let directories: Vec<_> = valid
         .map(|(path, _)| Some(TrustedPath { path, recorded: extension.stat_data(false)? }))
-        .collect()
+        .collect::<Option<_>>()?;
+    let listed: HashSet<_> = directories.iter().map(|directory| &directory.path).collect();
+    unlisted.retain(|path| !listed.contains(path));
+    Some(Trusted { files: Vec::new(), directories, unlisted })
+}
+
+/// The root's path is empty.
+pub(super) fn join(directory: &[u8], name: &[u8]) -> Vec<u8> {
+    if directory.is_empty() { name.to_vec() } else { [directory, b"/", name].concat() }
 }
 
 /// The bytes that are still to be read.
@@ -178,13 +204,14 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// An entry has a mode among these fields, and a cached directory has not. The mode and the
-    /// owner need no comparing, since neither changes without the change time.
+    /// An entry has a mode among these fields, and a cached directory has not. The owner
+    /// needs no comparing, since it does not change without the change time.
     fn stat_data(&mut self, has_mode: bool) -> Option<StatData> {
         let (changed, modified) = ([self.u32()?, self.u32()?], [self.u32()?, self.u32()?]);
         let (_device, ino) = (self.u32()?, self.u32()?);
-        self.take(if has_mode { 12 } else { 8 })?;
-        Some(StatData { changed, modified, ino, size: self.u32()? })
+        let mode = if has_mode { Some(self.u32()?) } else { None };
+        let _owner = self.take(8)?;
+        Some(StatData { changed, modified, ino, size: self.u32()?, mode })
     }
 
     /// An EWAH bitmap of `length` bits. Each marker word describes a run of words whose bits are all
