@@ -3,6 +3,7 @@
 use tarn_coordination::{Mount, Setup, VolumeStatus};
 use tarn_format::Head;
 use tarn_store::Object;
+use tarn_upkeep::history_of;
 
 use crate::VolumeError;
 use crate::abandonment::await_solitude;
@@ -40,13 +41,17 @@ pub(crate) async fn at_rest(setup: Setup, stalled: Stalled) -> Result<(Head, Obj
         Ok::<_, VolumeError>((Head::decode(&stored.bytes)?, stored))
     };
     let (mut head, mut stored) = read().await?;
-    if stalled.check_unmounted(&head).is_err()
-        && !VolumeStatus::take(&setup).await?.steward_answered
-    {
+    let is_purging = history_of(&head).purge.is_some();
+    let needs_steward = is_purging || stalled.check_unmounted(&head).is_err();
+    if needs_steward && !VolumeStatus::take(&setup).await?.steward_answered {
         let mount = Mount::start(setup).await?;
         // The head shows whether these have succeeded.
         if stalled == Stalled::Outwait {
             let _ = await_solitude(&store, &address).await;
+        }
+        // Its last step would otherwise take the points that are made from now on.
+        if is_purging {
+            let _ = mount.collect_garbage().await;
         }
         let _ = mount.leave().await;
         (head, stored) = read().await?;

@@ -1,7 +1,8 @@
 //! Putting a volume that is not mounted back as it was, in place.
 //!
 //! 1. Pin the target, as a snapshot is already.
-//! 2. If mounts have died, serve as steward for a moment, which seals their lanes and checkpoints them.
+//! 2. If mounts have died, serve as steward for a moment, which seals their lanes and checkpoints them. That also
+//!    finishes a purge.
 //! 3. Write a [`Fence`], and prove that the pin was never lost. Whoever is deleting the garbage of an earlier
 //!    head then sees one or the other. `upkeep/src/pins.rs` has the rule.
 //! 4. Replace the head. Its epoch and writer ids go on rising, and with them the names of objects and inodes.
@@ -56,6 +57,8 @@ async fn to_pinned(
     proof: impl AsyncFn() -> Result<Pin, VolumeError>,
 ) -> Result<Millis, VolumeError> {
     let (host, store) = (setup.host.clone(), setup.store.clone());
+    // A recovery would raise it.
+    let level = current_head(&volume_of(&store)?).await?.level;
     let ((mut old, stored), then) =
         futures::try_join!(at_rest(setup, Stalled::Suspend), current_head(target))?;
     if then.volume != old.volume {
@@ -74,7 +77,7 @@ async fn to_pinned(
     let (manifest, history, ()) = futures::try_join!(
         upkeep.index_after_rollback(&old, &then, &earlier).err_into(),
         upkeep.history_after_rollback(&old, &then, &earlier).err_into(),
-        fence(&store, Fence(next_writer), old.level.min(then.level), proof)
+        fence(&store, Fence(next_writer), level.min(then.level), proof)
     )?;
     let mut next = Head {
         revision: old.revision + 1,

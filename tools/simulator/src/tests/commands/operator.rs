@@ -46,7 +46,7 @@ impl Operator {
         self.endpoint.store(&self.process, &self.trap, url)
     }
 
-    fn setup(&self, url: &str) -> Setup {
+    pub(super) fn setup(&self, url: &str) -> Setup {
         let world = &self.endpoint.world;
         let address = format!("machine-{}:1", world.dice.between(0, u64::MAX));
         Setup {

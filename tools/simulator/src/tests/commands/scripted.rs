@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_coordination::Retention;
-use tarn_format::{Head, History, ObjectId, PinKey, Purge, Retained, Timeline};
+use tarn_format::{Head, History, Identity, ObjectId, Pin, PinKey, Purge, Retained, Timeline};
 use tarn_store::Urgency;
 use tarn_volume::{Depth, Problem, Report};
 use tokio::time::sleep;
@@ -133,11 +133,12 @@ fn an_undo_stays_for_the_stores_day_whatever_the_clocks_and_the_limit() {
 }
 
 #[test]
-fn a_rollback_refuses_while_an_unfinished_purge_would_take_its_undo() {
+fn a_rollback_first_finishes_a_purge_that_would_take_its_undo() {
     on_a_volume(async |operator, _| {
         edit(operator, |_, history| history.purge = Some(Purge::Scrubbing)).await;
-        let error = operator.roll_back(ROOT, State::Point(1)).await.unwrap_err();
-        assert!(error.to_string().contains("purge"), "{error}");
+        let undo = operator.roll_back(ROOT, State::Point(0)).await?;
+        operator.collect(ROOT).await?;
+        assert_eq!(operator.times(ROOT).await?[0], undo);
         Ok(())
     });
 }
@@ -168,6 +169,41 @@ fn a_rollback_whose_lost_pin_a_late_request_has_brought_back_fails() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_rollback_of_level_0_leaves_a_pin_for_deleters_that_know_no_fence() {
+    on_a_volume(async |operator, _| {
+        let world = &operator.endpoint.world;
+        let head = world.head().await;
+        world.bucket.objects.overwrite(Head::KEY, in_format_3(&head).into());
+        // Its one point is always of the present moment.
+        let soon = operator.times(ROOT).await?[0] + 1000;
+        let (point, _) = tarn_volume::open_point(&operator.store(ROOT), soon).await?;
+        tarn_volume::rollback(operator.setup(ROOT), point).await?;
+
+        let [key] = keys(operator, "pin/")
+            .into_iter()
+            .filter_map(|key| PinKey::parse(&key))
+            .collect::<Vec<_>>()[..]
+        else {
+            panic!("there is not exactly one pin");
+        };
+        let pin = Pin::decode(key, &operator.endpoint.contents()[ROOT][&key.to_string()])?;
+        assert_eq!(pin.base.runs, head.manifest.runs);
+        assert_eq!(tarn_volume::destroy(operator.store(ROOT)).await?.dependants, 0);
+        assert!(keys(operator, "pin/").is_empty());
+        Ok(())
+    });
+}
+
+fn in_format_3(head: &Head) -> Vec<u8> {
+    let Head { volume, revision, nonce, epoch, steward, next_writer, members, .. } = head;
+    let Head { stray_read_lease, manifest, garbage, secret, log, kinship, .. } = head;
+    let office = (volume, revision, nonce, epoch, steward, next_writer, members);
+    let fields = (office, stray_read_lease, manifest, garbage, secret, log, kinship);
+    let frame = tarn_format::frame::encode(Identity::Head, &postcard::to_stdvec(&fields).unwrap());
+    [&head.encode()[..4], &3u32.to_le_bytes(), &frame].concat()
 }
 
 async fn run_until_sprung(trap: &Arc<Trap>, command: impl Future) {
