@@ -55,6 +55,11 @@ pub enum ConfigError {
         "the URL in {0} has an @ after a slash; leave out any password, or write the @ of a path as %40"
     )]
     Ambiguous(String),
+    /// Requests for this bucket would go to whichever the endpoint names.
+    #[error(
+        "the endpoint {0} does not name the bucket {1}; give the store's own, and unset AWS_VIRTUAL_HOSTED_STYLE_REQUEST"
+    )]
+    OtherBucket(String, String),
     /// `AWS_CA_BUNDLE` does not name a file of certificates.
     #[error("cannot use the CA bundle {0}: {1}")]
     Bundle(String, String),
@@ -316,7 +321,11 @@ impl S3Config {
         let variables = self.variables.iter().filter(|(name, _)| is_passed_on(name));
         let mut builder =
             variables.fold(AmazonS3Builder::new(), |it, (name, value)| set(it, name, value));
-        let Route { endpoint, is_virtual_hosted, is_express } = self.route(bucket);
+        let route = self.route(bucket);
+        if !route.leads_to(bucket) {
+            return Err(ConfigError::OtherBucket(route.endpoint, bucket.to_owned()));
+        }
+        let Route { endpoint, is_virtual_hosted, is_express } = route;
         if is_express {
             builder = builder.with_s3_express(true);
         }

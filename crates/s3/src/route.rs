@@ -57,6 +57,16 @@ impl Way<'_> {
     }
 }
 
+impl Route {
+    /// Whether its requests name `bucket`. An endpoint that has been given may name another.
+    pub(crate) fn leads_to(&self, bucket: &str) -> bool {
+        let rest = host_of(&self.endpoint).strip_prefix(bucket);
+        !self.is_virtual_hosted
+            || rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+            || self.endpoint.trim_end_matches('/').ends_with(&format!("/{bucket}"))
+    }
+}
+
 /// The zone in the name of a directory bucket, or of an access point to one.
 pub(crate) fn zone_of(bucket: &str) -> Option<&str> {
     let base = bucket.strip_suffix("--x-s3").or_else(|| bucket.strip_suffix("--xa-s3"))?;
