@@ -48,6 +48,9 @@ pub(crate) struct OpenFile {
     pub(crate) access: Access,
     pub(crate) is_synchronous: bool,
     pub(crate) closing: Mutex<Closing>,
+    /// Whether its open has emptied the file, and no close has yet shown that the open succeeded. The kernel asks Landlock,
+    /// and looks for a running program, only after our reply.
+    pub(crate) may_be_refused: AtomicBool,
     /// Whether io_uring has asked if it can write through this handle.
     pub(crate) is_polled_by_ring: AtomicBool,
     /// What the mirror needs to tell the handle's release from that of a later node's.
@@ -88,6 +91,7 @@ impl OpenFile {
             access,
             is_synchronous: false,
             closing: Closing::Expected.into(),
+            may_be_refused: AtomicBool::default(),
             is_polled_by_ring: false.into(),
             open_since,
             opened_after: 0,

@@ -4,11 +4,13 @@ mod release;
 mod sync_all;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{Errno, Filesystem, Handle, Made, NewNode, OpenMode, Result, Stat};
 use tarn_inotify::Replay;
 use tarn_linux::dentry::Dentry;
+use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Nodes, Unconditional};
 
 use crate::bypass::Bypass;
@@ -215,6 +217,14 @@ impl Handles {
         saved
     }
 
+    /// A copy has the file's lock until the kernel has dropped its pages.
+    async fn outlast_copy(&self, ino: Ino, opener: Thread) {
+        let user = opener.process().map(|process| process.user);
+        if let Some(lock) = self.cache.own_calls.lock(ino.into(), opener, user).await {
+            lock.unlock().await;
+        }
+    }
+
     async fn open_file(
         &self,
         ino: Ino,
@@ -259,10 +269,15 @@ impl Handles {
             named_after,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             closing: closing.into(),
+            may_be_refused: (open.truncates() && closing == Closing::Expected).into(),
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             ..OpenFile::new(ino, access, holders, open_since, (write_calls, bypass))
         };
+        let bypass = file.bypass.clone();
         self.files.insert(handle, file)?;
+        if access.reads && access.writes && bypass.has_ragged_copies.load(Ordering::SeqCst) {
+            Box::pin(self.outlast_copy(ino, open.caller.thread)).await;
+        }
         self.nodes.note_held(ino);
         if access.writes {
             let batches = &self.filesystem.batches;

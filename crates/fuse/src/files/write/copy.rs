@@ -1,6 +1,10 @@
 //! `copy_file_range`, which the kernel would otherwise carry out from its pages.
 
+use std::sync::atomic::Ordering;
+
+use rustix::param::page_size;
 use rustix::thread::CapabilitySet;
+use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
 
 use super::{Write, Writes};
@@ -23,6 +27,13 @@ impl Writes {
         // if a mapping has just stored to them. EOPNOTSUPP makes it copy by itself instead.
         if file.is_synchronous || self.nodes.may_be_mapped(file.ino) {
             return Err(Errno(libc::EOPNOTSUPP));
+        }
+        // It drops whole pages, and a mapping's first store to the rest of one may come during the copy.
+        if self.is_ragged((self.files.get(source)?.ino, from), (file.ino, to), length).await? {
+            file.bypass.has_ragged_copies.store(true, Ordering::SeqCst);
+            if self.files.mappable_for_writing(file.ino).is_some() {
+                return Err(Errno(libc::EOPNOTSUPP));
+            }
         }
         file.holders.lock().note_change(caller.thread);
         let drops_privileges = !caller.has_everywhere(CapabilitySet::FSETID);
@@ -71,5 +82,19 @@ impl Writes {
             }
         }
         Ok(copied)
+    }
+
+    /// Whether a copy would share its first or last page with other bytes of the target.
+    async fn is_ragged(
+        &self,
+        (source, from): (Ino, u64),
+        (target, to): (Ino, u64),
+        length: u32,
+    ) -> Result<bool> {
+        let size_of =
+            async |ino| self.filesystem.inodes.stat(ino).await.map(|it| it.attributes.size);
+        let is_within_page = |offset: u64| !offset.is_multiple_of(page_size() as u64);
+        let end = to + size_of(source).await?.saturating_sub(from).min(length.into());
+        Ok(end > to && (is_within_page(to) || is_within_page(end) && end < size_of(target).await?))
     }
 }
