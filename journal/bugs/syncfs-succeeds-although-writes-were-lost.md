@@ -10,4 +10,6 @@
 
 **Cost.** None until a mount has lost something. After that, each `syncfs` reads its caller's files in `/proc`.
 
-**Tests.** `syncfs-succeeds-although-writes-were-lost`, and `lost-writes-fail-every-call-that-publishes-or-confirms`.
+**Tests.** `syncfs-succeeds-although-writes-were-lost`, and `lost-writes-fail-every-call-that-publishes-or-confirms`. `rename-after-an-asked-rejoin-publishes-no-lost-close` has the lapse.
+
+**Changed test.** A mount now stays lapsed after losing a rename, and so fails even a reader's close of that file. The case's last read therefore leaves its descriptor open. Its scene and assertion are the same.
