@@ -6,7 +6,7 @@
 
 use rangemap::RangeSet;
 use tarn_coordination::Transaction;
-use tarn_format::{Attributes, Ino, Key, Part};
+use tarn_format::{Attributes, Ino, Key, Part, WriterId};
 
 use crate::context::Context;
 use crate::errno::require;
@@ -21,6 +21,8 @@ const FRAGMENTS_PER_STEP: usize = 1 << 15;
 pub(crate) struct NextGeneration {
     /// Chosen when the first extents are stored.
     number: Option<u64>,
+    /// Who stored those. Once that writer has left the head, upkeep may drop them.
+    writer: Option<WriterId>,
     reached: u64,
     bytes: u64,
 }
@@ -78,6 +80,8 @@ impl NextGeneration {
     }
 
     fn store(self, transaction: &mut Transaction<'_>, ino: Ino, kept: &[Located]) -> Result<Self> {
+        let writer = transaction.writer();
+        require(self.writer.is_none_or(|first| first == writer), libc::EIO)?;
         let number = match self.number {
             Some(number) => number,
             None => unused_generation(transaction, ino)?,
@@ -85,6 +89,7 @@ impl NextGeneration {
         kept.iter().for_each(|located| located.store(transaction, ino, number));
         Ok(Self {
             number: Some(number),
+            writer: Some(writer),
             reached: kept.last().map_or(self.reached, |last| last.range().end),
             bytes: self.bytes + kept.iter().map(|it| u64::from(it.extent.length)).sum::<u64>(),
         })

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Change, Ino, Key, Run};
+use tarn_format::{Change, Ino, Key, KeyRange, Run};
 use tarn_store::Urgency;
 
 use crate::block::Block;
@@ -48,7 +48,17 @@ impl Merge {
         runs: &[Run],
         changes: BTreeMap<Key, Option<Bytes>>,
     ) -> Result<Self, ReadError> {
-        Self::open_with(reader, runs, changes, None).await
+        Self::open_with(reader, runs, changes, None, None).await
+    }
+
+    /// The same for a caller that wants only `range`. Outside it, keys may be missing or out of date.
+    pub async fn open_around(
+        reader: &Reader,
+        runs: &[Run],
+        changes: BTreeMap<Key, Option<Bytes>>,
+        range: &KeyRange,
+    ) -> Result<Self, ReadError> {
+        Self::open_with(reader, runs, changes, None, Some(range)).await
     }
 
     /// The same, but passes over damaged blocks, and adds them to `gaps`.
@@ -60,7 +70,7 @@ impl Merge {
         changes: BTreeMap<Key, Option<Bytes>>,
         gaps: &Gaps,
     ) -> Result<Self, ReadError> {
-        Self::open_with(reader, runs, changes, Some(gaps)).await
+        Self::open_with(reader, runs, changes, Some(gaps), None).await
     }
 
     async fn open_with(
@@ -68,8 +78,9 @@ impl Merge {
         runs: &[Run],
         changes: BTreeMap<Key, Option<Bytes>>,
         gaps: Option<&Gaps>,
+        range: Option<&KeyRange>,
     ) -> Result<Self, ReadError> {
-        let open = |level| Source::open(reader, level, gaps.cloned());
+        let open = |level| Source::open(reader, level, gaps.cloned(), range.cloned());
         let sources = try_join_all(levels(runs).rev().map(open).collect::<Vec<_>>()).await?;
         Ok(Self { changes: changes.into_iter().peekable(), sources })
     }
@@ -108,10 +119,15 @@ struct Source {
 }
 
 impl Source {
-    async fn open(reader: &Reader, level: &[Run], gaps: Option<Gaps>) -> Result<Self, ReadError> {
+    async fn open(
+        reader: &Reader,
+        level: &[Run],
+        gaps: Option<Gaps>,
+        range: Option<KeyRange>,
+    ) -> Result<Self, ReadError> {
         let reader = reader.clone();
-        let runs =
-            stream::iter(level.to_vec()).then(move |run| blocks(reader.clone(), run, gaps.clone()));
+        let runs = stream::iter(level.to_vec())
+            .then(move |run| blocks(reader.clone(), run, gaps.clone(), range.clone()));
         let mut rest = runs.try_flatten().boxed();
         Ok(Self { block: rest.try_next().await?, position: 0, rest })
     }
@@ -136,9 +152,14 @@ impl Source {
     }
 }
 
-async fn blocks(reader: Reader, run: Run, gaps: Option<Gaps>) -> Result<Blocks, ReadError> {
+async fn blocks(
+    reader: Reader,
+    run: Run,
+    gaps: Option<Gaps>,
+    range: Option<KeyRange>,
+) -> Result<Blocks, ReadError> {
     let contents = Arc::new(Contents::read(&reader, &run, Urgency::Background).await?);
-    let numbers = 0..contents.len();
+    let numbers = range.map_or(0..contents.len(), |range| contents.covering(&range));
     let first = run.first.ino();
     let fetch = move |number: usize| {
         let (reader, contents, gaps) = (reader.clone(), contents.clone(), gaps.clone());

@@ -161,8 +161,8 @@ impl Store {
     pub async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, StoreError> {
         let mut listing = self.bucket_of(prefix)?.list(prefix, after).await?;
         self.log.confirm_absence(&self.main, prefix).await?;
-        // The main bucket keeps the seals from before the log was moved.
-        listing.retain(|listed| self.log.holds(&listed.key) == self.log.holds(prefix));
+        // The main bucket keeps the seals from before the log was moved. Any segment of that time is a leak.
+        listing.retain(|it| it.size > 0 || self.log.holds(&it.key) == self.log.holds(prefix));
         Ok(listing)
     }
 
@@ -171,15 +171,16 @@ impl Store {
         self.main.page(listing).await
     }
 
-    /// Deletes any number of objects.
+    /// Deletes any number of objects. A segment is deleted from the main bucket too, where it is if it is older than the fast log.
     pub async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let (in_log, in_main): (Vec<_>, _) =
-            keys.iter().cloned().partition(|key| self.log.holds(key));
-        let delete = async |keys: Vec<String>| match keys.first() {
-            Some(first) => self.bucket_of(first)?.delete(&keys).await,
-            None => Ok(()),
+        let in_log = Vec::from_iter(keys.iter().filter(|key| self.log.holds(key)).cloned());
+        let delete_from_log = async {
+            match in_log.first() {
+                Some(first) => self.bucket_of(first)?.delete(&in_log).await,
+                None => Ok(()),
+            }
         };
-        try_join(delete(in_main), delete(in_log)).await.map(drop)
+        try_join(self.main.delete(keys), delete_from_log).await.map(drop)
     }
 
     /// Checks that `If-None-Match` and `If-Match` are atomic, in three round trips. It writes a

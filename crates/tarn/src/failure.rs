@@ -178,6 +178,9 @@ impl From<VolumeError> for Failure {
             VolumeError::NoPoint | VolumeError::PointDropped => "`tarn history URL` lists its points.",
             VolumeError::PinLost => "The volume has not been rolled back. Try again.",
             VolumeError::Purging => "Finish it with `tarn history URL --purge`.",
+            VolumeError::Unpurged(_) => {
+                "Finish any `tarn detach`, remove any file that `tarn fsck --data` calls damaged, and purge again."
+            }
             VolumeError::FutureTime => "Check its time zone: Z is UTC, and a time with no offset is this machine's.",
             VolumeError::NoPath(_) => "`tarn diff URL TIME` lists what has changed since that time.",
             VolumeError::PathExists(_) => "Move it aside, or pass --replace.",

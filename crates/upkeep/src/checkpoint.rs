@@ -52,7 +52,7 @@ impl Upkeep {
     }
 
     /// Tells the resume hint of the chunks of `batches`, whose checkpoint it need not wait for.
-    pub fn note_tail(&self, batches: &[DurableBatch]) {
+    pub(crate) fn note_tail(&self, batches: &[DurableBatch]) {
         let mut changes = batches.iter().flat_map(DurableBatch::changes).collect();
         if sift(&mut changes, &mut Totals::default()).is_ok() {
             self.note_written(batches, &changes);

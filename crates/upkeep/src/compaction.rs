@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{FileLock, Head, Ino, Key, Manifest, ObjectId, Part, Purge, Run, Totals};
-use tarn_index::{Merge, stored_bytes};
+use tarn_index::stored_bytes;
 
 use crate::audit::mentioned_by;
 use crate::chunk::LiveChunk;
-use crate::liveness::{Fact, Liveness, decode};
+use crate::inspection::Inspection;
+use crate::liveness::{Fact, Unfinished, decode};
 use crate::moving::{self, Changes};
 use crate::policy::{self, GARBAGE_OBJECTS_MAX, LivePack, UPLOADS_MAX};
+use crate::walk::{Entry, Walk};
 use crate::{Output, Revision, Survey, Upkeep, UpkeepError};
 
 /// What the second pass of a compaction wrote.
@@ -58,12 +60,17 @@ impl Upkeep {
             dropped.iter().map(|(pack, _)| (Key::pack(**pack), None)).collect();
         changes.extend(survey.recount());
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
-        let chunks = chunks_in(&self.reader, &emptied, &survey.head, &condemned).await?;
+        let index = (&survey.head, Unfinished::in_index_of(&survey.head));
+        let chunks = chunks_in(&self.reader, &emptied, index, &condemned).await?;
         let hollow = if scrubbed_for.is_some() { LiveChunk::scrub } else { LiveChunk::hollow };
         for load in moving::loads(&chunks) {
             let fetched = moving::fetch_with(&self.reader, load, hollow).await;
-            let fetched = fetched.inspect_err(|error| self.avoid_next_time(error))?;
-            moving::pack(fetched, &mut output, &mut changes).await?;
+            if let Err(ReadError::Missing(pack) | ReadError::Damaged(pack, _)) = fetched {
+                self.unreadable.lock().insert(pack);
+                // A collection has only one more try, which no other pack must stop.
+                self.inspect(&survey, &condemned, |pack| emptied.contains(&pack)).await?;
+            }
+            moving::pack(fetched?, &mut output, &mut changes).await?;
         }
         let cleared = self.rescue(&survey, &condemned, &mut output, &mut changes).await?;
         changes.extend(output.close_packs().await?);
@@ -101,32 +108,38 @@ impl Upkeep {
             totals,
             garbage,
             new_packs,
-            scrubbed_for: scrubbed_for.filter(|_| !has_more),
+            // Only the next compaction finds that a cleared segment is a leak.
+            scrubbed_for: scrubbed_for.filter(|_| !has_more && cleared.is_empty()),
             cleared,
             output,
         })
     }
 
-    /// The packs that hold any byte which no file uses. The index has no chunk's length, so only reading one tells.
+    /// The packs that hold any byte which no file uses, and can be emptied. Whoever asked for the purge finds the others.
     async fn packs_to_scrub(
         &self,
         survey: &Survey,
         condemned: &BTreeSet<Ino>,
     ) -> Result<Vec<ObjectId>, UpkeepError> {
-        let (mut tainted, mut full) = (BTreeSet::new(), BTreeSet::new());
-        for pack in self.movable_packs(survey) {
-            if pack.live.bytes < pack.size { &mut tainted } else { &mut full }.insert(pack.object);
+        let is_own = |pack| survey.occupancy.contains_key(&pack) && !survey.head.inherits(pack);
+        Ok(Vec::from_iter(self.inspect(survey, condemned, is_own).await?))
+    }
+
+    /// Gives those of the chosen packs that are tainted, and has later compactions avoid those that cannot be read.
+    async fn inspect(
+        &self,
+        survey: &Survey,
+        condemned: &BTreeSet<Ino>,
+        is_chosen: impl Fn(ObjectId) -> bool,
+    ) -> Result<BTreeSet<ObjectId>, UpkeepError> {
+        let mut packs = survey.packs.clone();
+        packs.retain(|pack, _| is_chosen(*pack));
+        let found = Inspection::of(&self.reader, packs, &survey.head, condemned).await?;
+        for (pack, error) in found.unreadable {
+            tracing::error!("leaving a pack where it is: {error}");
+            self.unreadable.lock().insert(pack);
         }
-        let chunks = chunks_in(&self.reader, &full, &survey.head, condemned).await?;
-        for load in moving::loads(&chunks) {
-            let fetched = moving::fetch_with(&self.reader, load, LiveChunk::scrub).await;
-            for (chunk, frame) in fetched.inspect_err(|error| self.avoid_next_time(error))? {
-                if frame.len() != chunk.place.length as usize {
-                    tainted.insert(chunk.place.object);
-                }
-            }
-        }
-        Ok(Vec::from_iter(tainted))
+        Ok(found.tainted)
     }
 
     fn movable_packs(&self, survey: &Survey) -> Vec<LivePack> {
@@ -140,12 +153,6 @@ impl Upkeep {
         packs.filter(|pack| is_movable(pack.object)).collect()
     }
 
-    fn avoid_next_time(&self, error: &ReadError) {
-        if let ReadError::Missing(pack) | ReadError::Damaged(pack, _) = error {
-            self.unreadable.lock().insert(*pack);
-        }
-    }
-
     /// Writes what is live in the index under `changes`, and gives the number of its inodes and the objects that it mentions.
     async fn rewrite(
         &self,
@@ -154,11 +161,11 @@ impl Upkeep {
         condemned: &BTreeSet<Ino>,
         output: &mut Output,
     ) -> Result<(u64, BTreeSet<ObjectId>), UpkeepError> {
-        let mut merge = Merge::open(&self.reader, &head.manifest.runs, changes).await?;
-        let (mut liveness, mut inodes, mut mentioned) = (Liveness::default(), 0, BTreeSet::new());
-        while let Some((key, value)) = merge.next_live().await? {
+        let mut walk = Walk::over(&self.reader, head, changes).await?;
+        let (mut inodes, mut mentioned) = (0, BTreeSet::new());
+        while let Some(Entry { key, value, fact }) = walk.next().await? {
             let dead = condemned.contains(&key.ino())
-                || matches!(liveness.read(&key, &value)?, Fact::Dead)
+                || matches!(fact, Fact::Dead)
                 || key.part() == Some(Part::Locks)
                     && are_void(head, &decode::<Vec<_>>(&key, &value)?);
             if !dead {
@@ -175,14 +182,16 @@ impl Upkeep {
 pub(crate) async fn chunks_in(
     reader: &Reader,
     packs: &BTreeSet<ObjectId>,
-    head: &Head,
+    (head, unfinished): (&Head, Unfinished),
     condemned: &BTreeSet<Ino>,
 ) -> Result<Vec<LiveChunk>, UpkeepError> {
-    let runs = if packs.is_empty() { &[] } else { &head.manifest.runs[..] };
-    let mut merge = Merge::open(reader, runs, Changes::new()).await?;
-    let (mut liveness, mut chunks) = (Liveness::default(), Vec::new());
-    while let Some((key, value)) = merge.next_live().await? {
-        if let Fact::LiveChunk(chunk) = liveness.read(&key, &value)?
+    if packs.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut walk = Walk::open(reader, &head.manifest.runs, Changes::new(), unfinished).await?;
+    let mut chunks = Vec::new();
+    while let Some(Entry { key, fact, .. }) = walk.next().await? {
+        if let Fact::LiveChunk(chunk) = fact
             && packs.contains(&chunk.place.object)
             && !condemned.contains(&key.ino())
         {

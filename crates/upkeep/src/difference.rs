@@ -4,16 +4,17 @@
 //! pack table are each volume's own.
 
 use std::cmp::Ordering;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use tarn_format::{Key, Part, Totals};
-use tarn_index::Merge;
+use tarn_chunks::Reader;
+use tarn_format::{Key, Part, Run, Totals};
 
 use crate::UpkeepError;
 use crate::chunk::LiveChunk;
-use crate::liveness::{Fact, Liveness};
+use crate::liveness::{Fact, Unfinished};
 use crate::moving::Changes;
+use crate::walk::{Entry, Walk};
 
 /// At about 200 bytes each.
 const CHANGES_MAX: usize = 1 << 18;
@@ -40,41 +41,30 @@ pub struct Step {
 }
 
 struct Side {
-    merge: Merge,
-    liveness: Liveness,
+    walk: Walk,
     is_source: bool,
     next: Option<Entry>,
 }
 
-struct Entry {
-    key: Key,
-    value: Bytes,
-    fact: Fact,
-}
-
 impl Side {
-    async fn new(merge: Merge, is_source: bool) -> Result<Self, UpkeepError> {
-        let mut side = Self { merge, liveness: Liveness::default(), is_source, next: None };
+    async fn new(
+        (reader, runs): (&Reader, &[Run]),
+        changes: Changes,
+        is_source: bool,
+    ) -> Result<Self, UpkeepError> {
+        // No writer goes on in the target with what it had begun.
+        let walk = Walk::open(reader, runs, changes, Unfinished::Dead).await?;
+        let mut side = Self { walk, is_source, next: None };
         side.take().await.map(|_| side)
     }
 
     async fn take(&mut self) -> Result<Option<Entry>, UpkeepError> {
-        while let Some((key, value)) = self.merge.next_live().await? {
-            let fact = match self.liveness.read(&key, &value)? {
-                Fact::Pack(..) => continue,
-                // Nothing says which of its bytes the target has kept.
-                Fact::LiveChunk(it)
-                    if !self.is_source && self.liveness.is_beyond_horizon(it.id) =>
-                {
-                    Fact::Dead
-                }
-                fact => fact,
-            };
-            let is_of_tree = !matches!(fact, Fact::Dead)
-                && !self.liveness.in_orphan()
-                && key.part() != Some(Part::Locks);
-            if is_of_tree || !self.is_source {
-                return Ok(self.next.replace(Entry { key, value, fact }));
+        while let Some(entry) = self.walk.next().await? {
+            let is_of_tree = !matches!(entry.fact, Fact::Dead)
+                && !self.walk.in_orphan()
+                && entry.key.part() != Some(Part::Locks);
+            if !matches!(entry.fact, Fact::Pack(..)) && (is_of_tree || !self.is_source) {
+                return Ok(self.next.replace(entry));
             }
         }
         Ok(self.next.take())
@@ -82,10 +72,16 @@ impl Side {
 }
 
 impl Difference {
-    /// Starts the pass.
-    pub async fn between(source: Merge, target: Merge) -> Result<Self, UpkeepError> {
-        let (source, target) =
-            futures::try_join!(Side::new(source, true), Side::new(target, false))?;
+    /// Starts the pass. The source has `changes` on top of its runs.
+    pub async fn between(
+        source: (&Reader, &[Run]),
+        changes: BTreeMap<Key, Option<Bytes>>,
+        target: (&Reader, &[Run]),
+    ) -> Result<Self, UpkeepError> {
+        let (source, target) = futures::try_join!(
+            Side::new(source, changes, true),
+            Side::new(target, Changes::new(), false)
+        )?;
         let (lacking, lacking_bytes, totals) = Default::default();
         Ok(Self { source, target, lacking, lacking_bytes, totals })
     }

@@ -22,6 +22,9 @@ pub enum UpkeepError {
     /// The store does not give back what it has just confirmed.
     #[error("what was written does not read back: {0}")]
     NotKept(ReadError),
+    /// Nothing is known to be safe to delete.
+    #[error("an object under pin/ is damaged, or is the fence of a rollback that has not ended")]
+    UnknownPins,
     /// The index holds a value that is not of its key's type.
     #[error("the value of {0:?} does not decode")]
     Value(Key),

@@ -3,15 +3,28 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tarn_format::{
-    Attributes, CHUNK_BYTES_MAX, ChunkId, Extent, Ino, Key, ObjectId, Part, Usage, Value,
-};
+use tarn_format::{Attributes, ChunkId, Extent, Head, Ino, Key, ObjectId, Part, Usage, Value};
 
 use crate::UpkeepError;
 use crate::chunk::{LiveChunk, Used};
 
-/// How many extents of one file are kept in mind, at about 80 bytes each.
-const EXTENTS_MAX: usize = 1 << 19;
+/// What to make of the extents of a later generation than the file's, which a wholesale change stores ahead of its commit.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Unfinished {
+    /// That commit may yet come.
+    #[default]
+    Live,
+    /// It never will.
+    Dead,
+}
+
+impl Unfinished {
+    /// Only the writer that began a generation can finish it, and only while it is listed.
+    pub(crate) fn in_index_of(head: &Head) -> Self {
+        let are_all_fresh = head.members.iter().all(|member| member.checkpointed_sequence == 0);
+        if are_all_fresh { Self::Dead } else { Self::Live }
+    }
+}
 
 /// What one key means to a compaction.
 pub(crate) enum Fact {
@@ -21,7 +34,7 @@ pub(crate) enum Fact {
     Inode(Usage),
     /// The place of a chunk that an extent uses.
     LiveChunk(LiveChunk),
-    /// The place of a chunk that none does, or an extent of an earlier generation.
+    /// The place of a chunk that none does, or an extent of a generation that will never count.
     Dead,
     /// Anything else.
     Other,
@@ -30,6 +43,9 @@ pub(crate) enum Fact {
 /// Follows keys in order. An inode's attributes come first, and its extents before its chunks.
 #[derive(Default)]
 pub(crate) struct Liveness {
+    unfinished: Unfinished,
+    /// How many extents of one file are kept in mind, if there is a limit.
+    extents_max: Option<usize>,
     ino: Ino,
     /// What the inode counts as. That is nothing unless it has links.
     usage: Usage,
@@ -38,15 +54,34 @@ pub(crate) struct Liveness {
     used_chunks: BTreeMap<ChunkId, Used>,
     /// How many extents `used_chunks` has taken in and not let go.
     extents: usize,
-    /// In a file with too many extents, the chunks from this one on are presumed to be wholly live.
-    /// That can only waste space, and it spares the newest chunks, of which the fewest are dead.
+    /// The chunks before this one have been judged already.
+    floor: Option<ChunkId>,
+    /// In a file with too many extents, nothing is known of the chunks from this one on.
     horizon: Option<ChunkId>,
 }
 
 impl Liveness {
+    /// One whose user must call [`Self::needs_extents_again`] before each key.
+    pub(crate) fn bounded(unfinished: Unfinished, extents_max: usize) -> Self {
+        Self { unfinished, extents_max: Some(extents_max), ..Self::default() }
+    }
+
+    /// Whether `key` can be judged only once all the file's extents have been read again. If so, it makes room for them.
+    pub(crate) fn needs_extents_again(&mut self, key: &Key) -> bool {
+        match key.part() {
+            Some(Part::Chunk(id)) if key.ino() == self.ino && self.is_beyond_horizon(id) => {
+                self.used_chunks.clear();
+                (self.floor, self.horizon, self.extents) = (Some(id), None, 0);
+                true
+            }
+            _ => false,
+        }
+    }
+
     pub(crate) fn read(&mut self, key: &Key, value: &[u8]) -> Result<Fact, UpkeepError> {
         if key.ino() != self.ino {
-            *self = Self { ino: key.ino(), ..Self::default() };
+            let Self { unfinished, extents_max, .. } = *self;
+            *self = Self { unfinished, extents_max, ino: key.ino(), ..Self::default() };
         }
         match key.part() {
             Some(Part::Attributes) => {
@@ -55,7 +90,7 @@ impl Liveness {
             }
             Some(Part::Generation) => self.generation = decode(key, value)?,
             Some(part @ (Part::Extent(_) | Part::LaterExtent(..))) => {
-                if part.extent().is_some_and(|(generation, _)| generation < self.generation) {
+                if part.extent().is_some_and(|(generation, _)| self.will_never_count(generation)) {
                     return Ok(Fact::Dead);
                 }
                 let Extent { length, chunk, skip } = decode(key, value)?;
@@ -63,11 +98,8 @@ impl Liveness {
                 self.note_use(chunk, part);
             }
             Some(Part::Chunk(id)) => {
-                let used = match self.used_chunks.remove(&id) {
-                    Some(used) => used,
-                    None if self.is_beyond_horizon(id) => Used::from_elem(0..CHUNK_BYTES_MAX, 1),
-                    None => return Ok(Fact::Dead),
-                };
+                assert!(!self.is_beyond_horizon(id), "nothing is known of this chunk");
+                let Some(used) = self.used_chunks.remove(&id) else { return Ok(Fact::Dead) };
                 let place = decode(key, value)?;
                 return Ok(Fact::LiveChunk(LiveChunk { ino: self.ino, id, place, used }));
             }
@@ -82,20 +114,27 @@ impl Liveness {
         self.usage.inodes == 0 && self.ino != Ino(0)
     }
 
+    fn will_never_count(&self, generation: u64) -> bool {
+        generation < self.generation
+            || generation > self.generation && self.unfinished == Unfinished::Dead
+    }
+
     fn note_use(&mut self, chunk: ChunkId, part: Range<usize>) {
-        if self.is_beyond_horizon(chunk) {
+        if Some(chunk) < self.floor || self.is_beyond_horizon(chunk) {
             return;
         }
         self.used_chunks.entry(chunk).or_default().push(part);
         self.extents += 1;
-        if self.extents > EXTENTS_MAX
+        // The first chunk always stays, so that each reading of the extents gets further.
+        if self.extents_max.is_some_and(|max| self.extents > max)
+            && self.used_chunks.len() > 1
             && let Some((newest, used)) = self.used_chunks.pop_last()
         {
             (self.horizon, self.extents) = (Some(newest), self.extents - used.len());
         }
     }
 
-    pub(crate) fn is_beyond_horizon(&self, chunk: ChunkId) -> bool {
+    fn is_beyond_horizon(&self, chunk: ChunkId) -> bool {
         self.horizon.is_some_and(|horizon| chunk >= horizon)
     }
 }
@@ -131,22 +170,34 @@ mod tests {
     }
 
     #[test]
-    fn a_file_with_too_many_extents_keeps_every_chunk_in_use_within_bounded_memory() {
-        let (ino, count) = (Ino(2), EXTENTS_MAX as u64 + 1000);
+    fn a_file_with_too_many_extents_is_judged_exactly_within_bounded_memory() {
+        const EXTENTS_MAX: usize = 1 << 10;
+        let (ino, count) = (Ino(2), 3 * EXTENTS_MAX as u64 + 1000);
         let id = |number| ChunkId { writer: WriterId(1), number };
-        let mut liveness = Liveness::default();
         // The even chunks are in use, in an order that has nothing to do with their numbers.
-        for position in 0..count {
-            let extent = Extent { length: 1, chunk: id(position * 7919 % count * 2), skip: 0 };
-            liveness.read(&Key::new(ino, Part::Extent(position + 1)), &extent.encode()).unwrap();
-        }
-        assert_eq!(liveness.used_chunks.len(), EXTENTS_MAX);
+        let read_extents = |liveness: &mut Liveness| {
+            for position in 0..count {
+                let extent = Extent { length: 1, chunk: id(position * 7919 % count * 2), skip: 3 };
+                liveness
+                    .read(&Key::new(ino, Part::Extent(position + 1)), &extent.encode())
+                    .unwrap();
+                assert!(liveness.used_chunks.len() <= EXTENTS_MAX);
+            }
+        };
+        let mut liveness = Liveness::bounded(Unfinished::Live, EXTENTS_MAX);
+        read_extents(&mut liveness);
         let object = ObjectId::Pack { writer: WriterId(1), number: 1 };
         let place = Place { object, offset: 0, length: 10 }.encode();
         for number in 0..2 * count {
-            let fact = liveness.read(&Key::new(ino, Part::Chunk(id(number))), &place).unwrap();
-            let is_dead = number % 2 == 1 && number < 2 * EXTENTS_MAX as u64;
-            assert_eq!(matches!(fact, Fact::Dead), is_dead, "chunk {number}");
+            let key = Key::new(ino, Part::Chunk(id(number)));
+            if liveness.needs_extents_again(&key) {
+                read_extents(&mut liveness);
+            }
+            let used = match liveness.read(&key, &place).unwrap() {
+                Fact::LiveChunk(chunk) => Some(chunk.used),
+                _ => None,
+            };
+            assert_eq!(used, (number % 2 == 0).then(|| Used::from_elem(3..4, 1)), "chunk {number}");
         }
     }
 }

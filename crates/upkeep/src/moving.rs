@@ -20,6 +20,9 @@ const SALVAGES_MAX: usize = 32;
 /// Changes to the index, in key order.
 pub(crate) type Changes = BTreeMap<Key, Option<Bytes>>;
 
+/// Makes the frame to store for a chunk from the one that is stored.
+type Hollow = fn(&LiveChunk, VolumeId, Bytes) -> Result<Bytes, Damaged>;
+
 /// The objects that `changes` enter in the pack table, or place a chunk in.
 pub fn packs_in<'a>(
     changes: impl IntoIterator<Item = (&'a Key, &'a Option<Bytes>)>,
@@ -57,7 +60,7 @@ pub(crate) async fn fetch(
 pub(crate) async fn fetch_with(
     reader: &Reader,
     load: &[LiveChunk],
-    hollow: fn(&LiveChunk, VolumeId, Bytes) -> Result<Bytes, Damaged>,
+    hollow: Hollow,
 ) -> Result<Vec<(LiveChunk, Bytes)>, ReadError> {
     let wanted: Vec<_> = load.iter().map(|chunk| (chunk.id, chunk.place)).collect();
     let frames = reader.frames(&wanted, Urgency::Background).await?;
@@ -91,24 +94,25 @@ pub(crate) async fn salvage(
 ) -> Result<Vec<(LiveChunk, ReadError)>, UpkeepError> {
     let mut unread = Vec::new();
     for load in loads(chunks) {
-        let fetched = match fetch(reader, load).await {
-            Err(ReadError::Missing(_) | ReadError::Damaged(..)) => {
-                fetch_each(reader, load, &mut unread).await
-            }
-            outcome => outcome,
-        };
-        pack(fetched?, output, changes).await?;
+        let fetched = fetch_readable(reader, load, LiveChunk::hollow, &mut unread).await?;
+        pack(fetched, output, changes).await?;
     }
     Ok(unread)
 }
 
-async fn fetch_each(
+/// Fetches those of `load` that can be read, and adds the others to `unread`.
+pub(crate) async fn fetch_readable(
     reader: &Reader,
     load: &[LiveChunk],
+    hollow: Hollow,
     unread: &mut Vec<(LiveChunk, ReadError)>,
 ) -> Result<Vec<(LiveChunk, Bytes)>, ReadError> {
+    match fetch_with(reader, load, hollow).await {
+        Err(ReadError::Missing(_) | ReadError::Damaged(..)) => {}
+        outcome => return outcome,
+    }
     let fetch_one = |chunk: LiveChunk| async move {
-        let outcome = fetch(reader, slice::from_ref(&chunk)).await;
+        let outcome = fetch_with(reader, slice::from_ref(&chunk), hollow).await;
         (chunk, outcome)
     };
     let mut attempts = stream::iter(load.to_vec()).map(fetch_one).buffered(SALVAGES_MAX);

@@ -20,13 +20,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Base, Fence, Head, ObjectId, Phase, Pin, PinKey, Run};
-use tarn_index::Merge;
 use tarn_store::{Store, StoreError};
 use tokio::sync::OnceCell;
 
 use crate::UpkeepError;
-use crate::liveness::{Fact, Liveness};
+use crate::liveness::{Fact, Unfinished};
 use crate::moving::Changes;
+use crate::walk::Walk;
 
 const READS_MAX: usize = 16;
 
@@ -117,6 +117,23 @@ impl Pins {
         Ok(objects)
     }
 
+    /// Fails if [`Self::unpinned`] would spare objects only because it cannot tell who needs them.
+    pub(crate) async fn check_known(&self, head: &Head) -> Result<(), UpkeepError> {
+        for hold in self.holds(head).await? {
+            match hold {
+                Hold::Base(known) if known.base.owner == (head.volume, head.fork_id()) => {
+                    known
+                        .packs
+                        .get_or_try_init(|| packs_of(&self.reader, &known.base.runs))
+                        .await?;
+                }
+                Hold::Base(_) | Hold::Nothing => {}
+                Hold::Everything => return Err(UpkeepError::UnknownPins),
+            }
+        }
+        Ok(())
+    }
+
     /// The pins, unless a rollback has fenced `head` off.
     async fn list_for(&self, head: &Head) -> Result<Option<Vec<PinKey>>, StoreError> {
         let (pins, fences) = list(&self.store).await?;
@@ -179,10 +196,10 @@ impl Pins {
 /// The objects that `runs` list or have a live chunk in. The pack table is not enough: a writer that died may have
 /// left places in a pack that it never entered there.
 pub async fn packs_of(reader: &Reader, runs: &[Run]) -> Result<BTreeSet<ObjectId>, UpkeepError> {
-    let mut merge = Merge::open(reader, runs, Changes::new()).await?;
-    let (mut liveness, mut packs) = (Liveness::default(), BTreeSet::new());
-    while let Some((key, value)) = merge.next_live().await? {
-        packs.extend(match liveness.read(&key, &value)? {
+    let mut walk = Walk::open(reader, runs, Changes::new(), Unfinished::Live).await?;
+    let mut packs = BTreeSet::new();
+    while let Some(entry) = walk.next().await? {
+        packs.extend(match entry.fact {
             Fact::Pack(object, _) => Some(object),
             Fact::LiveChunk(chunk) => Some(chunk.place.object),
             Fact::Inode(_) | Fact::Dead | Fact::Other => None,

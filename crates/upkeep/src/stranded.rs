@@ -11,6 +11,7 @@ use tarn_store::StoreError;
 
 use crate::chunk::LiveChunk;
 use crate::compaction::chunks_in;
+use crate::liveness::Unfinished;
 use crate::moving::{self, Changes};
 use crate::policy::UPLOADS_MAX;
 use crate::{Output, Survey, Upkeep, UpkeepError};
@@ -19,7 +20,9 @@ impl Upkeep {
     /// The index of `parent`, with its stranded chunks copied through `reader` into this volume.
     pub async fn adopt(&self, parent: &Head, reader: &Reader) -> Result<Manifest, UpkeepError> {
         let manifest = parent.manifest.clone();
-        let chunks = chunks_in(reader, &parent.stranded, parent, &BTreeSet::new()).await?;
+        let chunks =
+            chunks_in(reader, &parent.stranded, (parent, Unfinished::Live), &BTreeSet::new())
+                .await?;
         if chunks.is_empty() {
             return Ok(manifest);
         }
@@ -42,7 +45,8 @@ impl Upkeep {
     ) -> Result<BTreeSet<ObjectId>, UpkeepError> {
         let is_segment = |object: &ObjectId| matches!(object, ObjectId::Segment { .. });
         let segments = occupancy.keys().copied().filter(is_segment).collect();
-        let chunks = chunks_in(&self.reader, &segments, head, condemned).await?;
+        let index = (head, Unfinished::in_index_of(head));
+        let chunks = chunks_in(&self.reader, &segments, index, condemned).await?;
         let mut unread = moving::salvage(&self.reader, &chunks, output, changes).await?;
         unread.retain(|(chunk, _)| head.stranded.contains(&chunk.place.object));
         if self.confirm_loss(&unread).await.is_ok() {

@@ -6,13 +6,14 @@ use futures::TryFutureExt;
 use futures::future::try_join4;
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Accounts, Change, Head, Ino, ObjectId, QuotaKey, Usage, Value};
-use tarn_index::Merge;
 
 use crate::chunk::LiveChunk;
 use crate::history::history_of;
-use crate::liveness::{Fact, Liveness};
+use crate::liveness::Fact;
 use crate::moving::Changes;
+use crate::pins::is_pack;
 use crate::policy::{ORPHANS_MAX, Occupancy};
+use crate::walk::{Entry, Walk};
 use crate::{Upkeep, UpkeepError, find_leaks};
 
 /// What the first pass of a compaction found.
@@ -53,6 +54,15 @@ impl Upkeep {
         )
         .await?;
         listing.extend(lanes);
+        if history.purge.is_some() {
+            // A writer that died may have left chunks in a pack that it never handed over, beside dead ones.
+            let is_beside_the_point =
+                |object: &ObjectId| !is_pack(object) || !survey.occupancy.contains_key(object);
+            let unowned = find_leaks(head, &listing, is_beside_the_point, &BTreeSet::new());
+            for (pack, size) in unowned {
+                survey.packs.entry(pack).or_insert(size);
+            }
+        }
         let retained: BTreeSet<_> = timeline.retained.iter().map(|it| it.object).collect();
         let is_kept = |object: &ObjectId| {
             survey.packs.contains_key(object)
@@ -74,13 +84,11 @@ impl Upkeep {
 pub(crate) async fn read_index(reader: &Reader, head: &Head) -> Result<Survey, UpkeepError> {
     let (packs, occupancy, orphans, has_more_orphans, leaks, accounts, usage) = Default::default();
     let head = head.clone();
-    let mut merge = Merge::open(reader, &head.manifest.runs, Changes::new()).await?;
+    let mut walk = Walk::over(reader, &head, Changes::new()).await?;
     let mut survey =
         Survey { head, packs, occupancy, orphans, has_more_orphans, leaks, accounts, usage };
-    let mut liveness = Liveness::default();
-    while let Some((key, value)) = merge.next_live().await? {
-        let fact = liveness.read(&key, &value)?;
-        if liveness.in_orphan() {
+    while let Some(Entry { key, value, fact }) = walk.next().await? {
+        if walk.in_orphan() {
             survey.note_orphan(key.ino());
         }
         match fact {

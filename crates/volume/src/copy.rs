@@ -17,7 +17,6 @@ use futures::future::{Either, select};
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Key, Manifest};
 use tarn_host::Network;
-use tarn_index::Merge;
 use tarn_store::Store;
 use tarn_upkeep::{Difference, UpkeepError};
 
@@ -99,11 +98,8 @@ impl<'a> Original<'a> {
     }
 
     async fn compare(&self, reader: &Reader, index: &Manifest) -> Result<Difference, UpkeepError> {
-        let (ours, theirs) = futures::try_join!(
-            Merge::open(&self.stored, &self.moment.head.manifest.runs, self.changes.clone()),
-            Merge::open(reader, &index.runs, BTreeMap::new())
-        )?;
-        Difference::between(ours, theirs).await
+        let ours = (&self.stored, &self.moment.head.manifest.runs[..]);
+        Difference::between(ours, self.changes.clone(), (reader, &index.runs)).await
     }
 
     async fn send(&self, mut target: Target, show: OnProgress<'_>) -> Result<Copied, VolumeError> {

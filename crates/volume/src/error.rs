@@ -8,7 +8,7 @@ use tarn_chunks::ReadError;
 use tarn_coordination::MountError;
 use tarn_format::{HeadError, ObjectId};
 use tarn_store::{ProbeError, StoreError};
-use tarn_upkeep::{LostAncestor, UpkeepError};
+use tarn_upkeep::{LostAncestor, Residue, UpkeepError};
 
 use crate::{Problem, SnapshotName};
 
@@ -122,6 +122,9 @@ pub enum VolumeError {
     /// The store did not answer, or refused.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// A purge has had to leave these.
+    #[error("removed bytes may still be stored: {}", name_some(.0))]
+    Unpurged(Vec<Residue>),
     /// Packs or an index could not be written.
     #[error(transparent)]
     Upkeep(UpkeepError),
@@ -142,6 +145,13 @@ pub enum VolumeError {
     /// The notes on a large volume could not be written or read back.
     #[error("cannot keep its notes in a temporary file: {0}")]
     Scratch(io::Error),
+}
+
+fn name_some(residue: &[Residue]) -> String {
+    const NAMES_MAX: usize = 20;
+    let named = residue.iter().take(NAMES_MAX).map(Residue::to_string);
+    let rest = residue.len().checked_sub(NAMES_MAX).filter(|rest| *rest > 0);
+    Vec::from_iter(named.chain(rest.map(|rest| format!("and {rest} more")))).join("; ")
 }
 
 impl From<ProbeError> for VolumeError {

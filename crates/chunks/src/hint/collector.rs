@@ -67,7 +67,11 @@ impl Collector {
     }
 
     /// The hint to follow `previous`, unless it would differ by less than a sixteenth.
-    pub(crate) fn next_hint(&self, previous: &[Entry]) -> Option<Vec<Entry>> {
+    pub(crate) fn next_hint(
+        &self,
+        previous: &[Entry],
+        is_source: impl Fn(ObjectId) -> bool,
+    ) -> Option<Vec<Entry>> {
         if self.seen.len() < GLANCE_MAX.min(previous.len() / 16) {
             return None;
         }
@@ -90,8 +94,9 @@ impl Collector {
                 larger <= LARGER_MAX
             }
         };
-        let next: Vec<_> =
-            written.chain(read).chain(unread).take(CHUNKS_MAX).filter(fits).collect();
+        let is_allowed = |entry: &Entry| !entry.is_copied() || is_source(entry.place.object);
+        let allowed = written.chain(read).chain(unread).filter(is_allowed);
+        let next: Vec<_> = allowed.take(CHUNKS_MAX).filter(fits).collect();
 
         let before: BTreeSet<_> = previous.iter().map(|old| (old.place, old.age)).collect();
         let kept = next.iter().filter(|new| before.contains(&(new.place, new.age))).count();

@@ -46,8 +46,13 @@ impl Reader {
     }
 
     /// On the steward: stores the hint for the next resume as `object`, unless `previous` is
-    /// about as good or the store is failing or overloaded.
-    pub async fn save_hint(&self, object: ObjectId, previous: Option<Place>) -> Option<Place> {
+    /// about as good or the store is failing or overloaded. It copies chunks only from the objects that `is_source` accepts.
+    pub async fn save_hint(
+        &self,
+        object: ObjectId,
+        previous: Option<Place>,
+        is_source: impl Fn(ObjectId) -> bool,
+    ) -> Option<Place> {
         if let Some(own) = self.take_reads() {
             self.note_reads(own);
         }
@@ -59,7 +64,7 @@ impl Reader {
             Some(table) => self.shared.read_hint(table).await?,
             None => Vec::new(),
         };
-        let next = self.shared.collector.lock().next_hint(&previous)?;
+        let next = self.shared.collector.lock().next_hint(&previous, is_source)?;
         let chunks = self.gather_for_hint(next).await?;
         let (body, table) = hint::encode(self.shared.volume, object, &chunks);
         let created = store.create(&object.to_string(), body, Urgency::Foreground).await;

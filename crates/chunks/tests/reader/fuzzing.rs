@@ -74,7 +74,8 @@ async fn the_table_of_a_hint_and_reports_for_the_next() {
         sleep(2 * LATENCY).await;
         mount.read(&chunks).await;
         reports.by_ref().take(50).for_each(|report| mount.reader.note_reads(report.into()));
-        saved += mount.reader.save_hint(hint(number + 1), Some(table)).await.iter().count();
+        saved +=
+            mount.reader.save_hint(hint(number + 1), Some(table), |_| true).await.iter().count();
     }
     assert!(saved > 0, "no hint was saved");
 }

@@ -32,7 +32,7 @@ impl Workspace {
     async fn pause(&mut self, steward: &Mount) -> bool {
         self.epoch += 1;
         let object = ObjectId::Hint { epoch: Epoch(self.epoch), number: 1 };
-        let saved = steward.reader.save_hint(object, self.hint).await;
+        let saved = steward.reader.save_hint(object, self.hint, |_| true).await;
         self.hint = saved.or(self.hint);
         saved.is_some()
     }

@@ -110,6 +110,6 @@ async fn they_are_fetched_before_any_wait_only_if_the_working_set_has_been_drift
         assert_eq!(bytes_read(&mount) > SMALL_BYTES / 2, session == 3);
         assert_eq!(mount.read(working_set).await == 0.0, session == 3);
         let object = ObjectId::Hint { epoch: Epoch(session), number: 1 };
-        hint = mount.reader.save_hint(object, hint).await;
+        hint = mount.reader.save_hint(object, hint, |_| true).await;
     }
 }

@@ -261,9 +261,8 @@ impl Driver {
                 let complain = |error: &_| tracing::warn!("cannot delete garbage: {error}");
                 Event::Deleted(deleted.inspect_err(complain).ok())
             }
-            Job::SaveHint { object, previous, tail } => {
-                self.upkeep.note_tail(&tail);
-                Event::HintSaved(self.reader.save_hint(object, previous).await)
+            Job::SaveHint { head, object, previous, tail } => {
+                Event::HintSaved(upkeep.save_hint((&head, &tail), object, previous).await)
             }
         }
     }

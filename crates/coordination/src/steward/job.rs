@@ -152,6 +152,7 @@ pub(super) enum Job {
         objects: Vec<ObjectId>,
     },
     SaveHint {
+        head: Box<Head>,
         object: ObjectId,
         previous: Option<Place>,
         tail: Vec<DurableBatch>,

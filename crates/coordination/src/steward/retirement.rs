@@ -168,8 +168,8 @@ impl Steward {
             let head = self.renewal.head();
             let object = ObjectId::hint(head.epoch, head.nonce);
             let previous = self.chores.manifest().trusted_hint();
-            let tail = self.ledger.tail().to_vec();
-            let job = self.actions.start(Job::SaveHint { object, previous, tail });
+            let (head, tail) = (Box::new(head.clone()), self.ledger.tail().to_vec());
+            let job = self.actions.start(Job::SaveHint { head, object, previous, tail });
             self.retirement().hint = Hint::Saving(job);
         }
         if self.chores.is_working() || !self.offers.is_empty() {

@@ -7,7 +7,7 @@ use indicatif::{HumanBytes, HumanDuration};
 use jiff::SignedDuration;
 use serde_json::json;
 use tarn_coordination::{Mount, Retention};
-use tarn_format::{History, Point};
+use tarn_format::{History, Point, WriterId};
 use tarn_s3::VolumeUrl;
 use tarn_store::Store;
 use tarn_volume::{Points, VolumeError};
@@ -91,20 +91,25 @@ async fn change(args: &Args) -> Result<Option<usize>, Failure> {
     let address = setup.network.address();
     let mount = Mount::start(setup).await?;
     let changed = match args.purge {
-        true => purge(&mount, &store, &address, retention).await,
-        false => mount.retain(retention).await.map_err(Failure::from),
+        true => purge(&mount, &store, &address, retention).await.map(Some),
+        false => mount.retain(retention).await.map(|()| None).map_err(Failure::from),
     };
-    changed.and(mount.leave().await.map_err(|_| unfinished()))?;
-    Ok(if args.purge { Some(tarn_volume::list_pins(&store).await?.len()) } else { None })
+    let left = mount.leave().await.map_err(|_| unfinished());
+    let Some(next_writer) = changed.and_then(|purged| left.map(|()| purged))? else {
+        return Ok(None);
+    };
+    tarn_volume::check_purged(&store, next_writer).await?;
+    Ok(Some(tarn_volume::list_pins(&store).await?.len()))
 }
 
 /// Another mount may have a removed file open, and one that is silent has them all kept. So `mount`, which is at `address`, must be alone.
+/// Gives the id that the next mount will get.
 async fn purge(
     mount: &Mount,
     store: &Store,
     address: &str,
     retention: Retention,
-) -> Result<(), Failure> {
+) -> Result<WriterId, Failure> {
     let collect = async || mount.collect_garbage().await.map_err(|_| unfinished());
     // This seals the lanes of the dead, and puts the latest deletions in the index.
     collect().await?;
@@ -112,7 +117,7 @@ async fn purge(
     mount.retain(retention).await?;
     collect().await?;
     match tarn_volume::current_head(store).await?.next_writer == next_writer {
-        true => Ok(()),
+        true => Ok(next_writer),
         false => Err(VolumeError::Overtaken.into()),
     }
 }

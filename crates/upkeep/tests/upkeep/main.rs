@@ -3,5 +3,6 @@
 mod bounds;
 mod damage;
 mod model;
+mod purge;
 mod space;
 mod world;

@@ -280,7 +280,7 @@ async fn read(
     Ok(content)
 }
 
-fn reader(host: &HostRef, store: &Store) -> Reader {
+pub(crate) fn reader(host: &HostRef, store: &Store) -> Reader {
     let cache = CacheConfig { memory_bytes: 32 << 20, disk: None };
     Reader::new(host.clone(), store.clone(), None, VOLUME, cache)
 }
