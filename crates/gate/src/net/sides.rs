@@ -14,7 +14,7 @@ use super::census::Census;
 use super::namespace::Namespace;
 use super::packets::Packets;
 use super::reservations::Reservations;
-use super::sockets::{Flow, User, local_address};
+use super::sockets::{Flow, SO_PASSRIGHTS, User, local_address, set_option};
 use crate::gate::Gate;
 use crate::relay::relay;
 
@@ -84,6 +84,13 @@ impl Sides {
         let member = inside.peer_addr().ok().and_then(|address| address.as_socket());
         let inward = local_address(&inside).ok().zip(member).map(|(from, to)| Flow { from, to });
         let has_left = move || inward.is_some_and(|flow| census.is_tcp_receiver_closing(flow));
+        // A relay cannot carry a descriptor, so its sender gets an error, if the kernel can give one.
+        for socket in [&inside, &outside]
+            .into_iter()
+            .filter(|it| it.domain().is_ok_and(|it| it == Domain::UNIX))
+        {
+            _ = set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0);
+        }
         let mut place = self.relays.token();
         tokio::spawn(async move {
             inside.set_nonblocking(true)?;

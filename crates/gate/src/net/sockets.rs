@@ -10,6 +10,9 @@ use rustix::thread::{set_thread_res_gid, set_thread_res_uid};
 use socket2::Socket;
 use tokio::io::unix::AsyncFd;
 
+/// Since Linux 6.16.
+pub(super) const SO_PASSRIGHTS: i32 = 83;
+
 /// Whom the command runs as.
 #[derive(Clone, Copy, Debug)]
 pub struct User {

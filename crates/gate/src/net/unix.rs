@@ -16,10 +16,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 use super::census::Census;
 use super::namespace::cookie;
 use super::sides::Sides;
-use super::sockets::{User, set_option};
-
-/// Since Linux 6.16.
-const SO_PASSRIGHTS: i32 = 83;
+use super::sockets::{SO_PASSRIGHTS, User, set_option};
 
 /// The C library tries these by itself, and does without them. Holding them would stall it in an outage.
 const PROBED: [&str; 7] = [

@@ -2,6 +2,7 @@
 //!
 //! An inherited descriptor shares its flags with the caller's, so none of those is made non-blocking.
 
+mod last_byte;
 mod pages;
 mod splice;
 
@@ -19,6 +20,7 @@ use rustix::termios::{OutputModes, tcgetattr};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use self::last_byte::LastByte;
 use self::pages::Sluice;
 
 /// More than a pipe or a terminal holds, so that one read empties it.
@@ -46,6 +48,7 @@ pub(super) struct End {
     /// The kernel reports a reset once. If a write has had it, a read sees a clean end.
     was_reset: AtomicBool,
     sent_bytes: AtomicUsize,
+    last_byte: Option<LastByte>,
     /// Whether the other end has been closed, even if its last bytes have yet to arrive.
     pub(super) has_left: Box<dyn Fn() -> bool + Send + Sync>,
 }
@@ -72,7 +75,14 @@ impl End {
 
     fn new(descriptor: OwnedFd, medium: Medium) -> io::Result<Self> {
         let ((was_reset, sent_bytes), has_left) = (Default::default(), Box::new(|| false));
-        Ok(Self { descriptor: register(descriptor)?, medium, was_reset, sent_bytes, has_left })
+        Ok(Self {
+            descriptor: register(descriptor)?,
+            medium,
+            was_reset,
+            sent_bytes,
+            last_byte: None,
+            has_left,
+        })
     }
 
     pub(super) fn is_unix(&self) -> bool {
@@ -85,6 +95,13 @@ impl End {
     }
 
     pub(super) fn read_now(&self) -> io::Result<Chunk> {
+        match &self.last_byte {
+            Some(last_byte) => last_byte.read(self),
+            None => self.read_with(RecvFlags::DONTWAIT),
+        }
+    }
+
+    fn read_with(&self, flags: RecvFlags) -> io::Result<Chunk> {
         let (mut buffer, mut is_urgent) = ([MaybeUninit::uninit(); PIECE_BYTES], false);
         let (bytes, _) = match &self.medium {
             Medium::Pages(sluice) => return sluice.read(self.as_fd()),
@@ -94,7 +111,7 @@ impl End {
                 rustix::net::recv(self, &mut [0], RecvFlags::DONTWAIT | RecvFlags::PEEK)?;
                 is_urgent = self.is_at_urgent_byte();
                 let room = &mut buffer[..if is_urgent { 1 } else { PIECE_BYTES }];
-                rustix::net::recv(self, room, RecvFlags::DONTWAIT)?.0
+                rustix::net::recv(self, room, flags)?.0
             }
         };
         if bytes.is_empty() && self.was_reset.load(Relaxed) {

@@ -45,14 +45,34 @@ pub(crate) async fn relay(
     no_members: &CancellationToken,
     on_stall: impl FnOnce(),
 ) -> io::Result<()> {
-    let (mut inside, outside) = (End::socket(inside)?, &End::socket(outside)?);
+    let (mut inside, mut outside) = (End::socket(inside)?, End::socket(outside)?);
     inside.has_left = Box::new(has_left);
-    let inside = &inside;
+    [&mut inside, &mut outside].into_iter().for_each(End::keep_last_byte);
+    let (inside, outside) = (&inside, &outside);
     [inside, outside].into_iter().try_for_each(prepare)?;
     let mut joined = pin!(async {
-        let stop = copy_both_ways(gate, inside, outside, None, no_members.cancelled()).await;
+        let stop = tokio::select! {
+            stop = copy_both_ways(gate, inside, outside, None, no_members.cancelled()) => stop,
+            never = inside.follow_reader(outside) => never,
+            never = outside.follow_reader(inside) => never,
+        };
+        // Unix sockets that have both been shut for writing can still be closed with bytes unread.
+        let (ends, since) = ([inside, outside], Instant::now());
+        while ends.iter().all(|end| end.is_unix() && is_deserted(end) && !end.is_reset())
+            && ends.iter().any(|end| end.backlog().is_some())
+            && !no_members.is_cancelled()
+        {
+            pause(since).await;
+        }
         gate.pass().await.map_err(|_| io::ErrorKind::ConnectionAborted)?;
-        if let Stop::Ended = stop {
+        if inside.is_unix() {
+            inside.drop_last_byte_if_sent(outside);
+            if !inside.is_reset() {
+                discard_unread(outside);
+                outside.drop_last_byte();
+            }
+            return Ok(());
+        } else if let Stop::Ended = stop {
             // Any word from the peer would make a closed socket drop the rest.
             discard_during(outside, confirmed(outside, END_OF_FILE)).await;
             discard_unread(outside);

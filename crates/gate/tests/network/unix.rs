@@ -161,9 +161,12 @@ fn a_stream_to_the_outside_is_held_and_carries_no_descriptor() {
     assert_eq!(member.answer(), "(8, 7)");
     assert_eq!(outsider.ask(&format!("c, _ = l.accept(); {peer}")), "(1234, 56)");
     assert_eq!(member.ask("c.connect('socket')"), "EISCONN");
-    outsider.run("socket.send_fds(c, [b'a'], [2])");
+    for side in [&mut member, &mut outsider] {
+        assert_eq!(side.ask("socket.send_fds(c, [b'x'], [2])"), "EPERM");
+    }
+    outsider.run("c.send(b'a')");
     assert_eq!(member.ask("socket.recv_fds(c, 1, 1)[:2]"), "(b'a', [])");
-    host.assert_held(&mut member, "socket.send_fds(c, [b'b'], [2])", &mut outsider, "c");
+    host.assert_held(&mut member, "c.sendmsg([b'b'])", &mut outsider, "c");
     assert_eq!(outsider.ask("socket.recv_fds(c, 1, 1)[:2]"), "(b'b', [])");
     host.assert_held(&mut member, "c.close()", &mut outsider, "c");
     assert_eq!(outsider.ask("read_all(c)"), "b''");
@@ -208,4 +211,17 @@ fn a_sandbox_connects_to_its_own_socket_directly_and_is_held_outside() {
         assert socket.recv_fds(l.accept()[0], 1, 1)[1]; o.send(b'b')";
     host.assert_held(&mut member, talk, &mut outsider, "c");
     assert_eq!(outsider.ask("c.recv(1)"), "b'b'");
+}
+
+#[test]
+fn bulk_data_goes_both_ways_at_once_between_senders_that_have_little_room() {
+    let host = Host::new();
+    let (mut member, mut outsider) = host.actors();
+    let cramp = "c.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096); c.settimeout(100)";
+    outsider.run("l = listening('socket')");
+    member.run(&format!("c = connected('socket'); {cramp}; data = os.urandom(32 << 20)"));
+    outsider.run(&format!("c, _ = l.accept(); {cramp}"));
+    outsider.begin("[c.sendall(part) for part in iter(lambda: c.recv(1 << 20), b'')]; c.close()");
+    member.run("background(lambda: (c.sendall(data), c.shutdown(socket.SHUT_WR)))");
+    assert_eq!(member.ask("read_all(c) == data"), "True");
 }

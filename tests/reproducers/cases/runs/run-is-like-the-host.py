@@ -1,6 +1,4 @@
-"""Random calls on sockets, pipes and signals give both ends the same answers in a run as on the host. `SEEDS=1000-3000` tries others.
-
-A Unix socket is read before it is closed. unix-reset-looks-like-an-end has the other way."""
+"""Random calls on sockets, pipes and signals give both ends the same answers in a run as on the host. `SEEDS=1000-3000` tries others."""
 import os
 import random
 
@@ -21,7 +19,6 @@ def dialogue(seed, medium):
         call = chance.choice(choices)
         if call.startswith("close"):
             sides.remove(side)
-            calls += [(side, "drain()")] * (medium == "unix")
         calls.append((side, call))
     return f"seed {seed}", medium, chance.randrange(2), calls
 
