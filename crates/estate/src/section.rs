@@ -60,6 +60,8 @@ pub enum Section {
     SavedCall = 25,
     /// The commit that a thread's last `read` of several pieces began with, by that thread.
     ReadCall = 26,
+    /// The end of a stretch of pages that may show discarded writes, by their inode and its start.
+    LostPages = 27,
 }
 
 /// Which entry of a [`Section`] is meant.

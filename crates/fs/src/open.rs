@@ -196,7 +196,9 @@ impl OpenHandle {
 
     pub(crate) fn note_write(&self) {
         let round = self.file.round.load(Ordering::Relaxed);
-        self.wrote_in.store(round, Ordering::Relaxed);
+        if self.wrote_in.swap(round, Ordering::Relaxed) == 0 {
+            self.record();
+        }
         self.file.record_unsaved(self.handle);
     }
 
@@ -312,7 +314,7 @@ impl OpenFiles {
                 turn: Default::default(),
                 round: AtomicU64::new(1),
                 page_fills: AtomicU64::new(0),
-                lost_pages: Mutex::default(),
+                lost_pages: Mutex::new(LostPages::new(ino, self.estate.clone())),
                 written_back: Mutex::default(),
                 seen: Mutex::new(seen),
                 rewriter: Mutex::default(),

@@ -292,7 +292,11 @@ impl Reads {
         if transaction.confirm().is_ok() {
             let version = staged.is_empty().then_some(attributes.version);
             let is_saved = staged.is_empty() && transaction.is_saved(ino);
-            *read_unsaved = (!is_saved).then_some((lapses, version));
+            let shown = (!is_saved).then_some((lapses, version));
+            if std::mem::replace(&mut *read_unsaved, shown) != shown {
+                drop(read_unsaved);
+                open.record();
+            }
         }
         let mut range = range.start..range.end.min(staged.size(committed_size)).max(range.start);
         let mut committed = range.start..range.end.min(staged.kept(committed_size));

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use minicbor::{Decode, Encode};
 use tarn_coordination::{Life, Mount, Party, Spell};
@@ -19,6 +20,8 @@ use crate::losses::HandleLosses;
 pub(super) const MAPPINGS: Handle = Handle(0);
 /// Each heir numbers its handles from a higher multiple of two to this power, since the kernel may send a release twice.
 const GENERATION_SHIFT: u32 = 40;
+/// Stands for any round under an earlier daemon.
+const EARLIER_ROUND: u64 = u64::MAX;
 
 #[derive(Encode, Decode)]
 #[rustfmt::skip]
@@ -31,6 +34,8 @@ struct HandleRecord {
     /// The spell of the run whose member has opened it.
     #[n(5)] spell: Option<Spell>,
     #[n(6)] losses: HandleLosses,
+    #[n(7)] read_unsaved: Option<(u64, Option<u64>)>,
+    #[n(8)] has_written: Option<bool>,
 }
 
 /// The handles that a predecessor had.
@@ -63,16 +68,34 @@ impl OpenFile {
 }
 
 impl OpenHandle {
-    pub(super) fn record(&self) {
-        let (life, losses) = (self.life(), self.losses.lock());
-        self.file.estate.put(Section::Handle, self.handle.0, || HandleRecord {
-            ino: self.file.ino,
-            is_directory: self.is_directory,
+    /// Every field is named, so that a new one cannot be forgotten.
+    pub(crate) fn record(&self) {
+        let Self {
+            handle, file, opened_in, is_directory, wrote_in, read_unsaved, losses, spell,
+            // These are recorded as `life` and `is_writable`.
+            resumed: _, stake: _,
+            // The adapter has these set again, by reopening the handle or by releasing it.
+            mappable_after: _, is_finished: _,
+            // It is about staged writes.
+            failed_up_to: _,
+            // An heir knows that it does not know.
+            opened_by: _,
+            // They only save time.
+            stream: _, whole_in: _,
+            // They are taken afresh.
+            _in_use: _, _slot: _,
+        } = self;
+        let (life, losses) = (self.life(), losses.lock());
+        file.estate.put(Section::Handle, handle.0, || HandleRecord {
+            ino: file.ino,
+            is_directory: *is_directory,
             is_writable: self.is_writable(),
-            opened_in: self.opened_in,
+            opened_in: *opened_in,
             life,
-            spell: self.spell,
+            spell: *spell,
             losses: losses.clone(),
+            read_unsaved: *read_unsaved.lock(),
+            has_written: Some(wrote_in.load(Relaxed) != 0),
         });
     }
 }
@@ -81,11 +104,26 @@ impl OpenFiles {
     pub(crate) fn bequeath(&self) {
         self.losses.record(&self.estate);
         for file in self.files() {
-            let handles = self.handles_of(file.ino);
+            let OpenFile {
+                ino, staged, lost_pages, unsaved,
+                // They are about staged writes, which are committed first or else fail their handles.
+                turn: _, round: _, written_back: _,
+                // A rewrite is given time to end first, and the token that others wait for ends with its daemon.
+                rewriter: _,
+                // The quota sees to these.
+                account: _, nameless: _,
+                // They are found out again.
+                page_fills: _, seen: _, is_damaged: _,
+                // Without it, the file's losses are only remembered for longer.
+                is_removed: _,
+                estate: _,
+            } = &*file;
+            let handles = self.handles_of(*ino);
             handles.iter().for_each(|open| open.record());
-            let staged = file.staged.lock();
+            let staged = staged.lock();
+            lost_pages.lock().bequeath();
             if staged.is_empty() {
-                file.unsaved.lock().clear();
+                unsaved.lock().clear();
             } else {
                 let owners = handles.iter().filter(|open| open.has_staged());
                 owners.for_each(|open| file.record_unsaved(open.handle));
@@ -97,7 +135,7 @@ impl OpenFiles {
         self.losses.inherit(&self.estate)?;
         self.tables.lock().handles_issued = mount.generation() << GENERATION_SHIFT;
         for (Id(number, _), record) in left.handles {
-            let HandleRecord { ino, is_directory, is_writable, opened_in, life, spell, mut losses } =
+            let HandleRecord { ino, is_directory, is_writable, opened_in, life, spell, mut losses, read_unsaved, has_written } =
                 record;
             let stake = |life| is_writable.then(|| mount.inherit_stake(life, None));
             let opening = Opening {
@@ -115,12 +153,22 @@ impl OpenFiles {
                 losses.fail_for_good();
             }
             *open.losses.lock() = losses;
+            *open.read_unsaved.lock() = read_unsaved;
+            if has_written == Some(true) {
+                open.wrote_in.store(EARLIER_ROUND, Relaxed);
+            }
             if is_writable {
                 open.file.carry_into(life);
             }
             match life == opened_in {
                 true => open.record(),
                 false => open.resume(life, stake(life).map(Arc::new)),
+            }
+        }
+        for (id @ Id(ino, start), end) in self.estate.take(Section::LostPages)? {
+            match self.file(Ino(ino)) {
+                Some(file) => file.lost_pages.lock().note_discard(Some(start..end)),
+                None => self.estate.remove(Section::LostPages, id),
             }
         }
         for Id(ino, _) in left.unsaved.keys() {
