@@ -20,6 +20,7 @@ use minicbor::{Decode, Encode};
 use tarn_fuse::{Bequest, MountEntry, Testator};
 
 use crate::failure::Failure;
+use crate::volume::MountedSnapshot;
 
 /// The names of the descriptors that the program adds to a bequest.
 pub(crate) const CONTROL: &str = "control socket";
@@ -43,6 +44,7 @@ pub(crate) struct Particulars {
     /// What the other mounts dial.
     #[n(6)] pub(crate) address: String,
     #[n(7)] pub(crate) may_store: bool,
+    #[n(8)] pub(crate) snapshot: Option<MountedSnapshot>,
 }
 
 /// A daemon's means of being replaced.
@@ -63,11 +65,22 @@ impl Particulars {
         pid_file: Option<&Path>,
         address: String,
         may_store: bool,
+        snapshot: Option<MountedSnapshot>,
     ) -> Self {
         let bytes = |path: &Path| OsString::from(path).into_vec().into();
         let (directory, pid_file, mount_id) =
             (bytes(&directory), pid_file.map(bytes), id.map(Into::into));
-        Self { directory, url: source, device, owner, mount_id, pid_file, address, may_store }
+        Self {
+            directory,
+            url: source,
+            device,
+            owner,
+            mount_id,
+            pid_file,
+            address,
+            may_store,
+            snapshot,
+        }
     }
 
     pub(crate) fn identity(&self) -> (MountEntry, Option<Vec<u8>>) {

@@ -5,13 +5,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use hyper::http::uri::Authority;
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
 use tarn_chunks::CacheConfig;
-use tarn_format::{Encryption, Head};
+use tarn_format::{Encryption, ForkId, Head, PinKey};
 use tarn_fs::{MountError, Setup};
 use tarn_host::{HostRef, Network};
 use tarn_s3::{PrefixUrl, S3Backend, S3Config, VolumeUrl};
 use tarn_store::{Backend, Object, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
+use tarn_volume::{Hold, current_head};
 
 use crate::earlier::Earlier;
 use crate::failure::Failure;
@@ -68,6 +71,46 @@ pub(crate) struct Volume {
     pub(crate) endpoint: String,
 }
 
+/// The snapshot or the point that a daemon has mounted. Its name may come to mean another, or nothing.
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+pub(crate) struct MountedSnapshot {
+    /// Where its objects are.
+    #[n(0)] url: String,
+    #[n(1)] head: ByteVec,
+    #[n(2)] hold: Option<HoldRecord>,
+}
+
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+struct HoldRecord {
+    #[n(0)] digest: u64,
+    #[n(1)] fork: ForkId,
+    #[n(2)] pin: ByteVec,
+    #[n(3)] is_of_point: bool,
+}
+
+impl MountedSnapshot {
+    /// The head of `store` must be fixed.
+    pub(crate) async fn of(store: &Store, hold: Option<&Hold>) -> Result<Self, Failure> {
+        let head = current_head(store).await?.encode().to_vec().into();
+        let record = |(PinKey { digest, fork }, pin, is_of_point): (_, Vec<u8>, _)| HoldRecord {
+            digest,
+            fork,
+            pin: pin.into(),
+            is_of_point,
+        };
+        Ok(Self { url: store.url()?.to_owned(), head, hold: hold.map(Hold::to_parts).map(record) })
+    }
+
+    pub(crate) fn hold_on(self, store: &Store) -> Result<Option<Hold>, Failure> {
+        let Some(HoldRecord { digest, fork, pin, is_of_point }) = self.hold else {
+            return Ok(None);
+        };
+        Ok(Some(Hold::inherit(store, (PinKey { digest, fork }, pin.into(), is_of_point))?))
+    }
+}
+
 impl Volume {
     /// Makes no request. Must be called inside the runtime.
     pub(crate) fn at(url: &VolumeUrl) -> Result<Self, Failure> {
@@ -106,8 +149,18 @@ impl Volume {
     }
 
     /// The one that an earlier daemon has mounted, and that had this [`Self::url`].
-    pub(crate) async fn again(url: &str) -> Result<Self, Failure> {
-        let volume = Self::or_snapshot_at(&url.parse().map_err(Failure::new)?).await?;
+    pub(crate) async fn again(
+        url: &str,
+        snapshot: Option<&MountedSnapshot>,
+    ) -> Result<Self, Failure> {
+        let parsed = url.parse().map_err(Failure::new)?;
+        if let Some(MountedSnapshot { url, head, .. }) = snapshot {
+            let literal = Self::at(&parsed)?;
+            let store = literal.store.relative(url)?.showing(&Head::decode(&head.to_vec().into())?)?;
+            return Ok(Self { store, is_snapshot: true, ..literal });
+        }
+        // A daemon of the last release leaves only a snapshot's name.
+        let volume = Self::or_snapshot_at(&parsed).await?;
         (volume.url == url)
             .then_some(volume)
             .ok_or_else(|| Failure::new(format!("{url} is no longer there")))

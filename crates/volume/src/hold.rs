@@ -37,6 +37,8 @@ pub struct Hold {
     /// The last name under which the pin was written and then checked.
     key: Arc<Mutex<PinKey>>,
     pin: Pin,
+    /// How long the pin can wait for its first renewal.
+    fresh_for: Duration,
 }
 
 impl Hold {
@@ -67,7 +69,23 @@ impl Hold {
     }
 
     fn new(fork: ForkId, store: Store, pin: Pin) -> Self {
-        Self { store, key: Arc::new(Mutex::new(PinKey { digest: pin.base.digest(), fork })), pin }
+        let key = Arc::new(Mutex::new(PinKey { digest: pin.base.digest(), fork }));
+        Self { store, key, pin, fresh_for: RENEWAL }
+    }
+
+    /// What another process needs to [go on keeping](Self::inherit) this pin: its key, its bytes, and whether it is a point's.
+    pub fn to_parts(&self) -> (PinKey, Vec<u8>, bool) {
+        (self.key(), self.pin.encode().into(), self.store.is_head_fixed())
+    }
+
+    /// Takes over a pin on `view`. A new one could not be had if its snapshot has been deleted since.
+    pub fn inherit(
+        view: &Store,
+        (key, pin, is_of_point): (PinKey, Vec<u8>, bool),
+    ) -> Result<Self, VolumeError> {
+        let pin = Pin::decode(key, &pin.into()).map_err(|_| VolumeError::PinLost)?;
+        let store = if is_of_point { view.clone() } else { volume_of(view)? };
+        Ok(Self { fresh_for: Duration::ZERO, ..Self::new(key.fork, store, pin) })
     }
 
     /// Pins `source` as it is with `tails`, in place of any pin that an earlier copy to `target` has left.
@@ -133,7 +151,7 @@ impl Hold {
 
     /// Keeps the pin fresh, and ends only if the snapshot has been deleted in spite of it.
     pub async fn keep(&self) -> VolumeError {
-        let mut pause = RENEWAL;
+        let mut pause = self.fresh_for;
         loop {
             tokio::time::sleep(pause).await;
             pause = match self.renew().await {

@@ -41,7 +41,7 @@ use crate::observer::Observer;
 use crate::output::Format;
 use crate::pid_file::PidFile;
 use crate::succession::{self, Particulars, Succession, trial};
-use crate::volume::{NetworkArgs, Volume};
+use crate::volume::{MountedSnapshot, NetworkArgs, Volume};
 use crate::{idle, metrics, runtime};
 
 pub(super) const ROOT_CACHE_DIR: &str = "/var/cache/tarn";
@@ -340,6 +340,7 @@ struct Prepared {
     estate: Estate,
     /// What an earlier daemon has found.
     may_store: Option<bool>,
+    snapshot: Option<MountedSnapshot>,
 }
 
 /// Root's mount admits every user, so its daemon must be able to go wherever they can. Otherwise it could not follow a
@@ -386,7 +387,7 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
     let control = Control::listen(mount.place())?;
     drop(lock);
     let network = volume.listen(&args.network).await?;
-    let (estate, may_store) = Default::default();
+    let (estate, may_store, snapshot) = Default::default();
     Ok(Prepared {
         volume,
         mount,
@@ -398,6 +399,7 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
         parking,
         estate,
         may_store,
+        snapshot,
     })
 }
 
@@ -426,11 +428,15 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     let address = network.address();
     let mut setup = volume.setup_on(network, cache_dir.map(|path| (path, args.cache_bytes())));
     setup.is_errand = false;
-    let mut hold = None;
+    let (mut hold, mut snapshot) = (None, None);
     if is_snapshot {
-        hold = Hold::take(&mut setup.store).await?;
+        hold = match prepared.snapshot {
+            Some(inherited) => inherited.hold_on(&setup.store)?,
+            None => Hold::take(&mut setup.store).await?,
+        };
         // It never changes, so its mounts need neither a steward nor each other.
         setup.store.fix_head();
+        snapshot = Some(MountedSnapshot::of(&setup.store, hold.as_ref()).await?);
         setup.may_store = false;
     } else if let Some(may_store) = prepared.may_store {
         setup.may_store = may_store;
@@ -441,8 +447,9 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
     let store = setup.store.clone();
     let pid_path = pid_file.as_ref().map(|PidFile(path)| &**path);
-    bequest.particulars =
-        tagged::encode(&Particulars::new(mount.identity(), pid_path, address, setup.may_store));
+    let particulars =
+        Particulars::new(mount.identity(), pid_path, address, setup.may_store, snapshot);
+    bequest.particulars = tagged::encode(&particulars);
     let filesystem = Filesystem::mount_with(setup, options, prepared.estate).await?;
     filesystem.leave_will_with(executor);
     prepared.parking.into_iter().for_each(|file| filesystem.writes.park_stores_in(file));

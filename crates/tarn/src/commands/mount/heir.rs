@@ -26,7 +26,7 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
     let estate = Estate::inherit(bequest.take(Testator::ESTATE)?)?;
     let (device, is_retry) = (bequest.take::<File>(Bequest::DEVICE)?, deposit.has_seen_failure());
     let vigil = Vigil::begin(SystemHost::current(), device.try_clone()?, estate.clone(), is_retry)?;
-    let volume = Volume::again(&particulars.url).await?;
+    let volume = Volume::again(&particulars.url, particulars.snapshot.as_ref()).await?;
     let cache = bequest.take::<File>(CACHE).ok();
     let cache_dir = cache.map(|held| guarded_path::path_of(&ManuallyDrop::new(held)));
     let options = args.mount_options(&volume);
@@ -45,6 +45,7 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
         pid_file,
         network: TlsNetwork::inherit(volume.url.clone(), particulars.address, sockets)?,
         may_store: Some(particulars.may_store),
+        snapshot: particulars.snapshot,
         mount,
         volume,
         cache_dir,
