@@ -62,6 +62,8 @@ pub enum Section {
     ReadCall = 26,
     /// The end of a stretch of pages that may show discarded writes, by their inode and its start.
     LostPages = 27,
+    /// There is one if the kernel has been told to send no more POLLs.
+    DeclinedPolls = 28,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -35,8 +35,8 @@ impl LostPages {
     pub(crate) fn note_discard(&mut self, changed: impl IntoIterator<Item = Range<u64>>) {
         self.discards.0 += 1;
         for pages in changed.into_iter().filter_map(whole_pages) {
- self.change(pages, RangeSet::insert);
-}
+            self.change(pages, RangeSet::insert);
+        }
     }
 
     pub(crate) fn discards(&self) -> Discards {
@@ -75,7 +75,8 @@ impl LostPages {
         self.bytes.overlapping(&near).for_each(|old| _ = self.entries.remove(&old.start));
         change(&mut self.bytes, pages);
         for &Range { start, end } in self.bytes.overlapping(&near) {
-            self.entries.insert(start, self.estate.hold(Section::LostPages, Id(self.ino.0, start), || end));
+            self.entries
+                .insert(start, self.estate.hold(Section::LostPages, Id(self.ino.0, start), || end));
         }
     }
 }

@@ -33,11 +33,15 @@ use super::state::State;
 pub type Alerts = mpsc::UnboundedReceiver<Alert>;
 
 impl Mount {
-    /// The alerts from now on. There is one listener at a time.
+    /// The alerts from now on, or all of an heir's. There is one listener at a time.
     pub fn alerts(&self) -> Alerts {
-        let (sender, alerts) = mpsc::unbounded_channel();
-        self.shared.with_state(|state| state.alerts = Some(sender));
-        alerts
+        self.shared.with_state(|state| {
+            state.early_alerts.take().unwrap_or_else(|| {
+                let (sender, alerts) = mpsc::unbounded_channel();
+                state.alerts = Some(sender);
+                alerts
+            })
+        })
     }
 
     /// Tells the listener that writes to `ino` have been thrown away.

@@ -137,6 +137,8 @@ pub(super) struct State {
     /// Whoever needs every batch holds a clone.
     pub(super) interest: Interest,
     pub(super) alerts: Option<mpsc::UnboundedSender<Alert>>,
+    /// The alerts that wait for an heir's listener, since its kernel has files open from the start.
+    pub(super) early_alerts: Option<mpsc::UnboundedReceiver<Alert>>,
     /// Dropping a sender ends the wait for another mount to finish its releases of locks.
     pub(super) release_questions: BTreeMap<u64, oneshot::Sender<()>>,
     pub(super) collections: Vec<oneshot::Sender<bool>>,
@@ -176,6 +178,7 @@ pub(super) struct Polling {
 
 impl State {
     pub(super) fn new(reader: Reader, head: &Head, now: Moment, estate: Estate) -> Self {
+        let (alerts, early_alerts) = estate.is_inherited().then(mpsc::unbounded_channel).unzip();
         Self {
             now,
             view: View::new(reader, &head.manifest),
@@ -222,7 +225,8 @@ impl State {
             watches: BTreeMap::new(),
             taps: Vec::new(),
             interest: Interest::default(),
-            alerts: None,
+            alerts,
+            early_alerts,
             release_questions: BTreeMap::new(),
             collections: Vec::new(),
             estate,

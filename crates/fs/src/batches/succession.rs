@@ -53,6 +53,22 @@ impl Batches {
         }
     }
 
+    /// Fails the batches that answer for a handle whose mapping may have been stored to.
+    ///
+    /// The kernel drops a write-back that a daemon was reading as it was killed. It tells the file's next close or
+    /// sync, but no heir, and a batch need make neither call.
+    pub fn doubt_stores(&self) {
+        let may_have_stored = |handle: &Handle| {
+            self.context.open.handle(*handle).is_ok_and(|it| it.may_have_stored())
+        };
+        for (directory, batch) in &mut *self.running.lock() {
+            if batch.unreleased.union(&batch.opened).any(may_have_stored) {
+                batch.has_lost_writes = true;
+                self.record(*directory, batch);
+            }
+        }
+    }
+
     /// Call this once the handles have been inherited.
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         let (open, mut batches) = (&self.context.open, self.running.lock());

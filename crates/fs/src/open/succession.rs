@@ -71,19 +71,30 @@ impl OpenHandle {
     /// Every field is named, so that a new one cannot be forgotten.
     pub(crate) fn record(&self) {
         let Self {
-            handle, file, opened_in, is_directory, wrote_in, read_unsaved, losses, spell,
+            handle,
+            file,
+            opened_in,
+            is_directory,
+            wrote_in,
+            read_unsaved,
+            losses,
+            spell,
             // These are recorded as `life` and `is_writable`.
-            resumed: _, stake: _,
+            resumed: _,
+            stake: _,
             // The adapter has these set again, by reopening the handle or by releasing it.
-            mappable_after: _, is_finished: _,
+            mappable_after: _,
+            is_finished: _,
             // It is about staged writes.
             failed_up_to: _,
             // An heir knows that it does not know.
             opened_by: _,
             // They only save time.
-            stream: _, whole_in: _,
+            stream: _,
+            whole_in: _,
             // They are taken afresh.
-            _in_use: _, _slot: _,
+            _in_use: _,
+            _slot: _,
         } = self;
         let (life, losses) = (self.life(), losses.lock());
         file.estate.put(Section::Handle, handle.0, || HandleRecord {
@@ -105,15 +116,23 @@ impl OpenFiles {
         self.losses.record(&self.estate);
         for file in self.files() {
             let OpenFile {
-                ino, staged, lost_pages, unsaved,
+                ino,
+                staged,
+                lost_pages,
+                unsaved,
                 // They are about staged writes, which are committed first or else fail their handles.
-                turn: _, round: _, written_back: _,
+                turn: _,
+                round: _,
+                written_back: _,
                 // A rewrite is given time to end first, and the token that others wait for ends with its daemon.
                 rewriter: _,
                 // The quota sees to these.
-                account: _, nameless: _,
+                account: _,
+                nameless: _,
                 // They are found out again.
-                page_fills: _, seen: _, is_damaged: _,
+                page_fills: _,
+                seen: _,
+                is_damaged: _,
                 // Without it, the file's losses are only remembered for longer.
                 is_removed: _,
                 estate: _,
@@ -135,8 +154,17 @@ impl OpenFiles {
         self.losses.inherit(&self.estate)?;
         self.tables.lock().handles_issued = mount.generation() << GENERATION_SHIFT;
         for (Id(number, _), record) in left.handles {
-            let HandleRecord { ino, is_directory, is_writable, opened_in, life, spell, mut losses, read_unsaved, has_written } =
-                record;
+            let HandleRecord {
+                ino,
+                is_directory,
+                is_writable,
+                opened_in,
+                life,
+                spell,
+                mut losses,
+                read_unsaved,
+                has_written,
+            } = record;
             let stake = |life| is_writable.then(|| mount.inherit_stake(life, None));
             let opening = Opening {
                 slot: self.take_slot_anyway(),

@@ -7,10 +7,26 @@ use crate::Handle;
 
 impl Quotas {
     pub(crate) fn bequeath(&self) {
-        for file in self.context.open.files() {
+        let Self {
+            context,
+            // They are worked out afresh.
+            charges: _,
+            tallied: _,
+            nameless: _,
+            reserved: _,
+            reservations_made: _,
+            had_quota: _,
+            // They belong to this daemon's tasks.
+            this: _,
+            has_nameless: _,
+            outlast_releases: _,
+            is_trim_due: _,
+            is_recount_due: _,
+        } = self;
+        for file in context.open.files() {
             let mut account = file.account.lock();
             let charge = account.charge();
-            account.record(&self.context.open.estate, charge);
+            account.record(&context.open.estate, charge);
         }
     }
 

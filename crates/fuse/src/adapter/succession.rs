@@ -50,12 +50,38 @@ impl Adapter {
     }
 
     pub(crate) async fn bequeath(&self) {
-        let KernelCache { filesystem, nodes, files, .. } = &*self.cache;
+        let Self {
+            cache,
+            listings,
+            openings,
+            // It records its long calls as they go, and a drain waits for those.
+            reads: _,
+            // Their owners and flags are in the files' records, and the kernel sends their waits again.
+            locks: _,
+            sqlite: _,
+            ioctls: _,
+            // Its moves are in the nodes' records, and a drain waits for its guards.
+            namespace: _,
+            // An heir finds the watches again.
+            replay: _,
+            // They are about staged writes.
+            logs: _,
+            writes: _,
+            // They end with this daemon's read lease.
+            tables: _,
+            // They keep nothing from one call to the next.
+            names: _,
+            xattrs: _,
+            handles: _,
+            attributes: _,
+            mappable: _,
+        } = self;
+        let KernelCache { filesystem, nodes, files, .. } = &**cache;
         filesystem.succession.bequeath();
         nodes.bequeath();
         files.bequeath();
-        self.listings.bequeath().await;
-        for opening in &self.openings {
+        listings.bequeath().await;
+        for opening in openings {
             filesystem.succession.estate().put(Section::Opening, *opening.key(), || *opening);
         }
     }
@@ -72,7 +98,7 @@ impl Adapter {
                 }
             }
         })?;
-        self.cache.files.inherit_saved_calls()?;
+        self.cache.files.inherit()?;
         self.reads.calls.inherit()?;
         self.listings.inherit(&self.namespace)?;
         let openings = estate.take::<u64>(Section::Opening)?;

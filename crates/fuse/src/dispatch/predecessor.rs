@@ -89,15 +89,33 @@ impl Predecessor {
 impl Dispatcher {
     /// Records all that an heir needs, and from now on keeps that up to date.
     pub(crate) async fn bequeath(&self) -> std::io::Result<()> {
-        self.predecessor.estate.begin()?;
-        self.predecessor.record_this_daemon(false);
-        self.fifos.bequeath();
-        self.adapter.bequeath().await;
+        let Self {
+            adapter,
+            fifos,
+            predecessor,
+            // They are about requests under way, which the kernel sends again.
+            channel: _,
+            queues: _,
+            calls: _,
+            holding: _,
+            // It looks at processes afresh for each request.
+            lost_locks: _,
+            // An heir's counters and its log start afresh.
+            meter: _,
+            explanation: _,
+        } = self;
+        predecessor.estate.begin()?;
+        predecessor.record_this_daemon(false);
+        fifos.bequeath();
+        adapter.bequeath().await;
         Ok(())
     }
 
     /// Ends the handles that the kernel has let go of, or never had, and takes over from the vigils. Call it before any request is read.
     pub(crate) fn take_over(self: &Arc<Self>, abandoned: Vec<Handle>, arrivals: Arrivals) {
+        if !self.predecessor.record.is_drained {
+            self.adapter.cache.filesystem.batches.doubt_stores();
+        }
         self.predecessor.record_this_daemon(false);
         for (id, arrival) in arrivals {
             // First, or a kill could have the next heir carry it out again.

@@ -54,11 +54,14 @@ impl OpenFiles {
         let may_trace_all =
             capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_PTRACE));
         if may_trace_all && poller.waiting_call().await.is_some() {
-            self.has_declined_polls.store(true, Ordering::Relaxed);
+            self.note_polls_declined();
             return Err(Errno(libc::ENOSYS));
         }
         if events == libc::EPOLLOUT as u32 {
-            self.get(handle)?.is_polled_by_ring.store(true, Ordering::Relaxed);
+            let file = self.get(handle)?;
+            if !file.is_polled_by_ring.swap(true, Ordering::Relaxed) {
+                self.record(handle, &file);
+            }
         }
         Ok((libc::EPOLLIN | libc::EPOLLRDNORM | libc::EPOLLOUT | libc::EPOLLWRNORM) as u32)
     }

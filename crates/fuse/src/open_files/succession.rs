@@ -28,6 +28,7 @@ pub(crate) struct FileRecord {
     #[n(8)] named_after: Option<Ino>,
     #[n(9)] has_read_header: bool,
     #[n(10)] is_locked_as_database: bool,
+    #[n(11)] is_polled_by_ring: Option<bool>,
 }
 
 impl FileRecord {
@@ -43,23 +44,52 @@ impl OpenFiles {
         if !self.estate().is_kept() {
             return;
         }
+        // Every field is named, so that a new one cannot be forgotten.
+        let OpenFile {
+            ino,
+            lock_owners,
+            holders,
+            has_read_header,
+            is_locked_as_database,
+            named_after,
+            access,
+            is_synchronous,
+            is_polled_by_ring,
+            // They are about staged writes, which are committed first or else fail this handle.
+            left_open: _,
+            is_commit_due: _,
+            has_write_failed: _,
+            has_close_failed: _,
+            // They are about calls under way. One that has been saved ahead has a record of its own.
+            created_by: _,
+            write_calls: _,
+            bypass: _,
+            // Those calls have failed, and their locks then last until the handle's release.
+            unfinished_unlocks: _,
+            // An heir starts them from the value that trusts least.
+            has_read_start: _,
+            closing: _,
+            open_since: _,
+            opened_after: _,
+        } = file;
         let (opener, user) = {
-            let holders = file.holders.lock();
+            let holders = holders.lock();
             (holders.opener(), holders.user())
         };
-        let (Access { reads, writes, is_direct }, owners) = (file.access, file.lock_owners.lock());
+        let (Access { reads, writes, is_direct }, owners) = (*access, lock_owners.lock());
         self.estate().put(Section::File, handle.0, || FileRecord {
-            ino: file.ino,
+            ino: *ino,
             reads,
             writes,
             is_direct,
-            is_synchronous: file.is_synchronous,
+            is_synchronous: *is_synchronous,
             opener: opener.map(|Thread(id)| id),
             user,
             lock_owners: owners.keys().copied().collect(),
-            named_after: file.named_after,
-            has_read_header: file.has_read_header.load(Relaxed),
-            is_locked_as_database: file.is_locked_as_database.load(Relaxed),
+            named_after: *named_after,
+            has_read_header: has_read_header.load(Relaxed),
+            is_locked_as_database: is_locked_as_database.load(Relaxed),
+            is_polled_by_ring: Some(is_polled_by_ring.load(Relaxed)),
         });
     }
 
@@ -70,11 +100,32 @@ impl OpenFiles {
     }
 
     pub(crate) fn bequeath(&self) {
-        for table in [&self.files, &self.releasing] {
+        let Self {
+            files,
+            releasing,
+            has_declined_polls,
+            // Only their twins outlast the calls under way.
+            inodes: _,
+            twin_room: _,
+            // They end with this daemon.
+            is_stopping: _,
+            released: _,
+            oversight: _,
+        } = self;
+        if has_declined_polls.load(Relaxed) {
+            self.note_polls_declined();
+        }
+        for table in [files, releasing] {
             let files = table.lock().clone();
             files.into_iter().for_each(|(handle, file)| self.record(handle, &file));
         }
         self.inodes().into_iter().for_each(|ino| _ = self.twins(ino, |twins| twins.bequeath()));
+    }
+
+    /// Notes that the kernel sends no more POLLs, to this daemon or a later one.
+    pub(super) fn note_polls_declined(&self) {
+        self.has_declined_polls.store(true, Relaxed);
+        self.estate().put(Section::DeclinedPolls, (), || ());
     }
 
     /// Adds one of a predecessor's files. It also returns those who may have a lock through it.
@@ -90,6 +141,7 @@ impl OpenFiles {
         let file = Arc::new(OpenFile {
             has_read_header: record.has_read_header.into(),
             is_locked_as_database: record.is_locked_as_database.into(),
+            is_polled_by_ring: record.is_polled_by_ring.unwrap_or_default().into(),
             named_after: record.named_after,
             is_synchronous: record.is_synchronous,
             closing: Closing::InDoubt.into(),
@@ -110,8 +162,10 @@ impl OpenFiles {
         Ok(missing.into_keys().map(|Id(ino, _)| Ino(ino)).collect())
     }
 
-    /// Takes over the calls that a predecessor has saved, for the files that have been reopened.
-    pub(crate) fn inherit_saved_calls(&self) -> Result<(), Unreadable> {
+    /// Takes over what is in no file's record. Call this once they have been reopened.
+    pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
+        let declined = self.estate().take_one::<()>(Section::DeclinedPolls)?;
+        self.has_declined_polls.store(declined.is_some(), Relaxed);
         for (id @ Id(_, handle), call) in self.estate().take(Section::SavedCall)? {
             match self.get(Handle(handle)) {
                 Ok(file) => file.write_calls.inherit(Handle(handle), call),
