@@ -20,7 +20,7 @@ use minicbor::{Decode, Encode};
 use tarn_fuse::{Bequest, MountEntry, Testator};
 
 use crate::failure::Failure;
-use crate::volume::MountedSnapshot;
+use crate::volume::{MountedSnapshot, Volume};
 
 /// The names of the descriptors that the program adds to a bequest.
 pub(crate) const CONTROL: &str = "control socket";
@@ -88,6 +88,14 @@ impl Particulars {
         let entry =
             MountEntry { directory: path_of(&self.directory), source, device, owner: self.owner };
         (entry, self.mount_id.clone().map(Into::into))
+    }
+
+    /// The way to what is mounted.
+    pub(crate) async fn volume(&self) -> Result<Volume, Failure> {
+        match &self.snapshot {
+            Some(snapshot) => snapshot.volume(&self.url),
+            None => Volume::again(&self.url).await,
+        }
     }
 
     pub(crate) fn pid_file(&self) -> Option<PathBuf> {

@@ -103,6 +103,14 @@ impl MountedSnapshot {
         Ok(Self { url: store.url()?.to_owned(), head, hold: hold.map(Hold::to_parts).map(record) })
     }
 
+    /// The way to it, for a mount that was made of `url`. Makes no request.
+    pub(crate) fn volume(&self, url: &str) -> Result<Volume, Failure> {
+        let literal = Volume::at(&url.parse().map_err(Failure::new)?)?;
+        let head = Head::decode(&self.head.to_vec().into())?;
+        let store = literal.store.relative(&self.url)?.showing(&head)?;
+        Ok(Volume { store, is_snapshot: true, ..literal })
+    }
+
     pub(crate) fn hold_on(self, store: &Store) -> Result<Option<Hold>, Failure> {
         let Some(HoldRecord { digest, fork, pin, is_of_point }) = self.hold else {
             return Ok(None);
@@ -149,18 +157,8 @@ impl Volume {
     }
 
     /// The one that an earlier daemon has mounted, and that had this [`Self::url`].
-    pub(crate) async fn again(
-        url: &str,
-        snapshot: Option<&MountedSnapshot>,
-    ) -> Result<Self, Failure> {
-        let parsed = url.parse().map_err(Failure::new)?;
-        if let Some(MountedSnapshot { url, head, .. }) = snapshot {
-            let literal = Self::at(&parsed)?;
-            let store = literal.store.relative(url)?.showing(&Head::decode(&head.to_vec().into())?)?;
-            return Ok(Self { store, is_snapshot: true, ..literal });
-        }
-        // A daemon of the last release leaves only a snapshot's name.
-        let volume = Self::or_snapshot_at(&parsed).await?;
+    pub(crate) async fn again(url: &str) -> Result<Self, Failure> {
+        let volume = Self::or_snapshot_at(&url.parse().map_err(Failure::new)?).await?;
         (volume.url == url)
             .then_some(volume)
             .ok_or_else(|| Failure::new(format!("{url} is no longer there")))

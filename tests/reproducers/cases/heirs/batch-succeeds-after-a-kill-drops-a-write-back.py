@@ -1,14 +1,6 @@
-"""A program under `tarn batch` fills its output through a mapping, and the daemon, which has `--restart`, is killed as that is unmapped. The batch exits with 0, and a megabyte of the file is zeros.
+"""`tarn batch` fails if stores through its program's mapping are lost as a daemon with `--restart` is killed.
 
-Kind: lost-data
-Needs: one ordinary fault (a kill within a few hundred microseconds of a write-back's start; 3 of 738 kills at random times under load hit it)
-Promise: 60, "`tarn batch` gives its command's status only when all its changes are durable", 61, 31, 158 and 159.
-Cause: inferred, not traced. A daemon that is killed inside its `read` of /dev/fuse fails the kernel's copy, and the kernel then ends that WRITE with an error
-    and never sends it again. The heir logs no loss, and yet a later fsync gives EIO, so the error is the kernel's. Nothing was staged, so
-    `OpenFiles::inherit` (fs/src/open/succession.rs) fails no handle, and `Batches::require_no_loss` passes. Later write-backs of the same mapping are committed.
-Fix: none tried. After a kill, have the heir ask the kernel for the write-back error of each file that could have had dirty pages, or else fail the batches that answer
-    for such handles. The copy may be unable to fail if the readers' buffers are always resident.
-Seen: it is a race, and the case tries 100 times. 3 of 3 runs side by side; the control held in 1 of 1. With `WRAPPER=run`, `tarn run` held in 100 tries.
+It is a race, so the case tries 100 times.
 """
 import contextlib
 import os

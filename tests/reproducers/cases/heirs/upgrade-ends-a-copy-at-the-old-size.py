@@ -1,15 +1,4 @@
-"""During `tarn upgrade`, another mount's fsync returns without this kernel being told. So for 0.1 s `copy_file_range` reports the end of an open file before its synced bytes, and a copy comes out short.
-
-Kind: wrong-answer
-Needs: plain use (an upgrade of the reading mount)
-Promise: 42, 46 and 155, and semantics.md, "a close, fsync or unlock returns only when every mount that has the file open for reading has told its kernel".
-    The old end is excepted only for a mount that stalls for longer than that wait of a few seconds, and here nobody waits at all.
-Cause: read, not traced. The heir joins the steward at once, but `Mount::serve` (fuse/src/mount.rs) begins to listen for alerts only after
-    SUCCESSION_TIME. Until then `State::alert` (coordination/src/mount/alerts.rs) finds no listener, and each alert counts as heeded.
-    Mappings showed no old bytes, since their pages have been taken away.
-Fix: have an heir keep the alerts that come before its listener, and acknowledge them only once they are heeded.
-Seen: 4 of 4 runs; the control held in 1 of 1.
-"""
+"""While a mount is upgraded, `copy_file_range` there finds every byte that another mount has synced."""
 import os
 import subprocess
 

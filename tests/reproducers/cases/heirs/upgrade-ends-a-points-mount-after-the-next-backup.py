@@ -1,13 +1,6 @@
-"""A point of a backup is mounted, and `tarn copy` updates that backup. The mount works on, until `tarn upgrade` hangs it for 25 s and ends it.
+"""The mount of a backup's point outlives `tarn upgrade`, even after `tarn copy` has updated that backup.
 
-Kind: crash-or-hang
-Needs: plain use. With HOW=rollback or HOW=move-log, those commands take the place of the second copy.
-Promise: 155, "`tarn upgrade` fails no call"; 157, "If the heir cannot start ... the old build goes on"; 171, a point stays readable for its reader.
-Cause: read, not traced. `Points::show` (crates/volume/src/history.rs) gives a point the secret of the volume's present head, which a copy, a
-    rollback and `move-log` each replace. The trial passes, since the point is still listed. Then every heir fails with `Overslept`. Unlike in
-    `upgrade-ends-the-mount-of-a-retaken-snapshot`, the URL still means the very same tree, so to pass on a more exact URL would not help.
-Fix: compare no secret for a fixed head, or leave the heir that head itself.
-Seen: 6 of 6 runs; the control held in 1 of 1.
+With HOW=rollback or HOW=move-log, those commands take the place of the second copy.
 """
 import json
 import os

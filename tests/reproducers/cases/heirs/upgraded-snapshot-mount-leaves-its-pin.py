@@ -1,14 +1,4 @@
-"""A snapshot's mount is upgraded and cleanly unmounted. Deleting the snapshot and destroying its volume then succeed, but leave every file stored and the URL taken.
-
-Kind: broken-promise
-Needs: plain use
-Promise: 333, a destroyed volume "keeps its URL until its last fork goes", and this one has none. Also crates/volume/README.md: a deleted
-    snapshot's "space returns when the last such mount is unmounted".
-Cause: read, not traced. An heir takes a `Hold` under a new id (`start` in crates/tarn/src/commands/mount.rs), and the old daemon exits
-    without releasing its own. For a minute that pin counts as a live reader's. After that only another `tarn destroy` would remove it.
-Fix: leave the pin's key to the heir, which keeps that pin in place of a new one.
-Seen: 4 of 4 runs; the control held in 1 of 1.
-"""
+"""A snapshot's mount that has been upgraded and unmounted leaves no pin, so its volume can be destroyed at once."""
 import os
 
 SIZE = 1 << 20

@@ -15,7 +15,6 @@ use crate::control::Control;
 use crate::failure::Failure;
 use crate::pid_file::PidFile;
 use crate::succession::{CACHE, CONTROL, METRICS, PORT, PRESENCE, Particulars};
-use crate::volume::Volume;
 
 pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, Failure> {
     let nothing =
@@ -26,7 +25,7 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
     let estate = Estate::inherit(bequest.take(Testator::ESTATE)?)?;
     let (device, is_retry) = (bequest.take::<File>(Bequest::DEVICE)?, deposit.has_seen_failure());
     let vigil = Vigil::begin(SystemHost::current(), device.try_clone()?, estate.clone(), is_retry)?;
-    let volume = Volume::again(&particulars.url, particulars.snapshot.as_ref()).await?;
+    let volume = particulars.volume().await?;
     let cache = bequest.take::<File>(CACHE).ok();
     let cache_dir = cache.map(|held| guarded_path::path_of(&ManuallyDrop::new(held)));
     let options = args.mount_options(&volume);
