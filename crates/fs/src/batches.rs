@@ -45,12 +45,21 @@ pub enum BatchKind {
     Run,
 }
 
+/// Who has begun a batch.
+#[derive(Clone, Copy, Default)]
+pub struct BatchMaker {
+    /// Its real user.
+    pub user: u32,
+    /// Its process, which lasts as long as the batch.
+    pub process: u32,
+}
+
 #[derive(Default)]
 struct Batch {
     /// If it is a run, the spell with whose end it fails.
     spell: Option<Spell>,
-    /// The user who began it, unless it is inherited from a daemon that recorded none.
-    maker: Option<u32>,
+    /// `None` if it is inherited from a daemon that recorded none.
+    maker: Option<BatchMaker>,
     /// `None` once it is ending.
     tag: Option<BatchTag>,
     /// The handles, open for writing, that members have closed and the kernel has not yet released.
@@ -84,7 +93,7 @@ impl Batches {
         &self,
         directory: Handle,
         kind: BatchKind,
-        maker: u32,
+        maker: BatchMaker,
         outer: Option<BatchTag>,
     ) -> Result<BatchTag> {
         let open = self.context.open.handle(directory)?;
@@ -115,7 +124,14 @@ impl Batches {
     /// Whether a process that carries `tag` is a member of a batch. It must have `come_from` the user who began that.
     pub fn admits(&self, tag: BatchTag, comes_from: impl FnOnce(u32) -> bool) -> bool {
         let maker = || Some(self.running.lock().values().find(|it| it.tag == Some(tag))?.maker);
-        BatchTag::RANGE.contains(&tag.0) && maker().is_some_and(|it| it.is_none_or(comes_from))
+        BatchTag::RANGE.contains(&tag.0)
+            && maker().is_some_and(|it| it.is_none_or(|it| comes_from(it.user)))
+    }
+
+    /// The tag of the batch that `process` has begun, if any.
+    pub fn begun_by(&self, process: u32) -> Option<BatchTag> {
+        let batches = self.running.lock();
+        batches.values().find(|it| it.maker.is_some_and(|it| it.process == process))?.tag
     }
 
     /// How many batches and runs there are.

@@ -73,7 +73,7 @@ use tarn_host::Task;
 
 pub use attributes::Inodes;
 pub use attributes::at_hand::AtHand;
-pub use batches::{BatchKind, BatchTag, Batches};
+pub use batches::{BatchKind, BatchMaker, BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
 pub use errno::{Errno, Result};

@@ -5,7 +5,7 @@
 
 use std::iter::successors;
 
-use tarn_fs::{BatchTag, Batches};
+use tarn_fs::{BatchMaker, BatchTag, Batches};
 use tarn_linux::threads::{Thread, field};
 
 use crate::ioctls::TAG_LIMIT;
@@ -17,16 +17,32 @@ const GENERATIONS_MAX: usize = 64;
 pub(crate) fn batch_of(batches: &Batches, thread: Thread, named: Option<u32>) -> Option<BatchTag> {
     let tag = tag_of(thread)?;
     let comes_from = |maker| {
-        let ancestors = || successors(thread.parent(), |it| it.parent()).take(GENERATIONS_MAX);
         user_of(thread, named) == Some(maker)
-            || ancestors().any(|it| user_of(it, None) == Some(maker) && tag_of(it) == Some(tag))
+            || ancestors(thread)
+                .any(|it| user_of(it, None) == Some(maker) && tag_of(it) == Some(tag))
     };
     batches.admits(tag, comes_from).then_some(tag)
 }
 
+/// The tag of the batch whose maker `thread` descends from. That answers for its losses even if it is no member, as when
+/// it cannot take the tag, has reset it, or carries that of a batch on another mount.
+pub(crate) fn batch_above(batches: &Batches, thread: Thread) -> Option<BatchTag> {
+    ancestors(thread).find_map(|Thread(process)| batches.begun_by(process))
+}
+
+/// Who is beginning a batch. `None` if its members could not be recognised.
+pub(crate) fn maker(thread: Thread, named: u32) -> Option<BatchMaker> {
+    let user = tag_of(thread).and(user_of(thread, Some(named)))?;
+    Some(BatchMaker { user, process: thread.leader().unwrap_or(thread).0 })
+}
+
+fn ancestors(thread: Thread) -> impl Iterator<Item = Thread> {
+    successors(thread.parent(), |it| it.parent()).take(GENERATIONS_MAX)
+}
+
 /// The real user of `thread`, which a set-user-id program does not change. Without `/proc`, the one that its request has
 /// `named` must do.
-pub(crate) fn user_of(thread: Thread, named: Option<u32>) -> Option<u32> {
+fn user_of(thread: Thread, named: Option<u32>) -> Option<u32> {
     if !thread.is_visible() {
         return named;
     }
@@ -34,7 +50,7 @@ pub(crate) fn user_of(thread: Thread, named: Option<u32>) -> Option<u32> {
 }
 
 /// The value of the resource limit that would carry its tag. `None` if the thread cannot be seen.
-pub(crate) fn tag_of(thread: Thread) -> Option<BatchTag> {
+fn tag_of(thread: Thread) -> Option<BatchTag> {
     // To `prlimit`, 0 means the daemon itself.
     if thread.is_unseen() {
         return None;

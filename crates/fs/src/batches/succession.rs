@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use tarn_coordination::Spell;
 use tarn_estate::{Id, Section, Unreadable};
 
-use super::{Batch, BatchTag, Batches};
+use super::{Batch, BatchMaker, BatchTag, Batches};
 use crate::Handle;
 
 #[derive(Encode, Decode)]
@@ -15,7 +15,7 @@ struct CommandRecord {
     /// The handle and the spell of the run that gates it.
     #[n(2)] gate: Option<(u64, Spell)>,
     #[n(3)] has_lost_writes: bool,
-    #[n(4)] maker: Option<u32>,
+    #[n(4)] maker: Option<(u32, u32)>,
 }
 
 /// All is recorded under the lock of `running`.
@@ -27,7 +27,7 @@ impl Batches {
             tag: batch.tag.map(|BatchTag(tag)| tag),
             gate: batch.tag.and_then(gate),
             has_lost_writes: batch.has_lost_writes,
-            maker: batch.maker,
+            maker: batch.maker.map(|BatchMaker { user, process }| (user, process)),
         });
     }
 
@@ -76,6 +76,7 @@ impl Batches {
         for (&Id(number, _), &CommandRecord { spell, tag, gate, has_lost_writes, maker }) in
             &commands
         {
+            let maker = maker.map(|(user, process)| BatchMaker { user, process });
             let (directory, tag) = (Handle(number), tag.map(BatchTag));
             batches.insert(
                 directory,

@@ -7,6 +7,7 @@ use tarn_fs::{Handle, Result};
 use super::Adapter;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
+use crate::membership::batch_above;
 use crate::open_files::Closing;
 use crate::write_calls::Proof;
 
@@ -28,6 +29,9 @@ impl Adapter {
         file.holders.lock().note_close(lock_owner, thread);
         let is_in_batch =
             filesystem.batches.enter(handle, || caller.batch_tag(&filesystem.batches));
+        if file.access.writes && !is_in_batch {
+            filesystem.batches.enter(handle, || batch_above(&filesystem.batches, thread));
+        }
         let caught_up = match file.access.writes && !is_in_batch {
             true => filesystem.handles.catch_up(handle).await,
             false => Ok(()),

@@ -15,7 +15,7 @@ use crate::caller::Caller;
 use crate::ioctls::{BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, SETTLE_RUN};
 use crate::kernel_cache::KernelCache;
 use crate::locks::LockWaits;
-use crate::membership::{tag_of, user_of};
+use crate::membership;
 use crate::open_files::OpenFiles;
 use crate::timing::LOOK_INTERVAL;
 use crate::write_calls::Proof;
@@ -54,7 +54,7 @@ impl Ioctls {
             BEGIN_BATCH | BEGIN_RUN => {
                 // If we cannot see the caller's limits, we could recognise none of the batch's members,
                 // and the batch would only mislead its user.
-                let maker = tag_of(caller.thread).and(user_of(caller.thread, Some(caller.user)));
+                let maker = membership::maker(caller.thread, caller.user);
                 let (maker, batches) = (maker.ok_or(Errno(libc::ESRCH))?, &self.filesystem.batches);
                 let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
                 let BatchTag(tag) =

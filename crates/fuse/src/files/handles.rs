@@ -16,6 +16,7 @@ use tarn_mirror::{Access, Nodes, Unconditional};
 use crate::bypass::Bypass;
 use crate::caller::{Caller, READ, WRITE};
 use crate::kernel_cache::KernelCache;
+use crate::membership::batch_above;
 use crate::namespace::Namespace;
 use crate::open_files::{Closing, Holders, OpenFile, OpenFiles};
 use crate::permissions::{Check, STICKY, protection, set_id};
@@ -281,7 +282,8 @@ impl Handles {
         self.nodes.note_held(ino);
         if access.writes {
             let batches = &self.filesystem.batches;
-            batches.note_open(handle, || open.caller.batch_tag(batches));
+            let above = || batch_above(batches, open.caller.thread);
+            batches.note_open(handle, || open.caller.batch_tag(batches).or_else(above));
         }
         if open.can_call_read() {
             self.cache.sentinel.guard(handle.0, ino.into());

@@ -65,7 +65,10 @@ fn outsider(client: &Client) -> Program {
 async fn begin(client: &Client) -> Result<Run> {
     let begin = async |filesystem: Arc<tarn_fs::Filesystem>| {
         let (run, _) = filesystem.handles.open(Ino::ROOT, OpenMode::default()).await?;
-        filesystem.batches.begin(run, BatchKind::Run, 0, None).map(|tag| (run, tag))
+        filesystem
+            .batches
+            .begin(run, BatchKind::Run, Default::default(), None)
+            .map(|tag| (run, tag))
     };
     outsider(client).call(begin).await
 }

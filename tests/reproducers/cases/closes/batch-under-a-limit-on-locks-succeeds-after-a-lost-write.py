@@ -1,0 +1,22 @@
+"""A batch fails if its command's write is lost, though a hard `ulimit -x` keeps that command from being a member."""
+import os
+import signal
+import subprocess
+import time
+
+# Like most programs whose output is a file, it leaves the close to its exit.
+PROGRAM = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'result'); print(flush=True); input()"
+
+
+def run(rig):
+    rig.start(latency="5")
+    a = rig.mount("a", "--restart")
+    limit = [] if os.environ.get("CONTROL") else ["prlimit", "--locks=10000"]
+    batch = subprocess.Popen([*limit, rig.binary, "batch", a, "--", "python3", "-c", PROGRAM, a / "output"],
+                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    batch.stdout.readline()
+    os.kill(rig.pids["a"], signal.SIGKILL)
+    time.sleep(1)
+    said = batch.communicate(b"\n", timeout=60)[1]
+    found = (a / "output").read_bytes()
+    rig.expect(batch.returncode == 125 or found == b"result", f"tarn batch exited with {batch.returncode} and said {said}, and the output is {found}")
