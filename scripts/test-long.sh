@@ -5,6 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
+source scripts/releases.sh
 
 parts=("$@")
 ((${#parts[@]})) || parts=(open large hostile model mirror simulation random stores policy container kubernetes boot releases conformance)
@@ -13,9 +14,10 @@ tests=(cargo nextest run --locked --workspace --profile long)
 cargo build --locked --workspace --all-targets
 for part in "${parts[@]}"; do
     case $part in
-    open) # The reproducers that are expected to fail. None may break.
+    open) # The reproducers that are expected to fail, of which none may break, and the long ones.
         cargo build --locked --release
-        isolate 60m tests/reproducers/run --only listed target/release/tarn
+        require_earlier_release
+        isolate 90m tests/reproducers/run --only listed target/release/tarn
         ;;
     large) # A file of 30 GB, a thousand crashes, fifty upgrades and kills, and the watchers that come from npm.
         isolate 90m "${tests[@]}" --run-ignored only --success-output final \

@@ -4,20 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
-
-last_release=a8b8603e
-work=$PWD/target/releases
-
-# build NAME: builds the sources in $work/source, as $work/NAME.
-build() {
-    cargo build --locked --release --manifest-path "$work/source/Cargo.toml" --target-dir "$work/target"
-    cp "$work/target/release/tarn" "$work/$1"
-}
-
-unpack() {
-    rm -rf "$work/source" && mkdir -p "$work/source"
-    tar --extract --touch --directory "$work/source"
-}
+source scripts/releases.sh
 
 # amend FILE SCRIPT: edits one of those sources with sed, and fails if that changes nothing.
 amend() {
@@ -28,10 +15,7 @@ amend() {
     fi
 }
 
-if [[ -z ${EARLIER_TARN:-} ]]; then
-    git archive "$last_release" | unpack
-    build earlier
-fi
+require_earlier_release
 
 # The next release has one more level, with a field in the head. At any level, it adds a field to each
 # heartbeat, and sends one more kind of message.
@@ -48,5 +32,5 @@ amend coordination/src/steward/relay.rs 's/ToSteward::RaiseLevel/ToSteward::Nove
 build next
 
 cargo build --locked --release
-isolate 20m env EARLIER_TARN="${EARLIER_TARN:-$work/earlier}" NEXT_TARN="$work/next" \
+isolate 20m env NEXT_TARN="$work/next" \
     tests/reproducers/run target/release/tarn tests/reproducers/{upgrade,upgrade_forks,upgrade_beside,next_release}.py
