@@ -11,3 +11,7 @@
 **Cost.** Two more processes for each batch, and for each run that has no terminal.
 
 **Test.** `signal-to-the-group-comes-twice`.
+
+**What remains.** The kernel merges two signals of one number that come before the wrapper has taken the first. Under load, `run-is-like-the-host` once lost a `kill` that came just after a `killpg` in that way,
+as far as its record shows. By reasoning, two such signals to the group can also arrive as three. Only leaving the group would prevent that, which a session's leader cannot do.
+That test now waits until the wrapper has taken each signal to the group.

@@ -15,7 +15,7 @@ import errno, fcntl, os, select, signal, socket, struct, sys, termios
 line, end = socket.socket(fileno=int(sys.argv[1])).makefile("rw"), None
 heard, wake = os.pipe2(os.O_NONBLOCK)
 signal.set_wakeup_fd(wake)
-for number in 1, 2, 3, 10, 12, 14, 15:
+for number in 1, 2, 3, 10, 12, 14, 15, 28:
     signal.signal(number, lambda *_: None)
 def new(address):
     return socket.socket(socket.AF_UNIX if isinstance(address, str) else socket.AF_INET)

@@ -20,6 +20,8 @@ def dialogue(seed, medium):
         if call.startswith("close"):
             sides.remove(side)
         calls.append((side, call))
+        # The kernel merges a signal with one that its target has yet to take. Once this has come through, there is none.
+        calls += [(1, "os.kill(PID, signal.SIGWINCH)")] * ("killpg" in call)
     return f"seed {seed}", medium, chance.randrange(2), calls
 
 
