@@ -85,7 +85,7 @@ impl Batches {
             let gate = gate.filter(|(run, _)| commands.contains_key(&Id::from(*run)));
             let gate = gate.map(|(run, spell)| (Handle(run), spell));
             self.change_gated(|gated| gated.extend(tag.zip(gate)));
-            if let Some(run) = spell.and(open.handle(directory).ok()) {
+            if let Ok(run) = open.handle(directory) {
                 open.openers(|openers| openers.note_run(directory, run.file.ino));
             }
         }
