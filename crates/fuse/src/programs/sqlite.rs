@@ -3,7 +3,7 @@
 //! The connections to such a database coordinate through a shared mapping of the file `NAME-shm`.
 //! Machines share no memory, so two of them would each confirm commits and overwrite the other's.
 //! The kernel never tells us of a mapping, but every connection holds a lock on one byte of that file
-//! for as long as it uses it. So locks on such a file exclude all other mounts. SQLite retries for ten
+//! for as long as it uses it. So its locks on such a file exclude all other mounts. SQLite retries for ten
 //! seconds, and then reports an error. Whoever next has the file alone rebuilds it from `NAME-wal`.
 
 mod names;
@@ -29,6 +29,8 @@ use crate::write_calls::Proof;
 const RESERVED_BYTE: u64 = 0x4000_0001;
 /// A connection with a rollback journal locks this byte of the database exclusively while it writes.
 const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
+/// Connections lock only these bytes of their shared memory.
+const WAL_LOCK_BYTES: std::ops::RangeInclusive<u64> = 120..=128;
 /// A connection begins by reading this much of its database.
 const HEADER_BYTES: u32 = 100;
 /// A database is empty, or at least this long.
@@ -113,9 +115,15 @@ impl Sqlite {
         if would_mislead { HARMLESS_ERROR } else { Errno(libc::EIO) }
     }
 
-    /// Makes `request` exclude all other mounts, if `ino` is a database's shared memory.
+    /// Makes `request` exclude all other mounts, if it is one of SQLite's locks on a database's shared memory.
     pub(crate) fn confine_to_one_mount(&self, ino: Ino, request: LockRequest) -> LockRequest {
-        LockRequest { excludes_other_mounts: Self::is_shared_memory(&self.nodes, ino), ..request }
+        LockRequest { excludes_other_mounts: self.is_wal_lock(ino, request), ..request }
+    }
+
+    fn is_wal_lock(&self, ino: Ino, request: LockRequest) -> bool {
+        request.family == LockFamily::Range
+            && [request.first, request.last].iter().all(|byte| WAL_LOCK_BYTES.contains(byte))
+            && Self::is_shared_memory(&self.nodes, ino)
     }
 
     /// Whether giving up the lock in `request` can leave the file's pages alone. SQLite does that at each query. But no

@@ -13,6 +13,8 @@ pub struct SystemCall {
     pub arguments: [u64; 6],
     /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
     pub is_made: bool,
+    /// Its stack is within 4 GiB, so it may be a 32-bit program's call, whose numbers differ.
+    pub may_be_narrow: bool,
 }
 
 impl SystemCall {
@@ -37,7 +39,7 @@ impl SystemCall {
             SYS_statx | SYS_newfstatat | SYS_fstat => true,
             #[cfg(target_arch = "x86_64")]
             SYS_stat | SYS_lstat => true,
-            _ => self.is_queued_io(),
+            _ => self.may_be_narrow || self.is_queued_io(),
         }
     }
 
@@ -165,6 +167,8 @@ impl SystemCall {
             *argument = u64::from_str_radix(fields.next()?.trim_start_matches("0x"), 16).ok()?;
         }
         // The stack pointer and the program counter follow, and a worker has neither.
-        Some(Self { number, arguments, is_made: fields.nth(1)? != "0x0" })
+        let may_be_narrow =
+            u32::from_str_radix(fields.next()?.trim_start_matches("0x"), 16).is_ok();
+        Some(Self { number, arguments, is_made: fields.next()? != "0x0", may_be_narrow })
     }
 }
