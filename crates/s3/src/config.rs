@@ -321,6 +321,13 @@ impl S3Config {
         let variables = self.variables.iter().filter(|(name, _)| is_passed_on(name));
         let mut builder =
             variables.fold(AmazonS3Builder::new(), |it, (name, value)| set(it, name, value));
+        let sent = [REGION, ENDPOINT, IDENTITY].concat();
+        let is_spoilt = |name| self.first_of(&[name]).is_some_and(|it| it != it.trim());
+        if let Some(name) = sent.into_iter().find(|name| is_spoilt(*name)) {
+            return Err(ConfigError::Invalid(format!(
+                "{name} begins or ends with a space or a line end"
+            )));
+        }
         let route = self.route(bucket);
         if !route.leads_to(bucket) {
             return Err(ConfigError::OtherBucket(route.endpoint, bucket.to_owned()));

@@ -79,15 +79,19 @@ pub(crate) fn run() -> Result<(), Failure> {
 /// Anybody can read fstab and the list of processes, so keys come from a file of their own.
 fn read_variables(path: &Path) -> Result<Vec<(String, String)>, Failure> {
     let text = fs::read_to_string(path).map_err(|error| Failure::at(path, error))?;
-    let lines = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
+    let lines = lines.filter(|(line, _)| !line.is_empty() && !line.starts_with(['#', ';']));
     // The line is not quoted, since it may hold a secret.
-    let malformed = || Failure::new("a line is not of the form NAME=VALUE").during(path.display());
-    lines.map(|line| parse_variable(line).ok_or_else(malformed)).collect()
+    let malformed = |number: usize| {
+        Failure::new(format!("line {number} is not of the form NAME=VALUE")).during(path.display())
+    };
+    lines.map(|(line, number)| parse_variable(line).ok_or_else(|| malformed(number))).collect()
 }
 
 /// As systemd reads it. A shell, or a library for `.env` files, would expand a `$` in a key.
 fn parse_variable(line: &str) -> Option<(String, String)> {
-    let (name, value) = line.strip_prefix("export ").unwrap_or(line).split_once('=')?;
+    let exported = line.strip_prefix("export").filter(|it| it.starts_with([' ', '\t']));
+    let (name, value) = exported.unwrap_or(line).split_once('=')?;
     let (name, value) = (name.trim(), value.trim());
     let unquoted = ['"', '\''].iter().find_map(|&it| value.strip_prefix(it)?.strip_suffix(it));
     let is_name =

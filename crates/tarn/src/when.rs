@@ -26,6 +26,13 @@ fn timestamp(text: &str, now: &ZonedDateTime) -> Result<Timestamp, jiff::Error> 
     if let Some(text) = text.strip_suffix("UTC") {
         return timestamp(text.trim_end(), &now.with_time_zone(TimeZone::UTC));
     }
+    // The parsers of local times would drop the zone without a word.
+    if text.contains('[') {
+        let why = format_args!(
+            "a zone in brackets needs a date and an offset, as in 2027-01-08T14:05+01:00"
+        );
+        return text.parse().map_err(|_: jiff::Error| jiff::Error::from_args(why));
+    }
     // The shape decides which parser is asked, so that its complaint is about what was meant.
     match (text, text.trim_start_matches(|it: char| it.is_ascii_digit())) {
         ("now", _) => Ok(now.timestamp()),
@@ -94,6 +101,8 @@ mod tests {
         for (text, reason) in [
             ("2027-13-08T08:30:00Z", "month"),
             ("2027-02-30 08:30", "day"),
+            ("2027-01-08T14:05[Europe/Paris]", "offset"),
+            ("14:05[UTC]", "offset"),
             ("25:00", "hour"),
             ("09:30+05:00", "needs a date"),
             ("2026-10-25 02:30", "ambiguous"),

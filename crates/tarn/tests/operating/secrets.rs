@@ -52,7 +52,7 @@ fn a_bad_file_of_keys_is_not_quoted() {
     let mut command = Command::new(helper);
     command.current_dir(scratch.scratch()).args(["s3://b/v", ".", "-o", "env-file=keys"]);
     let complaint = String::from_utf8(command.output().unwrap().stderr).unwrap();
-    assert_eq!(complaint, "Error: keys: a line is not of the form NAME=VALUE\n");
+    assert_eq!(complaint, "Error: keys: line 1 is not of the form NAME=VALUE\n");
 }
 
 #[test]

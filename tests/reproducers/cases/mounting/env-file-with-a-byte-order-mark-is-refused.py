@@ -1,13 +1,4 @@
-"""An fstab mount whose env-file was saved with a byte order mark fails with "a line is not of the form NAME=VALUE", which names no line, though every line looks right.
-
-Kind: broken-promise
-Needs: plain use (a file that a Windows editor or PowerShell has saved as UTF-8)
-Promise: 118, "fstab, automount and the unit work". Also docs/operations.md: "A command says on standard error what failed, why, and what to try."
-Cause: `read_variables` in crates/tarn/src/mount_helper.rs takes U+FEFF for part of the first name. Only read.
-Fix: strip the mark, and give the line's number in that message. It also refuses a comment that begins with `;`, which systemd accepts
-in the same file, and `export` before a tab.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""An fstab mount works with an env-file that was saved with a byte order mark."""
 import os
 import re
 import subprocess

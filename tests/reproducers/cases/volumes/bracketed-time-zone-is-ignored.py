@@ -1,13 +1,4 @@
-"""`tarn rollback --to '2027-01-08T14:05:00[Europe/Paris]'` ignores the zone without a word, and rolls back to that time of day in the machine's zone.
-
-Kind: wrong-answer
-Needs: plain use (a time that names its zone in brackets, as in RFC 9557, and has no offset)
-Promise: 334, "A time means the latest point at or before it", and 172, "A rollback gives its target exactly".
-Cause: `timestamp` in crates/tarn/src/when.rs looks for `Z`, `+` or `-` to tell that a zone was given, and otherwise parses a
-civil `DateTime` or `Time`. Those parsers accept a bracketed zone and drop it. Read, and confirmed by the times in the messages.
-Fix: use the named zone, or refuse a `[`. `14:05[UTC]` has the same fault, and so has every command that takes a time.
-Seen: 3 of 3 runs; the control, which gives an offset instead, held in 1 of 1.
-"""
+"""A time with a zone in brackets is not taken for one in the machine's zone."""
 import os
 import time
 from datetime import UTC, datetime, timedelta
