@@ -37,4 +37,11 @@ A call takes the exclusive lease on the token's key, and takes no token. Holders
 | Let set-id bits apply to whatever the recall brings, as on one mount | Two existing cases failed. Root had read the old bytes, and `chown root` and `chmod u+s` then made a user's unseen bytes privileged. |
 | **Clear them if a grant has brought new bytes, until the file is opened on that mount or 30 s pass** | Chosen. The outcome is the earlier one, in which the writer's commit cleared them. |
 
+25 mounts each appended 100 bytes to one log and synced it, in a loop for 10 s. The store took 20 to 80 ms, the machine was overloaded, and the later build had no link-time optimisation. Each build ran twice.
+
+| | Syncs a second | Median | 99th percentile |
+| --- | --- | --- | --- |
+| f13bc70f | 273 and 296 | 90 and 85 ms | 145 and 130 ms |
+| With the recall | 208 and 193 | 119 and 128 ms | 184 and 195 ms |
+
 A recall reaches only what is staged under a token. It does not fetch stores that are still in another kernel's dirty pages.

@@ -11,6 +11,7 @@ use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::Commits;
 use crate::context::Context;
+use crate::errno::require;
 use crate::handles::Handles;
 use crate::open::OpenFile;
 use crate::staged::Author;
@@ -62,6 +63,11 @@ impl Inodes {
         handle: Option<Handle>,
         mut changes: AttributeChanges,
     ) -> Result<Stat> {
+        self.context.update_losses();
+        if changes.sets_time() && author == Author::Writer {
+            // It would date the old bytes as the new.
+            self.context.open.check_closes(ino)?;
+        }
         if changes.mode.is_some_and(|mode| mode & SET_ID != 0) || self.commits.is_unsaved(ino) {
             Box::pin(self.collect_early(ino, &mut changes)).await?;
         }
@@ -100,6 +106,10 @@ impl Inodes {
         if let Some(file) = self.context.open.file(ino).filter(|_| !sets_nothing) {
             let _turn = file.turn.lock().await;
             if self.must_commit(&file, author, &changes).await? {
+                if let Err(errno) = self.commits.require_complete_after_commit(&file) {
+                    let old = self.context.inspect(|it| inode::load(it, ino)).await?;
+                    require(!changes.grants(&old), errno.0)?;
+                }
                 let step =
                     |transaction: &mut Transaction<'_>, now| store(transaction, now).map(drop);
                 Box::pin(self.commits.commit_with(&file, &step)).await?;
@@ -111,6 +121,10 @@ impl Inodes {
             let old = inode::load(transaction, ino)?;
             let changed = (store(transaction, now)?, self.context.stat_in(transaction, ino)?);
             if old.kind == Kind::File && changes.grants(&old) {
+                self.commits.require_grantable(transaction, ino)?;
+            }
+            // A later commit of earlier writes would replace the time.
+            if old.kind == Kind::File && (changes.grants(&old) || changes.sets_time()) {
                 if transaction.confirm().is_ok() && *seen.get_or_insert(old.version) != old.version
                 {
                     self.commits.note_unseen(ino);
@@ -141,14 +155,14 @@ impl Inodes {
         }
     }
 
-    /// Has other mounts commit their writes to `ino` if `changes` grant anything, where their transaction cannot see to
+    /// Has other mounts commit their writes to `ino` if `changes` grant anything or set a time, where their transaction cannot see to
     /// that: they have set-id bits, or may be part of a commit.
     async fn collect_early(&self, ino: Ino, changes: &mut AttributeChanges) -> Result<()> {
-        if changes.mode.is_none() && changes.uid.or(changes.gid).is_none() {
+        if changes.mode.is_none() && changes.uid.or(changes.gid).is_none() && !changes.sets_time() {
             return Ok(());
         }
         let old = self.context.inspect(|transaction| inode::load(transaction, ino)).await?;
-        if old.kind == Kind::File && changes.grants(&old) {
+        if old.kind == Kind::File && (changes.grants(&old) || changes.sets_time()) {
             self.commits.collect_for_grant(ino).await?;
             let is_lost = |mode: &u16| mode & SET_ID != 0 && self.commits.loses_privileges(ino);
             if let Some(mode) = changes.mode.filter(is_lost) {

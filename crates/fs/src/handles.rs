@@ -323,6 +323,15 @@ impl Handles {
         }
     }
 
+    /// Throws away now what the release of `handle` would after such a close, so that nothing else commits it first.
+    pub async fn drop_failed_writes(&self, handle: Handle) {
+        let Ok(open) = self.context.open.handle(handle) else { return };
+        let _turn = open.file.turn.lock().await;
+        if open.has_staged() && is_given_up(&open) && !self.commits.has_other_owner(&open) {
+            self.commits.lose(&open.file);
+        }
+    }
+
     /// Commits as [`Commits::commit`] does, without waiting for the store, and ends the handle.
     pub async fn release(&self, handle: Handle) {
         self.try_release(handle, false).await;
@@ -337,10 +346,8 @@ impl Handles {
         }
         // Stores through a mapping can arrive after the last close.
         let has_staged = open.has_staged();
-        let written_at = open.file.staged.lock().written_at();
-        let is_given_up = written_at.is_some() && written_at == *open.failed_up_to.lock();
         let committed = match has_staged {
-            true if is_given_up => Err(Errno(libc::EIO)),
+            true if is_given_up(&open) => Err(Errno(libc::EIO)),
             true => self.commits.commit(handle).await,
             false => Ok(()),
         };
@@ -389,4 +396,10 @@ impl Handles {
         drop(open);
         self.quotas.trim_reservation().await;
     }
+}
+
+/// Whether a close of `open` has failed all that is staged, and its program knows.
+fn is_given_up(open: &OpenHandle) -> bool {
+    let written_at = open.file.staged.lock().written_at();
+    written_at.is_some() && written_at == *open.failed_up_to.lock()
 }

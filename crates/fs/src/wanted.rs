@@ -33,6 +33,11 @@ impl AttributeChanges {
             || self.gid.is_some_and(|gid| gid != old.gid)
     }
 
+    /// Whether it gives a modification time other than the present.
+    pub(crate) fn sets_time(&self) -> bool {
+        matches!(self.modified, Some(SetTime::To(_)))
+    }
+
     /// Whether all that it does to a file with `old` attributes is to take permissions away.
     pub(crate) fn only_restricts(&self, old: &Attributes) -> bool {
         self.mode.is_some_and(|mode| mode & 0o7777 & !old.mode == 0)

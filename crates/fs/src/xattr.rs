@@ -108,8 +108,9 @@ impl Xattrs {
         mode: XattrMode,
     ) -> Result<()> {
         let key = Key::new(ino, Part::Xattr(name));
-        let mut is_cleared = false;
-        if name == CAPABILITIES && value.is_some() {
+        let (is_grant, mut is_cleared) = (name == CAPABILITIES && value.is_some(), false);
+        if is_grant {
+            self.context.update_losses();
             Box::pin(self.commits.collect_for_grant(ino)).await?;
             is_cleared = self.commits.loses_privileges(ino);
         }
@@ -128,18 +129,25 @@ impl Xattrs {
             transaction.put_bytes(key.clone(), value.clone().filter(|_| !is_cleared));
             Ok(())
         };
+        let store_alone = |transaction: &mut Transaction<'_>, now| {
+            store(transaction, now)?;
+            if is_grant { self.commits.require_grantable(transaction, ino) } else { Ok(()) }
+        };
         // The kernel removes capabilities by itself, before a write and so perhaps in the middle of a rewrite.
         let is_kernels = name == CAPABILITIES && value.is_none();
         let Some(file) = self.context.open.file(ino).filter(|_| !is_kernels) else {
-            return self.context.change(store).await;
+            return self.context.change(store_alone).await;
         };
         let _turn = file.turn.lock().await;
         // Capabilities must never be granted to the old bytes.
         let grants = name == CAPABILITIES && self.commits.may_yet_commit(ino);
         if grants || self.commits.goes_with_attributes(&file, author) {
+            if is_grant {
+                self.commits.require_complete_after_commit(&file)?;
+            }
             return Box::pin(self.commits.commit_with(&file, &store)).await;
         }
-        self.context.change(store).await
+        self.context.change(store_alone).await
     }
 }
 

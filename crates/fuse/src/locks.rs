@@ -271,6 +271,7 @@ impl Locks {
         if may_downgrade {
             if self.filesystem.locks.ends_exclusive_lock(file.ino, request) {
                 self.write_back(file, request).await?;
+                Box::pin(self.commit_closed(file, request)).await?;
             }
             Box::pin(self.sqlite.commit_journals(file, request, proof)).await?;
             file.committing(proof, attempt).await
@@ -412,7 +413,8 @@ impl Locks {
     ) -> Option<Result<()>> {
         let handed_over = (self.write_back(file, request).await)
             .and(Box::pin(self.sqlite.commit_journals(file, request, proof)).await)
-            .and(Box::pin(self.commit_left_open(file, proof)).await);
+            .and(Box::pin(self.commit_left_open(file, proof)).await)
+            .and(Box::pin(self.commit_closed(file, request)).await);
         if handed_over.is_err() && self.filesystem.is_in_outage() {
             return None;
         }
@@ -445,6 +447,24 @@ impl Locks {
                 }
             }
             file.left_open.lock().remove(&handle);
+        }
+        Ok(())
+    }
+
+    /// The same for the files whose closes an outage has failed unheard, if `request` ends an exclusive lock.
+    async fn commit_closed(&self, file: &OpenFile, request: LockRequest) -> Result<()> {
+        let Filesystem { commits, locks, .. } = &*self.filesystem;
+        if !locks.ends_exclusive_lock(file.ino, request) {
+            return Ok(());
+        }
+        for (handle, closed) in self.files.left_to_release() {
+            if commits.has_staged(handle) {
+                match closed.committing(Proof::Released(handle), commits.commit(handle)).await {
+                    Ok(()) => commits.await_alerts(closed.ino).await,
+                    Err(errno) if self.filesystem.is_in_outage() => return Err(errno),
+                    Err(_) => {}
+                }
+            }
         }
         Ok(())
     }

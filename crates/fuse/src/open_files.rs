@@ -63,6 +63,8 @@ pub(crate) struct OpenFile {
     pub(crate) has_write_failed: AtomicBool,
     /// Whether a close has failed to commit writes that its program knows not to be saved, and none has committed since.
     pub(crate) has_close_failed: AtomicBool,
+    /// Whether its last close has failed to commit, and its program may not know.
+    pub(crate) has_failed_unheard: AtomicBool,
     /// The reply to the CREATE that gave the handle, until a request shows that the kernel has taken it.
     pub(crate) created_by: Mutex<Option<Sending>>,
     pub(crate) write_calls: Arc<WriteCalls>,
@@ -98,6 +100,7 @@ impl OpenFile {
             is_commit_due: false.into(),
             has_write_failed: false.into(),
             has_close_failed: false.into(),
+            has_failed_unheard: false.into(),
             created_by: Mutex::default(),
             write_calls,
             bypass,
@@ -170,6 +173,17 @@ impl OpenFiles {
     pub(crate) fn remove(&self, handle: Handle) -> Option<Arc<OpenFile>> {
         let mut files = self.files.lock();
         files.remove(&handle).inspect(|file| _ = self.releasing.lock().insert(handle, file.clone()))
+    }
+
+    /// The handles whose programs have let go of them, and take a failed close for a success.
+    pub(crate) fn left_to_release(&self) -> Vec<(Handle, Arc<OpenFile>)> {
+        let releasing = self.releasing.lock();
+        let is_kept = |file: &OpenFile| file.has_failed_unheard.load(Ordering::Relaxed);
+        releasing
+            .iter()
+            .filter(|(_, file)| is_kept(file))
+            .map(|(it, file)| (*it, file.clone()))
+            .collect()
     }
 
     pub(crate) fn find(&self, is_wanted: impl Fn(&OpenFile) -> bool) -> Option<Arc<OpenFile>> {

@@ -8,10 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tarn_coordination::Transaction;
 use tarn_format::Ino;
 use tarn_host::Moment;
 
 use super::Commits;
+use crate::errno::require;
+use crate::open::OpenFile;
 use crate::{Result, inode};
 
 /// A grant that comes this much later is taken to be meant for whatever the file then holds.
@@ -40,6 +43,21 @@ impl Commits {
             self.note_unseen(ino);
         }
         Ok(())
+    }
+
+    /// Fails a grant that is no part of a commit, if it would apply to bytes that lost writes were to replace.
+    pub(crate) fn require_grantable(&self, transaction: &Transaction<'_>, ino: Ino) -> Result<()> {
+        let is_doomed = self.context.open.file(ino).is_some_and(|file| {
+            let staged = file.staged.lock();
+            !staged.is_empty() && transaction.has_lapsed_since(staged.life)
+        });
+        require(!is_doomed, libc::EIO).and_then(|()| self.context.open.require_complete(ino))
+    }
+
+    /// The same for one that is part of the commit of `file`.
+    pub(crate) fn require_complete_after_commit(&self, file: &OpenFile) -> Result<()> {
+        let is_fresh_start = file.staged.lock().is_fresh_start;
+        if is_fresh_start { Ok(()) } else { self.context.open.require_complete(file.ino) }
     }
 
     pub(crate) fn note_unseen(&self, ino: Ino) {

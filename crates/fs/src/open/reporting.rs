@@ -71,7 +71,7 @@ impl OpenFiles {
         own.or_else(|errno| require(self.handles_of(open.file.ino).iter().any(may_store), errno.0))
     }
 
-    /// Fails a call that would give `ino` a name though it lacks writes. Ask after seeing that nothing is staged.
+    /// Fails a call that would give `ino` a name or wider access though it lacks writes. Ask after seeing that nothing is staged.
     pub(crate) fn require_complete(&self, ino: Ino) -> Result<()> {
         if !self.losses.has_any() {
             return Ok(());
@@ -79,10 +79,15 @@ impl OpenFiles {
         self.handles_of(ino).iter().try_for_each(|open| open.losses.lock().check_stores())?;
         require(!self.losses.is_incomplete(ino), libc::EIO).inspect_err(|_| {
             tracing::warn!(
-                "inode {ino} has lost writes, so it gets no new name: write it afresh, \
+                "inode {ino} has lost writes, so it gets no new name or access: write it afresh, \
                  or accept it as it is with `sync FILE`"
             );
         })
+    }
+
+    /// Fails as the close of any of the file's handles would.
+    pub(crate) fn check_closes(&self, ino: Ino) -> Result<()> {
+        self.handles_of(ino).iter().try_for_each(|open| open.losses.lock().check_close())
     }
 
     /// Fails if the file has lost writes that an fsync through `open` must report.

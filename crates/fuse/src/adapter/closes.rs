@@ -8,7 +8,7 @@ use super::Adapter;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::membership::batch_above;
-use crate::open_files::Closing;
+use crate::open_files::{Closing, OpenFile};
 use crate::write_calls::Proof;
 
 impl Adapter {
@@ -42,15 +42,14 @@ impl Adapter {
         };
         // A failure that its program may never hear of leaves the writes to the release. But one whose rewrite has
         // ended in a failed `write` has heard already, and that half must not replace the file later.
-        let is_broken_off = || {
-            file.has_write_failed.load(Ordering::Relaxed) && filesystem.writes.is_emptied(handle)
-        };
         if committed.is_ok() {
             file.has_close_failed.store(false, Ordering::Relaxed);
-        } else if is_broken_off() || thread.will_hear_of_flush().await {
+        } else if self.is_broken_off(handle, &file) || thread.will_hear_of_flush().await {
             file.has_close_failed.store(true, Ordering::Relaxed);
             filesystem.handles.note_failed_close(handle);
         }
+        let is_unheard = committed.is_err() && !file.has_close_failed.load(Ordering::Relaxed);
+        file.has_failed_unheard.store(is_unheard, Ordering::Relaxed);
         let unlocked = self.locks.unlock_at_close((handle, &file), lock_owner, thread).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
@@ -68,9 +67,19 @@ impl Adapter {
         Ok(())
     }
 
+    /// Whether a rewrite has ended in a failed `write`.
+    fn is_broken_off(&self, handle: Handle, file: &OpenFile) -> bool {
+        file.has_write_failed.load(Ordering::Relaxed)
+            && self.cache.filesystem.writes.is_emptied(handle)
+    }
+
     /// The end of a handle, once its last descriptor and mapping have gone.
     pub(crate) async fn release(&self, handle: Handle) {
         let Some(file) = self.handles.begin_release(handle) else { return };
+        if self.is_broken_off(handle, &file) {
+            // The end of a lock would commit it.
+            self.cache.filesystem.handles.drop_failed_writes(handle).await;
+        }
         self.locks.unlock_at_release(&file, handle).await;
         self.handles.finish_release(file, handle).await;
     }

@@ -60,6 +60,7 @@ impl OpenFiles {
             is_commit_due: _,
             has_write_failed: _,
             has_close_failed: _,
+            has_failed_unheard: _,
             may_be_refused: _,
             // They are about calls under way. One that has been saved ahead has a record of its own.
             created_by: _,
