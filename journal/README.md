@@ -135,6 +135,7 @@ Patching had made more bugs than it mended, so these remove causes first, and th
 | [What do 30,000 forks a minute cost?](many-forks.md) | Six round trips each, and 8 to 13 reads under the template's prefix. |
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
 | [How is a volume moved, or a fork cut loose?](copy-and-detach.md) | A copy compares the two indexes and writes under new names. A detached fork adopts its objects unchanged. |
+| [How does cleanup avoid deleting what is needed?](safe-deletion.md) | An audit reads the indexes first, and all pins follow one rule. |
 | [How can a volume go back to any recent moment?](history.md) | The head keeps the manifests that it replaces, and what they need is not yet garbage. |
 | [How is a quota counted when nobody asks before writing?](quotas.md) | Each seat tallies its own changes, in the batch that makes them. |
 | [How are a volume's requests capped without failing a call?](request-cap.md) | Calls wait before they begin, for a debt that the steward adds up. |

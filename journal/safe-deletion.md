@@ -33,3 +33,17 @@ For deleters of a8b8603e, a pin that lasts a day was the first idea. It would ha
 
 A time in the point cannot settle its day, since either machine's clock may be wrong. The store gives every object's age, and a rollback already leaves a fence. So the undo goes only when both agree, which needs no new field.
 Other points still expire by the steward's clock alone.
+
+## What the simulator finds
+
+It now runs the commands themselves. Its first 200 seeds found [a hang](bugs/gc-never-ends-after-a-rollback.md) and [a false alarm](bugs/fsck-calls-a-half-detached-fork-unpinned.md).
+We expected random commands to find the old races too, but each needs one command to stall at one request. So `pairs` stalls each command at every request for a head or a pin.
+
+| The fault that was put back | Random commands, for two minutes of one core | Another test |
+| --- | --- | --- |
+| A rollback leaves its own number's packs retained | Seed 769 | `pairs` |
+| An undo is dropped for room | Seed 7 | Not tried |
+| The second listing passes over fences | Missed | `pairs` |
+| A fork overlooks a snapshot's new ancestors | Missed | `pairs` |
+| A fork deletes its pin between attempts | Missed | `pairs` |
+| A pin's presence counts as proof | Missed | `scripted`, once that also stalled the rollback *after* its check |

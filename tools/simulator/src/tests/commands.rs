@@ -3,5 +3,6 @@
 
 mod endpoint;
 mod operator;
+mod pairs;
 mod random;
 mod scripted;

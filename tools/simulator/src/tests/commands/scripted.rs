@@ -1,10 +1,8 @@
 //! What random commands cannot reach: volumes that other releases have left, wrong clocks, and damage.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tarn_coordination::Retention;
 use tarn_format::{Head, History, Identity, ObjectId, Pin, PinKey, Purge, Retained, Timeline};
 use tarn_store::Urgency;
@@ -145,25 +143,25 @@ fn a_rollback_first_finishes_a_purge_that_would_take_its_undo() {
 
 #[test]
 fn a_rollback_whose_lost_pin_a_late_request_has_brought_back_fails() {
-    for countdown in 1..8 {
+    for countdown in 0..20 {
         on_a_volume(async |operator, _| {
-            let trap = Trap { prefix: "pin", countdown: Mutex::new(Some(1)), ..Trap::default() };
-            let stalled = Operator::new(&operator.endpoint, trap);
+            let stalled = Operator::new(&operator.endpoint, Trap::default());
             let mut rollback = pin!(stalled.roll_back(ROOT, State::Point(1)));
-            run_until_sprung(&stalled.trap, &mut rollback).await;
-            let key = keys(operator, PinKey::DIRECTORY).remove(0);
-            let first_form = operator.endpoint.contents()[ROOT][&key].clone();
-            if countdown > 1 {
-                *stalled.trap.countdown.lock() = Some(countdown - 2);
-                run_until_sprung(&stalled.trap, &mut rollback).await;
+            while keys(operator, PinKey::DIRECTORY).is_empty() {
+                run_until_sprung(&stalled.trap, 0, &mut rollback).await;
             }
+            let earlier = operator.endpoint.contents().remove(ROOT).unwrap();
+            run_until_sprung(&stalled.trap, countdown, &mut rollback).await;
             stalled.process.pause();
             sleep(Duration::from_secs(70)).await;
             operator
                 .retain(ROOT, Retention { keep_seconds: 0, bytes_max: None, purges: 0 })
                 .await?;
             operator.collect(ROOT).await?;
-            let _ = operator.store(ROOT).create(&key, first_form, Urgency::Foreground).await?;
+            // The pin's first PUT lands again, and the deletions of the target's objects have yet to land.
+            for (key, body) in earlier {
+                let _ = operator.store(ROOT).create(&key, body, Urgency::Foreground).await?;
+            }
             stalled.process.resume();
             assert!(rollback.await.is_err());
             Ok(())
@@ -206,7 +204,8 @@ fn in_format_3(head: &Head) -> Vec<u8> {
     [&head.encode()[..4], &3u32.to_le_bytes(), &frame].concat()
 }
 
-async fn run_until_sprung(trap: &Arc<Trap>, command: impl Future) {
+async fn run_until_sprung(trap: &Trap, countdown: u64, command: impl Future) {
+    *trap.countdown.lock() = Some(countdown);
     tokio::select! {
         biased;
         () = trap.sprung.notified() => {}
