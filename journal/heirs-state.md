@@ -29,3 +29,12 @@ A kill has no drain. There, a long read fails its next piece if the file's versi
 ## Guards
 
 The daemon holds the `flock` of a moved directory's second node. A bequest has room for 32 descriptors, and there can be over a thousand guards. So an upgrade waits until there are none, or is refused.
+A kill still frees them, and a waiter then gets a lock that is held.
+
+## Snapshots
+
+A name can be deleted or taken again, and a point is shown with its volume's present secret. So an exact URL would not have been enough, and an heir gets the head itself. It also gets the pin, since a deleted snapshot accepts no new one.
+
+## New fields
+
+The code that makes the records of nodes, handles, open files, quotas, the adapter and the dispatcher takes those structures apart with no `..`. So a new field does not compile until it is recorded, or put under a reason why it need not be.

@@ -1,6 +1,7 @@
 //! Connects the mirror to Linux and to the filesystem. This module alone carries out the mirror's actions.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -257,7 +258,7 @@ impl Observer for Proc {
 impl References for KernelReferences {
     fn among(&self, inodes: Vec<Ino>) -> BoxFuture<'static, Vec<Ino>> {
         match self.0.upgrade() {
-            Some(mirror) => async move { mirror.in_use_among(inodes).await }.boxed(),
+            Some(mirror) => held_among(mirror, inodes).boxed(),
             None => async { Vec::new() }.boxed(),
         }
     }
@@ -271,6 +272,22 @@ impl References for KernelReferences {
             mirror.nodes.note_unlinked(ino, charge);
         }
     }
+}
+
+/// Those of the `orphans` that programs hold. Where a count of lookups is in doubt, the kernel itself is asked.
+async fn held_among(mirror: Arc<Mirror>, orphans: Vec<Ino>) -> Vec<Ino> {
+    let nodes = &mirror.nodes;
+    let doubted = orphans.iter().filter_map(|ino| Some((*ino, nodes.replies_if_in_doubt(*ino)?)));
+    let doubted = BTreeMap::from_iter(doubted);
+    let mut held = mirror.in_use_among(orphans).await;
+    held.retain(|&ino| match doubted.get(&ino) {
+        Some(&replies) if !mirror.driver.notifier.has_inode(ino.into()) => {
+            nodes.forget_evicted(ino, replies);
+            nodes.has(ino.into())
+        }
+        _ => true,
+    });
+    held
 }
 
 fn duration(time: Timespec) -> Duration {

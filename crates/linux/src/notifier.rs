@@ -88,6 +88,12 @@ impl Notifier {
         self.send(INVALIDATE_INODE, &stretch_of(node, -1, 0));
     }
 
+    /// Whether the kernel may have an inode for `node`. If so, asking does as [`Self::void_replies`].
+    pub fn has_inode(&self, node: NodeId) -> bool {
+        let sent = (&self.device).write(&message(INVALIDATE_INODE, &stretch_of(node, -1, 0)));
+        !sent.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    }
+
     /// Raises the kernel's size of a file from at least `sizes.start` to at least `sizes.end`. That drops no
     /// page, and works even while the kernel discards the sizes in our replies.
     ///

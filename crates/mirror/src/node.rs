@@ -16,6 +16,8 @@ pub(crate) struct Node {
     pub(crate) kind: Option<Kind>,
     /// Replies that named this inode, less those that the kernel has forgotten.
     pub(crate) lookups: u64,
+    /// Whether that count began under an earlier daemon, whose kill may have left it too high.
+    pub(crate) is_inherited: bool,
     pub(crate) copy: KernelCopy,
     pub(crate) links: Links,
     pub(crate) pages: Pages,

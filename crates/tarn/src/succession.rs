@@ -3,24 +3,21 @@
 //! Either way the daemon ends, and its sentinel starts an heir with the same arguments. An upgrade only chooses the
 //! program, and a moment at which nothing is lost.
 
+mod particulars;
 pub(crate) mod trial;
 
 use std::convert::Infallible;
-use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsFd;
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::{io, thread};
 
-use minicbor::bytes::ByteVec;
-use minicbor::{Decode, Encode};
 use tarn_fuse::{Bequest, MountEntry, Testator};
 
+pub(crate) use self::particulars::Particulars;
 use crate::failure::Failure;
-use crate::volume::{MountedSnapshot, Volume};
 
 /// The names of the descriptors that the program adds to a bequest.
 pub(crate) const CONTROL: &str = "control socket";
@@ -30,22 +27,6 @@ pub(crate) const METRICS: &str = "port for metrics";
 pub(crate) const CACHE: &str = "cache";
 /// Set, to the mount's device number, for a `tarn mount --foreground` whose daemon has been replaced.
 pub(crate) const ATTENDANT: &str = "TARN_ATTENDANT";
-
-/// What the first daemon has made of its arguments. An heir could come to other answers, or need its own mount to find them.
-#[derive(Encode, Decode)]
-#[rustfmt::skip]
-pub(crate) struct Particulars {
-    #[n(0)] directory: ByteVec,
-    #[n(1)] pub(crate) url: String,
-    #[n(2)] device: String,
-    #[n(3)] owner: u32,
-    #[n(4)] mount_id: Option<ByteVec>,
-    #[n(5)] pid_file: Option<ByteVec>,
-    /// What the other mounts dial.
-    #[n(6)] pub(crate) address: String,
-    #[n(7)] pub(crate) may_store: bool,
-    #[n(8)] pub(crate) snapshot: Option<MountedSnapshot>,
-}
 
 /// A daemon's means of being replaced.
 pub(crate) struct Succession {
@@ -57,54 +38,6 @@ pub(crate) struct Succession {
     pub(crate) restarts: bool,
     /// Whether whoever has started this process takes its end for that of the mount.
     pub(crate) is_in_foreground: bool,
-}
-
-impl Particulars {
-    pub(crate) fn new(
-        (MountEntry { directory, source, device, owner }, id): (MountEntry, Option<Vec<u8>>),
-        pid_file: Option<&Path>,
-        address: String,
-        may_store: bool,
-        snapshot: Option<MountedSnapshot>,
-    ) -> Self {
-        let bytes = |path: &Path| OsString::from(path).into_vec().into();
-        let (directory, pid_file, mount_id) =
-            (bytes(&directory), pid_file.map(bytes), id.map(Into::into));
-        Self {
-            directory,
-            url: source,
-            device,
-            owner,
-            mount_id,
-            pid_file,
-            address,
-            may_store,
-            snapshot,
-        }
-    }
-
-    pub(crate) fn identity(&self) -> (MountEntry, Option<Vec<u8>>) {
-        let (source, device) = (self.url.clone(), self.device.clone());
-        let entry =
-            MountEntry { directory: path_of(&self.directory), source, device, owner: self.owner };
-        (entry, self.mount_id.clone().map(Into::into))
-    }
-
-    /// The way to what is mounted.
-    pub(crate) async fn volume(&self) -> Result<Volume, Failure> {
-        match &self.snapshot {
-            Some(snapshot) => snapshot.volume(&self.url),
-            None => Volume::again(&self.url).await,
-        }
-    }
-
-    pub(crate) fn pid_file(&self) -> Option<PathBuf> {
-        self.pid_file.as_ref().map(path_of)
-    }
-}
-
-fn path_of(bytes: &ByteVec) -> PathBuf {
-    OsString::from_vec(bytes.to_vec()).into()
 }
 
 impl Succession {
@@ -132,7 +65,8 @@ impl Succession {
         if self.mount.holds(&program) {
             return Err(Failure::new("the new program is in the mount that it is to serve"));
         }
-        trial::run(self.bequest.command(program.as_fd()), &self.mount).await?;
+        trial::run(self.bequest.command(program.as_fd()), &self.mount, &self.bequest.particulars)
+            .await?;
         let mut bequest = self.bequest()?;
         bequest.add(Bequest::NEW_PROGRAM, &program)?;
         let _drained = self.testator.drain().await?;

@@ -50,7 +50,7 @@ impl Nodes {
     }
 
     /// A look at a thread is slow, so it must not hold the lock on the nodes.
-    fn look_at_callers(&self, id: NodeId, mut replies: Vec<Delivery>) {
+    pub(super) fn look_at_callers(&self, id: NodeId, mut replies: Vec<Delivery>) {
         replies.retain(|it| it.is_seen_taken(&*self.observer, false));
         if !replies.is_empty() {
             let is_taken = |it: &Delivery| replies.iter().any(|taken| taken.sending == it.sending);

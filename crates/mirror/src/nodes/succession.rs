@@ -88,6 +88,7 @@ impl Outline {
             links: _,
             // The cached names expire before an heir answers.
             family: _,
+            is_inherited: _,
         } = node;
         Self {
             ino: *ino,
@@ -148,6 +149,30 @@ impl Nodes {
         Ok(reopened)
     }
 
+    /// If `file` is inherited and no reply to a lookup of it is on its way, how many replies have named it.
+    ///
+    /// A killed daemon may have counted a lookup that it never answered, or lost a FORGET. No FORGET would then end the node.
+    pub fn replies_if_in_doubt(&self, file: Ino) -> Option<u32> {
+        let awaited = |node: &mut Node| {
+            (node.is_inherited && !node.is_directory()).then(|| node.copy.lookups.all())
+        };
+        self.look_at_callers(file.into(), self.with(file, awaited)?);
+        self.with(file, |node| {
+            (node.copy.lookups.len() == 0 && node.open.is_none())
+                .then_some(node.place.position.replies)
+        })
+    }
+
+    /// Forgets such a `file`, which the kernel has been seen not to have, unless a reply has named it since those `replies`.
+    pub fn forget_evicted(&self, file: Ino, replies: u32) {
+        let unchanged = |node: &mut Node| {
+            (node.is_inherited && node.place.position.replies == replies).then_some(node.lookups)
+        };
+        if let Some(lookups) = self.with(file, unchanged) {
+            self.forget(file.into(), lookups);
+        }
+    }
+
     /// The name that [`Self::dentry_of`] will give for `node`, while its record has yet to be taken over.
     pub fn inherited_name(estate: &Estate, node: NodeId) -> Option<Vec<u8>> {
         Some(estate.peek::<NodeRecord>(Section::Node, node.0)?.dentry?.1.into())
@@ -155,7 +180,7 @@ impl Nodes {
 
     fn restore(&self, NodeRecord { outline, closed, dentry, last_name }: NodeRecord) -> Node {
         let Outline { ino, kind, lookups, copy, open, .. } = outline;
-        let mut node = Node { ino, kind, lookups, ..Node::default() };
+        let mut node = Node { ino, kind, lookups, is_inherited: true, ..Node::default() };
         node.copy = copy.map(Into::into).unwrap_or_default();
         node.closed_by = outline.closed_by.map(Thread);
         node.pages.has_had_any = outline.has_had_pages;

@@ -1,13 +1,18 @@
 //! Finding out that a new program could serve a mount, before its daemon gives anything up.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, io};
 
+use rustix::fs::{MemfdFlags, memfd_create};
+use tarn_format::{Head, tagged};
 use tarn_fuse::MountEntry;
 use tokio::time::timeout;
 
+use super::particulars::Particulars;
 use crate::failure::Failure;
 use crate::runtime;
 use crate::volume::Volume;
@@ -18,8 +23,16 @@ const VARIABLE: &str = "TARN_TRIAL";
 const PASSED: &str = "inherits 1";
 const PATIENCE: Duration = Duration::from_secs(25);
 
-/// Runs `command`, which is the new program with the daemon's arguments.
-pub(super) async fn run(mut command: Command, mount: &MountEntry) -> Result<(), Failure> {
+/// Runs `command`, which is the new program with the daemon's arguments. Its input is the `particulars` that an heir would get.
+pub(super) async fn run(
+    mut command: Command,
+    mount: &MountEntry,
+    particulars: &[u8],
+) -> Result<(), Failure> {
+    let input =
+        File::from(memfd_create("particulars", MemfdFlags::CLOEXEC).map_err(io::Error::from)?);
+    input.write_all_at(particulars, 0)?;
+    command.stdin(input);
     command.env(VARIABLE, &mount.source).stdout(Stdio::piped()).stderr(Stdio::piped());
     let fails = |failure: Failure| failure.during("the new daemon does not start");
     let output =
@@ -35,12 +48,27 @@ pub(super) async fn run(mut command: Command, mount: &MountEntry) -> Result<(), 
     }))
 }
 
+async fn volume_of_heir(url: &str) -> Result<Volume, Failure> {
+    let mut input = Vec::new();
+    io::stdin().read_to_end(&mut input)?;
+    // A daemon of the last release gives only the URL.
+    let Some(particulars) = tagged::decode::<Particulars>(&input) else {
+        return Volume::again(url).await;
+    };
+    let volume = particulars.volume().await?;
+    if volume.is_snapshot {
+        // Its head has come without a request, so nothing else would show that this build reaches the store.
+        tarn_volume::read_first(&volume.store.relative(volume.store.url()?)?, Head::KEY).await?;
+    }
+    Ok(volume)
+}
+
 /// The outcome, if this process has been started for a trial.
 pub(crate) fn undergo_if_asked() -> Option<Result<(), Failure>> {
     let url = env::var(VARIABLE).ok()?;
     Some(runtime::on_few_cores(async {
         // That fails unless this build speaks the volume's level.
-        Volume::again(&url).await?.head().await?;
+        volume_of_heir(&url).await?.head().await?;
         Ok(writeln!(io::stdout(), "{PASSED}")?)
     }))
 }
