@@ -110,6 +110,7 @@ Patching had made more bugs than it mended, so these remove causes first, and th
 | [How can two releases share a volume?](tagged-format.md) | Numbered fields, and a level that rises only on command. |
 | [Do the table and the replacing of daemons survive a stranger?](probing-tables-and-heirs.md) | Their protocols did. Thirteen faults at their edges were found, and twelve mended. |
 | [How is a daemon replaced under a mount in use?](replacing-a-daemon.md) | Its sentinel starts an heir, which resumes from a record in shared memory. An upgrade is a well-timed death. |
+| [What becomes of state that only a daemon's memory has?](heirs-state.md) | It is recorded, counted afresh or drained first, and the compiler asks about each new field. |
 | [What happens when the store cannot keep up?](overload.md) | Those who hold leases ask first, and newcomers wait. |
 | [And when it does not say so?](swamped-store.md) | Never copy a reply that is arriving, and hang up on a 500. |
 | [Why did a mount lapse on a slow store?](lapses-on-a-slow-store.md) | A swap dropped the copy that won, and a first lease could arrive spent. |
