@@ -103,6 +103,10 @@ pub(crate) async fn reclaim_with_ancestors(store: &Store) -> Result<Destroyed, V
     let (mut destroyed, emptied) = reclaim(store).await?;
     let mut chain = Vec::from_iter(emptied);
     while let Some(parent) = chain.last_mut().and_then(|emptied| emptied.parent.take()) {
+        // URLs are used again, so withdrawn claims can name each other as parents.
+        if chain.iter().any(|emptied| emptied.store.url().ok() == parent.url().ok()) {
+            break;
+        }
         match reclaim(&parent).await {
             Ok((more, emptied)) => {
                 destroyed.objects += more.objects;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tarn_coordination::Retention;
 use tarn_format::{Head, History, Identity, ObjectId, Pin, PinKey, Purge, Retained, Timeline};
 use tarn_store::Urgency;
-use tarn_volume::{Depth, Problem, Report};
+use tarn_volume::{Depth, Parent, Problem, Report, Vacancy};
 use tokio::time::sleep;
 
 use super::endpoint::{Endpoint, Trap};
@@ -192,6 +192,20 @@ fn a_rollback_of_level_0_leaves_a_pin_for_deleters_that_know_no_fence() {
         assert_eq!(tarn_volume::destroy(operator.store(ROOT)).await?.dependants, 0);
         assert!(keys(operator, "pin/").is_empty());
         Ok(())
+    });
+}
+
+#[test]
+fn a_withdrawn_claim_that_is_its_own_parent_can_be_destroyed() {
+    on_a_volume(async |operator, _| {
+        let parent = Parent::new(operator.store(ROOT), None).await?;
+        operator.destroy(ROOT).await?;
+        let vacancy = Vacancy::check(operator.store(ROOT)).await?;
+        assert!(tarn_volume::fork_into(parent, vacancy, None, None).await.is_err());
+        // Its pin on itself looks like a reader's, which counts for a minute.
+        sleep(Duration::from_secs(70)).await;
+        operator.destroy(ROOT).await?;
+        Ok(Vacancy::check(operator.store(ROOT)).await.map(drop)?)
     });
 }
 
