@@ -61,6 +61,11 @@ impl Succession {
         self.context.mount.generation()
     }
 
+    /// Waits until nothing that this mount has done needs a fast log, from which an heir would have to read it back.
+    pub async fn clear_fast_log(&self) -> crate::Result<()> {
+        Ok(self.context.mount.clear_fast_log().await?)
+    }
+
     /// Records all that an heir needs, in an estate that may only just have begun to be kept.
     pub fn bequeath(&self) {
         self.context.mount.bequeath();

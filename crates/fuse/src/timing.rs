@@ -93,6 +93,8 @@ pub(crate) const TABLE_LIFE: Duration = Duration::from_secs(60);
 pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(15);
 /// How long it may hold changes back for each try. Its heir's start takes the rest of a second.
 pub(crate) const HOLD_MAX: Duration = Duration::from_millis(450);
+/// With a fast log, how much longer it may hold them while the last are checkpointed.
+pub(crate) const CHECKPOINT_HOLD_MAX: Duration = Duration::from_millis(1500);
 /// How much of that it waits for the rewrites that have only just begun.
 pub(crate) const QUIETING_MAX: Duration = Duration::from_millis(150);
 /// How long it waits beforehand for the others, while it holds nothing back.

@@ -140,6 +140,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         },
         ToSteward::Open { opened: vec![INO], closed: vec![Ino(10)] },
         ToSteward::Retain(Retention { keep_seconds: 3600, bytes_max: Some(5000), purges: 2 }),
+        ToSteward::Checkpoint,
     ]
 }
 

@@ -362,6 +362,14 @@ impl Shared {
     }
 
     fn leave_if_ready(&self, state: &mut State) {
+        // The steward's own mount comes here again after a handover, and otherwise its steward checkpoints by itself.
+        if state.is_leaving_for_good()
+            && self.writes_to_fast_log()
+            && state.session.as_ref().is_some_and(|session| !session.hosts_steward)
+            && state.stored_beyond_index().is_some()
+        {
+            return state.ask_for_checkpoint();
+        }
         if let (true, Some(writer), Some(session)) =
             (state.is_leaving, &state.writer, &mut state.session)
             // A mount that has left must acknowledge nothing, not even a batch that it carries, so

@@ -171,6 +171,7 @@ impl Shared {
             sender,
             hosts_steward: joining.hosts_steward,
             has_asked_to_leave: false,
+            awaits_checkpoint: false,
             is_selective: false,
             wants_all: false,
             copies: Copies::default(),

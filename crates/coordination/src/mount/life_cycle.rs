@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::in_use::{FindHeld, InUse, Registry};
 use super::shared::{Mount, Shared};
 use super::state::{Dormancy, State};
-use super::succession::record_attempt;
+use super::succession::{is_heir, record_attempt};
 use super::ticker;
 use super::{callers, conversion, supervisor, will};
 use crate::message::{GENERATION_SHIFT, ToSteward};
@@ -44,9 +44,9 @@ impl Mount {
         let (sighting, running_at) = record_attempt(&estate, &setup.host, contact).await;
         let sighting = sighting?;
         let head = &sighting.0.head.clone();
-        if setup.may_store || !head.is_all_checkpointed() {
+        if !is_heir(&estate) && (setup.may_store || !head.is_all_checkpointed()) {
             // Check this before registering: once a mount is listed in the head, its lane must be
-            // sealed to get rid of it, which needs the log.
+            // sealed to get rid of it, which needs the log. An heir's programs must go on reading without it.
             setup.store.check_log().await.map_err(MountError::Log)?;
         }
         setup.network.trust(&head.secret);
@@ -126,7 +126,7 @@ impl Mount {
     }
 
     /// Makes everything durable, and gives back the leases. With a fast log, it fails if it may be
-    /// leaving changes there that no mount will checkpoint.
+    /// leaving anything that needs the log.
     pub async fn leave(&self) -> Result<(), Unavailable> {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {
@@ -137,6 +137,9 @@ impl Mount {
             self.shared.begin_leaving(state);
             match &state.session {
                 Some(session) if session.hosts_steward => CLOSE_DEADLINE,
+                _ if self.shared.writes_to_fast_log() && state.stored_beyond_index().is_some() => {
+                    CLOSE_DEADLINE
+                }
                 _ if self.shared.setup.may_store => LEAVE_DEADLINE,
                 // A read-only mount cannot replace a dead steward, and others may be slow to.
                 _ => READ_LEASE,
@@ -144,9 +147,9 @@ impl Mount {
         });
         if timeout(CLOSE_DEADLINE, self.await_goodbye(deadline)).await != Ok(true) {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
-            if self.depends_on_fast_log() {
+            if self.shared.writes_to_fast_log() {
                 tracing::error!(
-                    "the latest changes are only in the fast log; `tarn gc` moves them"
+                    "the volume needs its fast log until another mount or `tarn gc` has sealed this one"
                 );
                 return saved.and(Err(Unavailable::Unreachable));
             }
@@ -164,17 +167,6 @@ impl Mount {
                 return has_left;
             }
         }
-    }
-
-    fn depends_on_fast_log(&self) -> bool {
-        let setup = &self.shared.setup;
-        let is_checkpointed = |state: &mut State| {
-            state.view.switch_index(setup);
-            state.view.is_all_checkpointed()
-        };
-        setup.may_store
-            && setup.store.fast_log().is_some()
-            && !self.shared.with_state(is_checkpointed)
     }
 
     /// Has the steward checkpoint, compact and delete now, and waits for it.

@@ -68,6 +68,10 @@ struct WriterRecord {
     #[n(9)] answered_at: Duration,
 }
 
+pub(super) fn is_heir(estate: &Estate) -> bool {
+    estate.peek_one::<Standing>(Section::Standing).is_some()
+}
+
 /// Waits for an heir's first `contact` with the store, and keeps recording that the heir is running, since an outage must
 /// not count as a pause. Also returns the last such moment. It stops after a pause that outlasts the write lease.
 pub(super) async fn record_attempt<T>(

@@ -141,10 +141,6 @@ impl View {
         }
     }
 
-    pub(super) fn is_all_checkpointed(&self) -> bool {
-        self.weights.is_empty()
-    }
-
     pub(super) fn has_applied(&self, batch: BatchId) -> bool {
         is_within(&self.applied, batch)
     }

@@ -11,6 +11,7 @@ use super::holdings::Holdings;
 use super::outbox::Outbox;
 use super::own_lane::OwnLane;
 use crate::election::Identity;
+use crate::message::Watermark;
 use crate::news::News;
 
 /// The state that belongs to one writer id. A mount starts again with a new id if it lapses, or if
@@ -22,6 +23,8 @@ pub(super) struct Writer {
     pub(super) outbox: Outbox,
     pub(super) in_flight: InFlight,
     pub(super) lane: OwnLane,
+    /// How far the index holds its batches and its lane.
+    pub(super) checkpointed: Watermark,
     /// While the mount has no link: the leases that it held on the last one. They stay good for as
     /// long as the head lists this writer.
     pub(super) retained: Holdings,
@@ -56,6 +59,7 @@ impl Writer {
             outbox: Outbox::new(BatchId { writer: id, sequence: 1 }),
             in_flight: InFlight::default(),
             lane: OwnLane::default(),
+            checkpointed: Watermark { writer: id, sequence: 0, slot: 0 },
             retained: Holdings::default(),
             changed_files: Vec::new(),
             given_away: Vec::new(),
@@ -70,6 +74,10 @@ impl Writer {
 
     pub(super) fn identity(&self) -> Identity {
         Identity { writer: self.id, is_suspended: self.is_suspended, suspensions: self.suspensions }
+    }
+
+    pub(super) fn has_in_index(&self, Watermark { sequence, slot, .. }: Watermark) -> bool {
+        sequence <= self.checkpointed.sequence && slot <= self.checkpointed.slot
     }
 
     /// The number of the inode that this writer creates after `skipped` more.

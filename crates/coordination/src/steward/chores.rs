@@ -108,6 +108,11 @@ impl Chores {
         self.checkpointing.not_before = until;
     }
 
+    /// Has all that is durable now checkpointed as soon as can be.
+    pub(super) fn hasten_checkpoint(&mut self) {
+        self.checkpointing.is_wanted = true;
+    }
+
     pub(super) fn is_working(&self) -> bool {
         self.checkpointing.is_running()
             || self.compaction.is_running()
@@ -191,7 +196,8 @@ impl Chores {
                 None => {}
             }
         }
-        let is_requested = self.requests.advance(context);
+        let is_requested =
+            self.requests.advance(context) | self.checkpointing.is_still_wanted(context);
         if !is_requested && now - self.checked_at < timing::MOMENT {
             return;
         }

@@ -54,6 +54,10 @@ impl Steward {
             durable.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
             self.ledger.publish(durable)?;
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
+            if self.renewal.head().log.is_some() {
+                // Nobody knows how old this tail is, and one short term may follow another.
+                self.chores.hasten_checkpoint();
+            }
             if self.traffic.shares_lane() {
                 // Busy mounts have a backlog after a recovery, so they get a moment without a
                 // checkpoint competing for the store.

@@ -7,7 +7,7 @@ use super::chores::Chores;
 use super::job::{Job, Running};
 use super::peer::{Demand, Peer, Standing};
 use super::{End, Steward, handover};
-use crate::message::ToMount;
+use crate::message::{ToMount, Watermark};
 use crate::timing;
 
 pub(super) struct Retirement {
@@ -18,6 +18,10 @@ pub(super) struct Retirement {
     is_tidy: bool,
     /// The last swap has been sent.
     is_closing: bool,
+    /// No mount has accepted its nomination, which may be for want of the fast log alone.
+    settles_for_any: bool,
+    /// What must be checkpointed before it hands over.
+    last_tail: Option<Vec<Watermark>>,
 }
 
 enum Hint {
@@ -36,6 +40,8 @@ impl Steward {
             has_compacted: false,
             is_tidy: false,
             is_closing: false,
+            settles_for_any: false,
+            last_tail: None,
         });
     }
 
@@ -85,7 +91,7 @@ impl Steward {
                 .collect();
             done.into_iter().for_each(|read_only_mount| self.handle_leave(read_only_mount));
             Ok(())
-        } else if self.now - retirement.began >= timing::FAREWELLS {
+        } else if self.now - retirement.began >= timing::FAREWELLS && self.clear_fast_log() {
             self.hand_over()
         } else {
             Ok(())
@@ -93,7 +99,10 @@ impl Steward {
     }
 
     fn hand_over(&mut self) -> Result<(), End> {
-        let Some(successor) = handover::willing(self.now, &self.peers) else {
+        let settles_for_any = self.retirement().settles_for_any;
+        let any = handover::candidates(self.now, &self.peers).next().filter(|_| settles_for_any);
+        let any = any.map(|peer| peer.record.writer);
+        let Some(successor) = handover::willing(self.now, &self.peers).or(any) else {
             return self.canvass();
         };
         if self.renewal.is_in_flight()
@@ -150,6 +159,11 @@ impl Steward {
         if last_nomination.is_some_and(|at| self.renewal.waited(now, at) > patience)
             && self.may_blame()
         {
+            // A successor that every mount joins needs no log to serve reads, or to close the volume.
+            if self.renewal.head().log.is_some() {
+                self.retirement().settles_for_any = true;
+                return Ok(());
+            }
             // The other mounts are alive but cannot reach the store. Sealing them would turn their
             // outage into lost work.
             tracing::warn!(
@@ -158,6 +172,31 @@ impl Steward {
             return self.say_goodbye();
         }
         Ok(())
+    }
+
+    /// Has the tail checkpointed if it is in a fast log, which may be lost already. Returns whether the head shows
+    /// that for the tail as it was at the first call.
+    fn clear_fast_log(&mut self) -> bool {
+        let (head, ledger) = (self.renewal.head(), &self.ledger);
+        let retirement = self.retirement.as_mut().expect("the steward is retiring");
+        let is_in_index = |mark: &Watermark| {
+            head.member(mark.writer).is_none_or(|it| {
+                mark.slot <= it.checkpointed_slot && mark.sequence <= it.checkpointed_sequence
+            })
+        };
+        let is_clear = head.log.is_none()
+            || retirement
+                .last_tail
+                .get_or_insert_with(|| ledger.watermarks())
+                .iter()
+                .all(is_in_index);
+        if !is_clear && self.chores.index_is_settled() {
+            self.chores.hasten_checkpoint();
+        } else if !is_clear && !self.renewal.is_in_flight() && self.renewal.has_unrecorded_changes()
+        {
+            self.renewal.record_promptly();
+        }
+        is_clear
     }
 
     /// Leaves the volume so that the next resume is one GET and one swap. Read-only mounts stay until

@@ -22,7 +22,8 @@ use super::predecessor::is_unrepeatable;
 use crate::files::between_calls;
 use crate::kernel_cache::KernelCache;
 use crate::timing::{
-    DRAIN_PATIENCE, DRAIN_REST, HOLD_MAX, LOOK_INTERVAL, QUIETING_MAX, REWRITE_PATIENCE,
+    CHECKPOINT_HOLD_MAX, DRAIN_PATIENCE, DRAIN_REST, HOLD_MAX, LOOK_INTERVAL, QUIETING_MAX,
+    REWRITE_PATIENCE,
 };
 
 /// After so many attempts, a rewrite that has only just begun no longer makes the daemon try again.
@@ -146,6 +147,7 @@ impl Dispatcher {
         };
         // They are tasks, since a commit must run to its end.
         join_all(due.map(|file| tokio::spawn(commit(cache.clone(), file)))).await;
+        let _ = cache.filesystem.succession.clear_fast_log().await;
     }
 
     /// A change that is held has its kernel locks, which one that is under way may need. Only giving up ends that.
@@ -175,6 +177,10 @@ impl Dispatcher {
         let commits = unsaved().into_iter().map(|file| tokio::spawn(commit(cache.clone(), file)));
         timeout_at(began + HOLD_MAX, join_all(commits)).await.ok()?;
         unsaved().is_empty().then_some(())?;
+        timeout(CHECKPOINT_HOLD_MAX, cache.filesystem.succession.clear_fast_log())
+            .await
+            .ok()?
+            .ok()?;
         cache.filesystem.succession.bequeath();
         self.predecessor.record_this_daemon(true);
         (self.channel.shut() && !self.adapter.namespace.has_guard()).then_some(drained)

@@ -68,7 +68,11 @@ pub(crate) fn undergo_if_asked() -> Option<Result<(), Failure>> {
     let url = env::var(VARIABLE).ok()?;
     Some(runtime::on_few_cores(async {
         // That fails unless this build speaks the volume's level.
-        volume_of_heir(&url).await?.head().await?;
+        let volume = volume_of_heir(&url).await?;
+        // A daemon of the last release hands over without a checkpoint, and may have the only copy of a lost log.
+        if !volume.head().await?.is_all_checkpointed() {
+            volume.store.check_log().await?;
+        }
         Ok(writeln!(io::stdout(), "{PASSED}")?)
     }))
 }

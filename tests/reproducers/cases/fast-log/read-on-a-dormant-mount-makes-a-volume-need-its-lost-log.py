@@ -1,18 +1,4 @@
-"""After a fast log is lost with nothing in it, one read on a dormant mount can leave a volume that no command will read.
-
-The volume was closed in good order, and `tarn fsck` and `tarn export` work with the log gone. Two dormant mounts then each read a file, and
-both are unmounted with status 0. The second one's reads give EIO once the first has left. Afterwards fsck, export and read-only mounts refuse the volume,
-and so does `tarn move-log` unless it is told to accept a loss, although nothing was written.
-
-Kind: broken-promise
-Needs: one ordinary fault (the fast log's bucket is lost, or down, while the mounts are dormant)
-Promise: 97, "After a clean unmount no file needs it", with operations.md: "lost after a clean unmount: The volume can be read", and 195, "Every promise holds across such a sleep".
-Cause: read, not traced. `Mount::start_with` (coordination/src/mount/life_cycle.rs) calls `check_log` before it registers, since a listed writer can be
-    dropped only by reading its lane. Waking (`advance_dormancy`, `Supervisor::take_in`) registers with no such check. The steward then leaves the volume to a mount
-    that cannot read the lanes, whose `leave` gives up and reports success.
-Fix: check the log on waking. Without it, poll as a read-only mount does, or fail the call, and leave the head alone.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""After an empty fast log is lost, dormant mounts can read and be unmounted, and every command still reads the volume."""
 import os
 import subprocess
 import time

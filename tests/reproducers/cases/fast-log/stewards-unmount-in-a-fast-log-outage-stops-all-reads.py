@@ -1,15 +1,4 @@
-"""While the fast log is down, the steward's clean unmount makes every read on the other mounts give EIO, although all files are in the main bucket.
-
-Until then, and if another mount leaves instead, reads work.
-
-Kind: broken-promise
-Needs: one ordinary fault (the fast log is down)
-Promise: operations.md#a-fast-log gives only these effects of a log that is down: "Closes and fsyncs wait, and fail after 40 s. No mount lapses, and no writable mount can start." Also 97, "After a clean unmount no file needs it".
-Cause: read, not traced. The steward leaves with no successor, and `Election::consider` (coordination/src/election.rs) lets no mount that `is_cut_off_from_log` take
-    over. Only a mount with read-only keys polls.
-Fix: let such a mount poll, or take over, if all is checkpointed. Or have the unmount wait or refuse, or list this.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""While the fast log is down, the other mounts go on reading after the steward's unmount."""
 import os
 import subprocess
 import time

@@ -18,7 +18,7 @@ def run(rig):
     faulty = {"TARN_LOG_ENDPOINT_URL": rig.proxy(hook, log)["AWS_ENDPOINT_URL"]}
     rig.mount("a", env=faulty)
     (rig.mount("b") / "file").write_bytes(content)
-    rig.umount("b")
+    rig.kill("b")  # An unmount would wait for a checkpoint, and give that its intact copy.
     unmount = rig.umount("a")
     assert "part of a file is lost" in rig.log("a"), "no chunk was stranded"
 

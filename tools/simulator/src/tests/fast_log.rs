@@ -103,6 +103,30 @@ fn an_emptied_log_confirms_no_further_commit() {
     }
 }
 
+/// Whoever leaves first, the last mount closes the volume without its log.
+#[test]
+fn unmounts_leave_nothing_that_needs_an_emptied_log() {
+    let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    for seed in 0..24 {
+        let mut is_closed = false;
+        let outcome = simulate(&plan, seed, async |world| {
+            let mut clients = mounts(world, 3).await;
+            for (number, client) in clients.iter().enumerate() {
+                make_file(client, &number.to_string()).await;
+                workload::sync(client).await.unwrap();
+            }
+            empty_log(world).await;
+            clients.rotate_left(seed as usize % 3);
+            for client in &clients {
+                world.leave(&world.node(client.process.id).unwrap()).await;
+            }
+            let head = world.head().await;
+            is_closed = head.steward.is_none() && head.members.is_empty();
+        });
+        assert!(is_closed, "{}seed {seed}", outcome.transcript());
+    }
+}
+
 /// The peer hears from the main store all the while, and so used to say that it was only queueing.
 #[test]
 fn a_read_does_not_wait_for_a_peer_that_is_cut_off_from_the_log_alone() {

@@ -14,17 +14,24 @@ const UNCHECKPOINTED_BYTES_MAX: usize = 16 << 20;
 pub(super) struct Checkpointing {
     running: Option<Running>,
     uncheckpointed_since: Option<Moment>,
+    /// Whether the next should not wait for its time.
+    pub(super) is_wanted: bool,
     /// No checkpoint starts by itself before this.
     pub(super) not_before: Moment,
 }
 
 impl Checkpointing {
     pub(super) fn new(now: Moment) -> Self {
-        Self { running: None, uncheckpointed_since: None, not_before: now }
+        Self { running: None, uncheckpointed_since: None, is_wanted: false, not_before: now }
     }
 
     pub(super) fn is_running(&self) -> bool {
         self.running.is_some()
+    }
+
+    pub(super) fn is_still_wanted(&mut self, context: &Context) -> bool {
+        self.is_wanted = self.is_wanted && !context.is_all_checkpointed();
+        self.is_wanted
     }
 
     pub(super) fn is_due(&mut self, context: &Context) -> bool {
@@ -45,7 +52,7 @@ impl Checkpointing {
 
     /// Adds the ledger's tail to `manifest`, leaving alone the runs that a compaction has frozen.
     pub(super) fn start(&mut self, manifest: Manifest, frozen_runs: usize, context: &mut Context) {
-        self.uncheckpointed_since = None;
+        (self.uncheckpointed_since, self.is_wanted) = (None, false);
         self.running = Some(context.actions.start(Job::Checkpoint {
             manifest,
             tail: context.ledger.tail().to_vec(),
