@@ -58,6 +58,10 @@ impl Handles {
     async fn commit_for_sync(&self, handle: Handle) -> Result<()> {
         let Ok(file) = self.files.get(handle) else { return Ok(()) };
         let commits = &self.filesystem.commits;
+        if self.filesystem.rejoining.has_lapsed_handle(file.ino) {
+            // If the file has lost anything, its handles go on failing.
+            let _ = self.filesystem.rejoining.resume(file.ino).await;
+        }
         // Newer kernels start a write-back for these calls, but do not wait for it.
         self.cache.write_back(file.ino).await?;
         if commits.has_staged(handle) {
