@@ -174,7 +174,8 @@ impl QuotaKey {
         }
     }
 
-    fn parse(key: &Key) -> Option<Self> {
+    /// The account that `key` is, if any.
+    pub fn parse(key: &Key) -> Option<Self> {
         match (key.ino(), key.part()?) {
             (Ino(0), Part::Xattr([0])) => Some(Self::Limits),
             (Ino(0), Part::Xattr([1])) => Some(Self::Base),

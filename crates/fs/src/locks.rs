@@ -241,6 +241,7 @@ impl FileLocks {
             let ahead = || locks.waiter_ahead().filter(|_| manners.defers);
             let Some(obstacle) = locks.conflict().or_else(ahead) else {
                 locks.within_limit(Locks::add_requested)?;
+                transaction.undo_on_failure();
                 return self.store_locks(transaction, ino, locks).map(Ok);
             };
             if (manners.queues && locks.enqueue()) | has_overtaken {

@@ -184,6 +184,7 @@ impl Names {
                 let entry = Entry { ino, kind: node.kind };
                 inode::set_entry(transaction, &key, None, Some(entry), now)?;
                 self.rebuildable.note_name(entry, &key);
+                transaction.undo_on_failure();
                 finish(transaction, Stat { ino, attributes })
             })
             .await
@@ -212,6 +213,7 @@ impl Names {
                 caller.link(&Stat { ino, attributes: attributes.clone() }, &directory)?;
                 require_room_in_index(transaction)?;
                 attributes.links = attributes.links.checked_add(1).ok_or(Errno(libc::EMLINK))?;
+                transaction.undo_on_failure();
                 attributes.changed = now;
                 inode::store(transaction, ino, &attributes);
                 inode::set_entry(

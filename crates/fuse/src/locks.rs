@@ -74,6 +74,7 @@ impl Locks {
         if may_be_joining {
             Box::pin(self.lmdb.prepare_to_share(handle, file.ino, request)).await?;
         }
+        let had_lock = self.filesystem.locks.holds_lock(file.ino, request.owner);
         self.lock((handle, &file), request, locking, thread).await?;
         if may_be_joining && let Err(refusal) = Box::pin(self.lmdb.admit(handle, file.ino)).await {
             return Box::pin(self.unlock(&file, request, proof)).await.and(Err(refusal));
@@ -83,7 +84,17 @@ impl Locks {
             self.filesystem.commits.await_alerts(file.ino).await;
         }
         // The new holder must see what the last one wrote, even through a mapping.
-        self.cache.mirror.catch_up(file.ino.into(), Some(thread)).await.map(drop)
+        let caught_up = self.cache.mirror.catch_up(file.ino.into(), Some(thread)).await;
+        if caught_up.is_err() && !had_lock {
+            self.lock_owners.note_unlock(file.ino, request);
+            self.give_back(&file, request);
+        }
+        caught_up.map(drop)
+    }
+
+    /// Has what a failed `request` has locked unlocked, once the mount is in touch. No program does that.
+    fn give_back(self: &Arc<Self>, file: &Arc<OpenFile>, request: LockRequest) {
+        file.note_unfinished(tokio::spawn(self.clone().unlock_after_outage(file.clone(), request)));
     }
 
     /// A lock that stands in the way of `request`.
@@ -200,6 +211,8 @@ impl Locks {
         };
         // An heir must know of it even if this daemon ends just as the lock is granted.
         note_owner();
+        let holds_lock = || self.filesystem.locks.holds_lock(file.ino, request.owner);
+        let had_lock = holds_lock();
         loop {
             let outcome = match locking {
                 Locking::Wait(id) => self.wait_for_lock(id, file, request, proof).await,
@@ -222,6 +235,9 @@ impl Locks {
             // This comes after the wait, during which another thread may have closed the descriptor.
             // Unless that is seen, only the release can end the lock. One that has failed may be in doubt.
             note_owner();
+            if outcome == Err(Errno(libc::EIO)) && !had_lock && holds_lock() {
+                self.give_back(file, request);
+            }
             outcome?;
             // Unless the wait can be inspected, the close of a duplicate looks just like that of its own descriptor.
             let may_be_closed = || is_closed.as_ref().is_some_and(|it| it.load(Ordering::SeqCst));
@@ -374,9 +390,7 @@ impl Locks {
     ) -> Result<()> {
         self.lock_owners.note_unlock(file.ino, request);
         self.try_unlock(file, request, proof).await.unwrap_or_else(|| {
-            file.note_unfinished(tokio::spawn(
-                self.clone().unlock_after_outage(file.clone(), request),
-            ));
+            self.give_back(file, request);
             Err(Errno(libc::EIO))
         })
     }

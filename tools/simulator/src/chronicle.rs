@@ -209,6 +209,7 @@ impl Chronicle {
         let process = self.running;
         let batch = BatchId { writer: WriterId(writer), sequence };
         match text.as_str() {
+            "took a change back" => return self.take_back(process, batch),
             "made a change" => return self.take_off(process, batch),
             text if text.starts_with("making an inode") => {
                 return self.flights.new_inode = Some(Ino(ino));

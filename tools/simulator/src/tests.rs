@@ -6,6 +6,7 @@ mod copies;
 mod deaths;
 mod dormancy;
 mod double_faults;
+mod failed_calls;
 mod fast_log;
 mod fitness;
 mod forks;

@@ -10,6 +10,7 @@ use tarn_format::BatchId;
 use super::bursts::{Queue, Subject};
 use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
+use super::reversal::Reversal;
 use super::session::Copies;
 use super::state::State;
 use super::withheld::Party;
@@ -47,6 +48,7 @@ impl State {
         batch: BatchId,
         subject: Subject,
         leases: Vec<Lease>,
+        reversal: Option<Reversal>,
     ) -> Option<Flight> {
         self.close_open_batch();
         let is_answered = self.session.as_ref()?.copies.lag(self.now) < BURST_LEAD;
@@ -64,7 +66,7 @@ impl State {
             writer.outbox.close_within(self.now, Duration::ZERO);
         }
         let written = leases.into_iter().filter(|lease| lease.mode == Mode::Exclusive);
-        writer.in_flight.add(flight, written.map(|lease| lease.range).collect());
+        writer.in_flight.add(flight, written.map(|lease| lease.range).collect(), reversal);
         self.send_copies(Urge::Routine);
         Some(flight)
     }

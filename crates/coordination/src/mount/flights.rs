@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tarn_format::{BatchId, KeyRange};
 use tarn_host::Moment;
 
+use super::reversal::Reversal;
 use crate::lease::overlap;
 
 /// One writer's calls in flight, by the tickets of their batches.
@@ -22,6 +23,8 @@ pub(super) struct InFlight {
 struct Call {
     sequence: u64,
     written: Vec<KeyRange>,
+    /// Present for as long as no other mount can have acted on the change.
+    reversal: Option<Reversal>,
 }
 
 /// What a call knows of its own change.
@@ -33,8 +36,25 @@ pub(super) struct Flight {
 }
 
 impl InFlight {
-    pub(super) fn add(&mut self, flight: Flight, written: Vec<KeyRange>) {
-        self.calls.insert(flight.ticket, Call { sequence: flight.batch.sequence, written });
+    pub(super) fn add(
+        &mut self,
+        flight: Flight,
+        written: Vec<KeyRange>,
+        reversal: Option<Reversal>,
+    ) {
+        self.calls
+            .insert(flight.ticket, Call { sequence: flight.batch.sequence, written, reversal });
+    }
+
+    /// Notes that another mount may now be given `range`.
+    pub(super) fn note_shown(&mut self, range: &KeyRange) {
+        for call in self.calls.values_mut() {
+            call.reversal.take_if(|_| call.written.iter().any(|written| overlap(written, range)));
+        }
+    }
+
+    pub(super) fn take_reversal(&mut self, ticket: u64) -> Option<Reversal> {
+        self.calls.get_mut(&ticket)?.reversal.take()
     }
 
     /// Returns false if that call's change has been voided.

@@ -99,7 +99,34 @@ impl Shared {
             return outcome;
         }
         let _waiting = self.waiting();
-        self.wait(check).await?
+        self.wait(check).await.unwrap_or_else(|error| {
+            self.with_state(|state| {
+                if state.is_decided(flight) {
+                    return landing.end(state);
+                } else if self.take_back(state, flight).is_some() {
+                    landing.value = None;
+                }
+                Err(error)
+            })
+        })
+    }
+
+    /// Undoes the change of `flight` and ends that, if it still can.
+    fn take_back(self: &Arc<Self>, state: &mut State, flight: Flight) -> Option<()> {
+        let writer = state.writer.as_mut().filter(|writer| !writer.is_suspended)?;
+        let record = writer.in_flight.take_reversal(flight.ticket)?.into_record(&state.view)?;
+        let batch = writer.outbox.open_id();
+        tracing::trace!(writer = batch.writer.0, sequence = batch.sequence, "took a change back");
+        record.changes.keys().for_each(|key| _ = state.watches.remove(key));
+        state.view.write(batch, record.changes.clone().into_iter());
+        writer.in_flight.end(flight.ticket);
+        writer.outbox.append(state.now, record);
+        writer.outbox.promised = batch.sequence;
+        self.close_batch(state);
+        state.start_copying();
+        self.dispatch(state);
+        self.progress.notify_waiters();
+        Some(())
     }
 
     /// Like [`Self::until`], but also looks at each of the keeper's answers.

@@ -77,6 +77,7 @@ impl Shared {
                 // If the mount has asked to leave, the last steward may have given its keys to
                 // others without recording that in the head.
                 writer.retained = Holdings::default();
+                writer.in_flight.note_shown(&tarn_format::Key::everything());
             }
             (leases, offers) = (writer.retained.leases().collect(), writer.offer_afresh());
         }

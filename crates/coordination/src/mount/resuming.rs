@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tarn_format::{BatchId, LooseBatch};
+use tarn_format::{BatchId, Key, LooseBatch};
 use tarn_host::Link;
 
 use super::own_lane::OwnLane;
@@ -52,6 +52,7 @@ impl Writer {
         );
         self.outbox.resume_after(last);
         self.in_flight.void_after(last);
+        self.in_flight.note_shown(&Key::everything());
         self.recorded_news.retain(|(sequence, _)| *sequence <= last);
         self.unannounced.retain(|(first, _)| *first <= last);
         (self.lane, self.is_suspended) = (OwnLane::after(slot), false);

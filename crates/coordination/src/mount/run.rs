@@ -14,6 +14,7 @@ use super::bursts::Subject;
 use super::flights::Flight;
 use super::holdings::Tenure;
 use super::polling;
+use super::reversal::Reversal;
 use super::session::Request;
 use super::shared::{Mount, Shared};
 use super::state::{Look, State};
@@ -71,7 +72,8 @@ pub(super) struct Pin<'a> {
 impl Mount {
     /// Runs `operation` atomically with respect to every mount. It may be run several times, with
     /// the state locked; only the last run counts. If it changes anything, it returns once that has a second copy.
-    /// If it runs out of time or is dropped while it waits for one, the change takes effect all the same.
+    /// If it runs out of time or is dropped while it waits for one, the change takes effect all the same,
+    /// unless it is [undone](Transaction::undo_on_failure).
     pub async fn transact<T, E: From<Unavailable>>(
         &self,
         operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
@@ -358,6 +360,10 @@ impl Shared {
         }
         let (writer, session) = state.writer.as_mut().zip(state.session.as_mut())?;
         let (batch, record) = (writer.outbox.open_id(), effects.record);
+        let new_inode = writer.fresh_ino(0).filter(|_| effects.inodes_created > 0);
+        let reversal = (effects.is_reversible && !is_lone)
+            .then(|| Reversal::of(&record, new_inode, &state.view))
+            .flatten();
         state.changed_at = Some(state.now);
         record.changes.keys().for_each(|key| _ = state.watches.remove(key));
         state.view.write(batch, record.changes.clone().into_iter());
@@ -390,7 +396,11 @@ impl Shared {
             writer.record_news(&estate, batch.sequence, news);
             state.close_open_batch();
         }
-        let flight = if is_lone { None } else { state.copy_change(batch, subject, effects.leases) };
+        let flight = if is_lone {
+            None
+        } else {
+            state.copy_change(batch, subject, effects.leases, reversal)
+        };
         let outbox = &mut state.writer.as_mut()?.outbox;
         if flight.is_none() {
             outbox.promised = batch.sequence;

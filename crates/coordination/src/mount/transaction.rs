@@ -67,6 +67,7 @@ pub(super) struct Effects {
     pub(super) writes: bool,
     pub(super) record: Record,
     pub(super) ends_tenure: bool,
+    pub(super) is_reversible: bool,
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
     pub(super) given_away: Option<Ino>,
@@ -244,6 +245,12 @@ impl Transaction<'_> {
     pub fn change_protection(&mut self, ino: Ino, kind: Kind) {
         self.effects.given_away = Some(ino).filter(|_| !self.holdings.is_unshared(ino));
         self.effects.has_news_for_all = self.effects.given_away.is_some() && kind != Kind::File;
+    }
+
+    /// Has this change taken back if its call runs out of time before anybody can have acted on it. It may make one
+    /// inode, and must neither free one nor change a file's bytes.
+    pub fn undo_on_failure(&mut self) {
+        self.effects.is_reversible = true;
     }
 
     /// Tells upkeep that about `bytes` of stored data have become useless.

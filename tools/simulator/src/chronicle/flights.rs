@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
-use tarn_format::{BatchId, Ino, WriterId};
+use tarn_format::{BatchId, Ino, Kind, WriterId};
 use tarn_fs::{Errno, Result};
 
 use super::{CURRENT, Chronicle};
@@ -82,6 +82,22 @@ impl Chronicle {
         };
         let change = Returned { call, answer: Ok(answer), began, batch: Some(batch), ended: None };
         self.record(process, Fact::Returned(change));
+    }
+
+    /// Records that `batch` undoes the change of the call that is being polled, which is about to fail.
+    pub(super) fn take_back(&mut self, process: ProcessId, batch: BatchId) {
+        let Some(Watched { call, began, .. }) = &self.flights.polled else { return };
+        let call = match call.clone() {
+            Call::Make(name, Kind::Directory) => Call::RemoveDirectory(name),
+            Call::Make(name, _) | Call::Link(_, name) => Call::Unlink(name),
+            // A lock counts only once its call has returned.
+            _ => return,
+        };
+        let (answer, began) = (Ok(Answer::Done), *began);
+        self.record(
+            process,
+            Fact::Returned(Returned { call, answer, began, batch: Some(batch), ended: None }),
+        );
     }
 
     pub(super) fn land_commit(&mut self, process: ProcessId, ino: Ino) {
