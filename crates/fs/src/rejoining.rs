@@ -44,6 +44,11 @@ impl Rejoining {
         self.context.mount.begin_call()
     }
 
+    /// Whether this mount has ever rejoined.
+    pub fn has_rejoined(&self) -> bool {
+        self.context.mount.has_revived()
+    }
+
     /// Whether a handle that is open on `ino` was opened before a lapse.
     pub fn was_open_at_lapse(&self, ino: Ino) -> bool {
         self.has_lapsed_since(ino, |open| open.opened_in)

@@ -126,7 +126,9 @@ impl Dispatcher {
             || request.is_close()
             || request.kind() == Ok(fuse_opcode::FUSE_FSYNC);
         let call = is_vetted.then(|| self.adapter.cache.filesystem.rejoining.begin_call());
-        let follows_lapse = call.as_ref().is_some_and(|call| call.follows_lapse);
+        let follows_lapse = call.as_ref().is_some_and(|call| call.follows_lapse)
+            || rejoined::reads_file(&request)
+                && self.adapter.cache.filesystem.rejoining.has_rejoined();
         match is_change {
             true => _ = self.calls.insert(id, call),
             false => drop(call),

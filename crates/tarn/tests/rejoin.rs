@@ -192,6 +192,43 @@ fn new_descriptors_work_and_old_ones_only_if_they_have_lost_nothing() {
     succeed(testbed.tarn().args(["fsck", VOLUME, "--data"]));
 }
 
+/// Each call is the first on its file.
+#[test]
+fn a_descriptor_that_has_lost_nothing_works_for_every_call() {
+    let _alone = alone();
+    let testbed = Testbed::with_volume(TARN);
+    let (steward, zombie) = (testbed.mount(), testbed.mount_with(|it| it.arg("--rejoin")));
+    let mut program = zombie.spawn(
+        r#"python3 -uc '
+import fcntl, mmap, os, time
+calls = [
+    lambda file: os.pread(file, 9, 0),
+    lambda file: os.lseek(file, 0, os.SEEK_HOLE),
+    lambda file: os.copy_file_range(file, os.open("copy", os.O_WRONLY | os.O_CREAT), 5, 0),
+    lambda file: os.sendfile(os.pipe()[1], file, 0, 5),
+    lambda file: mmap.mmap(file, 0, prot=mmap.PROT_READ)[0],
+    lambda file: os.ftruncate(file, 2),
+    lambda file: os.posix_fallocate(file, 0, 9),
+    lambda file: os.fchmod(file, 0o600),
+    lambda file: os.setxattr(file, "user.tag", b"x"),
+    lambda file: (fcntl.flock(file, fcntl.LOCK_EX), fcntl.flock(file, fcntl.LOCK_UN)),
+]
+files = [os.open(str(name), os.O_RDWR | os.O_CREAT) for name in range(len(calls))]
+for file in files:
+    os.write(file, b"saved"), os.fsync(file)
+print("open")
+while not os.path.exists("go"):
+    time.sleep(0.1)
+for call, file in zip(calls, files):
+    call(file), os.close(file)
+print("done")' 2>&1"#,
+    );
+    assert_eq!(program.line().unwrap(), "open");
+    lapse(&testbed, &steward, &zombie, || Ok(()));
+    fs::write(zombie.join("go"), "").unwrap();
+    assert_eq!(program.line().unwrap(), "done");
+}
+
 #[test]
 fn a_lost_lock_is_not_mistaken_for_a_held_one() {
     let _alone = alone();

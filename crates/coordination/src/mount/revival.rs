@@ -69,6 +69,11 @@ impl Mount {
         self.shared.with_state(|state| state.lost_changes.clone())
     }
 
+    /// Whether this mount has ever been revived.
+    pub fn has_revived(&self) -> bool {
+        self.shared.state.read().life != Life::default()
+    }
+
     /// Fails if this mount has been revived since `life`.
     pub fn check_life(&self, life: Life) -> Result<(), Unavailable> {
         let is_current = self.shared.with_state(|state| state.life == life);

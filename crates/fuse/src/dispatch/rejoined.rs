@@ -28,12 +28,13 @@ impl Dispatcher {
         if caller.is_own() {
             return false;
         }
-        let file = file_used_by(request).filter(|ino| rejoining.has_lapsed_handle(*ino));
+        let files =
+            Vec::from_iter(files_used_by(request).filter(|ino| rejoining.has_lapsed_handle(*ino)));
         // The open of a newer descriptor has been vetted, and its writes need not be.
         let is_vetted = request.begins_change()
             || request.written_file().is_some_and(|node| rejoining.was_open_at_lapse(Ino(node.0)));
         let lost = if is_vetted { filesystem.locks.lost() } else { BTreeSet::new() };
-        if lost.is_empty() && file.is_none() {
+        if lost.is_empty() && files.is_empty() {
             return false;
         }
         let awaits_rejoin = request.written_file().is_some() || request.kind() == Ok(FUSE_FSYNC);
@@ -46,7 +47,7 @@ impl Dispatcher {
                 true => Ok(()),
                 false => this.lost_locks.require_none_held(caller, lost).await,
             };
-            if let Some(ino) = file.filter(|_| vetted.is_ok()) {
+            for ino in files.into_iter().filter(|_| vetted.is_ok()) {
                 if awaits_rejoin {
                     rejoining.await_rejoin(ino).await;
                 }
@@ -75,9 +76,15 @@ impl Dispatcher {
     }
 }
 
-/// The file whose handles from before a lapse could fail `request`.
-fn file_used_by(request: &Request<'_>) -> Option<Ino> {
-    let kind = request.kind();
-    let names_file = matches!(kind, Ok(FUSE_OPEN | FUSE_SETATTR | FUSE_FLUSH | FUSE_FSYNC));
-    request.written_file().or(names_file.then_some(request.node())).map(|node| Ino(node.0))
+/// Whether it reads the bytes of the file that it is addressed to.
+pub(super) fn reads_file(request: &Request<'_>) -> bool {
+    matches!(request.kind(), Ok(FUSE_READ | FUSE_LSEEK | FUSE_COPY_FILE_RANGE))
+}
+
+/// The files whose handles from before a lapse could fail `request`.
+fn files_used_by(request: &Request<'_>) -> impl Iterator<Item = Ino> {
+    let names_file = reads_file(request)
+        || matches!(request.kind(), Ok(FUSE_OPEN | FUSE_SETATTR | FUSE_FLUSH | FUSE_FSYNC));
+    let nodes = request.written_file().into_iter().chain(names_file.then_some(request.node()));
+    nodes.map(|node| Ino(node.0))
 }

@@ -1,12 +1,4 @@
-"""After a rejoin, reads through an old descriptor of a fully synced file give EIO, until an fsync resumes it.
-
-Kind: broken-promise
-Needs: one ordinary fault (a pause of 36 s, with --rejoin)
-Promise: 77: an old descriptor works if its file lost nothing.
-Cause: fs/src/read.rs, plan, refuses a handle that has written in an earlier life, and fuse/src/dispatch/rejoined.rs, file_used_by, does not resume one for a READ. Only read.
-Fix: Resume before every use of a handle. The source of copy_file_range and page faults seem to have the same gap.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""After a rejoin, an old descriptor of a fully synced file can read."""
 import os
 import time
 
