@@ -32,7 +32,7 @@ Each injects the same fault as before.
 
 | Test | Change |
 | --- | --- |
-| `rejoined-program-writes-under-a-lost-lock`, `rejoin-after-a-long-stall-writes-under-a-lost-lock` | They demand that a bystander is refused, then run `tarn rejoin`, and demand all that they did. |
+| `rejoined-program-writes-under-a-lost-lock`, `rejoin-after-a-long-stall-writes-under-a-lost-lock`, and the simulator's `a_barrier_outlasts_an_outage_but_a_lapse_fails_the_run_even_after_a_rejoin` | They demand that a bystander is refused, then run `tarn rejoin`, and demand all that they did. |
 | `rejoin-kills-a-logging-server` | The same. The server whose line the pause held up is on a second paused mount, which has no lost lock. |
 | `rejoined-program-reads-under-a-lost-lock`, `lmdb-holder-stalls`, `slow-inspections-stop-other-users`, `untraced-callers-wait-for-a-lost-lock`, `untraced-child-writes-under-a-lost-lock`, and the two tests of a rejoin in `deferred_closes` | They run `tarn rejoin`, to reach the state that they test. No assertion changed. |
 | `an_fsync_does_not_vouch_for_a_lost_rename`, now `a_lost_rename_needs_the_command_and_no_fsync_vouches_for_it` | It also demands that the mount stays lapsed, says why, and lists both names. |

@@ -274,6 +274,10 @@ fn a_barrier_outlasts_an_outage_but_a_lapse_fails_the_run_even_after_a_rejoin() 
         sleep(2 * Timing::LEASE).await;
         client.process.resume();
         sleep(Timing::LEASE).await;
+        assert_eq!(outsider(&client).save(places, 3).await.err(), Some(Errno(libc::EIO)));
+        let rejoin =
+            outsider(&client).call(async |filesystem| filesystem.rejoining.rejoin().await).await;
+        assert_eq!(rejoin, Ok(true));
         outsider(&client).save(places, 3).await.unwrap();
         assert_eq!(barrier(&client, run).await, Err(Errno(libc::EIO)));
         assert_eq!(barrier(&client, begin(&client).await.unwrap()).await, Ok(()));
