@@ -14,13 +14,14 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_coordination::{Began, ChunkSource, Timing};
-use tarn_format::{Identity, ObjectId, PackBuilder, Place, VolumeId, frame};
+use tarn_format::{Identity, Key, ObjectId, PackBuilder, Place, VolumeId, frame};
 use tarn_host::Moment;
 use tarn_store::{Created, Store, Urgency};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
+use crate::errno::require;
 use crate::open::OpenFile;
 use crate::parking::Parking;
 use crate::spilled::{MemoryShare, MemoryUse, Spilled, SpilledBytes, Upload};
@@ -87,6 +88,7 @@ impl Spiller {
             || self.usage.waiting_bytes.load(Ordering::Relaxed) > WAITING_BYTES_HIGH;
         if bytes >= if is_tight { SPILL_BYTES_MIN } else { FILE_MEMORY_MAX } {
             self.spill(file)?;
+            self.give_up_unused(file);
         } else if total > TOTAL_MEMORY_MAX {
             self.spill_largest(file)?;
         }
@@ -104,6 +106,7 @@ impl Spiller {
         });
         for (file, _turn) in turns.take(UPLOADS_AT_ONCE) {
             self.spill(file)?;
+            self.give_up_unused(file);
         }
         Ok(())
     }
@@ -149,6 +152,39 @@ impl Spiller {
             file.staged.lock().uploads.push(upload);
         }
         Ok(())
+    }
+
+    /// Hands over to upkeep the packs of `file` that have been wholly overwritten, since its commit may never come.
+    /// The caller has its turn, and has prepared no commit.
+    fn give_up_unused(&self, file: &OpenFile) {
+        let (mut staged, mut unused) = (file.staged.lock(), Vec::new());
+        // To look at every spill would take time that grows with the square of the file's size.
+        if staged.uploads.len() <= staged.uploads_kept + staged.uploads_kept / 8 {
+            return;
+        }
+        staged
+            .uploads
+            .retain(|it| it.unused_bytes().inspect(|size| unused.push((it.pack, *size))).is_none());
+        staged.uploads_kept = staged.uploads.len();
+        if unused.is_empty() {
+            return;
+        }
+        let (context, life) = (self.context.clone(), staged.life);
+        drop(staged);
+        let hand_over = async move {
+            let entered = context.change(|transaction, _| {
+                require(!transaction.has_lapsed_since(life), libc::EIO)?;
+                for (pack, size) in &unused {
+                    transaction.put(Key::pack(*pack), size);
+                    transaction.note_freed(*size);
+                }
+                Ok(())
+            });
+            if let Err(error) = entered.await {
+                tracing::info!(?error, "some unused packs will stay until this mount has left");
+            }
+        };
+        self.context.host.spawn(hand_over.boxed());
     }
 
     /// Waits for an upload, or for its turn. That fails once packs have been failing for as long as an
@@ -232,6 +268,7 @@ impl Spiller {
         let bytes = chunks.iter().map(|chunk| chunk.park(parking)).sum();
         usage.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
         let resend = Arc::new(Notify::new());
+        let users = chunks.iter().map(Arc::downgrade).collect();
         let overdue = resend.clone();
         let upload = async move {
             let permit = turns.acquire_owned().await;
@@ -294,6 +331,7 @@ impl Spiller {
         Upload {
             pack,
             resend,
+            chunks: users,
             started: started.map(drop).boxed().shared(),
             stored: stored.map(Result::ok).boxed().shared(),
         }

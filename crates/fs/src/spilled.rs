@@ -1,9 +1,10 @@
 //! What staged writes keep of their spilling: chunks given to packs, uploads, and a share of memory.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tarn_coordination::ChunkSource;
@@ -37,6 +38,15 @@ pub(crate) struct Upload {
     pub(crate) stored: Shared<BoxFuture<'static, Option<u64>>>,
     /// Has a second copy sent, if the first is on its way.
     pub(crate) resend: Arc<Notify>,
+    pub(crate) chunks: Arc<[Weak<Spilled>]>,
+}
+
+impl Upload {
+    /// The pack's size, if it is stored and nothing refers to any of its chunks any more.
+    pub(crate) fn unused_bytes(&self) -> Option<u64> {
+        let is_unused = self.chunks.iter().all(|chunk| chunk.strong_count() == 0);
+        is_unused.then(|| self.stored.clone().now_or_never())??
+    }
 }
 
 /// What the staged writes of all files hold.

@@ -121,8 +121,9 @@ impl Upkeep {
         survey: &Survey,
         condemned: &BTreeSet<Ino>,
     ) -> Result<Vec<ObjectId>, UpkeepError> {
-        let is_own = |pack| survey.occupancy.contains_key(&pack) && !survey.head.inherits(pack);
-        Ok(Vec::from_iter(self.inspect(survey, condemned, is_own).await?))
+        // An ancestor's are among them, or a detach would bring the removed bytes back.
+        let is_used = |pack| survey.occupancy.contains_key(&pack);
+        Ok(Vec::from_iter(self.inspect(survey, condemned, is_used).await?))
     }
 
     /// Gives those of the chosen packs that are tainted, and has later compactions avoid those that cannot be read.

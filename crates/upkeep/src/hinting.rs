@@ -23,7 +23,7 @@ impl Upkeep {
             return self.reader.save_hint(object, previous, |_| true).await;
         }
         let mut sources = BTreeSet::from_iter(pack_table(&self.reader, &head.manifest).await.ok()?);
-        // A purge leaves an ancestor's packs as they are.
+        // A purge by f13bc70f goes on using an ancestor's packs, whatever they hold.
         sources.retain(|pack| !head.inherits(*pack));
         sources.extend(packs_in(&Changes::from_iter(tail.iter().flat_map(DurableBatch::changes))));
         sources.extend(previous.map(|table| table.object));

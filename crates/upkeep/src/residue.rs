@@ -13,7 +13,7 @@ use crate::inspection::Inspection;
 use crate::pins::Pins;
 use crate::survey::read_index;
 
-/// An object of the volume's own that may hold removed bytes, and that no pin accounts for.
+/// An object that the volume owns or uses, that may hold removed bytes, and that no pin accounts for.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Residue {
     /// It cannot be rewritten.
@@ -46,8 +46,9 @@ pub async fn find_residue(
     let orphans = BTreeSet::from_iter(survey.orphans());
     let filled = listing.iter().filter(|listed| listed.size > 0);
     let objects = filled.filter_map(|listed| Some((ObjectId::parse(&listed.key)?, listed.size)));
-    let (used, mut unused): (BTreeMap<_, _>, BTreeMap<_, _>) =
+    let (mut used, mut unused): (BTreeMap<_, _>, BTreeMap<_, _>) =
         objects.partition(|(object, _)| survey.occupancy.contains_key(object));
+    used.extend(survey.packs.iter().filter(|(pack, _)| head.inherits(**pack)));
     let Inspection { tainted, unreadable } = Inspection::of(reader, used, head, &orphans).await?;
     residue.extend(unreadable.into_values().map(Residue::Unreadable));
     residue.extend(tainted.into_iter().map(Residue::Tainted));
