@@ -98,6 +98,8 @@ pub(crate) struct Readings {
     pub(crate) verdicts: u64,
     /// When any part of a reply last came.
     pub(crate) heard_at: Option<Moment>,
+    /// Why the store last refused a request.
+    pub(crate) last_refusal: Option<String>,
     quiet_until: Moment,
     successes_owed: u32,
 }
@@ -182,8 +184,11 @@ impl Meter {
             }
             _ => {
                 readings.verdicts += 1;
-                match outcome {
-                    Err(RequestError::Refused(_)) => readings.congestion.note_unserved(now),
+                match &outcome {
+                    Err(RequestError::Refused(why)) => {
+                        readings.last_refusal = Some(why.clone());
+                        readings.congestion.note_unserved(now);
+                    }
                     _ => readings.congestion.note_served(),
                 }
                 if is_timely {

@@ -94,6 +94,11 @@ impl Store {
         self.main.slowness()
     }
 
+    /// The last refusal, if there has been any: for explaining a failure that comes with no reason.
+    pub fn last_refusal(&self) -> Option<StoreError> {
+        self.main.meter.readings.lock().last_refusal.clone().map(StoreError::Refused)
+    }
+
     /// The requests made so far, through this handle and all its clones.
     pub fn usage(&self) -> Usage {
         let usage = |bucket: &Bucket| bucket.meter.readings.lock().usage;

@@ -58,11 +58,14 @@ async fn collect(Args { url, network, format }: &Args) -> Result<(), Failure> {
 /// Joins the volume as one more mount, so it is safe beside any others.
 pub(super) async fn pass(volume: Volume, network: &NetworkArgs) -> Result<Totals, Failure> {
     let setup = volume.setup(network, None).await?;
+    let store = setup.store.clone();
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
     let collected = filesystem.collect_garbage().await;
     let totals = filesystem.totals();
     collected.and(filesystem.unmount().await).map_err(|_| {
-        Failure::new("the pass did not finish")
+        store
+            .last_refusal()
+            .map_or_else(|| Failure::new("the pass did not finish"), Failure::from)
             .hint("Nothing that is needed was deleted. RUST_LOG=info shows what went wrong.")
     })?;
     Ok(totals)

@@ -65,7 +65,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         let store = Volume::at(&args.url)?.store;
         let points = Points::read(&store).await?;
         if args.purge && points.history.purge.is_some() {
-            return Err(unfinished());
+            return Err(unfinished(&store));
         }
         show(&args, &points, pins, (store.host().wall_clock_ns() / 1_000_000) as u64)
     };
@@ -94,7 +94,7 @@ async fn change(args: &Args) -> Result<Option<usize>, Failure> {
         true => purge(&mount, &store, &address, retention).await.map(Some),
         false => mount.retain(retention).await.map(|()| None).map_err(Failure::from),
     };
-    let left = mount.leave().await.map_err(|_| unfinished());
+    let left = mount.leave().await.map_err(|_| unfinished(&store));
     let Some(next_writer) = changed.and_then(|purged| left.map(|()| purged))? else {
         return Ok(None);
     };
@@ -110,7 +110,7 @@ async fn purge(
     address: &str,
     retention: Retention,
 ) -> Result<WriterId, Failure> {
-    let collect = async || mount.collect_garbage().await.map_err(|_| unfinished());
+    let collect = async || mount.collect_garbage().await.map_err(|_| unfinished(store));
     // This seals the lanes of the dead, and puts the latest deletions in the index.
     collect().await?;
     let next_writer = tarn_volume::await_solitude(store, address).await?.next_writer;
@@ -122,7 +122,10 @@ async fn purge(
     }
 }
 
-fn unfinished() -> Failure {
+fn unfinished(store: &Store) -> Failure {
+    if let Some(refusal) = store.last_refusal() {
+        return refusal.into();
+    }
     Failure::new("the store or the other mounts did not answer")
         .hint("It is safe to try again. RUST_LOG=info shows what went wrong.")
 }
