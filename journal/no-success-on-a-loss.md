@@ -35,7 +35,7 @@ A call takes the exclusive lease on the token's key, and takes no token. Holders
 | Read the mode, recall, and then change, as three operations | Each queued anew. In `waiters_for_one_key_are_served_in_turn` the longest wait was 13.3 s, against a round of 2.6 s. |
 | **Recall within the change's own transaction, after its checks** | Chosen. It keeps its turn, and a call that fails recalls nothing. The key is asked for alone, or the request would queue ahead of the holder's commit. |
 | Let set-id bits apply to whatever the recall brings, as on one mount | Two existing cases failed. Root had read the old bytes, and `chown root` and `chmod u+s` then made a user's unseen bytes privileged. |
-| **Clear them if a grant has brought new bytes, until the file is opened on that mount or 30 s pass** | Chosen. The outcome is the earlier one, in which the writer's commit cleared them. |
+| **Clear them if a recall has brought new bytes, until root opens the file on that mount or 30 s pass** | Chosen. The outcome is the earlier one, in which the writer's commit cleared them. |
 
 25 mounts each appended 100 bytes to one log and synced it, in a loop for 10 s. The store took 20 to 80 ms, the machine was overloaded, and the later build had no link-time optimisation. Each build ran twice.
 

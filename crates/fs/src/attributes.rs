@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
-use crate::commit::Commits;
+use crate::commit::{Collected, Commits};
 use crate::context::Context;
 use crate::errno::require;
 use crate::handles::Handles;
@@ -116,7 +116,7 @@ impl Inodes {
                 return self.stat(ino).await;
             }
         }
-        let (mut recalled, mut seen) = (Vec::new(), None);
+        let mut collected = Collected::default();
         let change = |transaction: &mut Transaction<'_>, now| {
             let old = inode::load(transaction, ino)?;
             let changed = (store(transaction, now)?, self.context.stat_in(transaction, ino)?);
@@ -125,11 +125,7 @@ impl Inodes {
             }
             // A later commit of earlier writes would replace the time.
             if old.kind == Kind::File && (changes.grants(&old) || changes.sets_time()) {
-                if transaction.confirm().is_ok() && *seen.get_or_insert(old.version) != old.version
-                {
-                    self.commits.note_unseen(ino);
-                }
-                transaction.recall_tokens(ino, &mut recalled)?;
+                self.commits.collect_in(transaction, ino, &mut collected)?;
             }
             Ok(changed)
         };
@@ -163,7 +159,7 @@ impl Inodes {
         }
         let old = self.context.inspect(|transaction| inode::load(transaction, ino)).await?;
         if old.kind == Kind::File && (changes.grants(&old) || changes.sets_time()) {
-            self.commits.collect_for_grant(ino).await?;
+            self.commits.collect(ino).await?;
             let is_lost = |mode: &u16| mode & SET_ID != 0 && self.commits.loses_privileges(ino);
             if let Some(mode) = changes.mode.filter(is_lost) {
                 changes.mode = Some(mode & !SET_ID);

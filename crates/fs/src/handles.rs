@@ -78,7 +78,6 @@ impl Handles {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
         let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
-        self.commits.note_seen(ino);
         if writes {
             self.context.mount.void_replica_of(ino);
         }
@@ -282,7 +281,7 @@ impl Handles {
             return Err(errno);
         }
         if !open.is_directory {
-            self.commits.collect(open.file.ino).await?;
+            Box::pin(self.commits.collect_for_sync(&open.file)).await?;
         }
         self.receive_changes(&open).await?;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tarn_coordination::{Life, Stake, Tenure, Transaction};
 use tarn_format::{Attributes, Entry, Ino, Key, KeyRange, Kind, Part, Usage};
 
-use crate::commit::Commits;
+use crate::commit::{Collected, Commits};
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::require_room_in_index;
@@ -201,7 +201,7 @@ impl Names {
         let key = inode::entry_key(parent, name)?;
         self.context.update_losses();
         self.commits.commit_inode(ino).await?;
-        let mut recalled = Vec::new();
+        let mut collected = Collected::default();
         self.context
             .change(|transaction, now| {
                 self.context.open.require_complete(ino)?;
@@ -224,7 +224,7 @@ impl Names {
                     now,
                 )?;
                 let stat = self.context.stat_in(transaction, ino)?;
-                transaction.recall_tokens(ino, &mut recalled)?;
+                self.commits.collect_in(transaction, ino, &mut collected)?;
                 Ok(stat)
             })
             .await

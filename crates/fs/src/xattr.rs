@@ -111,7 +111,7 @@ impl Xattrs {
         let (is_grant, mut is_cleared) = (name == CAPABILITIES && value.is_some(), false);
         if is_grant {
             self.context.update_losses();
-            Box::pin(self.commits.collect_for_grant(ino)).await?;
+            Box::pin(self.commits.collect(ino)).await?;
             is_cleared = self.commits.loses_privileges(ino);
         }
         let store = |transaction: &mut Transaction<'_>, now| {

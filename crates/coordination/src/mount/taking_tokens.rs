@@ -55,14 +55,12 @@ impl Mount {
         Ok(token)
     }
 
-    /// Returns once the other mounts have given up the write tokens that they have of `ino`. A mount that may not
-    /// store gets no exclusive lease, and so leaves them those for appends.
+    /// Returns once the other mounts have given up the write tokens that they have of `ino`.
     pub async fn recall_tokens(&self, ino: Ino) -> Result<(), Unavailable> {
         self.check_lease()?;
-        let right = if self.shared.setup.may_store { Right::Change } else { Right::Append };
         // It is asked for alone, as a token is.
         self.transact(|transaction| {
-            transaction.need(right.key(ino).alone(), right.mode());
+            transaction.need(Right::Change.key(ino).alone(), Mode::Exclusive);
             Ok(())
         })
         .await

@@ -1,6 +1,6 @@
 //! Having the other mounts commit what they have staged in a file.
 //!
-//! A call that grants access does so first, and may thus bring bytes that its caller has never seen. Set-id bits and
+//! A call that does so may bring bytes that its caller has never seen. Set-id bits and
 //! capabilities were meant for the old ones, so they are [lost](crate::privileges), as at any write. So are those of
 //! the calls that follow it unawares, as `chmod u+s` follows `chown root`.
 
@@ -20,29 +20,68 @@ use crate::{Result, inode};
 /// A grant that comes this much later is taken to be meant for whatever the file then holds.
 const UNSEEN_FOR: Duration = Duration::from_secs(30);
 
-/// The files whose bytes a grant has changed and that nobody here has opened since, each with the time.
+/// The files whose bytes a recall has changed and that root has not opened here since, each with the time.
 #[derive(Default)]
 pub(super) struct Unseen(Mutex<BTreeMap<Ino, Moment>>);
+
+/// What [`Commits::collect_in`] keeps from one attempt to the next.
+#[derive(Default)]
+pub(crate) struct Collected {
+    recalled: Vec<Ino>,
+    /// Each file's version before its recall.
+    seen: BTreeMap<Ino, u64>,
+}
 
 impl Commits {
     /// The caller must not have the file's turn, since another mount may be waiting for this one in the same way.
     pub(crate) async fn collect(&self, ino: Ino) -> Result<()> {
-        Ok(Box::pin(self.context.mount.recall_tokens(ino)).await?)
-    }
-
-    /// The same, for a call that grants access.
-    pub(crate) async fn collect_for_grant(&self, ino: Ino) -> Result<()> {
         // Or a commit of this mount's own could be taken for another's.
-        if !self.context.inspect(|it| Ok(it.may_have_other_writers(ino))).await? {
+        if !self.may_have_other_writers(ino).await? {
             return Ok(());
         }
-        let version = || self.context.inspect(|it| Ok(inode::load(it, ino)?.version));
-        let before = version().await?;
-        self.collect(ino).await?;
-        if version().await? != before {
+        self.collect_since(ino, self.version_of(ino).await?).await
+    }
+
+    /// The same for an fsync, whose caller has seen no more of `file` than this mount has.
+    pub(crate) async fn collect_for_sync(&self, file: &OpenFile) -> Result<()> {
+        let (ino, before) = (file.ino, file.seen.lock().version);
+        // A mount that may change nothing must not have a rewrite published half done.
+        if self.context.options.read_only || !self.may_have_other_writers(ino).await? {
+            return Ok(());
+        }
+        self.collect_since(ino, before).await
+    }
+
+    /// The same, as the last step of a transaction.
+    pub(crate) fn collect_in(
+        &self,
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        so_far: &mut Collected,
+    ) -> Result<()> {
+        let version = inode::load(transaction, ino)?.version;
+        if so_far.seen.get(&ino).is_some_and(|seen| *seen != version) {
+            self.note_unseen(ino);
+        } else if transaction.may_have_other_writers(ino) && transaction.confirm().is_ok() {
+            so_far.seen.insert(ino, version);
+        }
+        Ok(transaction.recall_tokens(ino, &mut so_far.recalled)?)
+    }
+
+    async fn collect_since(&self, ino: Ino, version: u64) -> Result<()> {
+        Box::pin(self.context.mount.recall_tokens(ino)).await?;
+        if self.version_of(ino).await? != version {
             self.note_unseen(ino);
         }
         Ok(())
+    }
+
+    async fn version_of(&self, ino: Ino) -> Result<u64> {
+        self.context.inspect(|it| Ok(inode::load(it, ino)?.version)).await
+    }
+
+    async fn may_have_other_writers(&self, ino: Ino) -> Result<bool> {
+        self.context.inspect(|it| Ok(it.may_have_other_writers(ino))).await
     }
 
     /// Fails a grant that is no part of a commit, if it would apply to bytes that lost writes were to replace.
@@ -60,13 +99,14 @@ impl Commits {
         if is_fresh_start { Ok(()) } else { self.context.open.require_complete(file.ino) }
     }
 
-    pub(crate) fn note_unseen(&self, ino: Ino) {
+    fn note_unseen(&self, ino: Ino) {
         let (now, mut unseen) = (self.context.host.now(), self.unseen.0.lock());
         unseen.retain(|_, since| *since + UNSEEN_FOR > now);
         unseen.insert(ino, now);
     }
 
-    pub(crate) fn note_seen(&self, ino: Ino) {
+    /// Notes that root has opened `ino`, and so can have seen its bytes. Anybody else may be their writer.
+    pub fn note_seen(&self, ino: Ino) {
         self.unseen.0.lock().remove(&ino);
     }
 
@@ -77,7 +117,7 @@ impl Commits {
         if is_unseen {
             tracing::warn!(
                 "another mount's writes have cleared the privileges that inode {ino} was given: \
-                 read it, and set them again"
+                 read it as root or wait for 30 s, and set them again"
             );
         }
         is_unseen

@@ -4,6 +4,7 @@ use tarn_coordination::Transaction;
 use tarn_format::{Entry, Ino, Key, Kind, Time};
 
 use super::Names;
+use crate::commit::Collected;
 use crate::errno::require;
 use crate::limits::ANCESTORS_MAX;
 use crate::{Errno, Permissions, Place, RenameMode, Result, inode};
@@ -45,7 +46,7 @@ impl Names {
         may_move: impl Fn(Ino, Option<Ino>) -> bool,
     ) -> Result<bool> {
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
-        let (mut committed, mut recalled, mut replaced) = (Vec::new(), Vec::new(), None);
+        let (mut committed, mut collected, mut replaced) = (Vec::new(), Collected::default(), None);
         loop {
             self.context.update_losses();
             let attempt = self.context.change(|transaction, now| {
@@ -67,7 +68,7 @@ impl Names {
                 }
                 rename(transaction, caller, (&from, source), (&to, target), mode, now)?;
                 for ino in files.filter(|_| target != Some(source)) {
-                    transaction.recall_tokens(ino, &mut recalled)?;
+                    self.commits.collect_in(transaction, ino, &mut collected)?;
                 }
                 let removed = replaced.map(|entry| self.removed_file(transaction, entry));
                 Ok(Attempt::Done(removed.transpose()?.flatten()))

@@ -280,6 +280,9 @@ impl Handles {
             Box::pin(self.outlast_copy(ino, open.caller.thread)).await;
         }
         self.nodes.note_held(ino);
+        if open.caller.user == 0 && !open.caller.is_own() {
+            self.filesystem.commits.note_seen(ino);
+        }
         if access.writes {
             let batches = &self.filesystem.batches;
             let above = || batch_above(batches, open.caller.thread);
