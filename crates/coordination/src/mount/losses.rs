@@ -28,17 +28,21 @@ impl State {
             Doubt {
                 last_returned: BatchId { writer, sequence: outbox.promised },
                 carried_in: has_carried.then_some(welcomed_in),
+                is_last: outbox.promised + 1 >= outbox.open_id().sequence,
             }
         });
     }
 
     pub(super) fn note_survival(&mut self, batch: BatchId) {
         let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch);
-        if let Some(Doubt { last_returned, carried_in }) = self.doubt
+        if let Some(Doubt { last_returned, carried_in, is_last }) = self.doubt
             && last_returned == batch
             && (carried_in.is_none() || carried_in == welcomed_in)
         {
             (self.lost_changes, self.doubt) = Default::default();
+            if is_last {
+                self.lost.values_mut().for_each(|loss| *loss = Loss::Lock);
+            }
             self.record_standing();
         }
     }

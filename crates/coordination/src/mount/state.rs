@@ -57,6 +57,8 @@ pub(super) struct Doubt {
     pub(super) last_returned: BatchId,
     /// If the mount carried any batch, the steward that has it on offer is still in office.
     pub(super) carried_in: Option<Epoch>,
+    /// Whether no later change was still waiting for its second copy.
+    pub(super) is_last: bool,
 }
 
 pub(super) struct State {
