@@ -33,7 +33,7 @@ same check runs again. Nothing is merged, and `write` calls are still judged by 
 If the other mount has *written* a byte's old value over it, the store now wins where it used to fail. That is what happens with no fault to a page that is still dirty.
 
 `outage-stores-conflict-only-by-value` has 2,622 stores from each mount in each of five files, and in one of those a byte that both change. That one still gives `EIO`, by the rule for any lost token. So do stores that this mount
-has staged beyond 16,384 to one file. [At first](bugs/short-stall-loses-stores-beside-other-bytes.md) so did those from before it lost the token.
+has staged as whole pages: those from before it lost the token, and those beyond 16,384 to one file.
 
 ## More than can be uploaded at once
 

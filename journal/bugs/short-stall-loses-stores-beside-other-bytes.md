@@ -6,8 +6,7 @@
 
 **Cause.** A mount that is in touch stages whole pages, and all of each page was checked once the token had been lost.
 
-**Fix.** The baseline notes which bytes only pad the stores. After a conflict the padding is dropped, and the stores are [judged by their values](../stores-in-an-outage.md), as separate ones are. Both hold for a file's first 16,384 separate stores since its last commit, and for 131,072 in all. A first version lacked that second bound, and took 946 MiB in `scattered-stores-fill-memory`.
-
-**Cost.** One copy of each such page, one more search of its extents, and about 80 bytes for each store. We did not time it.
+**Still open.** Commit b1c6123c had the baseline note which bytes only pad the stores, and dropped those after a conflict. This case held. But it took 946 MiB in `scattered-stores-fill-memory` until 391554cc bounded it,
+and it [saved wrong bytes](short-stall-commits-a-store-as-wrong-bytes.md), so it was undone. Another attempt must prepare the commit again after it has cut any piece.
 
 **Tests.** `short-stall-loses-stores-beside-other-bytes`.

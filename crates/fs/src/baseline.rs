@@ -35,10 +35,6 @@ pub(crate) struct Baseline {
     ranges: RangeSet<u64>,
     beneath: Beneath,
     overstored: Overstored,
-    /// The part of `ranges` that only repeats the committed bytes, to fill the pages of stores.
-    padding: RangeSet<u64>,
-    /// Its part of the digest.
-    padding_digest: u64,
 }
 
 /// A summary of the committed extents in some ranges.
@@ -53,18 +49,7 @@ pub(crate) struct Beneath {
 impl Baseline {
     pub(crate) fn at(version: u64) -> Self {
         let (misfit, is_strict, is_wholesale, ranges, beneath, overstored) = Default::default();
-        let (padding, padding_digest) = Default::default();
-        Self {
-            version,
-            misfit,
-            is_strict,
-            is_wholesale,
-            ranges,
-            beneath,
-            overstored,
-            padding,
-            padding_digest,
-        }
+        Self { version, misfit, is_strict, is_wholesale, ranges, beneath, overstored }
     }
 
     /// That of the changes to `ranges`, once the others have been committed as `version`, with `pieces` beneath these.
@@ -113,67 +98,10 @@ impl Baseline {
     /// Notes that the changes also replace `range`, where [`Self::look_beneath`] has found `more`.
     pub(crate) fn extend(&mut self, range: Range<u64>, more: Beneath) {
         if !range.is_empty() {
-            self.padding.remove(range.clone());
             self.ranges.insert(range);
         }
         self.beneath.fragments += more.fragments;
         self.beneath.digest = self.beneath.digest.wrapping_add(more.digest);
-    }
-
-    /// The same for pages, of which whatever is not staged yet is padding until [`Self::replace_padding`].
-    pub(crate) fn pad(&mut self, range: Range<u64>, more: Beneath) {
-        self.padding.extend(self.ranges.gaps(&range));
-        self.padding_digest = self.padding_digest.wrapping_add(more.digest);
-        self.ranges.insert(range);
-        self.extend(0..0, more);
-    }
-
-    /// Whether `range` has padding that could yet be dropped.
-    pub(crate) fn has_padding_in(&self, range: &Range<u64>) -> bool {
-        !self.is_strict && !range.is_empty() && self.padding.overlaps(range)
-    }
-
-    /// Notes that a change replaces any padding in `range`, which lies on `extents`. Stores come with the `old` bytes.
-    pub(crate) fn replace_padding(
-        &mut self,
-        range: &Range<u64>,
-        extents: &[Located],
-        old: Option<&[u8]>,
-    ) {
-        if !self.has_padding_in(range) {
-            return;
-        }
-        let index = |offset: u64| (offset - range.start) as usize;
-        for padding in self.padding.overlapping(range) {
-            let part = padding.start.max(range.start)..padding.end.min(range.end);
-            let digest = digest(overlapping(extents, &part), &part);
-            self.padding_digest = self.padding_digest.wrapping_sub(digest);
-            if let Some(old) = old {
-                self.overstored.insert(
-                    part.clone(),
-                    digest,
-                    &old[index(part.start)..index(part.end)],
-                );
-            }
-        }
-        self.padding.remove(range.clone());
-    }
-
-    /// Notes that the padding is no longer staged, and returns where it was.
-    pub(crate) fn drop_padding(&mut self) -> RangeSet<u64> {
-        if self.is_strict || self.padding.is_empty() {
-            return RangeSet::new();
-        }
-        self.padding.iter().for_each(|range| self.ranges.remove(range.clone()));
-        self.beneath.digest =
-            self.beneath.digest.wrapping_sub(std::mem::take(&mut self.padding_digest));
-        self.misfit = None;
-        std::mem::take(&mut self.padding)
-    }
-
-    /// How many separate stores it knows of.
-    pub(crate) fn stretches(&self) -> usize {
-        self.overstored.len()
     }
 
     /// The parts of `range` that the changes do not replace yet.
@@ -200,7 +128,8 @@ impl Baseline {
 
     /// Notes that the bytes of the stretch at `range` are now among `extents`.
     pub(crate) fn follow(&mut self, range: &Range<u64>, extents: &[Located]) {
-        let new = digest(overlapping(extents, range), range);
+        let extents = &extents[extents.partition_point(|it| it.range().end <= range.start)..];
+        let new = digest(&extents[..extents.partition_point(|it| it.start < range.end)], range);
         if let Some(old) = self.overstored.replace_digest(range.start, new) {
             self.beneath.digest = self.beneath.digest.wrapping_sub(old).wrapping_add(new);
             self.misfit = None;
@@ -239,11 +168,6 @@ impl Baseline {
 pub(crate) fn next_version(old: u64, truncates: bool, random: u64) -> u64 {
     let step = u64::from(truncates) << TRUNCATIONS.trailing_zeros();
     old.wrapping_add(step) & TRUNCATIONS | random & !TRUNCATIONS
-}
-
-fn overlapping<'a>(extents: &'a [Located], range: &Range<u64>) -> &'a [Located] {
-    let extents = &extents[extents.partition_point(|it| it.range().end <= range.start)..];
-    &extents[..extents.partition_point(|it| it.start < range.end)]
 }
 
 /// Of the part of `extents` that lies in `range`.

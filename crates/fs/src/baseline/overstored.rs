@@ -48,10 +48,6 @@ impl Overstored {
         }
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.0.len()
-    }
-
     pub(super) fn stretches(&self) -> Vec<Stretch> {
         self.0.values().cloned().collect()
     }

@@ -3,9 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Commits;
-use crate::baseline::Stretch;
+use crate::baseline::{Baseline, Stretch};
 use crate::open::OpenFile;
-use crate::staged::Staged;
 use crate::{Result, inode};
 
 /// How many blocks are read at once.
@@ -13,7 +12,7 @@ const READS_MAX: usize = 32;
 
 impl Commits {
     /// Gives the staged changes up, unless all that has happened beneath them is that bytes which stores replace
-    /// have moved, or the rest of their pages has changed. After an error they are still staged. The caller has the file's turn.
+    /// have moved. After an error they are still staged. The caller has the file's turn.
     pub(crate) async fn settle_conflict(&self, file: &OpenFile) -> Result<()> {
         if !Box::pin(self.refit(file)).await? {
             tracing::warn!(
@@ -25,21 +24,10 @@ impl Commits {
         Ok(())
     }
 
-    /// Returns whether the changes fit without their padding, once the baseline has followed the bytes that have kept their values.
+    /// Returns whether the changes fit, once the baseline has followed the bytes that have kept their values.
     async fn refit(&self, file: &OpenFile) -> Result<bool> {
-        let stretches = {
-            let Staged { baseline: Some(baseline), positioned, .. } = &mut *file.staged.lock()
-            else {
-                return Ok(false);
-            };
-            let (padding, stretches) = (baseline.drop_padding(), baseline.overstored());
-            if padding.is_empty() && stretches.is_empty() {
-                return Ok(false);
-            }
-            // Cutting a piece copies what follows the cut, so this goes from the end.
-            padding.into_iter().rev().for_each(|range| positioned.remove(range));
-            stretches
-        };
+        let stretches = file.staged.lock().baseline.as_ref().map(Baseline::overstored);
+        let Some(stretches) = stretches.filter(|it| !it.is_empty()) else { return Ok(false) };
         loop {
             // Without it, a mount that keeps storing could move them faster than they are read.
             self.retake_token(file).await?;
