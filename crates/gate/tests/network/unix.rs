@@ -225,3 +225,18 @@ fn bulk_data_goes_both_ways_at_once_between_senders_that_have_little_room() {
     member.run("background(lambda: (c.sendall(data), c.shutdown(socket.SHUT_WR)))");
     assert_eq!(member.ask("read_all(c) == data"), "True");
 }
+
+#[test]
+fn megabytes_arrive_unchanged_in_each_direction() {
+    let host = Host::new();
+    let (mut sender, mut receiver) = host.actors();
+    let body = "__import__('random').Random(1).randbytes(16 << 20)";
+    receiver.run("l = listening('socket')");
+    sender.run("c = connected('socket')");
+    receiver.run("c, _ = l.accept()");
+    for _ in 0..2 {
+        sender.run(&format!("background(lambda: (c.sendall({body}), c.shutdown(socket.SHUT_WR)))"));
+        assert_eq!(receiver.ask(&format!("read_all(c) == {body}")), "True");
+        std::mem::swap(&mut sender, &mut receiver);
+    }
+}

@@ -15,7 +15,8 @@ impl End {
     pub(crate) async fn splice_from(&self, from: &End) -> io::Result<()> {
         // No flag keeps `splice` from waiting for a blocking socket, as an inherited one may be.
         let may_block = |end| !fcntl_getfl(end).is_ok_and(|flags| flags.contains(OFlags::NONBLOCK));
-        if may_block(self) || may_block(from) {
+        // An end that keeps its last byte has already handed that on, and counts all that it hands on.
+        if may_block(self) || may_block(from) || from.last_byte.is_some() {
             return Ok(());
         }
         let Ok((outlet, inlet)) = pipe_with(PipeFlags::CLOEXEC) else { return Ok(()) };
