@@ -39,6 +39,8 @@ pub struct Hold {
     pin: Pin,
     /// How long the pin can wait for its first renewal.
     fresh_for: Duration,
+    /// Whether the pin was rewritten before its check, so that to find it in its first form shows that it has been lost.
+    is_provable: bool,
 }
 
 impl Hold {
@@ -64,13 +66,14 @@ impl Hold {
             Source::read(store.clone()).await?.mark().await?;
         }
         let pin = Pin { fork: store.url()?.to_owned(), base: base(&head, &Tails::of(&head)) };
-        let hold = Self::new(new_id(&store), store, pin);
+        let hold =
+            Self { is_provable: store.is_head_fixed(), ..Self::new(new_id(&store), store, pin) };
         hold.pin(hold.key()).await.map(|()| hold)
     }
 
     fn new(fork: ForkId, store: Store, pin: Pin) -> Self {
         let key = Arc::new(Mutex::new(PinKey { digest: pin.base.digest(), fork }));
-        Self { store, key, pin, fresh_for: RENEWAL }
+        Self { store, key, pin, fresh_for: RENEWAL, is_provable: false }
     }
 
     /// What another process needs to [go on keeping](Self::inherit) this pin: its key, its bytes, and whether it is a point's.
@@ -98,7 +101,7 @@ impl Hold {
     ) -> Result<(Moment, Option<Self>), VolumeError> {
         let store = source.store.clone();
         let would_convert = source.head.level == Level::POSITIONAL && !source.head.has_pins();
-        let id = ForkId(target.0 & TARGET_BITS | (store.host().random() & !TARGET_BITS).max(1));
+        let id = new_id_like(target, &store);
         let pin = async {
             for key in list_pins(&store).await? {
                 if (key.fork.0 ^ target.0) & TARGET_BITS == 0
@@ -127,7 +130,7 @@ impl Hold {
     pub(crate) async fn prove(&self) -> Result<Pin, VolumeError> {
         let stored = self.store.read_if_present(&self.key().to_string()).await?;
         let is_kept = stored.is_some_and(|it| it.bytes == self.pin.encode_rewritten());
-        is_kept.then(|| self.pin.clone()).ok_or(VolumeError::PinLost)
+        (self.is_provable && is_kept).then(|| self.pin.clone()).ok_or(VolumeError::PinLost)
     }
 
     /// Keeps the pin for as long as `work` takes, and then tries to remove it.
@@ -178,7 +181,7 @@ impl Hold {
     async fn pin(&self, key: PinKey) -> Result<(), VolumeError> {
         let _ = self.store.create(&key.to_string(), self.pin.encode(), Urgency::Foreground).await?;
         // A late copy of that request could bring a lost pin back, so a point's must be told from what that would write.
-        if self.store.is_head_fixed()
+        if self.is_provable
             && let Some(stored) = self.store.read_if_present(&key.to_string()).await?
         {
             self.rewrite(key, &stored).await?;
@@ -205,14 +208,14 @@ impl Hold {
     async fn renew(&self) -> Result<(), VolumeError> {
         let key = self.key();
         if let Some(stored) = self.store.read_if_present(&key.to_string()).await? {
-            let was_lost = self.store.is_head_fixed() && stored.bytes == self.pin.encode();
+            let was_lost = self.is_provable && stored.bytes == self.pin.encode();
             if was_lost {
                 self.store.delete(&[key.to_string()]).await?;
             } else if self.rewrite(key, &stored).await? {
                 return Ok(());
             }
         }
-        self.pin(PinKey { fork: new_id(&self.store), ..key }).await
+        self.pin(PinKey { fork: new_id_like(key.fork, &self.store), ..key }).await
     }
 
     /// Returns whether the pin is still there.
@@ -220,4 +223,9 @@ impl Hold {
         let body = self.pin.encode_rewritten();
         Ok(self.store.replace(&key.to_string(), &stored.version, body).await?.is_some())
     }
+}
+
+/// An id that has the [`TARGET_BITS`] of `other`.
+fn new_id_like(other: ForkId, store: &Store) -> ForkId {
+    ForkId(other.0 & TARGET_BITS | (store.host().random() & !TARGET_BITS).max(1))
 }
