@@ -34,7 +34,8 @@ pub fn history_bytes_max(history: &History, points: &[Point], manifest: &Manifes
     history.bytes_max.unwrap_or(2 * most + SPARE_BYTES)
 }
 
-/// Drops points, and returns whether any went for want of room. Only a purge takes those whose numbers are `owed`.
+/// Drops points, and returns whether any went for want of room. Only a purge takes those whose numbers are `owed`,
+/// and what they need leaves the others no less room.
 pub(super) async fn thin(
     timeline: &mut Timeline,
     history: &History,
@@ -58,7 +59,7 @@ pub(super) async fn thin(
         (history_bytes_max(history, &timeline.points, manifest), timeline.points.len());
     loop {
         let Shares { bytes, owed_bytes, each } = shares(timeline, owed);
-        if bytes <= bytes_max.max(owed_bytes) && timeline.points.len() <= POINTS_MAX + owed.len() {
+        if bytes - owed_bytes <= bytes_max && timeline.points.len() <= POINTS_MAX + owed.len() {
             return timeline.points.len() < count;
         }
         let dearest = dearest(&timeline.points, &each, owed, now);
@@ -208,6 +209,19 @@ mod tests {
         assert!(thin(&mut timeline, &history(), &Manifest::default(), NONE, 240_000).await);
         assert_eq!((shares(&timeline, NONE).bytes, timeline.points.len()), (2 * GB, 12));
         assert!(timeline.points.iter().any(|point| point.is_before_rollback));
+    }
+
+    #[tokio::test]
+    async fn an_undo_of_any_size_leaves_the_whole_limit_to_the_other_points() {
+        for undo_bytes in [GB / 2, GB, 3 * GB] {
+            let mut timeline = Timeline::default();
+            for (number, bytes) in (0..).zip([undo_bytes, GB / 2, GB / 2, GB / 2]) {
+                push(&mut timeline, number, (number, number + 1), bytes);
+            }
+            let history = History { bytes_max: Some(GB), ..history() };
+            assert!(thin(&mut timeline, &history, &Manifest::default(), &[0].into(), 4).await);
+            assert_eq!(shares(&timeline, NONE).bytes, undo_bytes + GB);
+        }
     }
 
     #[tokio::test]
