@@ -16,7 +16,7 @@ A thinning audits what it is about to give up. While there is an undo it audits 
 A compaction checks its garbage against the entries that it has just written. After a rollback, a deleter also checks packs against the index, since an old steward may have listed them.
 
 **It costs** one read of every distinct run of the history in each steward's term, at the first thinning that gives up a pack. An unmount waits for a thinning, so a short session on a volume with a long, much compacted history can end later. That was not measured.
-If a point's run cannot be read, nothing that is retained is deleted until that point has gone.
+If a point's run cannot be read, no pack that its horizon covers is deleted until that point has gone. At first we kept all that was retained, which [stopped all freeing](bugs/one-damaged-point-stops-all-freeing.md).
 
 ## Pins
 

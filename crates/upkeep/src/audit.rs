@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tarn_chunks::Reader;
+use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Key, Manifest, ObjectId, Part, Place, Run, Timeline};
 use tarn_index::Merge;
 use tokio::task::yield_now;
@@ -37,49 +37,94 @@ pub enum LastUser {
     Present,
 }
 
+/// What an audit says of its suspects.
+#[derive(Default)]
+pub struct Findings {
+    /// Those that the present index uses, or a point for which they are not retained.
+    pub misfiled: BTreeMap<ObjectId, LastUser>,
+    /// Those that a damaged point is late enough to use, though they are not retained for it.
+    pub doubtful: BTreeSet<ObjectId>,
+    /// Why points could not be read.
+    pub damage: Vec<UpkeepError>,
+}
+
 impl Audit {
     /// With nothing read yet.
     pub fn new(reader: Reader) -> Self {
         Self { reader, mentions: Mutex::default() }
     }
 
-    /// Those of `suspects` that the `present` index uses, or a point for which `timeline` does not retain them.
-    pub async fn misfiled(
+    /// Looks for `suspects` in the `present` index, and in the points for which `timeline` does not retain them.
+    pub async fn check(
         &self,
         timeline: &Timeline,
         present: &Manifest,
         suspects: &BTreeSet<ObjectId>,
-    ) -> Result<BTreeMap<ObjectId, LastUser>, UpkeepError> {
+    ) -> Result<Findings, UpkeepError> {
         let earlier = timeline.points.iter().map(|it| (LastUser::Point(it.number), &it.manifest));
         let indexes = Vec::from_iter(earlier.chain([(LastUser::Present, present)]));
         let runs = indexes.iter().flat_map(|(_, manifest)| &manifest.runs);
         let runs = BTreeMap::from_iter(runs.map(|run| (run.contents.object, run)));
         self.mentions.lock().retain(|run, _| runs.contains_key(run));
-        if suspects.iter().any(may_hold_chunks) {
-            self.mentions_in(runs.into_values().collect()).await?;
-        }
+        let damaged_runs = match suspects.iter().any(may_hold_chunks) {
+            true => self.read_all(runs.into_values().collect()).await?,
+            false => BTreeMap::new(),
+        };
 
         let holders = Holders::of(&timeline.points);
         let mut kept_for = BTreeMap::from_iter(suspects.iter().map(|object| (*object, Vec::new())));
         for retained in timeline.retained.iter().filter(|it| suspects.contains(&it.object)) {
             kept_for.entry(retained.object).or_default().push(holders.needing(retained));
         }
-        let mut misfiled = BTreeMap::new();
+        let mut findings = Findings::default();
         for (position, (user, manifest)) in indexes.into_iter().enumerate().rev() {
             if kept_for.is_empty() {
                 break;
             }
             let unkept = (kept_for.iter())
                 .filter(|(_, ranges)| !ranges.iter().any(|range| range.contains(&position)));
-            let unkept = unkept.map(|(object, _)| *object).collect();
-            for object in self.used_by(manifest, unkept).await? {
-                kept_for.remove(&object);
-                misfiled.insert(object, user);
+            let mut unkept = Vec::from_iter(unkept.map(|(object, _)| *object));
+            let point = timeline.points.get(position);
+            let damage = manifest.runs.iter().find_map(|it| damaged_runs.get(&it.contents.object));
+            let used = match point.and(damage) {
+                Some(error) => Err(error.clone()),
+                None => self.used_by(manifest, unkept.clone()).await,
+            };
+            match (used, point) {
+                (Err(error), Some(point)) if is_damage(&error) => {
+                    unkept.retain(|object| point.horizon.covers(*object));
+                    findings.doubtful.extend(unkept);
+                    findings.damage.extend(damage.is_none().then_some(error));
+                }
+                (used, _) => {
+                    for object in used? {
+                        kept_for.remove(&object);
+                        findings.misfiled.insert(object, user);
+                    }
+                }
             }
             // The leases' messages share the thread.
             yield_now().await;
         }
-        Ok(misfiled)
+        findings.damage.extend(damaged_runs.into_values());
+        Ok(findings)
+    }
+
+    /// Notes what `runs` mention, and gives those that are lost or damaged.
+    async fn read_all(
+        &self,
+        runs: Vec<&Run>,
+    ) -> Result<BTreeMap<ObjectId, UpkeepError>, UpkeepError> {
+        let reads = Vec::from_iter(runs.iter().map(|run| self.mentions_of(run)));
+        let mut outcomes = stream::iter(reads).buffered(RUNS_AT_ONCE).zip(stream::iter(&runs));
+        let mut damaged = BTreeMap::new();
+        while let Some((outcome, run)) = outcomes.next().await {
+            match outcome {
+                Err(error) if is_damage(&error) => drop(damaged.insert(run.contents.object, error)),
+                outcome => drop(outcome?),
+            }
+        }
+        Ok(damaged)
     }
 
     /// Those of `objects` that an index uses.
@@ -129,6 +174,13 @@ pub(crate) fn mentioned_by(key: &Key, value: &Bytes) -> Result<Option<ObjectId>,
         Some(Part::Chunk(_)) => Some(decode::<Place>(key, value)?.object),
         _ => None,
     })
+}
+
+fn is_damage(error: &UpkeepError) -> bool {
+    matches!(
+        error,
+        UpkeepError::Read(ReadError::Missing(_) | ReadError::Damaged(..)) | UpkeepError::Value(_)
+    )
 }
 
 fn may_hold_chunks(object: &ObjectId) -> bool {

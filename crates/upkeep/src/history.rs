@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 pub use self::recording::{history_of, record, thinning_is_due};
 pub use self::thinning::history_bytes_max;
-use crate::audit::LastUser;
+use crate::audit::{Findings, LastUser};
 use crate::holders::Holders;
 use crate::policy::REREAD_PAUSES;
 use crate::{Upkeep, UpkeepError};
@@ -85,7 +85,7 @@ impl Upkeep {
                 if !timeline.points.is_empty() =>
             {
                 tracing::warn!(
-                    "keeping all that is retained, since an index cannot be read: {error}"
+                    "keeping all that is retained, since the index cannot be read: {error}"
                 );
                 Vec::new()
             }
@@ -110,7 +110,11 @@ impl Upkeep {
         // Only a rollback brings objects back into use. What it got wrong is put right long before it falls due.
         let has_undo = timeline.points.iter().any(|point| point.is_before_rollback);
         let suspects = if has_undo { &all } else { &unneeded };
-        let misfiled = self.audit.misfiled(timeline, manifest, suspects).await?;
+        let Findings { misfiled, doubtful, damage } =
+            self.audit.check(timeline, manifest, suspects).await?;
+        if let Some(error) = damage.first() {
+            tracing::warn!("keeping the packs from before a point that cannot be read: {error}");
+        }
         for (object, user) in &misfiled {
             tracing::error!(
                 ?user,
@@ -123,9 +127,13 @@ impl Upkeep {
                 retained.unused_from = retained.unused_from.max(number + 1);
                 true
             }
-            None => !holders.needing(retained).is_empty(),
+            None => doubtful.contains(&retained.object) || !holders.needing(retained).is_empty(),
         });
-        Ok(unneeded.into_iter().filter(|object| !misfiled.contains_key(object)).collect())
+        Ok(unneeded
+            .difference(&doubtful)
+            .copied()
+            .filter(|object| !misfiled.contains_key(object))
+            .collect())
     }
 
     /// All the points, or only the recent ones if the archive is lost and has to be given up.

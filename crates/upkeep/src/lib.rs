@@ -45,7 +45,7 @@ use tarn_host::HostRef;
 use tarn_store::Store;
 
 pub use ancestors::{LostAncestor, check_ancestors, pack_table};
-pub use audit::{Audit, LastUser};
+pub use audit::{Audit, Findings, LastUser};
 pub use changed::Changed;
 pub use compaction::Compacted;
 pub use difference::{Difference, Step};

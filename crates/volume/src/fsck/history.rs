@@ -6,7 +6,9 @@ use tarn_chunks::ReadError;
 use tarn_format::{ObjectId, Point, Timeline};
 use tarn_index::stored_bytes;
 use tarn_store::Store;
-use tarn_upkeep::{Audit, Holders, LastUser, UpkeepError, history_of, pack_table, read_timeline};
+use tarn_upkeep::{
+    Audit, Findings, Holders, LastUser, UpkeepError, history_of, pack_table, read_timeline,
+};
 
 use super::Report;
 use crate::stored_view::StoredView;
@@ -71,23 +73,26 @@ async fn audit(
     let garbage = head.garbage.objects.iter().copied().filter(|object| !head.inherits(*object));
     let garbage = BTreeSet::from_iter(garbage);
     let suspects = &garbage | &timeline.retained.iter().map(|it| it.object).collect();
-    match Audit::new(reader.clone()).misfiled(timeline, &head.manifest, &suspects).await {
-        Ok(misfiled) => {
-            for (object, user) in misfiled {
-                match (user, garbage.contains(&object)) {
-                    // The check of the index reports this.
-                    (LastUser::Present, true) => {}
-                    (LastUser::Present, false) => report.problems.push(Problem::Misfiled(object)),
-                    (_, true) => report.note_in_history(Problem::Condemned(object)),
-                    (_, false) => report.note_in_history(Problem::Misfiled(object)),
-                }
-            }
+    let findings = Audit::new(reader.clone()).check(timeline, &head.manifest, &suspects).await;
+    let Findings { misfiled, damage, .. } =
+        findings.unwrap_or_else(|error| Findings { damage: vec![error], ..Findings::default() });
+    for (object, user) in misfiled {
+        match (user, garbage.contains(&object)) {
+            // The check of the index reports this.
+            (LastUser::Present, true) => {}
+            (LastUser::Present, false) => report.problems.push(Problem::Misfiled(object)),
+            (_, true) => report.note_in_history(Problem::Condemned(object)),
+            (_, false) => report.note_in_history(Problem::Misfiled(object)),
         }
-        // Its point may have been dropped since. If not, the listing lacks it too.
-        Err(UpkeepError::Read(ReadError::Missing(_))) => {}
-        Err(UpkeepError::Read(error)) => report.note_in_history(Problem::of(error)?),
-        Err(UpkeepError::Value(key)) => report.note_in_history(Problem::Undecodable(key)),
-        Err(error) => return Err(error.into()),
+    }
+    for error in damage {
+        match error {
+            // Its point may have been dropped since. If not, the listing lacks it too.
+            UpkeepError::Read(ReadError::Missing(_)) => {}
+            UpkeepError::Read(error) => report.note_in_history(Problem::of(error)?),
+            UpkeepError::Value(key) => report.note_in_history(Problem::Undecodable(key)),
+            error => return Err(error.into()),
+        }
     }
     Ok(())
 }

@@ -102,6 +102,34 @@ fn a_pack_that_is_not_retained_for_a_point_that_uses_it_is_reported_and_kept() {
 }
 
 #[test]
+fn a_pack_that_an_unreadable_point_may_use_is_kept() {
+    on_a_volume(async |operator, [earlier, _]| {
+        operator.collect(ROOT).await?;
+        let mut runs = keys(operator, "index/");
+        edit(operator, |head, history| {
+            history.recent.retained.iter_mut().for_each(|it| it.unused_from = 0);
+            runs.retain(|key| {
+                head.manifest.runs.iter().all(|it| it.contents.object.to_string() != *key)
+            });
+        })
+        .await;
+        let objects = &operator.endpoint.world.bucket.objects;
+        let sound = objects.snapshot();
+        for key in &runs {
+            objects.overwrite(key, vec![0; sound[key].len()].into());
+        }
+        let problems = fsck(operator, Depth::Metadata).await?.history_problems;
+        assert!(matches!(problems[..], [Problem::Damaged(..), ..]), "{problems:?}");
+        operator.collect(ROOT).await?;
+        assert!(keys(operator, "repack/").contains(&earlier.to_string()));
+        for key in &runs {
+            objects.overwrite(key, sound[key].clone());
+        }
+        operator.collect(ROOT).await
+    });
+}
+
+#[test]
 fn fsck_reads_the_bytes_that_only_a_point_needs() {
     on_a_volume(async |operator, [earlier, _]| {
         let (objects, key) = (&operator.endpoint.world.bucket.objects, earlier.to_string());
