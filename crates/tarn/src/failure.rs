@@ -165,7 +165,7 @@ impl From<VolumeError> for Failure {
             | NotEmpty(_) | PathExists(_) => Kind::Exists,
             OverQuota { .. } | Unpinned(_) | Uncheckpointed => Kind::Refused,
             Mounted(_) | HasSnapshots(_) | HasDependants(_) | Busy | Overtaken | Destroyed
-            | Purging | SourceChanged(_) => Kind::Busy,
+            | SourceChanged(_) => Kind::Busy,
             _ => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
@@ -177,7 +177,6 @@ impl From<VolumeError> for Failure {
             VolumeError::Mount(error) => return error.into(),
             VolumeError::NoPoint | VolumeError::PointDropped => "`tarn history URL` lists its points.",
             VolumeError::PinLost => "The volume has not been rolled back. Try again.",
-            VolumeError::Purging => "Finish it with `tarn history URL --purge`.",
             VolumeError::Unpurged(_) => {
                 "Finish any `tarn detach`, remove any file that `tarn fsck --data` calls damaged, and purge again."
             }

@@ -112,6 +112,8 @@ impl Upkeep {
             recent: Timeline::default(),
             archive,
             archived_bytes,
+            // Its last step would take the undo.
+            purge: None,
             ..history
         })
     }

@@ -53,9 +53,6 @@ pub enum VolumeError {
         "its target was deleted, or this command stalled for so long that it is no longer kept"
     )]
     PinLost,
-    /// The purge would take a rollback's undo.
-    #[error("a purge of its history is unfinished")]
-    Purging,
     /// The point or snapshot has nothing at this path.
     #[error("the volume had no {0} then")]
     NoPath(PathBuf),

@@ -61,7 +61,7 @@ pub use recovery::{Stalled, recover};
 pub use rekey::rekey;
 pub use restore::{Existing, restore};
 pub use retire::release_stale_pins;
-pub use rollback::rollback;
+pub use rollback::{RolledBack, rollback};
 pub use sizes::{Sizes, count_sizes, count_stored_bytes};
 pub use snapshot_name::SnapshotName;
 pub use snapshots::{

@@ -2,7 +2,7 @@
 //!
 //! 1. Pin the target, as a snapshot is already.
 //! 2. If mounts have died, serve as steward for a moment, which seals their lanes and checkpoints them. That also
-//!    finishes a purge.
+//!    finishes a purge. One that cannot be finished is withdrawn in step 4.
 //! 3. Write a [`Fence`], and prove that the pin was never lost. Whoever is deleting the garbage of an earlier
 //!    head then sees one or the other. `upkeep/src/pins.rs` has the rule.
 //! 4. Replace the head. Its epoch and writer ids go on rising, and with them the names of objects and inodes.
@@ -27,9 +27,17 @@ use crate::{Hold, VolumeError};
 
 const CACHE_BYTES: u64 = 64 << 20;
 
-/// Makes the volume of `setup` what `target` is, which is one of its points or snapshots. Gives the time of the
-/// point that holds what it was until now.
-pub async fn rollback(setup: Setup, mut target: Store) -> Result<Millis, VolumeError> {
+/// What a rollback has done.
+#[derive(Clone, Copy, Debug)]
+pub struct RolledBack {
+    /// The time of the point that holds what the volume was until now.
+    pub undo: Millis,
+    /// Whether there was a purge that could not be finished.
+    pub withdrew_purge: bool,
+}
+
+/// Makes the volume of `setup` what `target` is, which is one of its points or snapshots.
+pub async fn rollback(setup: Setup, mut target: Store) -> Result<RolledBack, VolumeError> {
     if !target.is_head_fixed() {
         let volume = setup.store.clone();
         return to_pinned(setup, &target, || pin_of_snapshot(&volume, &target)).await;
@@ -55,7 +63,7 @@ async fn to_pinned(
     setup: Setup,
     target: &Store,
     proof: impl AsyncFn() -> Result<Pin, VolumeError>,
-) -> Result<Millis, VolumeError> {
+) -> Result<RolledBack, VolumeError> {
     let (host, store) = (setup.host.clone(), setup.store.clone());
     // A recovery would raise it.
     let level = current_head(&volume_of(&store)?).await?.level;
@@ -63,9 +71,6 @@ async fn to_pinned(
         futures::try_join!(at_rest(setup, Stalled::Suspend), current_head(target))?;
     if then.volume != old.volume {
         return Err(VolumeError::Overtaken);
-    }
-    if history_of(&old).purge.is_some() {
-        return Err(VolumeError::Purging);
     }
     begin_history(&mut old, &host);
     let (epoch, next_writer) = (Epoch(old.epoch.0 + 1), after(old.next_writer));
@@ -109,7 +114,8 @@ async fn to_pinned(
     if let Err(error) = renew(&store, Fence(next_writer)).await {
         tracing::warn!("the day for which this can be undone counts from before it ended: {error}");
     }
-    Ok(history_of(&old).time)
+    let before = history_of(&old);
+    Ok(RolledBack { undo: before.time, withdrew_purge: before.purge.is_some() })
 }
 
 /// Stops the deleters of earlier heads, whose builds may be of any level from `level` on.

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use tarn_s3::VolumeUrl;
+use tarn_volume::RolledBack;
 
 use crate::earlier::Earlier;
 use crate::failure::Failure;
@@ -38,10 +39,16 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 async fn roll_back(Args { url, to, network, format }: &Args) -> Result<(), Failure> {
     let volume = Volume::at(url)?;
     let Earlier { store, name, .. } = Earlier::open(&volume.store, to).await?;
-    let undo = when::show(tarn_volume::rollback(volume.setup(network, None).await?, store).await?);
-    let text = [
+    let RolledBack { undo, withdrew_purge } =
+        tarn_volume::rollback(volume.setup(network, None).await?, store).await?;
+    let undo = when::show(undo);
+    let mut text = vec![
         format!("Rolled {url} back to {name}."),
         format!("To undo that: tarn rollback {url} --to {undo}"),
     ];
-    format.confirm(json!({ "url": url.to_string(), "to": name, "undo": undo }), text)
+    if withdrew_purge {
+        text.push("A purge could not be finished, and has been withdrawn. Removed bytes may still be stored.".into());
+        text.push(format!("To purge again: tarn history {url} --purge"));
+    }
+    format.confirm(json!({ "url": url.to_string(), "to": name, "undo": undo, "withdrew_purge": withdrew_purge }), text)
 }

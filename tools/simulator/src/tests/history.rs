@@ -125,7 +125,7 @@ async fn script(world: &Arc<World>) {
         false => open_point(&store, time).await.unwrap().0,
     };
     let wanted = outline(target.clone()).await.unwrap();
-    let undo_time = rollback(witness.setup(), target).await.unwrap();
+    let undo_time = rollback(witness.setup(), target).await.unwrap().undo;
     let undone = outline(open_point(&witness.store(), undo_time).await.unwrap().0).await.unwrap();
     let _ = tarn_volume::delete_snapshot(witness.store(), &name).await;
     zombies.iter().for_each(|node| node.process.resume());

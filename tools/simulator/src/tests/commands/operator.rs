@@ -119,7 +119,7 @@ impl Operator {
 
     /// Gives the time of the point that undoes it.
     pub(super) async fn roll_back(&self, url: &str, state: State) -> Outcome<Millis> {
-        Ok(tarn_volume::rollback(self.setup(url), self.open(url, state).await?).await?)
+        Ok(tarn_volume::rollback(self.setup(url), self.open(url, state).await?).await?.undo)
     }
 
     pub(super) async fn fork(&self, url: &str, state: State, target: &str) -> Outcome {
