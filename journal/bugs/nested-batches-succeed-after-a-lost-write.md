@@ -6,7 +6,7 @@
 
 **Cause.** A process carries one tag, and a batch answered only for the handles of those that carried its own.
 
-**Fix.** The tag decides only whose closes are deferred. A batch answers for the handles of all its maker's other descendants too, unless an inner batch on the same mount does. An orphan that has lost the tag cannot be told from a stranger.
+**Fix.** The tag decides only whose closes are deferred. A batch answers for the handles of all its maker's other descendants too, unless an inner batch on the same mount does.
 
 **Cost.** While a mount has a batch or a run, a non-member's writable open or close reads its ancestors' `status`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `is_abandoned` took any truncation for the start of a rewrite.
 
-**Fix.** Only a file that has been emptied counts, as the manual says.
+**Fix.** Only one that removes saved bytes counts. Counting only an emptied file was tried first, and [lost a table's rows](sigterm-commits-half-a-rewrite-after-a-header.md). So a trim cannot be told from a rewrite, and is still dropped.
 
 **Cost.** None.
 

@@ -60,10 +60,16 @@ impl Way<'_> {
 impl Route {
     /// Whether its requests name `bucket`. An endpoint that has been given may name another.
     pub(crate) fn leads_to(&self, bucket: &str) -> bool {
-        let rest = host_of(&self.endpoint).strip_prefix(bucket);
+        let (_, place) = self.endpoint.trim_end_matches('/').split_once("://").unwrap_or_default();
+        // A name may hold dots, so `acme.live.s3.example.com` begins with the bucket `acme` too.
+        let is_service = |rest: &str| {
+            rest.is_empty() || rest.starts_with('.') && rest.rfind(".s3").is_none_or(|at| at == 0)
+        };
         !self.is_virtual_hosted
-            || rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
-            || self.endpoint.trim_end_matches('/').ends_with(&format!("/{bucket}"))
+            || match place.rsplit_once('/') {
+                Some((_, last)) => last == bucket,
+                None => host_of(&self.endpoint).strip_prefix(bucket).is_some_and(is_service),
+            }
     }
 }
 
@@ -81,6 +87,14 @@ fn host_of(url: &str) -> &str {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_endpoint_leads_only_to_the_bucket_that_it_names() {
+        let endpoint = Some("https://acme.live.s3.us-east-1.amazonaws.com");
+        let way = Way { endpoint, is_virtual_hosted: true, ..Way::default() };
+        let leads_to = |bucket| way.to(bucket).leads_to(bucket);
+        assert_eq!(["acme.live", "acme", "other"].map(leads_to), [true, false, false]);
+    }
 
     #[test]
     fn the_default_endpoint_is_in_the_partition_of_the_region() {

@@ -7,6 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
 
+use rustix::process::{getpid, set_child_subreaper};
 use tarn_fuse::count_losses;
 use tarn_gate::foreground;
 
@@ -55,6 +56,8 @@ impl Wrapper {
 
     /// Exits as the command does, provided that `save` then succeeds.
     pub(crate) fn run_ungated(&self, command: Command, save: impl FnOnce() -> io::Result<()>) -> ! {
+        // The daemon knows the command's descendants by their ancestors, so orphans must stay below this process.
+        set_child_subreaper(Some(getpid())).unwrap_or_else(|error| self.cannot_run(error.into()));
         let status = foreground::run(command).unwrap_or_else(|error| self.cannot_run(error));
         if let Err(error) = save() {
             let failure =

@@ -3,6 +3,8 @@
 //! The library's own chain passes over a source that fails, and ends at the role of the container or the machine, which
 //! may allow far more. So only settings decide here, and the failure of the source that they name is final.
 
+use std::path::Path;
+
 use reqsign_aws_core::{
     AssumeRoleWithWebIdentityCredentialProvider, Credential, DefaultCredentialProvider,
     ECSCredentialProvider, IMDSv2CredentialProvider, ProcessCredentialProvider, Profile,
@@ -14,6 +16,8 @@ use reqsign_core::{Context, Error, ProvideCredential, Result};
 pub(crate) const KEYS_FROM_PROFILE: &str = "KEYS_FROM_PROFILE";
 pub(super) const NO_SOURCE: &str = "AWS_ACCESS_KEY_ID is unset, and no profile or role gave any";
 
+const FILES: [(&str, &str); 2] =
+    [("AWS_CONFIG_FILE", "~/.aws/config"), ("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials")];
 const KEYS: &[&str] = &["aws_access_key_id", "aws_secret_access_key"];
 const SSO: &[&str] =
     &["sso_session", "sso_start_url", "sso_region", "sso_account_id", "sso_role_name"];
@@ -56,8 +60,23 @@ impl Sources {
             let why = format!("the profile {} is missing, or names no keys", profile.name());
             return Err(Error::config_invalid(why));
         }
+        if !source.is_in_profile() {
+            require_files_read(context).await?;
+        }
         source.ask(context).await
     }
+}
+
+/// The library takes a file that it cannot read for an empty one. Only one that nobody has named may be missing.
+async fn require_files_read(context: &Context) -> Result<()> {
+    for (variable, usual) in FILES {
+        let (named, usual) = (context.env_var(variable), context.expand_home_dir(usual));
+        let named = named.and_then(|path| context.expand_home_dir(&path));
+        if let Some(path) = named.or(usual.filter(|path| Path::new(path).exists())) {
+            context.file_read(&path).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether the selected profile names the source of keys.

@@ -1,4 +1,4 @@
-"""SIGTERM commits the writes of a program that has extended or trimmed its file with `ftruncate`."""
+"""SIGTERM commits the writes of a program that has extended its file with `ftruncate`."""
 import os
 import signal
 import time
