@@ -1,0 +1,29 @@
+"""`tarn detach` copies a parent's pack that has a flipped bit, and succeeds with no warning. The fork now owns the damaged copy.
+
+Kind: wrong-answer
+Needs: a damaged object in the parent
+Promise: 215, and docs/operations.md: the ancestors can then be destroyed. Only 214, for a copy, promises in words to refuse a damaged source.
+Cause: `copy` in crates/volume/src/detach/adoption.rs checks its copy against the original, and not against the chunks' checksums. Only skimmed.
+Fix: check the live chunks, and fail with the pack's name before the parent's pin is dropped.
+Seen: 3 of 3 runs; the control held in 1 of 1.
+"""
+import os
+
+FORK = "s3://b/fork"
+
+
+def run(rig):
+    tree, content = rig.home / "tree", os.urandom(3 << 20)
+    tree.mkdir()
+    (tree / "file").write_bytes(content)
+    rig.start("--from", tree, latency="2")
+    rig.tarn("fork", rig.url, FORK, check=True)
+    piece = content[1000:1064]
+    [pack] = [path for path in (rig.home / "store").rglob("*.o") if piece in path.read_bytes()]
+    if not os.environ.get("CONTROL"):
+        pack.write_bytes(pack.read_bytes().replace(piece, bytes([piece[0] ^ 1]) + piece[1:]))
+    detach = rig.tarn("detach", FORK)
+    check = rig.tarn("fsck", FORK, "--data")
+    print(detach, check)
+    rig.expect(detach.returncode or "damaged" in detach.stderr or not check.returncode,
+               f"the detach succeeded with {(detach.stdout + detach.stderr).strip()!r}, and fsck finds the fork damaged")

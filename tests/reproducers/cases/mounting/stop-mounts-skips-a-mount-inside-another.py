@@ -1,0 +1,50 @@
+"""`tarn agent stop-mounts` succeeds, but neither stops nor waits for a mount whose directory is in another of the agent's mounts. A shutdown then loses its writes.
+
+Kind: broken-promise
+Needs: plain use (volumes are mounted inside a workspace, and are in use)
+Promise: 340, "`stop-mounts` ends all"; 80, SIGTERM "unmounts and commits".
+Cause: read, not traced. `stop_mounts` (crates/tarn/src/agent.rs) takes the records in the order of their directory's listing. To detach the
+    outer mount detaches the inner ones too, so `Record::mount` no longer finds those that come later, and their daemons get no signal.
+Fix: find and connect to every daemon before detaching any, and detach the deepest first.
+Seen: 4 of 4 runs; the control held in 1 of 1.
+"""
+import os
+import subprocess
+import time
+
+WRITER = """
+import os, sys, time
+for path in sys.argv[1:]:
+    os.write(os.open(path, os.O_WRONLY), b"new")
+print(flush=True)
+time.sleep(600)
+"""
+
+
+def run(rig):
+    rig.start(latency="2")
+    socket = rig.home / "agent/socket"
+    subprocess.Popen([rig.binary, "agent", "--socket", socket, "--listen", "0.0.0.0:7400-7499", "--cache-dir", rig.home / "cache",
+                      "--log-file", rig.home / "daemons.log"], env=rig.env, stderr=subprocess.DEVNULL)
+    rig.env["TARN_AGENT"] = str(socket)
+    while rig.tarn("agent", "list").returncode:
+        time.sleep(0.1)
+    # The order is as good as random. Of six mounts in one another, only one order in 720 is right.
+    names, files, point = [f"m{number}" for number in range(6)], [], rig.home
+    for name in names:
+        point = (rig.home if os.environ.get("CONTROL") else point) / name
+        point.mkdir()
+        rig.tarn("create", f"s3://b/{name}", check=True)
+        rig.tarn("mount", f"s3://b/{name}", point, "--pid-file", rig.home / f"{name}.pid", check=True)
+        rig.pids[name] = int((rig.home / f"{name}.pid").read_text())
+        (point / "file").write_text("old")
+        files.append(point / "file")
+    subprocess.Popen(["python3", "-c", WRITER, *files], stdout=subprocess.PIPE).stdout.readline()
+
+    done = rig.tarn("agent", "stop-mounts")
+    time.sleep(3)
+    left = [name for name in names if rig.alive(name)]
+    for name in names:
+        rig.tarn("export", f"s3://b/{name}", rig.home / f"{name}.saved", check=True)
+    unsaved = [name for name in names if (rig.home / f"{name}.saved/file").read_text() != "new"]
+    rig.expect(not left and not unsaved, f"stop-mounts exited with {done.returncode}, but {left} still run, and {unsaved} have not saved a write")

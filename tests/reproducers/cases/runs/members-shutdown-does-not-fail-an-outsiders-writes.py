@@ -1,0 +1,43 @@
+"""A member of a run calls `shutdown(SHUT_RD)` on a Unix socket. Its outside peer's writes go on succeeding for seconds, where each should give `EPIPE`.
+
+Kind: wrong-answer
+Needs: plain use
+Promise: docs/run.md, that a Unix stream socket into or out of the run carries bytes.
+Cause: crates/gate/src/relay/sockets.rs never shuts the outside socket for reading. Only skimmed.
+Fix: shut the outside socket for reading once the inside one can no longer be written.
+Seen: 3 of 3 runs; the control held in 1 of 1.
+"""
+import os
+import socket
+import subprocess
+import sys
+import time
+
+MEMBER = """
+import socket, sys
+peer = socket.socket(socket.AF_UNIX)
+peer.connect("socket")
+peer.shutdown(socket.SHUT_RD)
+peer.send(b"x")
+sys.stdin.read()
+"""
+RECORDS = 20
+
+
+def run(rig):
+    rig.start()
+    mount = rig.mount("a")
+    in_run = [] if os.environ.get("CONTROL") else [rig.binary, "run", mount, "--"]
+    listener = socket.create_server(str(rig.home / "socket"), family=socket.AF_UNIX)
+    job = subprocess.Popen([*in_run, sys.executable, "-c", MEMBER], cwd=rig.home, env=rig.env, stdin=subprocess.PIPE)
+    member, accepted = listener.accept()[0], 0
+    assert member.recv(1)
+    time.sleep(1)
+    for _ in range(RECORDS):
+        try:
+            accepted += member.send(b"r")
+        except BrokenPipeError:
+            break
+        time.sleep(0.1)
+    job.communicate()
+    rig.expect(not accepted, f"{accepted} of {RECORDS} writes succeeded, over a second after the member's shutdown(SHUT_RD)")
