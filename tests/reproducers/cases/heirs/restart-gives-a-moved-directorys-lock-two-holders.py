@@ -1,4 +1,9 @@
-"""The kill of a daemon with `--restart` gives nobody the `flock` of a directory that another program holds, even if another mount has moved that directory."""
+"""After the kill of a daemon with `--restart`, a second program gets the `flock` of a directory that another mount has moved.
+
+Kind: wrong-answer
+Promise: 306.
+Cause: the kill frees the daemon's guard on the directory's other node.
+"""
 import fcntl
 import os
 import signal

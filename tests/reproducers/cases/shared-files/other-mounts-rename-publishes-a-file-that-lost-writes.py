@@ -1,4 +1,9 @@
-"""A rename on one mount does not replace a saved file with one whose writes another mount is known to have lost."""
+"""A rename on one mount replaces a saved file with one whose writes another mount is known to have lost.
+
+Kind: lost-data
+Promise: 20.
+Cause: only the writer's own mount has the record of that loss.
+"""
 import contextlib
 import os
 import time
