@@ -22,7 +22,10 @@ pub struct Gate {
     chore: Arc<OnceLock<Chore>>,
 }
 
-type Chore = Box<dyn Fn() + Send + Sync>;
+struct Chore {
+    before: Box<dyn Fn() + Send + Sync>,
+    after: Box<dyn Fn() + Send + Sync>,
+}
 
 impl Gate {
     /// `barrier` is called on a thread of its own, and may block for as long as it must.
@@ -32,17 +35,25 @@ impl Gate {
         let chore = gate.chore.clone();
         std::thread::spawn(move || {
             let mut actions = Vec::new();
-            while arrivals.blocking_recv_many(&mut actions, usize::MAX) > 0 && barrier().is_ok() {
-                chore.get().inspect(|chore| chore());
+            while arrivals.blocking_recv_many(&mut actions, usize::MAX) > 0 {
+                chore.get().inspect(|chore| (chore.before)());
+                if barrier().is_err() {
+                    break;
+                }
+                chore.get().inspect(|chore| (chore.after)());
                 actions.drain(..).for_each(|action| action());
             }
         });
         gate
     }
 
-    /// Sets the one brief `chore` that is done before anything passes.
-    pub(crate) fn after_each_barrier(&self, chore: impl Fn() + Send + Sync + 'static) {
-        _ = self.chore.set(Box::new(chore));
+    /// Sets the one brief chore: what is done `before` each barrier, and `after` it but before anything passes.
+    pub(crate) fn around_each_barrier(
+        &self,
+        before: impl Fn() + Send + Sync + 'static,
+        after: impl Fn() + Send + Sync + 'static,
+    ) {
+        _ = self.chore.set(Chore { before: Box::new(before), after: Box::new(after) });
     }
 
     /// Resolves after a barrier that began after this call, however late it is first polled.

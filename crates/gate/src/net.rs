@@ -71,10 +71,11 @@ impl Network {
         }
         let sides = Arc::new(Sides::new(gate, options.user)?);
         // A member that finds a free port by binding it, and closes it, may then name it to an outsider.
-        let weak = Arc::downgrade(&sides);
-        sides.gate.after_each_barrier(move || {
-            _ = weak.upgrade().map(|it| it.reservations.prune(&it.census))
-        });
+        let (before, after) = (Arc::downgrade(&sides), Arc::downgrade(&sides));
+        sides.gate.around_each_barrier(
+            move || _ = before.upgrade().map(|it| it.reservations.mark_unused(&it.census)),
+            move || _ = after.upgrade().map(|it| it.reservations.free_marked()),
+        );
         let outbound = Arc::new(Outbound::new(sides.clone()));
         let supervisor = Arc::new(Supervisor {
             inbound: Inbound::new(sides.clone(), outbound.clone()),

@@ -2,7 +2,7 @@
 
 mod claim;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
@@ -33,8 +33,8 @@ pub(super) struct Datagrams {
     sides: Arc<Sides>,
     /// By their port inside, the newest last.
     twins: Mutex<HashMap<u16, Vec<Twin>>>,
-    /// By port, the sockets that may have received a datagram whose copy a tap still has.
-    receivers: Mutex<HashMap<u16, HashSet<Claim>>>,
+    /// By port, the sockets that may have received a datagram whose copy a tap still has, and the peer of each connected sender.
+    receivers: Mutex<HashMap<u16, HashMap<Claim, Option<SocketAddr>>>>,
     /// Held while receivers are forgotten, so that none is bound again and closed meanwhile.
     forgetting: Mutex<()>,
     /// Held while twins close, so that whoever finds one gone also finds its port free.
@@ -75,7 +75,7 @@ impl Datagrams {
         let bind_inside = |address: SocketAddr| {
             let mut receivers = self.receivers.lock();
             member.bind(&address.into())?;
-            receivers.entry(address.port()).or_default().insert(claim(address));
+            receivers.entry(address.port()).or_default().insert(claim(address), None);
             io::Result::Ok(())
         };
         let mut twins = self.twins.lock();
@@ -100,15 +100,21 @@ impl Datagrams {
 
     /// Prepares for a member's datagram to `to`, which must go outside if the socket there has closed.
     pub(super) fn expect(&self, to: SocketAddr) -> io::Result<()> {
-        let any = Flow { from: (to.ip(), 0).into(), to };
-        match self.had_receiver(to) && !self.sides.census.has_udp_receiver(any)? {
+        match self.had_receiver(to, |_| true) && !self.hears_anybody(to)? {
             true => self.forget_closed(Some(to.port())),
             false => Ok(()),
         }
     }
 
-    fn had_receiver(&self, to: SocketAddr) -> bool {
-        let covers = |claims: &HashSet<Claim>| claims.iter().any(|claim| claim.covers(to.ip()));
+    fn hears_anybody(&self, to: SocketAddr) -> io::Result<bool> {
+        self.sides.census.has_udp_receiver(Flow { from: (to.ip(), 0).into(), to })
+    }
+
+    /// A connected sender counts only if its peer `is_source`, since an outsider may have the same port on the host.
+    fn had_receiver(&self, to: SocketAddr, is_source: impl Fn(SocketAddr) -> bool) -> bool {
+        let covers = |claims: &HashMap<Claim, Option<SocketAddr>>| {
+            claims.iter().any(|(claim, peer)| claim.covers(to.ip()) && peer.is_none_or(&is_source))
+        };
         self.sides.namespace.is_own(to.ip())
             && self.receivers.lock().get(&to.port()).is_some_and(covers)
     }
@@ -116,7 +122,8 @@ impl Datagrams {
     /// Forgets the receivers that have closed, on one port or on all, once the taps have no copy of what they got.
     fn forget_closed(&self, port: Option<u16>) -> io::Result<()> {
         let _alone = self.forgetting.lock();
-        let mut closed: Vec<Claim> = on_port(&self.receivers.lock(), port).copied().collect();
+        let mut closed: Vec<Claim> =
+            on_port(&self.receivers.lock(), port).map(|(claim, _)| *claim).collect();
         self.retain_closed(&mut closed, |claim| *claim)?;
         if closed.is_empty() {
             return Ok(());
@@ -139,13 +146,25 @@ impl Datagrams {
         Ok(())
     }
 
+    /// Notes that the sender of `flow` can receive. The copies of what an earlier peer sent it have left the tap by now.
+    fn note_sender(&self, sender: Claim, flow: Flow) -> io::Result<()> {
+        let mut receivers = self.receivers.lock();
+        let claims = receivers.entry(flow.from.port()).or_default();
+        if claims.get(&sender).is_none_or(|peer| peer.is_some_and(|peer| peer != flow.to)) {
+            // In this order, a socket that closes meanwhile is not taken for a connected one.
+            let is_connected = !self.hears_anybody(flow.from)?
+                && self.sides.census.has_udp_receiver(flow.reversed())?;
+            claims.insert(sender, is_connected.then_some(flow.to));
+            self.opened.notify_one();
+        }
+        Ok(())
+    }
+
     /// Sends a member's datagram on, after the gate, unless it was for another member.
     pub(super) fn send(&self, flow: Flow, payload: &[u8]) -> io::Result<()> {
         let sender = Claim { address: flow.from, both_families: false, is_bound: false };
-        if self.receivers.lock().entry(flow.from.port()).or_default().insert(sender) {
-            self.opened.notify_one();
-        }
-        if self.had_receiver(flow.to)
+        self.note_sender(sender, flow)?;
+        if self.had_receiver(flow.to, |peer| peer == flow.from)
             || self.sides.namespace.is_own(flow.to.ip())
                 && self.sides.census.has_udp_receiver(flow)?
         {

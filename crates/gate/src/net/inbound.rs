@@ -38,12 +38,14 @@ impl Inbound {
         self.prune(Some(address.port())).await?;
         let twins = self.twins.lock().await;
         on_a_free_port(address.port(), || {
-            let is_ours = twins.contains_key(&address) || self.sides.reservations.has(address);
-            let twin = (!is_ours).then(|| self.reserve(member, address)).transpose()?;
-            let address = twin.as_ref().map_or(Ok(address), local_address)?;
-            self.outbound.make_way(address.port(), || bind_past_connections(member, address))?;
-            twin.into_iter().for_each(|twin| self.sides.reservations.add(address, twin));
-            Ok(())
+            self.sides.reservations.add(member, address, |is_reserved| {
+                let is_ours = is_reserved || twins.contains_key(&address);
+                let twin = (!is_ours).then(|| self.reserve(member, address)).transpose()?;
+                let address = twin.as_ref().map_or(Ok(address), local_address)?;
+                self.outbound
+                    .make_way(address.port(), || bind_past_connections(member, address))?;
+                Ok(twin)
+            })
         })
     }
 
@@ -78,9 +80,9 @@ impl Inbound {
         bind_past_connections(&twin, address).map(|()| twin)
     }
 
-    /// Closes the twins whose listeners have closed, on one port or on all.
+    /// Closes the twins whose sockets have closed, on one port or on all.
     pub(super) async fn prune(&self, port: Option<u16>) -> io::Result<()> {
-        self.sides.reservations.prune(&self.sides.census);
+        let frees_ports = self.sides.reservations.has_unused(&self.sides.census, port);
         let twins = self.twins.lock().await;
         let chosen = twins.iter().filter(|(at, _)| port.is_none_or(|port| at.port() == port));
         let mut orphans: Vec<_> = chosen.map(|(at, task)| (*at, task.id())).collect();
@@ -89,7 +91,7 @@ impl Inbound {
             orphans.retain(|(at, _)| !listeners.contains(at));
         }
         drop(twins);
-        if orphans.is_empty() {
+        if orphans.is_empty() && !frees_ports {
             return Ok(());
         }
         self.sides.pass().await?;

@@ -14,6 +14,7 @@ use etherparse::TcpHeader;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
+use tokio_util::sync::CancellationToken;
 
 use super::census::{LISTENING, SYN_SENT};
 use super::packets::{Packet, hold_syns};
@@ -35,6 +36,8 @@ pub(super) struct Outbound {
 struct State {
     stand_ins: HashMap<SocketAddr, StandIn>,
     attempts: HashMap<Flow, Attempt>,
+    /// The connections that have the member's own port on the host, and what tells of the end of each.
+    from_own_port: HashMap<Flow, CancellationToken>,
     expiring: bool,
 }
 
@@ -46,6 +49,18 @@ struct StandIn {
 struct Attempt {
     syn: TcpHeader,
     accepted: Option<Socket>,
+}
+
+/// Holds a connection's entry in [`State::from_own_port`].
+struct OwnPort<'a> {
+    state: &'a Mutex<State>,
+    flow: Flow,
+}
+
+impl Drop for OwnPort<'_> {
+    fn drop(&mut self) {
+        self.state.lock().from_own_port.remove(&self.flow).inspect(CancellationToken::cancel);
+    }
 }
 
 impl Outbound {
@@ -138,9 +153,16 @@ impl Outbound {
             && attempts.insert(flow, Attempt { syn, accepted: None }).is_none()
     }
 
+    /// Makes the connection, and relays it to its end.
     pub(super) async fn connect(&self, flow: Flow) {
+        // The member's last connection may still have these addresses on the host.
+        let last = self.state.lock().from_own_port.get(&flow).cloned();
+        if let Some(last) = last {
+            last.cancelled().await;
+        }
+        let mut own_port = None;
         let connected = async {
-            let outside = self.dial_outside(flow).await?;
+            let outside = self.dial_outside(flow, &mut own_port).await?;
             let coming = self.sides.coming_relay();
             // The peer must not take a connection that was never made for one that was empty.
             let inside = self
@@ -152,14 +174,22 @@ impl Outbound {
         let connected = connected.await;
         let Some(Attempt { syn, .. }) = self.state.lock().attempts.remove(&flow) else { return };
         match connected.map_err(|error| Errno::from_io_error(&error)) {
-            Ok((inside, outside, _coming)) => self.sides.join(inside, outside),
+            Ok((inside, outside, coming)) => {
+                let relay = self.sides.relay(inside, outside);
+                drop(coming);
+                _ = Box::pin(relay).await;
+            }
             // The member has given up, or soon will.
             Err(None | Some(Errno::TIMEDOUT)) => {}
             Err(Some(error)) => _ = self.sides.packets.refuse(&Packet::Syn(flow, syn), error),
         }
     }
 
-    async fn dial_outside(&self, flow: Flow) -> io::Result<Socket> {
+    async fn dial_outside<'a>(
+        &'a self,
+        flow: Flow,
+        own_port: &mut Option<OwnPort<'a>>,
+    ) -> io::Result<Socket> {
         self.sides.pass().await?;
         if self.sides.census.tcp_receiver(flow.reversed())? != Some(SYN_SENT) {
             return Err(Errno::TIMEDOUT.into());
@@ -167,6 +197,8 @@ impl Outbound {
         let socket = self.sides.outside(flow.to, Type::STREAM)?;
         set_option(&socket, libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
         if self.sides.reservations.redeem(flow.from) {
+            self.state.lock().from_own_port.entry(flow).or_default();
+            *own_port = Some(OwnPort { state: &self.state, flow });
             socket.set_reuse_address(true)?;
             socket.set_reuse_port(true)?;
             socket.bind(&flow.from.into())?;

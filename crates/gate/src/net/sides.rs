@@ -79,6 +79,15 @@ impl Sides {
 
     /// Relays between two connected streams, in the background.
     pub(super) fn join(&self, inside: Socket, outside: Socket) {
+        tokio::spawn(self.relay(inside, outside));
+    }
+
+    /// The same as a future, which resolves once both are closed.
+    pub(super) fn relay(
+        &self,
+        inside: Socket,
+        outside: Socket,
+    ) -> impl Future<Output = io::Result<()>> + use<> {
         let (gate, deserted) = (self.gate.clone(), self.deserted.clone());
         let (census, stalled) = (self.census.clone(), self.stalled.clone());
         let member = inside.peer_addr().ok().and_then(|address| address.as_socket());
@@ -92,12 +101,12 @@ impl Sides {
             _ = set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0);
         }
         let mut place = self.relays.token();
-        tokio::spawn(async move {
+        async move {
             inside.set_nonblocking(true)?;
             outside.set_nonblocking(true)?;
             let on_stall = || drop(std::mem::replace(&mut place, stalled.token()));
             relay(&gate, [inside.into(), outside.into()], has_left, &deserted, on_stall).await
-        });
+        }
     }
 
     /// Counts as a relay while it is held, since a member may write and exit before its relay has begun.
