@@ -4,6 +4,8 @@
 //! foreground of its own. Otherwise the command is in the background there, so the kernel stops it when it
 //! first reads or sets a mode. That is how a run in a pipeline leaves the keyboard to a pager.
 
+mod succession;
+
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
@@ -18,6 +20,7 @@ use rustix::termios::{
     tcsetattr, tcsetwinsize,
 };
 
+use self::succession::Place;
 use crate::relay::{Channel, Kind, is_deserted};
 
 /// As much as a terminal's queue of input holds.
@@ -33,6 +36,8 @@ pub(crate) struct Terminal {
     was_ever_taken: bool,
     /// The outer terminal's own modes, while the keyboard is taken.
     saved: Option<Termios>,
+    /// Among the runs that have taken it.
+    place: Option<Place>,
     /// Whether other programs of a pipeline write to the outer terminal, and need its processing of newlines.
     is_piped: bool,
     /// What has been typed, and the inner terminal has had no room for.
@@ -61,6 +66,7 @@ impl Terminal {
             is_wanted,
             was_ever_taken: false,
             saved: None,
+            place: None,
             is_piped,
             typed: Vec::new(),
         };
@@ -100,6 +106,10 @@ impl Terminal {
         if !self.is_wanted || !self.is_in_foreground() {
             self.give_back();
         } else if let Ok(mut modes) = tcgetattr(&self.outer) {
+            if self.place.is_none() {
+                self.place =
+                    device(&self.outer).and_then(|it| Place::take(it, !is_a_runs(&modes)).ok());
+            }
             // Until now the outer terminal may have had the modes of a shell's line editor.
             if !std::mem::replace(&mut self.was_ever_taken, true) && !is_a_runs(&modes) {
                 _ = tcsetattr(&self.master, OptionalActions::Now, &modes);
@@ -119,9 +129,15 @@ impl Terminal {
 
     pub(crate) fn give_back(&mut self) {
         let Some(modes) = self.saved.take() else { return };
-        // Of several runs, only the first knows the caller's modes.
-        if self.is_in_foreground() && !is_a_runs(&modes) {
-            _ = tcsetattr(&self.outer, OptionalActions::Now, &modes);
+        let place = self.place.take();
+        let restore = |modes: &Termios| {
+            if self.is_in_foreground() && !is_a_runs(modes) {
+                _ = tcsetattr(&self.outer, OptionalActions::Now, modes);
+            }
+        };
+        match place {
+            Some(place) => place.leave(modes, restore),
+            None => restore(&modes),
         }
     }
 
