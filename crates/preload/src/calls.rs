@@ -33,7 +33,7 @@ macro_rules! stand_in {
                     return result;
                 })?
                 if real == 0 {
-                    $(return $crate::calls::errno::result_of($crate::kernel::system_call!($($call),+));)?
+                    $(return $crate::calls::errno::result_of($crate::kernel::system_call!($($call),+)) as $result;)?
                     return $crate::calls::errno::fail($crate::calls::errno::ENOSYS) as $result;
                 }
                 let call = |$($flags: core::ffi::c_int)?| core::mem::transmute::<usize, Real>(real)($($argument),*);

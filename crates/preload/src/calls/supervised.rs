@@ -6,12 +6,16 @@
 use core::cell::Cell;
 use core::ffi::c_int;
 
-use super::errno::{EAGAIN, EINTR, despite_signals, errno, fail};
+use super::errno::{EAGAIN, EINTR, EINVAL, despite_signals, errno, fail};
 use crate::kernel::sockets::{
     is_datagram, is_idle_tcp, is_nonblocking, is_readable, is_unix, set_nonblocking,
 };
 
 const IPC_NOWAIT: c_int = 0o4000;
+const MQ_OPEN: usize = 240;
+const MQ_UNLINK: usize = 241;
+const MQ_TIMEDSEND: usize = 242;
+const MQ_TIMEDRECEIVE: usize = 243;
 
 stand_in!(raise(signal: c_int) -> c_int, {
     never_waits: true,
@@ -25,8 +29,41 @@ stand_in!([sigqueue, tgkill, bind](first: c_int, second: usize, third: usize) ->
 stand_in!([semget, semctl, msgget, msgctl](first: c_int, second: c_int, third: usize, fourth: usize) -> c_int, {
     never_waits: true,
 });
-stand_in!(semop(set: c_int, steps: *const [i16; 3], count: usize) -> c_int, {
+stand_in!([semop, semtimedop](set: c_int, steps: *const [i16; 3], count: usize, limit: usize) -> c_int, {
     never_waits: (0..count).map(|at| *steps.add(at)).all(|[_, change, flags]| change > 0 || c_int::from(flags) & IPC_NOWAIT != 0),
+});
+stand_in!(msgsnd(queue: c_int, message: usize, length: usize, flags: c_int) -> c_int, {
+    never_waits: flags & IPC_NOWAIT != 0,
+});
+stand_in!(msgrcv(queue: c_int, message: usize, length: usize, kind: isize, flags: c_int) -> isize, {
+    never_waits: flags & IPC_NOWAIT != 0,
+});
+// Before glibc 2.34 these are in librt, which is not found if it was loaded after the C library.
+stand_in!([mq_open, __mq_open_2](name: *const u8, flags: c_int, mode: u32, limits: usize) -> c_int, {
+    first: if *name != b'/' { return fail(EINVAL) },
+    otherwise: (MQ_OPEN, name.add(1), flags, mode, limits),
+    never_waits: true,
+});
+stand_in!(mq_unlink(name: *const u8) -> c_int, {
+    first: if *name != b'/' { return fail(EINVAL) },
+    otherwise: (MQ_UNLINK, name.add(1)),
+    never_waits: true,
+});
+stand_in!(mq_send(queue: c_int, message: usize, length: usize, priority: u32) -> c_int, {
+    otherwise: (MQ_TIMEDSEND, queue, message, length, priority, 0),
+    never_waits: is_nonblocking(queue),
+});
+stand_in!(mq_timedsend(queue: c_int, message: usize, length: usize, priority: u32, limit: usize) -> c_int, {
+    otherwise: (MQ_TIMEDSEND, queue, message, length, priority, limit),
+    never_waits: is_nonblocking(queue),
+});
+stand_in!(mq_receive(queue: c_int, message: usize, length: usize, priority: usize) -> isize, {
+    otherwise: (MQ_TIMEDRECEIVE, queue, message, length, priority, 0),
+    never_waits: is_nonblocking(queue),
+});
+stand_in!(mq_timedreceive(queue: c_int, message: usize, length: usize, priority: usize, limit: usize) -> isize, {
+    otherwise: (MQ_TIMEDRECEIVE, queue, message, length, priority, limit),
+    never_waits: is_nonblocking(queue),
 });
 stand_in!(connect(socket: c_int, address: usize, length: u32) -> c_int, {
     connects: socket,
