@@ -85,6 +85,7 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
         keeper,
         stage: Stage::Starting,
         told_to_end: None,
+        last_delivery: None,
         typed_signal: None,
     };
     let outcome = front.serve();
@@ -123,6 +124,8 @@ struct Front {
     stage: Stage,
     /// When the last signal came, or key was typed, that asks a program to end.
     told_to_end: Option<Instant>,
+    /// When the keeper last said that it waits only for peers that are reading.
+    last_delivery: Option<Instant>,
     typed_signal: Option<Signal>,
 }
 
@@ -155,7 +158,8 @@ impl Front {
     /// A signal that the command has long outlived, such as a ^C in a shell, was not meant for the run.
     fn patience(&self) -> Option<Duration> {
         let (Stage::Ended(ended), Some(told)) = (self.stage, self.told_to_end) else { return None };
-        (told + PATIENCE > ended).then(|| PATIENCE.saturating_sub(ended.elapsed()))
+        let waited = self.last_delivery.unwrap_or(ended).elapsed();
+        (told + PATIENCE > ended).then(|| PATIENCE.saturating_sub(waited))
     }
 
     fn take_report(&mut self) -> Result<Option<ExitStatus>, Failure> {
@@ -175,6 +179,11 @@ impl Front {
             }
             Report::Stopped { signal } => self.stop(signal.try_into().unwrap_or(SIGSTOP)),
             Report::Ended => self.stage = Stage::Ended(Instant::now()),
+            Report::Delivering => match (self.stage, self.told_to_end) {
+                // A signal that comes long after the command's end is meant for this very wait.
+                (Stage::Ended(ended), Some(told)) if told > ended + PATIENCE => {}
+                _ => self.last_delivery = Some(Instant::now()),
+            },
             Report::Finished { outcome, is_last } => {
                 if is_last {
                     _ = waitpid(self.keeper, None);

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, process, thread};
 
 use nix::sys::signal::SigSet;
@@ -9,7 +10,8 @@ use nix::unistd::{Pid, getppid};
 use rustix::io::retry_on_intr;
 use rustix::process::{WaitOptions, WaitStatus, wait};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
 
 use crate::gate::Gate;
 use crate::job::Job;
@@ -19,10 +21,12 @@ use crate::members;
 use crate::net::Network;
 use crate::parting::Detachable;
 use crate::plan::{Barrier, Failure};
-use crate::relay::Relays;
+use crate::relay::{Relays, has_unfinished_streams};
 
 /// Relays only copy, and every thread adds to the time that a run takes to start.
 const WORKERS: usize = 2;
+/// Well within the front's patience.
+const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 enum Event {
     Child(Pid, WaitStatus),
@@ -72,7 +76,7 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
     let keeper = Arc::new(Keeper { barrier: barrier.clone(), gate, link, relays, network, events });
     let mut job = session.map(|session| Job::new(session, command, front));
     keeper.listen();
-    let mut running = Some(command);
+    let (mut running, mut reporter) = (Some(command), JoinSet::new());
     let (mut settled, mut is_told, mut is_drained) = (None, false, false);
     while !(is_told && is_drained) {
         match arrivals.recv().await.expect("the keeper has a sender") {
@@ -102,7 +106,10 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
             Event::Resume(resume) => {
                 job.iter_mut().for_each(|job| job.resume(resume.in_foreground))
             }
-            Event::Settled { status } => settled = Some(status),
+            Event::Settled { status } => {
+                settled = Some(status);
+                reporter.spawn(keeper.clone().report_delivery());
+            }
             Event::Drained => is_drained = true,
             Event::FrontGone if is_told => {}
             Event::FrontGone => return Err(Failure::Abandoned),
@@ -110,11 +117,16 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
         }
         // If nobody is left behind, the run's ports are free by the time that the caller has its status.
         if let Some(status) = settled.take_if(|_| is_drained || members::has_children()) {
+            reporter.abort_all();
             let has_rest = keeper.network.has_stalled_peers();
             let outcome = match keeper.relays.take_unwritten() {
                 Some((number, error)) => Err(Failure::Unwritten(number, error.to_string())),
                 // The end of a container's first process kills the keeper.
                 None if has_rest && front.as_raw() == 1 => Err(Failure::Undelivered),
+                // So may the end of a script or a service, which would take a success for delivery.
+                None if has_rest && status == 0 && has_unfinished_streams() => {
+                    Err(Failure::Undelivered)
+                }
                 None => Ok(status),
             };
             keeper.link.send(&Report::Finished { outcome, is_last: is_drained && !has_rest });
@@ -200,6 +212,15 @@ impl Keeper {
         match settled.unwrap_or_else(|panic| Err(panic.into())) {
             Ok(()) => self.tell(Event::Settled { status }),
             Err(error) => self.tell(Event::Shut(error)),
+        }
+    }
+
+    /// Tells the front, again and again, that only the run's peers are being waited for.
+    async fn report_delivery(self: Arc<Self>) {
+        self.relays.finish().await;
+        while let (Ok(()), ()) = tokio::join!(self.gate.pass(), sleep(REPORT_EVERY)) {
+            let link = self.link.clone();
+            _ = spawn_blocking(move || link.send(&Report::Delivering)).await;
         }
     }
 

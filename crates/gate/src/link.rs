@@ -28,6 +28,8 @@ pub(crate) enum Report {
     },
     /// This has not passed the gate, so the front keeps it to itself.
     Ended,
+    /// A barrier has just passed, and the status waits only for peers that are reading.
+    Delivering,
     /// If `is_last`, no member is left, and the keeper is about to exit.
     Finished {
         outcome: Result<i32, Failure>,

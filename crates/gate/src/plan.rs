@@ -75,7 +75,7 @@ pub enum Failure {
     Abandoned,
     /// The command has ended, but some of what it wrote to this descriptor could not be passed on.
     Unwritten(RawFd, String),
-    /// The command has ended, a peer has not taken all that it was sent, and the keeper cannot stay for it.
+    /// The command has ended, a peer has not taken all that it was sent, and the keeper may not live to deliver it.
     Undelivered,
 }
 

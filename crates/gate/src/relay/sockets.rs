@@ -4,8 +4,11 @@ use std::future::pending;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::pin::pin;
+use std::sync::LazyLock;
 use std::time::Duration;
 
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::SndBufForce;
 use rustix::net::sockopt::{
     set_socket_keepalive, set_socket_linger, set_socket_oobinline, set_tcp_keepidle, socket_linger,
     socket_oobinline,
@@ -13,6 +16,7 @@ use rustix::net::sockopt::{
 use rustix::net::{Shutdown, shutdown};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use super::copy::{self, Flushes, Stop};
 use super::end::{End, deserted, is_deserted};
@@ -20,6 +24,8 @@ use crate::gate::Gate;
 
 /// A piece waits for at most two barriers, so at 30 ms each this allows over 250 MB a second.
 pub(super) const AHEAD_BYTES: usize = 16 << 20;
+/// More than a relay and the sockets inside can hold.
+const REST_BYTES_MAX: usize = 256 << 20;
 /// TCP does not say whether a member has closed its socket or only shut it for writing. A probe does.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// A reset discards what is unsent, so it waits for a peer that reads at least this often.
@@ -32,6 +38,14 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(2
 const END_OF_FILE: usize = 1;
 /// With this, closing a socket resets it.
 const RESETS: Option<Duration> = Some(Duration::ZERO);
+
+/// The keeper's outward streams that the kernel does not have in whole.
+static UNFINISHED: LazyLock<TaskTracker> = LazyLock::new(TaskTracker::new);
+
+/// Whether the keeper's death would cut a connection short.
+pub(crate) fn has_unfinished_streams() -> bool {
+    !UNFINISHED.is_empty()
+}
 
 /// Joins two connected stream sockets until both directions have ended. Bytes, an end of file and
 /// a reset go inward at once, and outward after passing the gate. `has_left` says whether the member has closed its end.
@@ -50,9 +64,10 @@ pub(crate) async fn relay(
     [&mut inside, &mut outside].into_iter().for_each(End::keep_last_byte);
     let (inside, outside) = (&inside, &outside);
     [inside, outside].into_iter().try_for_each(prepare)?;
+    let written = CancellationToken::new();
     let mut joined = pin!(async {
         let stop = tokio::select! {
-            stop = copy_both_ways(gate, inside, outside, None, no_members.cancelled()) => stop,
+            stop = copy_both_ways(gate, inside, outside, None, no_members.cancelled(), || written.cancel()) => stop,
             never = inside.follow_reader(outside) => never,
             never = outside.follow_reader(inside) => never,
         };
@@ -79,11 +94,19 @@ pub(crate) async fn relay(
             return [inside, outside].iter().try_for_each(|end| Ok(set_socket_linger(end, None)?));
         }
         tokio::join!(ready_for_reset(inside), ready_for_reset(outside));
-        Ok(())
+        Ok(set_socket_linger(outside, RESETS)?)
     });
+    let stall = async {
+        no_members.cancelled().await;
+        stalled(outside, END_PATIENCE).await;
+        // The keeper may be killed once the status is told, so the kernel gets the rest, if it lets us force that.
+        if setsockopt(outside, SndBufForce, &REST_BYTES_MAX).is_ok() && gate.pass().await.is_ok() {
+            written.run_until_cancelled(stalled(outside, END_PATIENCE)).await;
+        }
+    };
     tokio::select! {
         outcome = &mut joined => return outcome,
-        () = async { no_members.cancelled().await; stalled(outside, END_PATIENCE).await } => on_stall(),
+        () = stall => on_stall(),
     }
     joined.await
 }
@@ -99,7 +122,7 @@ pub(super) async fn relay_inherited(
     let linger = socket_linger(outside)?.filter(|time| !time.is_zero());
     let is_inline = socket_oobinline(outside)?;
     [inside, outside].into_iter().try_for_each(prepare)?;
-    copy_both_ways(gate, inside, outside, Some(flushes), pending()).await;
+    copy_both_ways(gate, inside, outside, Some(flushes), pending(), || ()).await;
     gate.pass().await.map_err(|_| io::ErrorKind::ConnectionAborted)?;
     Ok(set_socket_linger(outside, linger).and(set_socket_oobinline(outside, is_inline))?)
 }
@@ -117,7 +140,9 @@ async fn copy_both_ways(
     outside: &End,
     flushes: Option<Flushes>,
     no_members: impl Future<Output = ()>,
+    on_written: impl FnOnce(),
 ) -> Stop {
+    let unfinished = UNFINISHED.token();
     let is_inherited = flushes.is_some();
     let mut outward = pin!(async {
         let mut flushes = flushes;
@@ -134,6 +159,12 @@ async fn copy_both_ways(
         if matches!(stop, Stop::Ended) && !(is_inherited && is_deserted(inside)) {
             _ = shutdown(outside, Shutdown::Write);
         }
+        // The kernel has the whole stream, and must deliver it even if the keeper is killed.
+        if let Stop::Ended = stop {
+            _ = set_socket_linger(outside, None);
+        }
+        drop(unfinished);
+        on_written();
         stop
     });
     let mut inward = pin!(async {

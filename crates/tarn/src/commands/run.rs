@@ -155,7 +155,7 @@ fn explain(wrapper: &Wrapper, failure: GateFailure, ungated: impl Fn() -> Comman
             ended(Failure::new("it was told to stop while its output was waiting"))
                 .hint("`tarn status` shows whether the store can be reached."),
         ),
-        GateFailure::Undelivered => fail(ended(Failure::new("a peer has stopped reading, and the container is ending"))),
+        GateFailure::Undelivered => fail(ended(Failure::new("a peer has stopped reading, and may not get the rest"))),
         GateFailure::Unwritten(number, reason) => {
             fail(because(reason).during(format_args!("cannot write the command's output to descriptor {number}")))
         }

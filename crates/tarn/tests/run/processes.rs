@@ -136,6 +136,10 @@ fn nothing_can_be_mounted_inside() {
 
 #[test]
 fn a_peer_that_reads_only_after_the_run_and_its_mount_have_ended_gets_every_byte() {
+    upload_to_a_late_reader("tarn run");
+}
+
+fn upload_to_a_late_reader(launcher: &str) {
     let rig = &Rig::new();
     let mount = rig.testbed.mount();
     let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -148,8 +152,13 @@ with contextlib.suppress(TimeoutError):
     while True: sent += client.send(bytes(1 << 16))
 print(sent)"
     );
-    let sent = rig.run(&mount, &format!("tarn run . -- python3 -c \"{upload}\""));
+    let sent = rig.run(&mount, &format!("{launcher} . -- python3 -c \"{upload}\""));
     mount.unmount();
     let got = std::io::copy(&mut server.accept().unwrap().0, &mut std::io::sink()).unwrap();
     assert_eq!(got.to_string(), sent);
+}
+
+#[test]
+fn a_peer_that_reads_only_after_the_runs_container_has_ended_gets_every_byte() {
+    upload_to_a_late_reader("unshare --pid --fork --mount-proc sh -c '\"$@\"; exit' - tarn run");
 }
