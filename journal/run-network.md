@@ -124,7 +124,7 @@ the peer then resets a closed socket ([the bug](bugs/end-of-a-run-cuts-an-upload
 | A peer stops reading as the run ends | Wait for it | The run never exits. |
 | | Drop the rest, and give 125 | It loses bytes that the host would deliver to a peer that has only paused. |
 | | Give the rest to the kernel, in a forced buffer | It takes root, and a word from the peer still resets it. |
-| | **Tell the status, let go of the mount, and stay** | Nothing is dropped. |
+| | **Tell the status, let go of the mount, and stay** | Nothing is dropped while the keeper lives. [It can be killed](bugs/end-of-a-container-resets-a-finished-upload.md), so it forces the buffer too. |
 | The kernel aborts a member's closed socket in an outage | Raise `tcp_orphan_retries` in the run's namespace | `/proc/sys` is read-only in most containers. |
 | | Read a little now and then | Memory grows for as long as the outage lasts. |
 | | **Read it to its end once it is closed** | The socket's buffers bound that. |
