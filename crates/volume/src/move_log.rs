@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tarn_format::{Encryption, FastLog, Head, HeadError};
+use tarn_format::{Encryption, FastLog, Head, HeadError, ObjectId};
 use tarn_host::HostRef;
 use tarn_store::Store;
+use tarn_upkeep::{UpkeepError, history_of, read_timeline};
 
 use crate::abandonment::check_gone;
+use crate::first_contact::first_contact;
 use crate::head::read_head;
 use crate::{VolumeError, retire};
 
@@ -23,8 +25,10 @@ pub enum Uncheckpointed {
 /// What became of the old log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Moved {
-    /// Its objects are left where they are, since its seals may still have writers to stop.
+    /// Its seals are left where they are, since they may still have writers to stop.
     pub old_log: Option<FastLog>,
+    /// Whether it may still hold files' bytes, which no purge will reach.
+    pub may_hold_data: bool,
     /// How many lanes may have held commits that are now lost.
     pub abandoned_lanes: usize,
 }
@@ -39,7 +43,11 @@ pub async fn move_log(
     let stored = read_head(&store).await?.ok_or(VolumeError::Missing)?;
     let old = match Head::decode(&stored.bytes) {
         Err(HeadError::Retired) if url.is_none() && uncheckpointed == Uncheckpointed::Abandon => {
-            return Ok(Moved { old_log: retire::give_up_log(&store).await?, abandoned_lanes: 0 });
+            return Ok(Moved {
+                old_log: retire::give_up_log(&store).await?,
+                may_hold_data: true,
+                abandoned_lanes: 0,
+            });
         }
         head => head?,
     };
@@ -52,6 +60,9 @@ pub async fn move_log(
     if uncheckpointed == Uncheckpointed::Refuse {
         check_none_stranded(&old)?;
     }
+    // A log that is down or lost must not stop the move away from it.
+    let may_hold_data =
+        old.log.is_some() && !delete_spent_segments(&store, &old).await.unwrap_or(false);
     let (chosen, kept) = (store.chosen_encryption(), store.encryption());
     let encryption = Encryption { log: chosen.log.or(kept.log), objects: kept.objects };
     store.anticipate_encryption(encryption.clone());
@@ -79,10 +90,32 @@ pub async fn move_log(
     match found.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.
         Some(Ok(found)) if found.secret == next.secret => {
-            Ok(Moved { old_log: old.log, abandoned_lanes })
+            Ok(Moved { old_log: old.log, may_hold_data, abandoned_lanes })
         }
         _ => Err(VolumeError::Overtaken),
     }
+}
+
+/// Deletes the log's segments that nothing needs at `head`, or ever will. Returns whether that was all of them.
+async fn delete_spent_segments(store: &Store, head: &Head) -> Result<bool, UpkeepError> {
+    let mut segments = first_contact(store, |store| async move { store.list_log().await }).await?;
+    // A seal is empty.
+    segments.retain(|listed| listed.size > 0);
+    if segments.is_empty() {
+        return Ok(true);
+    }
+    let points = read_timeline(store, head.volume, &history_of(head)).await?.points;
+    let stranded =
+        BTreeSet::from_iter(points.iter().flat_map(|it| &it.stranded).chain(&head.stranded));
+    let is_spent = |object| {
+        matches!(object, ObjectId::Segment { writer, .. } if writer < head.next_writer)
+            && head.members.iter().all(|member| member.is_checkpointed())
+            && !stranded.contains(&object)
+    };
+    let keys = segments.iter().map(|listed| listed.key.clone());
+    let spent = &Vec::from_iter(keys.filter(|key| ObjectId::parse(key).is_some_and(is_spent)));
+    first_contact(store, |store| async move { store.delete(spent).await }).await?;
+    Ok(spent.len() == segments.len())
 }
 
 /// Fails if the volume was closed through `store` while some file still depended on its fast log.

@@ -46,7 +46,7 @@ async fn move_log(Args { url, to, accept_loss, format, .. }: &Args) -> Result<()
     let to = to.as_ref().map(VolumeUrl::to_string);
     let uncheckpointed =
         if *accept_loss { Uncheckpointed::Abandon } else { Uncheckpointed::Refuse };
-    let Moved { old_log, abandoned_lanes } =
+    let Moved { old_log, may_hold_data, abandoned_lanes } =
         tarn_volume::move_log(host, store, to.as_deref(), uncheckpointed).await?;
     let old_log = old_log.map(|old| old.directory(&url.to_string()));
     let place = to.as_deref().unwrap_or("its own bucket");
@@ -57,6 +57,11 @@ async fn move_log(Args { url, to, accept_loss, format, .. }: &Args) -> Result<()
         );
     }
     text.extend(old_log.iter().map(|old| format!("Nothing needs {old}/ any more.")));
+    if may_hold_data && old_log.is_some() {
+        text.push(
+            "If that still exists, it may hold files' bytes, which no purge will remove.".into(),
+        );
+    }
     let json = json!({
         "url": url.to_string(),
         "fast_log": to,

@@ -1,12 +1,4 @@
-"""A volume leaves its fast log after an unmount that was cut short. A removed secret then stays in that log, although `tarn gc` and `tarn history --purge` succeed.
-
-Kind: security
-Needs: a kill during an unmount, and `tarn move-log`, which says only that nothing needs the old prefix any more
-Promise: 175. docs/operations.md does not list an old log among the places that keep copies.
-Cause: `move_log` in crates/volume/src/move_log.rs leaves the old log's objects, and the head forgets that log. Read.
-Fix: delete the old log's segments, but not its seals, before the head forgets it. Or keep its URL for purges to check.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A volume leaves its fast log after an unmount that was cut short. After a purge, no removed secret may be in that log."""
 import os
 import subprocess
 import threading
