@@ -40,7 +40,17 @@ pub(crate) async fn is_abandoned(
     tracing::warn!("watching {key} for {LEASE_LOOKS} s, to be sure that nobody uses it any more");
     // Nobody can show a sign of life to a store that only answers reads.
     first_contact(store, |store| async move { store.main_bucket().may_write().await }).await?;
-    stands_still(store, key, stored).await
+    stands_still(store, key, stored, LEASE_LOOKS).await
+}
+
+/// Waits until `key`, which was read as `stored`, has been rewritten or removed, or is old enough to look abandoned.
+pub(crate) async fn await_sign(
+    store: &Store,
+    key: &str,
+    stored: &Object,
+) -> Result<(), StoreError> {
+    let left = stored.age.and_then(|age| SUSPECT_AGE.checked_sub(age));
+    stands_still(store, key, stored, left.map_or(0, |left| left.as_secs() + 2)).await.map(drop)
 }
 
 /// Fails if any of `members` is listed in the head that was read as `stored`, and may be alive.
@@ -72,9 +82,14 @@ pub async fn await_solitude(store: &Store, address: &str) -> Result<Head, Volume
     }
 }
 
-async fn stands_still(store: &Store, key: &str, stored: &Object) -> Result<bool, StoreError> {
+async fn stands_still(
+    store: &Store,
+    key: &str,
+    stored: &Object,
+    looks: u64,
+) -> Result<bool, StoreError> {
     let mut oldest = stored.age;
-    for _ in 0..LEASE_LOOKS {
+    for _ in 0..looks {
         sleep(LOOK_INTERVAL).await;
         match read_first(store, key).await? {
             Some(later)

@@ -56,7 +56,7 @@ pub use history::{Points, open_point};
 pub use hold::Hold;
 pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
-pub use purge::check_purged;
+pub use purge::{check_purged, release_dead_pins};
 pub use recovery::{Stalled, recover};
 pub use rekey::rekey;
 pub use restore::{Existing, restore};

@@ -86,7 +86,7 @@ async fn change(args: &Args) -> Result<Option<usize>, Failure> {
     let setup = volume.setup(&args.network, None).await?;
     let store = setup.store.clone();
     if args.purge {
-        tarn_volume::release_stale_pins(&store).await?;
+        tarn_volume::release_dead_pins(&store).await?;
     }
     let address = setup.network.address();
     let mount = Mount::start(setup).await?;
