@@ -13,6 +13,7 @@
 
 A file is written afresh when a truncation to nothing is committed, and nothing was lost after that truncation. Its next `fsync` still fails, as on a disk.
 The check is within the rename's transaction, since the release that throws the writes away runs beside the rename.
+A [directory's rename](bugs/directorys-rename-publishes-a-file-that-a-kill-has-emptied.md) answers for the files beneath it.
 
 The record is in the daemon's memory, and an heir inherits it. Other mounts do not know of it, so a rename there sees the file as after a crash of its writer.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every descriptor that a program has had ends with a FLUSH. So a RELEASE without one takes the truncation back, if nothing else has been staged.
 
-**What is left.** The writer's own mount shows the file as empty until that RELEASE has been served. The truncation stays if another descriptor has unsaved writes in the file, or if io_uring made the open. Doing without `FUSE_ATOMIC_O_TRUNC` would mend those, and has not been tried.
+**What is left.** The writer's own mount shows the file as empty until that RELEASE has been served. The truncation stays if another descriptor is [rewriting the file](refused-open-empties-a-file-with-unsaved-writes.md), or if io_uring made the open. Doing without `FUSE_ATOMIC_O_TRUNC` would mend those, and has not been tried.
 
 **Cost.** None.
 

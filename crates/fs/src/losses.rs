@@ -7,8 +7,8 @@
 //! - the next fsync through each handle that was open on the file, and the file's first through any other;
 //! - until that fsync, every close of a handle whose writes it may have taken. A close does not count as
 //!   having told anybody, since programs ignore its errors, and `exec` closes duplicates unasked;
-//! - a rename or a link of the file, until any fsync has reported the loss or the file has been written afresh. If
-//!   pages were refused, they also fail for as long as a close would;
+//! - a rename or a link of the file, and a rename of a directory above it, until any fsync has reported the loss or
+//!   the file has been written afresh. If pages were refused, they also fail for as long as a close would;
 //! - the next `syncfs`, and [one through each descriptor](hearing) that was open by then;
 //! - the batch that answers for such a handle.
 
@@ -148,6 +148,12 @@ impl Losses {
         ledger.unreported.contains(&ino.0) && !ledger.rewritten.contains(&ino.0)
     }
 
+    /// Every file for which that is so.
+    pub(crate) fn incomplete(&self) -> RangeSet<u64> {
+        let ledger = self.ledger.lock();
+        ledger.unreported.iter().flat_map(|inodes| ledger.rewritten.gaps(inodes)).collect()
+    }
+
     /// Whether this mount has ever lost anything.
     pub(crate) fn has_any(&self) -> bool {
         !matches!(self.ledger.lock().hearing.news, News::None)
@@ -188,7 +194,7 @@ impl Losses {
     }
 }
 
-fn alone(ino: Ino) -> Range<u64> {
+pub(crate) fn alone(ino: Ino) -> Range<u64> {
     ino.0..ino.0.saturating_add(1)
 }
 

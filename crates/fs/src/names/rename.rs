@@ -1,7 +1,10 @@
 //! Renames. Each is one transaction, whichever directories and whoever's leases it spans.
 
+use std::collections::BTreeSet;
+
+use rangemap::RangeSet;
 use tarn_coordination::Transaction;
-use tarn_format::{Entry, Ino, Key, Kind, Time};
+use tarn_format::{Attributes, Entry, Ino, Key, Kind, Time};
 
 use super::Names;
 use crate::commit::Collected;
@@ -9,17 +12,29 @@ use crate::errno::require;
 use crate::limits::ANCESTORS_MAX;
 use crate::{Errno, Permissions, Place, RenameMode, Result, inode};
 
+/// How many files' ancestors one transaction looks up.
+const SEARCHED_AT_ONCE: usize = 128;
+
 /// How one transaction of a rename ended.
 enum Attempt {
     /// With the file that has lost its last name.
     Done(Option<Ino>),
     Declined,
     NeedsCommit(Ino),
+    NeedsSearch(Search),
+}
+
+/// The directories that move, and the files that must not be beneath them because they have lost writes.
+#[derive(Default, PartialEq)]
+struct Search {
+    directories: Vec<Ino>,
+    incomplete: RangeSet<u64>,
 }
 
 impl Names {
     /// Renames, having first committed every mount's staged writes to what moves: a program that writes a
-    /// new file and renames it over the old one must never publish it empty. So it fails if this mount has lost any.
+    /// new file and renames it over the old one must never publish it empty. So it fails if this mount has lost any,
+    /// even beneath a directory that moves.
     ///
     /// ESTALE if that needs a commit of a file for which `is_between_writes` cannot vouch.
     pub async fn rename(
@@ -47,6 +62,7 @@ impl Names {
     ) -> Result<bool> {
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
         let (mut committed, mut collected, mut replaced) = (Vec::new(), Collected::default(), None);
+        let mut searched = Search::default();
         loop {
             self.context.update_losses();
             let attempt = self.context.change(|transaction, now| {
@@ -59,6 +75,14 @@ impl Names {
                 }
                 self.rebuildable.note_name(source, &to);
                 let moving = [source].into_iter().chain(exchanged);
+                let directories = moving.clone().filter(|entry| entry.kind == Kind::Directory);
+                let directories = Vec::from_iter(directories.map(|entry| entry.ino));
+                if !directories.is_empty() {
+                    let search = Search { directories, incomplete: self.context.open.incomplete() };
+                    if !search.incomplete.is_empty() && search != searched {
+                        return Ok(Attempt::NeedsSearch(search));
+                    }
+                }
                 let files = moving.filter(|entry| entry.kind == Kind::File).map(|entry| entry.ino);
                 for ino in files.clone() {
                     if !committed.contains(&ino) && self.context.open.has_staged(ino) {
@@ -84,6 +108,10 @@ impl Names {
                     self.commits.publish(ino).await?;
                     committed.push(ino);
                 }
+                Attempt::NeedsSearch(search) => {
+                    Box::pin(self.require_complete_beneath(&search)).await?;
+                    searched = search;
+                }
             }
         }
         if let Some(entry) = replaced {
@@ -91,6 +119,44 @@ impl Names {
         }
         Ok(true)
     }
+
+    async fn require_complete_beneath(&self, search: &Search) -> Result<()> {
+        let mut inodes = search.incomplete.clone().into_iter().flatten().peekable();
+        while inodes.peek().is_some() {
+            let some = Vec::from_iter(inodes.by_ref().take(SEARCHED_AT_ONCE).map(Ino));
+            let checked = self.context.inspect(|transaction| {
+                for &ino in &some {
+                    if is_file_beneath(transaction, ino, &search.directories)? {
+                        self.context.open.require_complete(ino)?;
+                    }
+                }
+                Ok(())
+            });
+            checked.await?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether `ino` is a file that was made, or last moved, beneath one of `directories`. A lapse may have taken the inode itself.
+fn is_file_beneath(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    directories: &[Ino],
+) -> Result<bool> {
+    let mut load = |ino| transaction.get::<Attributes>(&Key::first_of(ino));
+    let mut below = load(ino)?.filter(|it| it.kind == Kind::File);
+    // A view that lacks leases can hold a loop. That attempt is thrown away.
+    let mut visited = BTreeSet::from([Ino(0), Ino::ROOT]);
+    while let Some(Attributes { parent, links: 1.., .. }) = below
+        && visited.insert(parent)
+    {
+        if directories.contains(&parent) {
+            return Ok(true);
+        }
+        below = load(parent)?;
+    }
+    Ok(false)
 }
 
 fn rename(

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use rangemap::RangeSet;
 use tarn_coordination::CallerId;
 use tarn_format::Ino;
 
 use super::{OpenFiles, OpenHandle};
 use crate::errno::require;
-use crate::losses::Loss;
 use crate::losses::hearing::{Descriptor, Listener};
+use crate::losses::{Loss, alone};
 use crate::{Handle, Result};
 
 /// What is known of the caller of a `syncfs`.
@@ -83,6 +84,18 @@ impl OpenFiles {
                  or accept it as it is with `sync FILE`"
             );
         })
+    }
+
+    /// The numbers of the inodes for which [`Self::require_complete`] fails.
+    pub(crate) fn incomplete(&self) -> RangeSet<u64> {
+        if !self.losses.has_any() {
+            return RangeSet::new();
+        }
+        let handles = Vec::from_iter(self.tables.lock().handles.values().cloned());
+        let refused = handles.iter().filter(|open| open.losses.lock().check_stores().is_err());
+        let mut inodes = self.losses.incomplete();
+        inodes.extend(refused.map(|open| alone(open.file.ino)));
+        inodes
     }
 
     /// Fails as the close of any of the file's handles would.

@@ -198,8 +198,9 @@ impl Exchange<'_> {
                     drops_privileges: write_flags & FUSE_WRITE_KILL_SUIDGID != 0,
                     open_flags: flags as i32,
                 };
-                self.answer_for_open_file(
+                self.answer_after_refusals(
                     Operation::Write,
+                    Handle(fh),
                     adapter.writes.write(Handle(fh), write).map_ok(Reply::of_written),
                 )
             }
@@ -232,11 +233,12 @@ impl Exchange<'_> {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
                 let close = adapter.close(Handle(fh), caller, lock_owner);
-                self.answer_for_open_file(Operation::Close, close)
+                self.answer_after_refusals(Operation::Close, Handle(fh), close)
             }
             FUSE_FSYNC => {
-                let sync = adapter.writes.sync(Handle(request.take()?), thread);
-                self.answer_for_open_file(Operation::Fsync, sync)
+                let handle = Handle(request.take()?);
+                let sync = adapter.writes.sync(handle, thread);
+                self.answer_after_refusals(Operation::Fsync, handle, sync)
             }
             FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all(thread)),
             FUSE_RELEASE => {

@@ -1,12 +1,4 @@
-"""A script fills a new directory, swaps it for the old one, syncs both and removes the old. If a daemon with `--restart` is killed meanwhile, it exits with 0, and the only copy left is empty.
-
-Kind: lost-data
-Needs: one ordinary fault
-Promise: 20, "no empty one is published", and journal/no-success-on-a-loss.md: every call that gives a file a name knows of its lost writes.
-Cause: `rename_if` in crates/fs/src/names/rename.rs consults the record of losses only if it moves a regular file. The close at the command's exit can tell nobody.
-Fix: while the record has incomplete files, refuse to move a directory that is among their ancestors. Each inode has its parent.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A script that fills a new directory and swaps it for the old one is left with a whole copy, even if a daemon with `--restart` is killed meanwhile."""
 import os
 import signal
 import subprocess

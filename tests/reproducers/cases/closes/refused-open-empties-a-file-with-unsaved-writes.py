@@ -1,12 +1,4 @@
-"""A program is appending to a saved log when Landlock refuses an `open` of it with `O_TRUNC`. The writer's `fsync` and `close` succeed, and the whole log is empty on every mount.
-
-Kind: lost-data
-Needs: plain use, with Landlock
-Promise: 49, that all else works as on a local disk, and 1.
-Cause: the OPEN stages the truncation, and its RELEASE takes that back only if nothing else is staged. From journal/bugs/refused-open-empties-the-file.md.
-Fix: commit what is staged before staging an open's truncation, or do without FUSE_ATOMIC_O_TRUNC.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A log keeps its saved and its unsaved bytes when Landlock refuses an `open` of it with `O_TRUNC`."""
 import ctypes
 import os
 import struct
