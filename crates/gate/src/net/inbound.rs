@@ -162,6 +162,10 @@ async fn dial_inside(sides: &Sides, peer: SocketAddr, outside: &Socket) -> io::R
         dial(socket, to).await
     };
     match dial_from(peer).await {
+        // A member has accepted it, and reset it at once.
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ECONNRESET | libc::EPIPE)) => {
+            Err(error)
+        }
         // Its port may be taken inside.
         Err(_) => dial_from((peer.ip(), 0).into()).await,
         connected => connected,
