@@ -30,6 +30,7 @@ use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::{OpenFile, OpenFiles, has_no_descriptor};
 use crate::permissions::set_id;
+use crate::programs::Sqlite;
 use crate::timing::SILENCE_STEP;
 use crate::write_calls::Proof;
 
@@ -146,6 +147,9 @@ impl Writes {
         let lost = set_id::drop_known_bits(&self.cache, caller, ino, drops_privileges).await?;
         self.filesystem.writes.drop_privileges(handle, lost)?;
         let stage = async {
+            if !appends && Sqlite::reserves_page(&self.nodes, ino, offset..end) {
+                Box::pin(self.fill_page_before((handle, ino), offset)).await?;
+            }
             self.nodes.begin_write(ino, thread, end);
             let staged = self.filesystem.writes.write(handle, position, data).await;
             self.nodes.end_write(ino, staged.is_err());
@@ -199,6 +203,17 @@ impl Writes {
             Box::pin(file.write_calls.look_ahead(piece)).await;
         }
         Ok(length)
+    }
+
+    /// Stages zeros in place of the hole that a write at `offset` would leave in its page, so that the quota counts them now.
+    async fn fill_page_before(&self, (handle, ino): (Handle, Ino), offset: u64) -> Result<()> {
+        let size = self.filesystem.inodes.stat(ino).await?.attributes.size;
+        let start = size.max(offset - offset % Sqlite::RESERVED_PAGE_BYTES);
+        if start >= offset {
+            return Ok(());
+        }
+        let zeros = vec![0; (offset - start) as usize].into();
+        self.filesystem.writes.write(handle, Position::At(start), zeros).await
     }
 
     pub(crate) async fn sync(&self, handle: Handle, thread: Thread) -> Result<()> {

@@ -48,6 +48,16 @@ pub(crate) struct Sqlite {
 }
 
 impl Sqlite {
+    pub(crate) const RESERVED_PAGE_BYTES: u64 = 4096;
+
+    /// Whether writing `bytes` is how SQLite reserves a page of its shared memory. It relies on a disk allocating all of that
+    /// page, since it would never hear that a store to it had found no room.
+    pub(crate) fn reserves_page(nodes: &Nodes, ino: Ino, bytes: std::ops::Range<u64>) -> bool {
+        bytes.end - bytes.start == 1
+            && bytes.end.is_multiple_of(Self::RESERVED_PAGE_BYTES)
+            && Self::is_shared_memory(nodes, ino)
+    }
+
     pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
             cache: cache.clone(),
