@@ -1,6 +1,7 @@
 """A prompt's `git status` holds index.lock while it looks for untracked files, and any `git add` fails meanwhile.
 
-With the hook and the cache on, it must not list the tree, even after a `git add` on another mount. Both are at one path, as on two machines.
+In a run it must not list the tree, even after a `git add` on another mount. Both are at one path, as on two machines.
+It does, since a run turns on neither the hook nor the untracked cache, with which git gave wrong answers.
 """
 import json
 import subprocess
@@ -19,12 +20,11 @@ def run(rig):
         words = ["unshare", "--mount", "sh", "-ec", enter, rig.binary, mount, place, script]
         return subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=True)
 
-    in_run(editor, f"git init -q; git config core.fsmonitor '{rig.binary} fsmonitor'; git config core.untrackedCache true")
     in_run(editor, FILL)
     for number in range(1, 6):
         in_run(editor, f"echo new >d{number}/added; echo new >d{number}/untracked; git add d{number}/added")
         status = in_run(prompt, "GIT_TRACE2_EVENT=2 GIT_TRACE2_EVENT_NESTING=9 git status -s")
         rig.expect({f"A  d{number}/added", f"?? d{number}/untracked"} <= set(status.stdout.splitlines()), "the status missed a change")
         events = map(json.loads, status.stderr.splitlines())
-        [listed] = [int(event["value"]) for event in events if event.get("key") == "opendir"]
+        [listed] = [int(event["value"]) for event in events if event.get("key") == "directories-visited"]
         rig.expect(listed <= 1 + number, f"git listed {listed} of {DIRECTORIES} directories while it held index.lock")

@@ -1,0 +1,39 @@
+"""A program is rewriting a file when Landlock refuses another `open` of it with `O_TRUNC`. Its `fsync` succeeds, and the file is empty.
+
+Kind: lost-data
+Needs: plain use, with Landlock
+Promise: 49, that all else works as on a local disk, and 1.
+Cause: half a rewrite must not be committed, so the OPEN's truncation replaces its staged bytes, and the RELEASE cannot bring them back.
+Fix: do without FUSE_ATOMIC_O_TRUNC, or keep the replaced writes until the open is known to have succeeded.
+"""
+import ctypes
+import os
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+CREATE_RULESET, RESTRICT_SELF, TRUNCATE = 444, 446, 1 << 14
+
+
+def is_refused_in_sandbox(path):
+    """Confines the calling thread alone."""
+    libc = ctypes.CDLL(None)
+    rules = libc.syscall(CREATE_RULESET, struct.pack("Q", TRUNCATE), ctypes.c_size_t(8), 0)
+    assert libc.syscall(RESTRICT_SELF, rules, 0) == 0
+    try:
+        os.open(path, os.O_WRONLY | os.O_TRUNC)
+    except PermissionError:
+        return True
+    return False
+
+
+def run(rig):
+    rig.start()
+    a, b = rig.mount("a"), rig.mount("b")
+    (a / "file").write_bytes(b"old\n")
+    with open(a / "file", "wb", buffering=0) as file, ThreadPoolExecutor() as pool:
+        file.write(b"new\n")
+        if not os.environ.get("CONTROL"):
+            assert pool.submit(is_refused_in_sandbox, a / "file").result()
+        os.fsync(file.fileno())
+    found = (b / "file").read_bytes()
+    rig.expect(found == b"new\n", f"the open was refused, the writer's fsync and close succeeded, and the file holds {found}")
