@@ -621,3 +621,34 @@ Three older changes to the checker were read again, and stand.
 - **A rewrite may be split by its process's `fcntl` close.** Promise 53 requires that commit, and `O_TRUNC` gets no excuse. It is a little wide, since the rewrite need only overlap the whole locked update, and not its close.
 - **A point may lose orphans.** Its counts of files, bytes and directories must still be equal, and a summary that cannot be parsed fails.
 - **The rig aborts a mount whose daemon and sentinel it has killed.** Promise 79 excepts that. But every final kill of a mount with `--restart` is of this kind, so only other mounts test that a killed daemon ends unaided.
+
+## Changes since f13bc70f
+
+A reader who wrote none of these read each diff up to bbb6344f, and compared the syntax trees of the 140 reported cases with their copies. Only the cases that say so were run, on daafcdc7.
+**The first two were not as strict as what they replaced, and have their scenes back.** The first is now expected to fail. The next three are justified, but leave a gap.
+
+| Change | Judgement |
+| --- | --- |
+| `prompt-status-blocks-git-add` turns on the hook and the untracked cache itself | **Weaker, and the old test was right.** Its scene was a run's defaults, and the manual now warns against these settings. Run in the old scene, and counting the directories visited, git lists all 200 while it holds `index.lock`. The lost save was the worse bug, but this one is back. |
+| `syncfs-succeeds-although-writes-were-lost` leaves its last descriptor open | **Weaker.** The mount now stays lapsed, so the case never reaches its rejoin. The original was run with a `tarn rejoin` before its last judgement, and holds. |
+| `run-is-like-the-host` waits after each signal to the group | A new test, whose workload was eased after it had lost a signal. That is a bug, which `two-quick-signals-to-a-run-are-miscounted` now keeps on the list. Its Unix sockets are no longer drained before a close, which is stricter. |
+| `a_stream_to_the_outside_is_held_and_carries_no_descriptor` demands `EPERM` | Stricter: it had asserted the silent drop. But it needs Linux 6.16, and no longer shows that a descriptor which does get sent is dropped. |
+| The checker and the promise check run `tarn rejoin` when the log asks, and excuse a lost change only across it. The test of that judge follows. | Stricter about losses, with the same faults. But both take the mount's word, so they would miss one that asks without need. Promise 76 says "by itself", with no condition. |
+| `slow-failing-source-hides-the-machines-role` gives way to `failing-source-takes-the-machines-role` | The old test demanded a fallback that was a hole. The new one has the same two faults, forbids the fallback, and still requires the role when no other source is named. |
+| `rejoined-program-writes-under-a-lost-lock`, `rejoin-after-a-long-stall-writes-under-a-lost-lock`, the simulator's `a_barrier_outlasts_an_outage…`, and the lost rename and lost lock of `rejoin.rs` | Stricter, with the same faults. They first demand that the mount stays lapsed or says why, and then all that they did. |
+| `rejoin-kills-a-logging-server` | It asserted the replaced rule. One server moves to a second mount with the same pause, and every old assertion stays. It was run, and holds. |
+| `rejoined-program-reads-under-a-lost-lock`, `lmdb-holder-stalls`, `slow-inspections-stop-other-users`, two cases of untraced callers, and two tests in `deferred_closes` run `tarn rejoin` | As strict. Without it they would not reach the state that they test. |
+| The simulator's judge of lapses forbids a rejoin after a lost change | Stricter. But its random plans never ask for a rejoin, so they no longer go on after a loss. |
+| Its chronicle records a change that is taken back as a removal | Sound: only the name that the failing call has made. |
+| `histories.py` and `handed-over-writes-are-as-durable-as-their-close` | They asserted that another mount's `fsync` or rename commits nothing. They now demand that commit, as exactly. |
+| `umount-cannot-reread-the-head` and `stranded-chunk-stays-in-the-fast-log` kill the writer's mount | As strict: an unmount now strands nothing. The damaged reads are the same, and each still asserts that a chunk was stranded. Both were run, and hold. |
+| The first test of `run/git.rs` | It asserted the withdrawn settings, and now demands that there are none. |
+| `a_file_with_too_many_extents…` | It had required dead chunks to pass for live. It is now exact, at a bound of 1,024. `upkeep/purge.rs` crosses the real bound. |
+| The bound on the record of losses | Stricter: no intact file may be taken for lost. But only the heir's outline is now shown to be bounded. |
+| `a_process_that_outsleeps_a_detaching…` deletes through `Upkeep` | The guard has moved there from the store. The stale head and the assertions are the same. |
+| The sabotages `4-fenced`, `fork-mounted` and `run-streams` | Each removes the same rule. All sabotages still apply, but none was built. |
+| The env-file's complaint, the refused times, the specimens of messages | As exact, or stricter. No released specimen changed. |
+| The tests of hints, thinning, lost pages, the steward, and the simulator's history | They follow new signatures. No assertion changed. |
+| `a_rollback_refuses_while_an_unfinished_purge…`, now `a_rollback_first_finishes_a_purge…` | It follows a rule that was never released, and demands that the undo survives. |
+| Fifteen new cases run only in `test-long.sh` | No older case has left `test.sh`. |
+| The other 139 reported cases | 118 have the same syntax tree but for docstrings, and 21 differ only by lint. |

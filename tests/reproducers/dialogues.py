@@ -13,6 +13,7 @@ PATIENCE_SECONDS = 20
 ACTOR = """
 import errno, fcntl, os, select, signal, socket, struct, sys, termios
 line, end = socket.socket(fileno=int(sys.argv[1])).makefile("rw"), None
+LAST_ACK, CLOSING = 9, 11
 heard, wake = os.pipe2(os.O_NONBLOCK)
 signal.set_wakeup_fd(wake)
 for number in 1, 2, 3, 10, 12, 14, 15, 28:
@@ -47,6 +48,9 @@ def drain():
 def state():
     if not end:
         return unread(heard)
+    # Even on the host, a `shutdown` succeeds until the last ACK has come, and gives ENOTCONN afterwards.
+    while getattr(end, "family", None) == socket.AF_INET and end.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 1)[0] in (LAST_ACK, CLOSING):
+        os.sched_yield()
     poll = select.poll()
     poll.register(end, select.POLLIN | select.POLLPRI | select.POLLRDHUP)
     return sum(events for _, events in poll.poll(0)), getattr(end, "mode", "") != "wb" and unread(end)
