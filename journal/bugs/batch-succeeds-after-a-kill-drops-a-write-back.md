@@ -11,3 +11,6 @@
 **Cost.** Such a batch or run also fails when nothing was lost.
 
 **Test.** `batch-succeeds-after-a-kill-drops-a-write-back`.
+
+**Still open.** With that fix, the case failed once in a full run of the tests, at its 14th try. 2,000 more tries did not show it: 400 as they are, 800 on six crowded cores, and 800 with the kill up to 12 ms later.
+We guess that the handle had been released before the kill, so that the heir had nothing to doubt. The case is expected to fail.

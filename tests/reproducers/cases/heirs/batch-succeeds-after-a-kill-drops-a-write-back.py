@@ -1,6 +1,9 @@
 """`tarn batch` fails if stores through its program's mapping are lost as a daemon with `--restart` is killed.
 
-It is a race, so the case tries 100 times.
+It is a race, so the case tries 100 times. Very rarely, the batch still exits with 0, and its file is zeros.
+
+Kind: lost-data
+Cause: not traced.
 """
 import contextlib
 import os
