@@ -10,3 +10,5 @@ f13bc70f and 8ab68d5f ran alternately, three times each, on an idle virtual mach
 | The daemon's processor seconds | 0.06 (0.04 to 0.07) | 1.81 (1.65 to 1.95) |
 
 That is the price of a run that sets nothing for git. Each bug's entry says what else its fix may cost.
+
+The main job was tried in the same way, and gave no figures: a limit of 100 s ended every run of both builds before its report.
