@@ -652,3 +652,5 @@ A reader who wrote none of these read each diff up to bbb6344f, and compared the
 | `a_rollback_refuses_while_an_unfinished_purge…`, now `a_rollback_first_finishes_a_purge…` | It follows a rule that was never released, and demands that the undo survives. |
 | Fifteen new cases run only in `test-long.sh` | No older case has left `test.sh`. |
 | The other 139 reported cases | 118 have the same syntax tree but for docstrings, and 21 differ only by lint. |
+
+The model of `like-ext4` then failed, since a truncating open now commits earlier writes first. It now demands that commit. Another reader found it as strict: its seeds and calls are the same, and it still refuses half a rewrite.
