@@ -15,3 +15,5 @@ changes meanwhile, the open does both steps again.
 **Test.** `late-removal-takes-a-rejected-mounts-open`, and `a_removal_spares_a_file_that_a_rejected_mount_opened_as_the_steward_crashed` in the simulator.
 
 **Attacked.** Only its cost was measured. Three seconds after another mount's crash, opening 100 files for writing took 3.3 s, where it had taken 0.1 s, on a store that takes 20 to 80 ms.
+
+**Open again.** The case failed once in a full run of the tests. With 30 copies at once, it then failed 2 times of 60 on f13bc70f, and 18 of 60 on 22b50a00. Neither the race nor the difference has been traced. The case is unchanged, and is expected to fail.
