@@ -17,3 +17,4 @@ changes meanwhile, the open does both steps again.
 **Attacked.** Only its cost was measured. Three seconds after another mount's crash, opening 100 files for writing took 3.3 s, where it had taken 0.1 s, on a store that takes 20 to 80 ms.
 
 **Open again.** The case failed once in a full run of the tests. With 30 copies at once, it then failed 2 times of 60 on f13bc70f, and 18 of 60 on 22b50a00. Neither the race nor the difference has been traced. The case is unchanged, and is expected to fail.
+With 20 copies at once, it failed 2 times of 60 on f13bc70f, never on daafcdc7, and 16 times on 22b50a00. So a commit between those two has made it likelier.
