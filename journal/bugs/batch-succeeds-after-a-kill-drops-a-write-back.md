@@ -10,7 +10,11 @@
 
 **Cost.** Such a batch or run also fails when nothing was lost.
 
-**Test.** `batch-succeeds-after-a-kill-drops-a-write-back`.
+**A second window.** With that fix, the case failed once in a full run of the tests, at its 14th try. 2,000 more tries did not show it: 400 as they are, 800 on six crowded cores, and 800 with the kill up to 12 ms later.
+The kernel's `complete_signal` tells a process's threads of a kill one by one. So an older reader can drop the write-back, `munmap` return, and a younger reader carry out the RELEASE, which leaves the heir no handle to doubt.
+With 3,000 idle threads between those two, the case failed at its first try in one run, and at its third in another.
 
-**Still open.** With that fix, the case failed once in a full run of the tests, at its 14th try. 2,000 more tries did not show it: 400 as they are, 800 on six crowded cores, and 800 with the kill up to 12 ms later.
-We guess that the handle had been released before the kill, so that the heir had nothing to doubt. The case is expected to fail.
+The threads are told under one lock. So a thread that has read a RELEASE or an IOCTL now calls `sigpending`, which takes that lock, and dies there (`linux/src/intake.rs`). The widened case then held for 100 tries. That costs one system call for each such request.
+To doubt every batch that had ever had a mapping would have ended each run with a linker in it at any later kill.
+
+**Tests.** `batch-succeeds-after-a-kill-drops-a-write-back` and `dying-daemon-releases-a-mapping-whose-stores-it-dropped`.

@@ -3,9 +3,11 @@
 //! Several threads read requests, so a later one can overtake a RELEASE that has been read.
 
 use std::fs::File;
+use std::mem::MaybeUninit;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use fuse_abi::linux::fuse_opcode::{FUSE_IOCTL, FUSE_RELEASE};
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::{sleep, timeout};
@@ -25,7 +27,11 @@ impl Intake {
     pub(crate) fn read(&self, device: &File, buffer: &mut Vec<u8>) -> rustix::io::Result<usize> {
         self.0.fetch_add(1, Ordering::SeqCst);
         let outcome = rustix::io::read(device, spare_capacity(buffer));
-        if !Request::parse(buffer).is_some_and(|request| request.is_release()) {
+        let kind = Request::parse(buffer).and_then(|request| request.kind().ok());
+        if matches!(kind, Some(FUSE_RELEASE | FUSE_IOCTL)) {
+            end_if_killed();
+        }
+        if kind != Some(FUSE_RELEASE) {
             self.0.fetch_sub(1, Ordering::SeqCst);
         }
         outcome
@@ -58,4 +64,13 @@ impl Intake {
             sleep(LOOK_INTERVAL).await;
         }
     }
+}
+
+/// Does not return if any thread of this process has been told of a kill.
+///
+/// The kernel drops a write-back that such a thread was reading. No other may then release that mapping's handle, from which
+/// an heir infers the loss, or confirm its batch. The threads are told one by one, under a lock that this call takes.
+fn end_if_killed() {
+    // SAFETY: it only writes one set.
+    unsafe { libc::sigpending(MaybeUninit::uninit().as_mut_ptr()) };
 }

@@ -1,9 +1,6 @@
 """`tarn batch` fails if stores through its program's mapping are lost as a daemon with `--restart` is killed.
 
-It is a race, so the case tries 100 times. Very rarely, the batch still exits with 0, and its file is zeros.
-
-Kind: lost-data
-Cause: not traced.
+It is a race, so the case tries 100 times.
 """
 import contextlib
 import os
@@ -49,11 +46,11 @@ int main(int count, char **word) {
 }"""
 
 
-def run(rig):
+def run(rig, tries=100):
     rig.start(latency="2")
     program, signal = rig.compile(SOURCE), 0 if os.environ.get("CONTROL") else 9
     wrapper = os.environ.get("WRAPPER", "batch")
-    for attempt in range(1, 101):
+    for attempt in range(1, tries + 1):
         name = f"try{attempt}"  # A new mount shows it most often.
         rig.tarn("create", f"s3://b/{name}", check=True)
         mount = rig.mount(name, "--restart", url=f"s3://b/{name}")
