@@ -1,13 +1,4 @@
-"""On a full volume, a store through a mapping over bytes that are already saved is lost with `EDQUOT`, if another part of its page is a hole. A `write` of the same bytes works.
-
-Kind: broken-promise
-Needs: plain use
-Promise: 100, "Close and fsync never fail for the quota", whose only exception is a store into a hole, and 101, "equal rewrites work when full".
-Cause: read, not traced. `stage_pages` (fs/src/write/mapped.rs) stages whole pages, and so asks the quota for the hole's zeros too, which nobody stored to.
-    Its EDQUOT is final, although `stage_apart` would fit.
-Fix: if whole pages do not fit, stage the stores one by one.
-Seen: 4 of 4 runs; the control, whose page has no hole, held in 2 of 2.
-"""
+"""On a full volume, a store through a mapping over bytes that are already saved works, even if another part of its page is a hole."""
 import contextlib
 import mmap
 import os
