@@ -48,7 +48,7 @@ pub(crate) const DETOUR_DELAY: Duration = Duration::from_millis(20);
 /// How long a READ first waits for the kernel to take a smaller size. Each wait is twice the last.
 pub(crate) const SHRINKING_PATIENCE: Duration = Duration::from_millis(2);
 pub(crate) const SHRINKING_PATIENCE_MAX: Duration = Duration::from_millis(600);
-/// How long a READ is slowed while room is being made for twins.
+/// While no room for twins comes free, one READ in so long is answered nonetheless.
 pub(crate) const ROOM_PATIENCE: Duration = Duration::from_millis(100);
 /// How often it asks again for pages that are being withheld.
 pub(crate) const WITHHOLDING_STEP: Duration = Duration::from_millis(250);
@@ -68,10 +68,6 @@ pub(crate) const GATHERING: Duration = Duration::from_secs(1);
 pub(crate) const LULL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often it looks whether the threads that take the kernel's lock are all in use.
 pub(crate) const CROWD_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a call may take to send its next piece, before the daemon looks whether it has returned.
-pub(crate) const SEQUEL_PATIENCE: Duration = Duration::from_millis(4);
-/// How long after that it makes sure that the program is not on its way out.
-pub(crate) const SECOND_LOOK_DELAY: Duration = Duration::from_millis(20);
 /// How long the end of a call waits for a look that is still paging its buffer in.
 pub(crate) const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.

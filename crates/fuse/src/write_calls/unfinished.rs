@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::intent::Source;
 use super::oversight::{LateLook, Oversight};
-use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL, SECOND_LOOK_DELAY};
+use crate::timing::{LATE_LOOK_PATIENCE, LOOK_INTERVAL};
 
 const LOOKS_MAX: usize = 500;
 /// How many looks a missing request is given to turn up, since another thread may be reading it.
@@ -47,11 +47,6 @@ pub(super) enum Outlook {
     Unknown,
     /// Its next bytes were at a good address.
     CouldGoOn(RequestMark),
-    /// The same, but they may be on the shared page of zeros, which a killed thread cannot pin, and no tripwire could be laid.
-    Untouched {
-        /// How many calls its thread had finished.
-        calls_before: Option<u64>,
-    },
     /// Its thread had been killed, and so could never learn a count.
     Killed,
 }
@@ -124,38 +119,21 @@ impl Unfinished {
         writer: Thread,
         may_be_untouched: bool,
     ) -> Self {
-        let is_traceless = may_be_untouched
-            && !oversight.tripwires.lay(&oversight.looks, self.ino, writer, self.source.call).await;
-        let outlook = match is_traceless {
-            true => Outlook::Untouched { calls_before: writer.finished_writes() },
-            false => Outlook::CouldGoOn(oversight.missing_requests.mark()),
-        };
+        let Oversight { tripwires, looks, missing_requests, .. } = &**oversight;
+        if may_be_untouched && !tripwires.lay(looks, self.ino, writer, self.source.call).await {
+            // A killed thread can pin a page of its own, so the kill will show as a missing request.
+            let next = self.next_bytes(page_size());
+            let give = move || writer.give_own_pages(&self.source.addresses_of(writer, next)?);
+            looks.at(writer, give).await;
+        }
+        let outlook = Outlook::CouldGoOn(missing_requests.mark());
         Self { outlook: if writer.is_being_killed() { Outlook::Killed } else { outlook }, ..self }
     }
 
-    /// Its number among its thread's calls, if a kill would now leave no trace in the kernel's requests.
-    pub(super) fn number_if_traceless(self) -> Option<u64> {
-        let Outlook::Untouched { calls_before } = self.outlook else { return None };
-        calls_before
-    }
-
-    /// Whether the call is seen to be over, and its program still to live. No kill has ended it then.
-    pub(super) async fn is_outlived(self, oversight: &Arc<Oversight>, writer: Thread) -> bool {
-        let look = move || {
-            let calls_before = self.number_if_traceless()?;
-            let is_over = writer.finished_writes() > Some(calls_before) || writer.is_gone();
-            let lives = || match self.fate_of(writer) {
-                Fate::Gone => self.fate_of(self.leader) == Fate::Alive,
-                fate => fate == Fate::Alive,
-            };
-            (is_over && lives()).then_some(())
-        };
-        if oversight.looks.for_user(self.user, look).await.is_none() {
-            return false;
-        }
-        // One look can straddle an `exec`, or fall between the taking of a signal and the flag that shows it.
-        sleep(SECOND_LOOK_DELAY).await;
-        oversight.looks.for_user(self.user, look).await.is_some()
+    /// Up to `length` of the bytes that come next, as counted from the call's first.
+    fn next_bytes(self, length: usize) -> Range<u64> {
+        let start = self.total - self.rest;
+        start..self.total.min(start + length as u64)
     }
 
     /// The bytes of the next piece. `writer` must be waiting for our reply. Like the kernel, this waits for
@@ -186,8 +164,7 @@ impl Unfinished {
         read: fn(Thread, &[Range<u64>]) -> Option<T>,
         report: impl FnOnce(bool) + Send + 'static,
     ) -> Option<Option<T>> {
-        let start = self.total - self.rest;
-        let next = start..self.total.min(start + length as u64);
+        let next = self.next_bytes(length);
         let look = move || {
             let Some(parts) = self.source.addresses_of(writer, next) else {
                 report(false);

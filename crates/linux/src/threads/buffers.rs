@@ -74,13 +74,15 @@ impl SystemCall {
     }
 }
 
-/// A shared mapping of a file.
+/// A line of a process's `maps`.
 pub struct Mapping {
+    is_shared: bool,
+    device: (u64, u64),
     /// Where it is in memory.
     pub addresses: Range<u64>,
     /// Whether the program may store to it.
     pub is_writable: bool,
-    /// The file's inode number.
+    /// The file's inode number, or 0 if there is no file.
     pub ino: u64,
     /// Where it starts in the file.
     pub offset: u64,
@@ -94,23 +96,28 @@ pub struct Reading {
     pub buffers: Vec<Range<u64>>,
 }
 
+impl Mapping {
+    fn parse(line: String) -> Option<Self> {
+        let hex = |number: &str| u64::from_str_radix(number, 16).ok();
+        let mut fields = line.split_whitespace();
+        let ((start, end), access) = (fields.next()?.split_once('-')?, fields.next()?);
+        let (offset, (major, minor)) = (hex(fields.next()?)?, fields.next()?.split_once(':')?);
+        Some(Self {
+            is_shared: access.ends_with('s'),
+            device: (hex(major)?, hex(minor)?),
+            addresses: hex(start)?..hex(end)?,
+            is_writable: access.contains('w'),
+            ino: fields.next()?.parse().ok()?,
+            offset,
+        })
+    }
+}
+
 impl Thread {
     /// Its shared mappings of files on `device`, which is written as in the mount table.
     pub fn shared_mappings(self, device: &str) -> Option<Vec<Mapping>> {
-        let hex = |number: &str| u64::from_str_radix(number, 16).ok();
-        let mappings = self.mappings()?.filter_map(|line| {
-            let mut fields = line.split_whitespace();
-            let (start, end) = fields.next()?.split_once('-')?;
-            let access = fields.next().filter(|access| access.ends_with('s'))?;
-            let (offset, (major, minor)) = (hex(fields.next()?)?, fields.next()?.split_once(':')?);
-            (format!("{}:{}", hex(major)?, hex(minor)?) == device).then_some(Mapping {
-                addresses: hex(start)?..hex(end)?,
-                is_writable: access.contains('w'),
-                ino: fields.next()?.parse().ok()?,
-                offset,
-            })
-        });
-        Some(mappings.collect())
+        let shared = self.mappings()?.filter_map(Mapping::parse).filter(|it| it.is_shared);
+        Some(shared.filter(|it| format!("{}:{}", it.device.0, it.device.1) == device).collect())
     }
 
     /// The call that it is waiting in, if that is a `read` of `ino` or its like.
@@ -206,11 +213,7 @@ impl Thread {
     /// The bytes in `parts`, if the program itself could read them all. A read of `mem` in `/proc` would
     /// succeed even on pages that it may not.
     pub fn read_memory(self, parts: &[Range<u64>]) -> Option<Vec<u8>> {
-        let vector = |it: &Range<u64>| libc::iovec {
-            iov_base: it.start as _,
-            iov_len: (it.end - it.start) as usize,
-        };
-        let theirs: Vec<_> = parts.iter().map(vector).collect();
+        let theirs = vectors(parts);
         let mut copy = vec![0_u8; theirs.iter().map(|it| it.iov_len).sum()];
         let ours = libc::iovec { iov_base: copy.as_mut_ptr().cast(), iov_len: copy.len() };
         // SAFETY: it writes only to `copy`, and takes the other addresses for the other process's.
@@ -219,6 +222,41 @@ impl Thread {
         };
         (usize::try_from(copied) == Ok(copy.len())).then_some(copy)
     }
+
+    /// Fills `parts` with `bytes`, and says whether it could.
+    pub fn write_memory(self, parts: &[Range<u64>], bytes: &[u8]) -> bool {
+        usize::try_from(self.copy_to(parts, bytes.as_ptr(), bytes.len())) == Ok(bytes.len())
+    }
+
+    /// Replaces the shared page of zeros in `parts` as a store would, but stores nothing. Memory that is read-only,
+    /// or a file's, stays as it is.
+    pub fn give_own_pages(self, parts: &[Range<u64>]) -> Option<()> {
+        for mapping in self.mappings()?.filter_map(Mapping::parse).filter(|it| it.ino == 0) {
+            let size = rustix::param::page_size();
+            let places = parts.iter().flat_map(|it| it.clone().step_by(size).chain([it.end - 1]));
+            for place in places.filter(|it| mapping.addresses.contains(it)) {
+                // The kernel pins the page for writing, and only then finds that it cannot read our byte.
+                self.copy_to(&[stretch(place, 1)], std::ptr::null(), 1);
+            }
+        }
+        Some(())
+    }
+
+    fn copy_to(self, parts: &[Range<u64>], source: *const u8, iov_len: usize) -> isize {
+        let (ours, theirs) = (libc::iovec { iov_base: source as _, iov_len }, vectors(parts));
+        // SAFETY: it only reads our memory, and checks that address.
+        unsafe {
+            libc::process_vm_writev(self.0 as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0)
+        }
+    }
+}
+
+fn vectors(parts: &[Range<u64>]) -> Vec<libc::iovec> {
+    let vector = |it: &Range<u64>| libc::iovec {
+        iov_base: it.start as _,
+        iov_len: (it.end - it.start) as usize,
+    };
+    parts.iter().map(vector).collect()
 }
 
 fn stretch(address: u64, length: u64) -> Range<u64> {
