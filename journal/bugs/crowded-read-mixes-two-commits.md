@@ -12,8 +12,6 @@
 
 **Test.** `crowded-read-mixes-two-commits`.
 
-**What is left.** Nothing keeps a layout's chunks in the store (`read-across-a-compaction-mixes-two-commits`). The call must last for seconds, and its file be both rewritten and compacted meanwhile. To prevent
-that, a stalled program would have to be able to hold up the deletion of garbage for as long as it liked. Ending the call short [was tried](large-read-ends-short.md), and an error for a later piece comes to the same.
-What has not been tried is to hold up only the objects that layouts refer to, by asking every mount before each deletion.
+Nothing keeps a layout's chunks in the store, so a call that a compaction overtakes [starts over](read-across-a-compaction-mixes-two-commits.md).
 
 **Attacked.** Reads of 48 MiB met no error and no zeros while their file was emptied and rewritten 25 times, half of them before the last had been synced.

@@ -16,6 +16,7 @@ mod succession;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 
@@ -23,6 +24,7 @@ use rustix::param::page_size;
 use tarn_estate::{Entry, Estate};
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
+use tokio::sync::watch;
 
 use self::scratch::{Scratch, Slot};
 
@@ -42,6 +44,8 @@ pub(crate) struct TwinRoom {
     memory_bytes: AtomicUsize,
     count: AtomicUsize,
     cohort: AtomicU32,
+    /// The pages that are being dropped to make room.
+    pub(crate) being_dropped: watch::Sender<Option<(Ino, Range<u64>)>>,
     pub(crate) estate: Estate,
     records_all: AtomicBool,
 }
@@ -113,9 +117,14 @@ impl Twins {
         Self { room, twins, ino, entries, missing }
     }
 
-    /// Notes that the kernel has dropped the file's pages since `cohort` ended.
-    pub(crate) fn forget(&mut self, cohort: Cohort) {
-        let forgotten = self.twins.extract_if(.., |_, twin| twin.cohort <= cohort).count();
+    /// Where the first page from `offset` on begins, of those that were read before `cohort` ended.
+    pub(crate) fn next_of(&self, cohort: Cohort, offset: u64) -> Option<u64> {
+        self.twins.range(offset..).find(|(_, twin)| twin.cohort <= cohort).map(|(start, _)| *start)
+    }
+
+    /// Notes that the kernel has dropped `pages` since `cohort` ended.
+    pub(crate) fn forget(&mut self, cohort: Cohort, pages: Range<u64>) {
+        let forgotten = self.twins.extract_if(pages, |_, twin| twin.cohort <= cohort).count();
         self.room.count.fetch_sub(forgotten, Ordering::Relaxed);
         self.drop_needless_entries();
     }

@@ -52,7 +52,8 @@ impl Layout {
         self.is_floating
     }
 
-    fn covers(&self, range: &Range<u64>) -> bool {
+    /// Whether it has had room for all of `range`.
+    pub fn covers(&self, range: &Range<u64>) -> bool {
         self.is_complete || self.rest_of(range).is_empty()
     }
 

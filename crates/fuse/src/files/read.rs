@@ -2,6 +2,8 @@
 
 mod calls;
 mod mapped_buffers;
+mod room;
+mod starting_over;
 
 use std::future::pending;
 use std::ops::Range;
@@ -15,15 +17,15 @@ use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::{OwnCalls, Target};
 use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
-use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use self::calls::{Earlier, ReadCall, ReadCalls, bytes_asked, may_have_sequel};
 use self::mapped_buffers::{MappedBuffers, Store};
+use self::room::RoomMaker;
 use super::logs::Logs;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFiles;
-use crate::timing::{ROOM_PATIENCE, SHRINKING_PATIENCE, SHRINKING_PATIENCE_MAX, WITHHOLDING_STEP};
+use crate::timing::{SHRINKING_PATIENCE, SHRINKING_PATIENCE_MAX, WITHHOLDING_STEP};
 use crate::write_calls::Proof;
 
 /// A READ request.
@@ -54,8 +56,7 @@ pub(crate) struct Reads {
     logs: Arc<Logs>,
     buffers: Arc<MappedBuffers>,
     pub(crate) calls: ReadCalls,
-    /// Held while room is being made for twins.
-    making_room: Arc<Mutex<()>>,
+    room: RoomMaker,
 }
 
 impl Reads {
@@ -70,7 +71,7 @@ impl Reads {
             logs: logs.clone(),
             buffers: Arc::new(MappedBuffers::new(cache)),
             calls: ReadCalls::new(cache.filesystem.succession.estate().clone()),
-            making_room: Arc::default(),
+            room: RoomMaker::new(cache),
         }
     }
 
@@ -144,10 +145,7 @@ impl Reads {
 
     async fn fill_pages(&self, handle: Handle, ino: Ino, read: Read) -> Result<Bytes> {
         let Read { offset, length, .. } = read;
-        if self.files.twin_room.are_short_of_memory() && self.nodes.may_be_dirty(ino) {
-            // Making room may be waiting for these very pages, so they can only be slowed.
-            drop(timeout(ROOM_PATIENCE, self.making_room.lock()).await);
-        }
+        self.room.admit(ino, read.bytes()).await;
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
         let size = self.nodes.copy(ino, |copy| copy.least_size());
@@ -183,7 +181,7 @@ impl Reads {
                     continue;
                 }
                 let twinned = self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));
-                self.make_room_for_twins();
+                self.room.make_if_crowded();
                 twinned.transpose()?;
                 self.buffers.note_pages_read(ino);
                 self.cache.mirror.note_pages_read(ino, offset, &bytes, size);
@@ -207,19 +205,6 @@ impl Reads {
         }
     }
 
-    /// Has the kernel drop the pages that have twins, if there will soon be no room for more.
-    fn make_room_for_twins(&self) {
-        if self.files.twin_room.are_crowded()
-            && let Ok(making_room) = self.making_room.clone().try_lock_owned()
-        {
-            let cache = self.cache.clone();
-            tokio::spawn(async move {
-                cache.shed_twins().await;
-                drop(making_room);
-            });
-        }
-    }
-
     /// Reads a piece of `caller`'s call, from the same commit as the others. `earlier` is the call that
     /// its last piece left unfinished.
     async fn read_piece(
@@ -234,7 +219,7 @@ impl Reads {
         if earlier.is_none() && (excerpt.bytes.len() < length || !may_have_sequel(length)) {
             return Ok(excerpt.bytes);
         }
-        let call = match (
+        let mut call = match (
             bytes_asked(self.cache.looks(), caller, ino, length, earlier.is_some()).await,
             earlier,
         ) {
@@ -260,7 +245,11 @@ impl Reads {
             _ => return Ok(excerpt.bytes),
         };
         // After an error the call returns what its earlier pieces have read.
-        let bytes = self.as_laid_out(&call.layout, read, excerpt).await?;
+        let bytes = match self.as_laid_out(&call.layout, read, &excerpt).await? {
+            None => Box::pin(self.start_over(handle, caller, &mut call, read)).await?,
+            bytes => bytes,
+        };
+        let Some(bytes) = bytes else { return Ok(excerpt.bytes) };
         if bytes.len() == length && piece.end < call.bytes.end {
             self.calls.keep(caller, call);
         }
@@ -268,20 +257,17 @@ impl Reads {
     }
 
     /// The bytes of `read` in the version that `layout` is of, given that `excerpt` has the latest.
-    ///
-    /// If that version cannot be had, the latest must do. After a short count, a program would either take
-    /// the file to end there, or go on to read the same bytes.
+    /// `None` if that version cannot be had.
     pub(crate) async fn as_laid_out(
         &self,
         layout: &Layout,
         read: Read,
-        excerpt: Excerpt,
-    ) -> Result<Bytes> {
+        excerpt: &Excerpt,
+    ) -> Result<Option<Bytes>> {
         if layout.is_of(excerpt.version) {
-            return Ok(excerpt.bytes);
+            return Ok(Some(excerpt.bytes.clone()));
         }
-        let earlier = Box::pin(self.filesystem.reads.read_laid_out(layout, read.bytes())).await?;
-        Ok(earlier.unwrap_or(excerpt.bytes))
+        Box::pin(self.filesystem.reads.read_laid_out(layout, read.bytes())).await
     }
 
     /// Stages the part of the bytes that have been `read` whose buffer is a mapping.

@@ -62,16 +62,30 @@ impl Looks {
         self.run_in(ready(self.paging_shares.try_take(thread)?), look).await
     }
 
+    /// Like [`Self::at`], but never gives up. It is for `work` that changes the caller's memory, and so must not outlast its call.
+    pub async fn to_the_end<T: Send + 'static>(
+        &self,
+        thread: Thread,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.run(self.paging_shares.take(thread), work).await
+    }
+
     async fn run_in<T: Send + 'static>(
         &self,
         share: impl Future<Output = OwnedSemaphorePermit>,
         look: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        let look = async {
-            let places = (share.await, self.places.clone().acquire_owned().await);
-            blocking::Thread::wait_for_one().await.run(move || (look(), places).0).await
-        };
         // Boxed, or every write's future would have room for this.
-        Box::pin(timeout(PATIENCE, look)).await.ok()?
+        Box::pin(timeout(PATIENCE, self.run(share, look))).await.ok()?
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        share: impl Future<Output = OwnedSemaphorePermit>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let places = (share.await, self.places.clone().acquire_owned().await);
+        blocking::Thread::wait_for_one().await.run(move || (work(), places).0).await
     }
 }

@@ -1,13 +1,4 @@
-"""If the cache's disk is full, a program whose threads update a mapped file of 768 MiB is killed by SIGBUS, though the store and the volume are healthy.
-
-Kind: crash-or-hang
-Needs: one ordinary fault (a full cache disk)
-Promise: 82, "An empty, old, full or damaged cache costs only time", as operations.md says too. Only crates/fuse/README.md admits the SIGBUS.
-Cause: read, not traced. With no room on that disk, twins stay in memory, and `Twins::note_read` (fuse/src/twins.rs) refuses a page beyond 256 MiB. `fill_pages`
-    (fuse/src/files/read.rs) slows each fault by only `ROOM_PATIENCE`, 0.1 s, so many threads outrun `shed_twins`. One thread, or four, did not (one run each).
-Fix: share that delay among all faults, or drop and forget the pages range by range, so that a fault can wait for room without holding up the making of it.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A program whose threads update a mapped file of 768 MiB gets no SIGBUS, though the cache's disk is full."""
 import os
 import subprocess
 

@@ -1,12 +1,4 @@
-"""Not even SIGKILL stops a `cp` within a mount. It goes on to the end of its `copy_file_range`, which took 34 s for 120 MiB on a slow link, and one call can be nearly 4 GiB.
-
-Kind: broken-promise
-Needs: plain use (a large file that is not cached)
-Promise: 49, "Whatever is not listed as different works as on a local disk". Also 54, since the process keeps its locks meanwhile. A copy by `read` and `write` ends at once.
-Cause: read, not traced. The loop in `Writes::copy` (fuse/src/files/write/copy.rs) heeds neither an INTERRUPT nor the time, and the kernel waits for a request that has been read.
-Fix: end the copy with a short count after a second or so.
-Seen: 4 of 4 runs; the control, `cp --reflink=never`, held in 2 of 2.
-"""
+"""SIGKILL stops a `cp` within a mount, half-way through a `copy_file_range` that needs 30 s on its slow link."""
 import os
 import subprocess
 import threading

@@ -1,7 +1,4 @@
-"""A large `read` shows parts of two commits if a compaction deletes the old bytes while it is under way.
-
-Cause: nothing keeps the chunks that its layout refers to (journal/bugs/crowded-read-mixes-two-commits.md).
-"""
+"""A large `read` shows one commit, even if a compaction deletes the old bytes while it is under way."""
 import os
 import subprocess
 import sys

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use rustix::param::page_size;
 use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
@@ -39,7 +40,7 @@ impl Writes {
         let drops_privileges = !caller.has_everywhere(CapabilitySet::FSETID);
         // Earlier calls are over, so no commit need wait for the kernel's lock while we wait for the source.
         drop(file.write_calls.while_locked().await);
-        let mut copied = 0;
+        let (mut copied, mut is_outdated) = (0, false);
         // All the pieces come from one commit, as those of a `read` do.
         let layout = match length > PIECE_BYTES {
             true => Some(self.reads.lay_out(source, from..from + u64::from(length), None).await?),
@@ -49,15 +50,24 @@ impl Writes {
         // for it to, the copy ends with a short count.
         let _holding = self.notifier.holding(file.ino);
         let is_in_the_way = || self.nodes.copy(file.ino, |copy| copy.is_awaited());
-        while copied < length && (copied == 0 || !is_in_the_way()) {
+        // Nor does it let a killed caller go.
+        while copied < length
+            && !is_outdated
+            && (copied == 0 || !is_in_the_way() && !caller.thread.is_being_killed())
+        {
             let piece = async {
                 let (done, wanted) = (u64::from(copied), PIECE_BYTES.min(length - copied));
                 let read = Read { offset: from + done, length: wanted, caller: None };
                 let excerpt = self.reads.excerpt(source, read).await?;
                 let data = match &layout {
-                    Some(layout) => self.reads.as_laid_out(layout, read, excerpt).await?,
-                    None => excerpt.bytes,
+                    Some(layout) => self.reads.as_laid_out(layout, read, &excerpt).await?,
+                    None => Some(excerpt.bytes.clone()),
                 };
+                // If that commit's bytes have gone, the next call begins afresh.
+                let data = data.unwrap_or_else(|| {
+                    is_outdated = true;
+                    if copied == 0 { excerpt.bytes } else { Bytes::new() }
+                });
                 if data.is_empty() {
                     return Ok(0);
                 }
