@@ -1,6 +1,6 @@
 # A full volume refused a store over saved bytes
 
-**Found by** a tester.
+**Found by** a tester of the clients.
 
 **How it showed.** `msync` gave `EDQUOT` for three bytes, where a `write` of them worked.
 

@@ -1,6 +1,6 @@
 # A killed `cp` went on to the end of its copy
 
-**Found by** a tester.
+**Found by** a tester of the clients.
 
 **How it showed.** `cp` ended 34 s after `SIGKILL`, having copied 120 MiB over a slow link.
 

@@ -75,9 +75,12 @@ impl SystemCall {
 }
 
 /// A line of a process's `maps`.
+#[derive(Default)]
 pub struct Mapping {
-    is_shared: bool,
-    device: (u64, u64),
+    /// Whether stores reach its file.
+    pub is_shared: bool,
+    /// That of its file, written as in the mount table.
+    pub device: String,
     /// Where it is in memory.
     pub addresses: Range<u64>,
     /// Whether the program may store to it.
@@ -104,7 +107,7 @@ impl Mapping {
         let (offset, (major, minor)) = (hex(fields.next()?)?, fields.next()?.split_once(':')?);
         Some(Self {
             is_shared: access.ends_with('s'),
-            device: (hex(major)?, hex(minor)?),
+            device: format!("{}:{}", hex(major)?, hex(minor)?),
             addresses: hex(start)?..hex(end)?,
             is_writable: access.contains('w'),
             ino: fields.next()?.parse().ok()?,
@@ -117,7 +120,7 @@ impl Thread {
     /// Its shared mappings of files on `device`, which is written as in the mount table.
     pub fn shared_mappings(self, device: &str) -> Option<Vec<Mapping>> {
         let shared = self.mappings()?.filter_map(Mapping::parse).filter(|it| it.is_shared);
-        Some(shared.filter(|it| format!("{}:{}", it.device.0, it.device.1) == device).collect())
+        Some(shared.filter(|it| it.device == device).collect())
     }
 
     /// The call that it is waiting in, if that is a `read` of `ino` or its like.

@@ -154,8 +154,13 @@ mod tests {
     #[test]
     fn a_later_piece_of_a_call_with_two_buffers_lands_where_each_is_mapped() {
         let call = Reading { offset: 1000, buffers: vec![100..200, 5000..5300] };
-        let mapping =
-            |addresses, is_writable, ino| Mapping { addresses, is_writable, ino, offset: 7 };
+        let mapping = |addresses, is_writable, ino| Mapping {
+            addresses,
+            is_writable,
+            ino,
+            offset: 7,
+            ..Mapping::default()
+        };
         let mappings =
             [mapping(0..180, true, 1), mapping(180..200, false, 2), mapping(5100..9000, true, 3)];
         let found = stores(&call, &mappings, 1050..1250).into_iter();
