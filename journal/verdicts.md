@@ -41,7 +41,7 @@ even if the other choice has a bug of its own.
 | `killed-batch-of-unequal-aio-appends-is-torn` | **As on a disk.** | ext4 was left with 71,303,168 bytes after appends of 64 and 128 MiB. No mount crashes, and Tarn cannot tell which call a piece is of. |
 | `killed-untraced-write-is-torn` | **As on a disk.** | ext4 was left with 4 MiB of a write of 128. A call of 4 MiB that returned sends the same requests, so Tarn cannot tell. |
 | `killed-write-beside-more-stores-than-a-savepoint-holds` | **As on a disk.** | Its proposer saw ext4 tear it. In our seven runs ext4 held, and the one that we looked into had finished the write before the kill. Without the wait for the write-back, the kill came in time and left 417,333,248 bytes of 512 MiB unwritten. Tarn knows when it gives the savepoint up, but could refuse only by losing another program's stores. |
-| `read-across-a-compaction-mixes-two-commits` | **As on a disk.** | On ext4 too, one read began with `old` and ended with `new`. Tarn can tell, but an error in a later piece reaches the program as a short count, which it takes for the file's end. |
+| `read-across-a-compaction-mixes-two-commits` | **Does not stand.** | On ext4 too, one read began with `old` and ended with `new`. But Tarn can tell, and now [starts over](bugs/read-across-a-compaction-mixes-two-commits.md). |
 | `small-io-uring-read-mixes-two-commits` | **As on a disk.** | Beside a loop of overwrites, the 37th read on ext4 gave 36 old bytes and 164 new ones. The second request looks like a new call. |
 | `readers-unlock-publishes-half-a-rewrite`, `own-users-reader-publishes-an-emptied-file`, `writers-widening-chmod-publishes-half-a-rewrite`, `close-beside-page-faults-publishes-half-a-rewrite` | **As on a disk.** | All four fail on ext4, as do their controls. Only whole calls that have returned are shown, and the old bytes went by the program's own `O_TRUNC`. |
 | `same-stores-mix-with-other-mounts-write` | **Impossible.** | `fuse_page_mkwrite` sends nothing. Stores of `mmmm` before the other mount's write and of two of its bytes after it send the same requests, and no outcome is right for both. To drop the page as the token moves would pass this script, but a fill that waits for the token [hangs that drop](write-token.md#the-options), and one that does not brings the race back. |
