@@ -82,15 +82,25 @@ impl Handles {
             self.context.mount.void_replica_of(ino);
         }
         if mode.truncate {
-            self.writes
-                .begin_rewrite(handle)
-                .await
-                .inspect_err(|_| self.context.open.remove(handle))?;
-            self.note_rewriter(handle);
-            let now = self.context.host.wall_clock_ns();
-            self.context.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes, now);
+            let emptied = self.begin_rewrite(handle, stat).await;
+            stat = emptied.inspect_err(|_| self.context.open.remove(handle))?;
         }
         Ok((handle, stat))
+    }
+
+    /// Does what [`OpenMode::truncate`] would have, for a `handle` that has just been opened. A failure changes nothing.
+    pub async fn empty(&self, handle: Handle) -> Result<Stat> {
+        let ino = self.context.open.writable(handle)?.file.ino;
+        let stat = self.context.inspect(|transaction| self.context.stat_in(transaction, ino));
+        self.begin_rewrite(handle, stat.await?).await
+    }
+
+    async fn begin_rewrite(&self, handle: Handle, mut stat: Stat) -> Result<Stat> {
+        self.writes.begin_rewrite(handle).await?;
+        self.note_rewriter(handle);
+        let now = self.context.host.wall_clock_ns();
+        self.context.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes, now);
+        Ok(stat)
     }
 
     /// Opens a file that has just been made. No outage can fail that, which would leave an empty file behind.

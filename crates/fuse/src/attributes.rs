@@ -1,5 +1,6 @@
 //! Reading and setting attributes.
 
+mod emptying;
 mod truncation;
 mod xattrs;
 
@@ -86,6 +87,8 @@ impl InodeAttributes {
         let prelude = self.namespace.sightings.note_stat(thread, node);
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.catch_up_with_names(thread, node).await?;
+        } else {
+            self.files.end_opening(self.nodes.ino(node), thread);
         }
         let (mirror, ino) = (&self.cache.mirror, self.nodes.ino(node));
         let has_lock = mirror.has_paged_writer(ino)
@@ -217,11 +220,15 @@ impl InodeAttributes {
             }
             _ => None,
         };
+        let may_be_open = changes.size == Some(0) && handle.is_none() && !is_own;
+        let opened = may_be_open.then(|| self.files.being_opened(ino, thread)).flatten();
         let is_announced = is_chown
-            || is_truncation && handle.is_none()
+            || is_truncation && handle.or(opened).is_none()
             || unattended.is_some() && changes.size.is_some();
         let mut made = None;
-        if is_announced {
+        if let Some(handle) = opened {
+            made = Some(Box::pin(self.empty(check.caller, handle, drops_privileges)).await?);
+        } else if is_announced {
             let (holding, mark) = (self.notifier.holding(node), self.nodes.mark());
             made = Some((Box::pin(set()).await?, mark));
             drop(holding);
@@ -240,7 +247,7 @@ impl InodeAttributes {
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.begin_unconditional(node, thread, node);
         let mark = self.nodes.mark();
-        let stat = match is_own || is_announced || is_truncation && changes.size.is_none() {
+        let stat = match is_own || made.is_some() || is_truncation && changes.size.is_none() {
             true => self.filesystem.inodes.stat(ino).await,
             false => set().await,
         };

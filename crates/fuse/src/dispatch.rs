@@ -26,7 +26,7 @@ use std::task::{Context, Poll, Waker};
 use fuse_abi::linux::fuse_opcode;
 use futures::future::OptionFuture;
 use futures::{FutureExt, TryFutureExt};
-use tarn_fs::{Call, CallerId, Errno, Handle, Result, Timing};
+use tarn_fs::{Call, CallerId, Errno, Result, Timing};
 use tarn_linux::channel::{Answer, Channel};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::mount_table::MountEntry;
@@ -293,22 +293,6 @@ impl<'a> Exchange<'a> {
     ) -> Result<Option<Reply>> {
         let lost = |errno| if errno == Errno(libc::ESTALE) { Errno(libc::EIO) } else { errno };
         self.answer(operation, work.map_err(lost))
-    }
-
-    /// The same, for work that would commit, or build on, a truncation that another handle has staged. The kernel may have
-    /// refused that handle's open, so the work must not overtake the RELEASE that takes the truncation back.
-    fn answer_after_refusals<T: Into<Reply> + 'a>(
-        &self,
-        operation: Operation,
-        handle: Handle,
-        work: impl Future<Output = Result<T>> + Send + 'a,
-    ) -> Result<Option<Reply>> {
-        let dispatcher = self.scope.get();
-        let filesystem = &dispatcher.adapter.cache.filesystem;
-        let is_in_doubt =
-            filesystem.writes.is_emptied(handle) && !filesystem.commits.has_staged(handle);
-        let releases = is_in_doubt.then(|| Box::pin(dispatcher.channel.catch_up()));
-        self.answer_for_open_file(operation, OptionFuture::from(releases).then(|_| work))
     }
 
     /// Answers a request that may wait for ever, and so has no deadline and is not timed.

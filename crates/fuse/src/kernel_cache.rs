@@ -4,6 +4,7 @@ mod dirty_pages;
 mod revocation;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tarn_format::Ino;
 use tarn_fs::Filesystem;
@@ -86,6 +87,16 @@ impl KernelCache {
     pub(crate) fn release(&self, ino: Ino, access: Access, since: ReplyMark) {
         self.nodes.release(ino, access, since);
         self.files.release(ino, access);
+    }
+
+    /// Notes that the `open` which `thread` may be in is going to fail, so that its release commits no truncation.
+    pub(crate) fn fail_opening(&self, ino: Ino, thread: Thread) {
+        if let Some(handle) = self.files.being_opened(ino, thread)
+            && let Ok(file) = self.files.get(handle)
+        {
+            file.has_close_failed.store(true, Ordering::Relaxed);
+            self.filesystem.handles.note_failed_close(handle);
+        }
     }
 
     /// Returns once every mount's kernel knows of this mount's commits to a file, durable or not.

@@ -4,6 +4,7 @@ mod closing;
 mod holders;
 mod inodes;
 pub(crate) mod lock_owners;
+mod openings;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
 use tarn_linux::sharded::{Sharded, sharded};
+use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, ReplyMark, Sending};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -48,9 +50,8 @@ pub(crate) struct OpenFile {
     pub(crate) access: Access,
     pub(crate) is_synchronous: bool,
     pub(crate) closing: Mutex<Closing>,
-    /// Whether its open has emptied the file, and no close has yet shown that the open succeeded. The kernel asks Landlock,
-    /// and looks for a running program, only after our reply.
-    pub(crate) may_be_refused: AtomicBool,
+    /// The thread that an OPEN has given it to, if it can write.
+    pub(crate) opened_by: Option<Thread>,
     /// Whether io_uring has asked if it can write through this handle.
     pub(crate) is_polled_by_ring: AtomicBool,
     /// What the mirror needs to tell the handle's release from that of a later node's.
@@ -93,7 +94,7 @@ impl OpenFile {
             access,
             is_synchronous: false,
             closing: Closing::Expected.into(),
-            may_be_refused: AtomicBool::default(),
+            opened_by: None,
             is_polled_by_ring: false.into(),
             open_since,
             opened_after: 0,
@@ -134,6 +135,8 @@ pub(crate) struct OpenFiles {
     /// Those that have been removed, and whose locks an heir might still have to end.
     releasing: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     inodes: Sharded<Ino, OpenInode>,
+    /// The threads whose CREATE has been made to start again, and that have not come to a file since.
+    restarted: Sharded<Thread, ()>,
     is_stopping: AtomicBool,
     /// Whether the kernel has been told to send no more POLLs.
     has_declined_polls: AtomicBool,
@@ -150,6 +153,7 @@ impl OpenFiles {
             files,
             releasing: Mutex::default(),
             inodes: sharded(),
+            restarted: sharded(),
             is_stopping,
             has_declined_polls,
             released,
@@ -162,6 +166,7 @@ impl OpenFiles {
     pub(crate) fn insert(&self, handle: Handle, file: OpenFile) -> Result<()> {
         let file = Arc::new(file);
         self.files.lock().insert(handle, file.clone());
+        file.opened_by.inspect(|thread| self.note_opening(file.ino, *thread, handle));
         self.record(handle, &file);
         if self.is_stopping.load(Ordering::Relaxed) { Err(Errno(libc::ENOTCONN)) } else { Ok(()) }
     }
@@ -171,8 +176,14 @@ impl OpenFiles {
     }
 
     pub(crate) fn remove(&self, handle: Handle) -> Option<Arc<OpenFile>> {
-        let mut files = self.files.lock();
-        files.remove(&handle).inspect(|file| _ = self.releasing.lock().insert(handle, file.clone()))
+        let file = {
+            let mut files = self.files.lock();
+            files
+                .remove(&handle)
+                .inspect(|it| _ = self.releasing.lock().insert(handle, it.clone()))?
+        };
+        self.forget_opening(handle, &file);
+        Some(file)
     }
 
     /// The handles whose programs have let go of them, and take a failed close for a success.

@@ -25,7 +25,6 @@ impl Adapter {
         nodes.note_write_returned(file.ino, thread);
         nodes.note_close(file.ino, handle, file.access);
         *file.closing.lock() = Closing::InDoubt;
-        file.may_be_refused.store(false, Ordering::Relaxed);
         file.holders.lock().note_close(lock_owner, thread);
         let is_in_batch =
             filesystem.batches.enter(handle, || caller.batch_tag(&filesystem.batches));

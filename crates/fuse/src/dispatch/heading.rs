@@ -3,7 +3,8 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use fuse_abi::linux::{
-    FUSE_READ_LOCKOWNER, fuse_copy_file_range_in, fuse_getxattr_in, fuse_opcode, fuse_read_in,
+    FATTR_FH, FATTR_SIZE, FUSE_READ_LOCKOWNER, fuse_copy_file_range_in, fuse_getxattr_in,
+    fuse_opcode, fuse_read_in, fuse_setattr_in,
 };
 use rustix::io::Result;
 use tarn_fs::{CAPABILITIES, Handle};
@@ -34,6 +35,8 @@ pub(super) struct Heading {
     pub(super) fills_pages: bool,
     /// It asks for a file's capabilities, as the kernel does before it changes the file.
     pub(super) seeks_capabilities: bool,
+    /// It is the SETATTR of a `truncate`, or of an `open` with `O_TRUNC`.
+    pub(super) truncates_without_handle: bool,
     /// A hash of the name, if it is a LOOKUP.
     pub(super) looked_up: Option<u64>,
 }
@@ -94,6 +97,9 @@ impl Heading {
             is_change: request.is_change(),
             fills_pages,
             seeks_capabilities,
+            truncates_without_handle: request
+                .peek::<fuse_setattr_in>(fuse_opcode::FUSE_SETATTR)
+                .is_some_and(|set| set.valid & (FATTR_SIZE | FATTR_FH) == FATTR_SIZE),
             looked_up,
         }
     }

@@ -197,6 +197,9 @@ impl Dispatcher {
             }
             Ok(FUSE_CREATE) => (number_at(0), number_at(size_of::<fuse_entry_out>())),
             Ok(FUSE_OPEN | FUSE_OPENDIR) => (None, number_at(0)),
+            Ok(FUSE_SETATTR) if request.truncates_without_handle => {
+                return self.adapter.cache.fail_opening(Ino(request.node.0), request.thread);
+            }
             _ => return,
         };
         match handle.map(Handle) {

@@ -198,9 +198,8 @@ impl Exchange<'_> {
                     drops_privileges: write_flags & FUSE_WRITE_KILL_SUIDGID != 0,
                     open_flags: flags as i32,
                 };
-                self.answer_after_refusals(
+                self.answer_for_open_file(
                     Operation::Write,
-                    Handle(fh),
                     adapter.writes.write(Handle(fh), write).map_ok(Reply::of_written),
                 )
             }
@@ -233,12 +232,12 @@ impl Exchange<'_> {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
                 let close = adapter.close(Handle(fh), caller, lock_owner);
-                self.answer_after_refusals(Operation::Close, Handle(fh), close)
+                self.answer_for_open_file(Operation::Close, close)
             }
             FUSE_FSYNC => {
                 let handle = Handle(request.take()?);
                 let sync = adapter.writes.sync(handle, thread);
-                self.answer_after_refusals(Operation::Fsync, handle, sync)
+                self.answer_for_open_file(Operation::Fsync, sync)
             }
             FUSE_SYNCFS => self.answer(Operation::Fsync, adapter.handles.sync_all(thread)),
             FUSE_RELEASE => {

@@ -129,6 +129,7 @@ impl Handles {
         open: Open,
     ) -> Result<(Stat, Open, Option<Made>)> {
         let directory = self.nodes.ino(*directory);
+        let is_second_try = self.files.take_restart(open.caller.thread);
         loop {
             match self.filesystem.names.create(check, directory, name, node).await {
                 Ok(made) => {
@@ -144,6 +145,11 @@ impl Handles {
                 Ok(found) => {
                     let parent = self.filesystem.inodes.stat(directory).await?;
                     open.require_allowed(&found.attributes, &parent.attributes)?;
+                    // The kernel may yet refuse the open, and will itself empty a file that its second try finds.
+                    if open.truncates() && found.attributes.size > 0 && !is_second_try {
+                        self.files.note_restart(open.caller.thread);
+                        return Err(Errno(libc::ESTALE));
+                    }
                     return Ok((found, open, None));
                 }
                 Err(Errno(libc::ENOENT)) => {}
@@ -170,7 +176,6 @@ impl Handles {
         let lost =
             set_id::drop_known_bits(&self.cache, open.caller, ino, open.drop_privileges).await?;
         let turn = write_calls.between_calls(proof).await;
-        Box::pin(self.filesystem.commits.commit_before_emptying(ino)).await?;
         // The open is going to fail, and must not leave the file emptied.
         if self.cache.is_stopping() {
             return Err(Errno(libc::ENOTCONN));
@@ -271,7 +276,7 @@ impl Handles {
             named_after,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             closing: closing.into(),
-            may_be_refused: (open.truncates() && closing == Closing::Expected).into(),
+            opened_by: (access.writes && !changes_file).then_some(open.caller.thread),
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             ..OpenFile::new(ino, access, holders, open_since, (write_calls, bypass))
         };
@@ -330,6 +335,7 @@ impl Open {
         self.flags & libc::O_ACCMODE != libc::O_RDONLY || self.truncates()
     }
 
+    /// Only a CREATE says so, unless f13bc70f has made the connection. Otherwise a SETATTR follows.
     fn truncates(self) -> bool {
         self.flags & libc::O_TRUNC != 0
     }

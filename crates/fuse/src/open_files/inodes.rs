@@ -1,9 +1,10 @@
 //! What the handles on one file share, and who has written through them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use tarn_format::Ino;
-use tarn_fs::Author;
+use tarn_fs::{Author, Handle};
 use tarn_linux::threads::Thread;
 use tarn_mirror::Access;
 
@@ -23,6 +24,8 @@ pub(super) struct OpenInode {
     last_writer: Option<Thread>,
     /// The leader of that thread's process, if the write was part of a rewrite.
     last_rewriter: Option<Thread>,
+    /// See `openings.rs`.
+    pub(super) openings: HashMap<Thread, Handle>,
 }
 
 impl OpenFiles {
@@ -39,6 +42,7 @@ impl OpenFiles {
                 last_writer,
                 last_rewriter,
                 write_calls,
+                openings: HashMap::new(),
             }
         });
         open.handles += 1;

@@ -29,6 +29,8 @@ pub(crate) struct FileRecord {
     #[n(9)] has_read_header: bool,
     #[n(10)] is_locked_as_database: bool,
     #[n(11)] is_polled_by_ring: Option<bool>,
+    /// The thread whose `open` may have yet to empty the file.
+    #[n(12)] opening: Option<u32>,
 }
 
 impl FileRecord {
@@ -55,13 +57,13 @@ impl OpenFiles {
             access,
             is_synchronous,
             is_polled_by_ring,
+            opened_by,
             // They are about staged writes, which are committed first or else fail this handle.
             left_open: _,
             is_commit_due: _,
             has_write_failed: _,
             has_close_failed: _,
             has_failed_unheard: _,
-            may_be_refused: _,
             // They are about calls under way. One that has been saved ahead has a record of its own.
             created_by: _,
             write_calls: _,
@@ -78,6 +80,7 @@ impl OpenFiles {
             let holders = holders.lock();
             (holders.opener(), holders.user())
         };
+        let opening = opened_by.filter(|thread| self.being_opened(*ino, *thread) == Some(handle));
         let (Access { reads, writes, is_direct }, owners) = (*access, lock_owners.lock());
         self.estate().put(Section::File, handle.0, || FileRecord {
             ino: *ino,
@@ -92,6 +95,7 @@ impl OpenFiles {
             has_read_header: has_read_header.load(Relaxed),
             is_locked_as_database: is_locked_as_database.load(Relaxed),
             is_polled_by_ring: Some(is_polled_by_ring.load(Relaxed)),
+            opening: opening.map(|Thread(id)| id),
         });
     }
 
@@ -111,6 +115,7 @@ impl OpenFiles {
             twin_room: _,
             // They end with this daemon.
             is_stopping: _,
+            restarted: _,
             released: _,
             oversight: _,
         } = self;
@@ -147,9 +152,11 @@ impl OpenFiles {
             named_after: record.named_after,
             is_synchronous: record.is_synchronous,
             closing: Closing::InDoubt.into(),
+            opened_by: record.opening.map(Thread),
             ..OpenFile::new(ino, access, holders, nodes.open(ino, access), self.open(ino, access))
         });
         self.files.lock().insert(handle, file.clone());
+        file.opened_by.inspect(|thread| self.note_opening(ino, *thread, handle));
         (file, record.lock_owners)
     }
 

@@ -20,12 +20,11 @@ use crate::mount_table::SUBTYPE;
 use crate::request::{REQUEST_BYTES_MAX, WRITE_BYTES_MAX};
 
 /// Features that Tarn cannot do without. Lacking them, the kernel would keep file locks to itself,
-/// serve cached pages without revalidating them, or send `O_TRUNC` as a separate truncation, which
-/// other mounts would see before the new bytes.
-const REQUIRED: u64 =
-    (FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA | FUSE_ATOMIC_O_TRUNC) as u64;
+/// or serve cached pages without revalidating them.
+const REQUIRED: u64 = (FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_AUTO_INVAL_DATA) as u64;
 /// Features that are used if the kernel offers them. `FUSE_ASYNC_DIO` is left out, since with it
-/// the kernel sends the pieces of one write in parallel, and even after the call has returned.
+/// the kernel sends the pieces of one write in parallel, and even after the call has returned. So is
+/// `FUSE_ATOMIC_O_TRUNC`, with which it empties a file before it has granted the open (journal/truncating-opens.md).
 const WANTED: u64 = FUSE_DIRECT_IO_ALLOW_MMAP
     | FUSE_HAS_SYNCFS
     | (FUSE_ASYNC_READ

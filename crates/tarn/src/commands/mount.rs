@@ -340,6 +340,8 @@ struct Prepared {
     estate: Estate,
     /// What an earlier daemon has found.
     may_store: Option<bool>,
+    /// See [`Particulars::splits_truncating_opens`].
+    splits_truncating_opens: Option<bool>,
     snapshot: Option<MountedSnapshot>,
 }
 
@@ -399,6 +401,7 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
         parking,
         estate,
         may_store,
+        splits_truncating_opens: Some(true),
         snapshot,
     })
 }
@@ -447,8 +450,14 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
     let store = setup.store.clone();
     let pid_path = pid_file.as_ref().map(|PidFile(path)| &**path);
-    let particulars =
-        Particulars::new(mount.identity(), pid_path, address, setup.may_store, snapshot);
+    let particulars = Particulars::new(
+        mount.identity(),
+        pid_path,
+        address,
+        setup.may_store,
+        snapshot,
+        prepared.splits_truncating_opens,
+    );
     bequest.particulars = tagged::encode(&particulars);
     let filesystem = Filesystem::mount_with(setup, options, prepared.estate).await?;
     filesystem.leave_will_with(executor);

@@ -25,6 +25,8 @@ pub(crate) struct Particulars {
     #[n(6)] pub(crate) address: String,
     #[n(7)] pub(crate) may_store: bool,
     #[n(8)] pub(crate) snapshot: Option<MountedSnapshot>,
+    /// Set if the connection brings `O_TRUNC` as a separate truncation. f13bc70f would commit that at once.
+    #[n(9)] pub(crate) splits_truncating_opens: Option<bool>,
 }
 
 impl Particulars {
@@ -34,6 +36,7 @@ impl Particulars {
         address: String,
         may_store: bool,
         snapshot: Option<MountedSnapshot>,
+        splits_truncating_opens: Option<bool>,
     ) -> Self {
         let bytes = |path: &Path| OsString::from(path).into_vec().into();
         let (directory, pid_file, mount_id) =
@@ -48,6 +51,7 @@ impl Particulars {
             address,
             may_store,
             snapshot,
+            splits_truncating_opens,
         }
     }
 

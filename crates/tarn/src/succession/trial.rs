@@ -21,6 +21,8 @@ use crate::volume::Volume;
 const VARIABLE: &str = "TARN_TRIAL";
 /// What a program that has passed prints. The number is of the estate, and rises if a build cannot read its predecessors'.
 const PASSED: &str = "inherits 1";
+/// What it prints too if it can serve a mount with [`Particulars::splits_truncating_opens`].
+const JOINS_OPENS: &str = "joins truncating opens";
 const PATIENCE: Duration = Duration::from_secs(25);
 
 /// Runs `command`, which is the new program with the daemon's arguments. Its input is the `particulars` that an heir would get.
@@ -38,7 +40,11 @@ pub(super) async fn run(
     let output =
         timeout(PATIENCE, tokio::process::Command::from(command).kill_on_drop(true).output());
     let output = output.await.map_err(io::Error::from).flatten().map_err(|it| fails(it.into()))?;
-    if output.stdout.split(|byte| *byte == b'\n').any(|line| line == PASSED.as_bytes()) {
+    let says =
+        |words: &str| output.stdout.split(|it| *it == b'\n').any(|it| it == words.as_bytes());
+    let splits_opens = tagged::decode::<Particulars>(particulars)
+        .is_some_and(|it| it.splits_truncating_opens == Some(true));
+    if says(PASSED) && (says(JOINS_OPENS) || !splits_opens) {
         return Ok(());
     }
     Err(fails(match String::from_utf8_lossy(&output.stderr).trim() {
@@ -73,6 +79,6 @@ pub(crate) fn undergo_if_asked() -> Option<Result<(), Failure>> {
         if !volume.head().await?.is_all_checkpointed() {
             volume.store.check_log().await?;
         }
-        Ok(writeln!(io::stdout(), "{PASSED}")?)
+        Ok(writeln!(io::stdout(), "{PASSED}\n{JOINS_OPENS}")?)
     }))
 }

@@ -34,12 +34,7 @@ impl Handles {
     /// `false` if an outage has kept it from committing writes whose loss no call would report.
     async fn try_release(&self, file: &OpenFile, handle: Handle) -> bool {
         let outlasts_outage = !file.has_close_failed.load(Ordering::Relaxed);
-        let release = async {
-            if file.may_be_refused.load(Ordering::Relaxed) {
-                self.filesystem.commits.take_back_emptying(handle).await;
-            }
-            self.filesystem.handles.try_release(handle, outlasts_outage).await
-        };
+        let release = self.filesystem.handles.try_release(handle, outlasts_outage);
         file.committing(Proof::Released(handle), release).await
     }
 

@@ -44,6 +44,7 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
         pid_file,
         network: TlsNetwork::inherit(volume.url.clone(), particulars.address, sockets)?,
         may_store: Some(particulars.may_store),
+        splits_truncating_opens: particulars.splits_truncating_opens,
         snapshot: particulars.snapshot,
         mount,
         volume,
