@@ -14,6 +14,7 @@ mod facts;
 mod former;
 mod former_sizes;
 mod lookups;
+mod returning;
 mod unconditional;
 
 use std::sync::{Arc, Weak};
@@ -30,6 +31,7 @@ use self::former::Former;
 pub use self::former::Protection;
 use self::former_sizes::FormerSizes;
 use self::lookups::Lookups;
+use self::returning::Returning;
 pub(crate) use self::unconditional::{UnconditionalReply, Unconditionals};
 use crate::order::ReplyMark;
 use crate::receipts::{Delivery, Receipt, Unsent};
@@ -60,6 +62,9 @@ pub struct KernelCopy {
     least_size: u64,
     /// Where the WRITE that is being staged ends.
     writing_to: Option<u64>,
+    returning: Option<Box<Returning>>,
+    /// The last change that such a call's end has counted as.
+    pub(crate) last_overshoot: u64,
     /// Shared by the notifications that are raising the size, with the largest size that any of them brings.
     raising: (Weak<()>, u64),
     /// What a CREATE showed its caller, whose `open` has yet to ask again for the kernel's check of permissions.
@@ -169,6 +174,7 @@ impl KernelCopy {
     }
 
     fn tell_facts(&mut self, facts: Facts) -> u64 {
+        self.returning.iter_mut().for_each(|write| write.overshoots |= facts.size < write.end);
         self.least_size = self.told.map_or(facts.size, |_| self.least_size().min(facts.size));
         if let Some(old) = self.told.replace(facts).filter(|told| *told != facts) {
             self.changes += 1;
@@ -228,6 +234,7 @@ impl KernelCopy {
 impl KernelCopy {
     /// Records that the kernel has taken the unconditional replies that `receipt` is for.
     pub fn accept(&mut self, receipt: Receipt) {
+        self.end_return(receipt);
         for reply in self.unconditional.taken_by(receipt) {
             // A reply that was never computed ended in an error, and showed no attributes.
             if let Some(change) = reply.change {
@@ -257,7 +264,8 @@ impl KernelCopy {
     }
 
     pub(crate) fn to_record(&self) -> Option<CopyRecord> {
-        let (is_taken, least_size) = (self.has(self.changes), self.least_size());
+        let (is_taken, least_size) =
+            (self.has(self.changes) && !self.may_overshoot(), self.least_size());
         Some(CopyRecord { told: self.told?, is_taken, least_size })
     }
 
@@ -309,6 +317,44 @@ impl KernelCopy {
         }
     }
 
+    /// See [`crate::Mirror::finish_write`].
+    pub(crate) fn begin_return(
+        &mut self,
+        (writer, node): (Thread, NodeId),
+        end: u64,
+        true_end: u64,
+    ) -> Option<u64> {
+        self.end_return(Receipt::Lock(node));
+        let size = Some(true_end.min(self.told?.size)).filter(|size| *size < end);
+        let (overshoots, is_followed) = (size.is_some(), false);
+        self.returning = Some(Box::new(Returning { writer, node, end, overshoots, is_followed }));
+        size
+    }
+
+    /// Nothing shows whether the kernel took a smaller size before or after the call's end, so the copy counts as out of date.
+    pub(crate) fn end_return(&mut self, receipt: Receipt) {
+        if let Some(write) = self.returning.take_if(|write| write.is_ended_by(receipt))
+            && write.overshoots
+        {
+            self.changes += 1;
+            self.last_overshoot = self.changes;
+            self.former_sizes.add(write.end, self.changes);
+        }
+    }
+
+    pub(crate) fn may_overshoot(&self) -> bool {
+        self.returning.as_ref().is_some_and(|write| write.overshoots)
+    }
+
+    pub(crate) fn is_followed(&self) -> bool {
+        self.returning.as_ref().is_some_and(|write| write.is_followed)
+    }
+
+    /// Returns whether there is a call for the caller to follow.
+    pub(crate) fn begin_following(&mut self) -> bool {
+        self.returning.as_mut().is_some_and(|it| !std::mem::replace(&mut it.is_followed, true))
+    }
+
     /// Records a store to a page that ends at `end`, which the kernel's size must have reached.
     pub(crate) fn stored_to(&mut self, end: u64, now: ReplyMark) {
         (self.least_size, self.last.proved) = (self.least_size.max(end), now);
@@ -357,7 +403,8 @@ impl KernelCopy {
         self.last.contradicted > mark || self.last.told > mark && is_sought(self.size_told())
     }
 
-    pub(crate) fn size_told(&self) -> u64 {
+    /// The size that the copy will have once it has the latest change.
+    pub fn size_told(&self) -> u64 {
         self.told.map_or(0, |told| told.size)
     }
 

@@ -11,6 +11,7 @@ mod references;
 mod replies;
 mod sizes;
 mod stamps;
+mod writes;
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};

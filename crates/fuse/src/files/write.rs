@@ -97,6 +97,21 @@ impl Writes {
         }
         file.holders.lock().note_bytes(write.caller.thread);
         let meaning = self.meaning_of((handle, &file), &write).await;
+        let (thread, offset) = (write.caller.thread, write.offset);
+        let true_offset = match meaning.position {
+            Position::End => offset.min(self.nodes.copy(file.ino, |copy| copy.size_told())),
+            Position::At(_) | Position::InDoubt(_) => offset,
+        };
+        let finish = async |length: u32| {
+            let [end, true_end] = [offset, true_offset].map(|start| start + u64::from(length));
+            if let Some(size) = self.cache.mirror.finish_write(file.ino, thread, end, true_end)
+                && self.nodes.may_be_mapped(file.ino)
+            {
+                // Until the size is corrected, only a READ keeps `sendfile` from the zeros beyond it.
+                Box::pin(self.notifier.drop_pages_unless_locked(file.ino.into(), size..end)).await;
+            }
+            Ok(length)
+        };
         if let Some(outcome) = file.write_calls.saved_already(meaning.piece) {
             let length = outcome?;
             // The kernel raises its size for these bytes now, whatever it has been told since they were saved.
@@ -104,7 +119,7 @@ impl Writes {
             self.nodes.begin_write(file.ino, write.caller.thread, end);
             self.nodes.end_write(file.ino, false);
             self.nodes.note_written_to(write.caller.thread, file.ino, end);
-            return Ok(length);
+            return finish(length).await;
         }
         let outcome = match meaning.syncing {
             Syncing::Call { calls_before } => {
@@ -116,7 +131,7 @@ impl Writes {
         if outcome.is_err() {
             file.write_calls.note_refusal().await;
         }
-        outcome
+        finish(outcome?).await
     }
 
     async fn write_piece(

@@ -53,6 +53,10 @@ impl<D: Driver> Mirror<D> {
             .await;
             change = nodes.copy(node, |copy| copy.changes);
         }
+        if nodes.copy(node, |copy| copy.may_overshoot()) {
+            Box::pin(self.outlast_overshoot(node, caller)).await;
+        }
+        change = change.max(nodes.copy(node, |copy| copy.last_overshoot));
         if nodes.copy(node, |copy| !copy.has(change)) {
             let deadlock = || self.watch_for_deadlock(node, caller).map(Err);
             Box::pin(first(self.bring(node, change, caller), deadlock())).await?;

@@ -7,6 +7,7 @@ use tarn_linux::threads::Thread;
 use super::Nodes;
 use crate::file::{Access, Open};
 use crate::order::ReplyMark;
+use crate::receipts::Receipt;
 
 impl Nodes {
     /// Records a new handle, and returns what [`Self::release`] needs.
@@ -31,7 +32,8 @@ impl Nodes {
             let open = node.open.as_mut().filter(|open| open.since == since)?;
             open.handles.swap_remove(open.handles.iter().position(|handle| *handle == access)?);
             open.paged_writers -= usize::from(access.writes_pages());
-            node.open.take_if(|open| open.handles.is_empty())
+            let closed = node.open.take_if(|open| open.handles.is_empty());
+            closed.inspect(|_| node.copy.end_return(Receipt::Lock(ino.into())))
         });
     }
 
