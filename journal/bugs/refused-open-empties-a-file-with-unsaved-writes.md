@@ -13,3 +13,6 @@
 **Cost.** An `open` with `O_TRUNC` waits for the commit of other descriptors' writes, and gives `EIO` if an outage prevents that. Each write looks its handle up once more. Neither was measured.
 
 **Tests.** `refused-open-empties-a-file-with-unsaved-writes` and `fsync-overtakes-a-refused-opens-release`.
+
+**Since then.** This fix has been deleted, and what it left is mended: nothing is emptied [until the kernel has granted the open](../truncating-opens.md).
+The model of `like-ext4` had been made to demand the commit before such an open. It is again as it was before that, with the same seeds and calls.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `refused-open-empties-the-file`.
+
+**Since then.** This fix has been deleted, and what it left is mended: nothing is emptied [until the kernel has granted the open](../truncating-opens.md).

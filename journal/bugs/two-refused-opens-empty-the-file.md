@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `two-refused-opens-empty-the-file`.
+
+**Since then.** This fix has been deleted, and what it left is mended: nothing is emptied [until the kernel has granted the open](../truncating-opens.md).

@@ -1,12 +1,4 @@
-"""A program has stored to a mapped file when Landlock refuses an `open` of it with `O_TRUNC`. Its `msync`, `fsync` and close succeed, and the stores are gone.
-
-Kind: lost-data
-Needs: plain use, with Landlock
-Promise: 49, that all else works as on a local disk, and 1.
-Cause: read, not traced. `open_handle` (fuse/src/files/handles.rs) commits only what is staged. It then stages the truncation and drops the dirty pages, which the RELEASE cannot bring back.
-Fix: have dirty pages written back before `commit_before_emptying`, or do without FUSE_ATOMIC_O_TRUNC.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A mapping keeps its stores when Landlock refuses an `open` of its file with `O_TRUNC`."""
 import ctypes
 import mmap
 import os

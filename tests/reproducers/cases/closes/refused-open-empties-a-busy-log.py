@@ -1,12 +1,4 @@
-"""A program appends a line to a saved log every millisecond. Landlock refuses another `open` of it with `O_TRUNC`. The saved lines are gone on every mount, and no call of the writer fails.
-
-Kind: lost-data
-Needs: plain use, with Landlock
-Promise: 49, that all else works as on a local disk, and 1.
-Cause: read, not traced. A write is staged between the OPEN and its RELEASE, so `take_back_emptying` (fs/src/commit.rs) leaves the truncation.
-Fix: do without FUSE_ATOMIC_O_TRUNC, or keep other handles' writes apart until the open is known to have succeeded.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A log that is being appended to keeps its saved lines when Landlock refuses an `open` of it with `O_TRUNC`."""
 import ctypes
 import os
 import struct

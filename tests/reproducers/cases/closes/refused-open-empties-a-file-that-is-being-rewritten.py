@@ -1,11 +1,4 @@
-"""A program is rewriting a file when Landlock refuses another `open` of it with `O_TRUNC`. Its `fsync` succeeds, and the file is empty.
-
-Kind: lost-data
-Needs: plain use, with Landlock
-Promise: 49, that all else works as on a local disk, and 1.
-Cause: half a rewrite must not be committed, so the OPEN's truncation replaces its staged bytes, and the RELEASE cannot bring them back.
-Fix: do without FUSE_ATOMIC_O_TRUNC, or keep the replaced writes until the open is known to have succeeded.
-"""
+"""A rewrite keeps its bytes when Landlock refuses another `open` of its file with `O_TRUNC`."""
 import ctypes
 import os
 import struct

@@ -1,13 +1,4 @@
-"""A program under `ulimit -f` appends to a log that another mount keeps small by truncating it. Once all that it has ever written reaches the limit, a record is cut in half, though the log is far below it.
-
-Kind: wrong-answer
-Needs: plain use
-Promise: 26, "no `O_APPEND` write is lost, split, repeated or overlapped", and 25.
-Cause: the kernel applies RLIMIT_FSIZE at the end that it knows. Another mount's truncation is told only to kernels that have the file open for
-reading, so for a write-only log that end only grows. Only read.
-Fix: have the kernel's size corrected after a truncation for files that are open for appending too, or when an append's offset lies beyond the true end.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""`ulimit -f` cuts no append to a log that another mount keeps small by truncating it."""
 import os
 import resource
 import time

@@ -1,15 +1,4 @@
-"""After another mount's truncation has raced with a synchronous append, `lseek(SEEK_END)` keeps giving the old size plus that record. A record that is written there follows zeros that nobody wrote.
-
-Kind: wrong-answer
-Needs: plain use (on that mount the file is also open for reading, and with `O_WRONLY | O_DSYNC`)
-Promise: 25, that with no fault several mounts' calls leave a file as on a disk, and 2. crates/fuse/README.md says that a seek to the end is held back
-until the kernel has taken the new size.
-Cause: not traced. It needs a handle that writes through the kernel's pages. The kernel ends the append with its old size plus the record, but the
-mirror seems to count the smaller size as taken. So `catch_up` brings nothing, and `under_lock` in crates/mirror/src/mirror/paged_writers.rs then voids the
-reply to the seek's GETATTR, which would have mended it. An `fstat` does mend it.
-Fix: count the kernel's copy as out of date after a WRITE that ends beyond a size which was told while it was under way.
-Seen: 3 of 3 runs; the control, whose calls do not overlap, held in 1 of 1.
-"""
+"""After another mount's truncation has raced with a synchronous append, `lseek(SEEK_END)` finds the file's true end."""
 import os
 import threading
 import time

@@ -1,15 +1,4 @@
-"""After a synchronous append has raced with other mounts' truncations, and every call has returned, `sendfile` sends zeros that the file never held, or stops before its end.
-
-Kind: wrong-answer
-Needs: plain use
-Promise: 42, that after a commit all mounts' `sendfile` shows its bytes, and 44. Its exception is for a file that another mount is growing just then,
-but here all have been quiet for a second. `FIONREAD` is wrong far more often, with two mounts, and also after a plain append and close.
-Cause: not traced. The kernel ends a WRITE by raising its size to that request's end, whatever it was told meanwhile. The mirror seems to count the
-size that it told as taken, so `has_miscounted_appends` and `catch_up` in crates/mirror find nothing to do. It is probably that of
-seek-to-the-end-finds-a-size-that-never-was, but needs no handle that writes through the kernel's pages.
-Fix: take no size as the kernel's if it was told while a WRITE was under way, and bring it again once that call has returned.
-Seen: 3 of 3 runs; the control, whose calls do not overlap, held in 1 of 1.
-"""
+"""Once a synchronous append and other mounts' truncations have all returned, `sendfile` sends just the file's bytes on every mount."""
 import os
 import random
 import threading
