@@ -52,8 +52,7 @@ pub async fn diff(
     from: &Store,
     to: &Store,
 ) -> Result<Vec<Difference>, VolumeError> {
-    let take = |store| StoredView::take(volume.host(), store);
-    let (from, to) = try_join(take(from), take(to)).await?;
+    let (from, to) = try_join(StoredView::take_whole(from), StoredView::take_whole(to)).await?;
     let suspects = suspects(volume, &from, &to).await?;
     let (from, to) = (&Lookup::of(&from), &Lookup::of(&to));
     let in_lanes: InodeRanges =

@@ -59,6 +59,9 @@ pub enum VolumeError {
     /// A restore would replace this.
     #[error("{0} exists")]
     PathExists(PathBuf),
+    /// A restore has failed, and could not take back what it had put in place.
+    #[error("{0}. Some names may have been restored, and what they held is at {1}-NUMBER")]
+    PartlyRestored(Box<Self>, PathBuf),
     /// Its dead mounts' lanes could not be taken over.
     #[error(transparent)]
     Mount(#[from] MountError),
@@ -74,7 +77,7 @@ pub enum VolumeError {
     /// It cannot be destroyed before these are deleted.
     #[error("it has snapshots: {}", .0.join(", "))]
     HasSnapshots(Vec<String>),
-    /// Its lanes cannot be read whole, so a fork would lack something that was saved.
+    /// Part of it cannot be read, so the result would lack something that was saved.
     #[error(transparent)]
     Damaged(Problem),
     /// It is a copy of a fork or a snapshot, so nothing would keep what a fork of it inherits.

@@ -16,6 +16,7 @@ use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::{Tails, list_pins};
 
 use crate::fork::{Moment, Source, base, has_same_ancestors, new_id};
+use crate::head::read_head;
 use crate::history::{reopen, volume_of};
 use crate::pins::holder_of;
 use crate::stored_view::current_head;
@@ -160,10 +161,21 @@ impl Hold {
             pause = match self.renew().await {
                 Ok(()) => RENEWAL,
                 Err(VolumeError::Store(StoreError::Unavailable(_))) => Duration::ZERO,
-                Err(VolumeError::Store(_)) => AFTER_REFUSAL,
+                Err(VolumeError::Store(_)) => {
+                    let _ = self.learn_encryption().await;
+                    AFTER_REFUSAL
+                }
                 Err(error) => return error,
             };
         }
+    }
+
+    /// A reader does not keep its volume from being given another key.
+    async fn learn_encryption(&self) -> Result<(), VolumeError> {
+        let present = volume_of(&self.store)?;
+        read_head(&present).await?;
+        self.store.anticipate_encryption(present.encryption());
+        Ok(())
     }
 
     /// Removes the pin, and finishes deleting the snapshot if only this was holding that up.

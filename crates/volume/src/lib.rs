@@ -3,6 +3,7 @@
 mod abandonment;
 mod access_list;
 mod catalogue;
+mod chunk_check;
 mod copy;
 mod create;
 mod deletion;
@@ -59,7 +60,7 @@ pub use problem::Problem;
 pub use purge::{check_purged, release_dead_pins};
 pub use recovery::{Stalled, recover};
 pub use rekey::rekey;
-pub use restore::{Existing, restore};
+pub use restore::{Existing, Restored, restore};
 pub use retire::release_stale_pins;
 pub use rollback::{RolledBack, rollback};
 pub use sizes::{Sizes, count_sizes, count_stored_bytes};

@@ -3,20 +3,22 @@
 //! It is exported into a private directory beside its place, and renamed once it is whole. So it goes through the
 //! mount like any program's work, under the caller's rights and the quota, and gets new inodes.
 
+mod placing;
+
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rustix::fs::{Mode, OFlags, RenameFlags, fsync, mkdirat, openat, renameat_with};
-use rustix::io::Errno;
+use rustix::fs::{Mode, OFlags, fsync, mkdirat, openat};
 use rustix::process::{getegid, geteuid};
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_store::Store;
 
+use self::placing::{Destination, remove};
 use crate::error::At;
 use crate::export::export_inodes;
 use crate::inode::Inode;
@@ -33,6 +35,15 @@ pub enum Existing {
     Replace,
 }
 
+/// What a restore did.
+#[derive(Debug)]
+pub struct Restored {
+    /// How the copying went.
+    pub exported: Exported,
+    /// The replaced trees, under their spare names, that could not be removed.
+    pub leftovers: Vec<(PathBuf, io::Error)>,
+}
+
 /// Copies `path`, which starts from the volume's root, from `source` into the mount at `root`. The directories above
 /// it that have gone come back too. An empty path stands for each name in the root.
 ///
@@ -43,8 +54,8 @@ pub async fn restore(
     root: &Path,
     existing: Existing,
     on_progress: OnProgress<'_>,
-) -> Result<Exported, VolumeError> {
-    let view = StoredView::take(source.host(), source).await?;
+) -> Result<Restored, VolumeError> {
+    let view = StoredView::take_whole(source).await?;
     let lookup = Lookup::of(&view);
     let mut chain = chain_to(&lookup, path).await?;
 
@@ -70,36 +81,30 @@ pub async fn restore(
 
     let scratch_name = format!(".tarn-restore-{:016x}", source.host().random());
     mkdirat(&parent, &scratch_name, Mode::RWXU).at(&parent_path)?;
+    let destination = Destination { directory: parent, path: parent_path };
+    let Destination { directory: parent, path: parent_path } = &destination;
+    let mut unwanted = vec![scratch_name.clone()];
     let outcome = async {
-        let scratch = open_directory(&parent, scratch_name.as_ref()).at(&parent_path)?;
+        let scratch = open_directory(parent, scratch_name.as_ref()).at(parent_path)?;
         let exported = export_inodes(
             source.host(),
             &view,
             inodes.into_values(),
             &guarded_path::path_of(&scratch),
-            &parent_path,
+            parent_path,
             on_progress,
         )
         .await?;
         if exported.problems.is_empty() && exported.refused.is_empty() {
-            for name in &names {
-                let rename = |flags| renameat_with(&scratch, name, &parent, name, flags);
-                match rename(RenameFlags::NOREPLACE) {
-                    Err(Errno::EXIST) if existing == Existing::Replace => {
-                        rename(RenameFlags::EXCHANGE)
-                    }
-                    outcome => outcome,
-                }
-                .at(&parent_path.join(name))?;
-            }
+            unwanted.extend(destination.receive((&scratch, &scratch_name), &names, existing)?);
         }
         Ok::<_, VolumeError>(exported)
     };
     let outcome = outcome.await;
-    let removed = fs::remove_dir_all(guarded_path::path_of(&parent).join(&scratch_name));
+    let left = |name: &String| Some((parent_path.join(name), remove(parent, name.as_ref()).err()?));
+    let leftovers = unwanted.iter().filter_map(left).collect();
     let exported = outcome?;
-    fsync(&parent).at(&parent_path)?;
-    removed.at(&parent_path.join(scratch_name)).map(|()| exported)
+    fsync(parent).at(parent_path).map(|()| Restored { exported, leftovers })
 }
 
 fn open_directory(parent: &File, name: &OsStr) -> io::Result<File> {

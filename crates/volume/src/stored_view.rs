@@ -44,6 +44,19 @@ impl StoredView {
         Err(VolumeError::Busy)
     }
 
+    /// The same for a job that cannot report damage and carry on. It fails unless the lanes are whole.
+    pub(crate) async fn take_whole(store: &Store) -> Result<Self, VolumeError> {
+        let mut attempts = Attempts::default();
+        loop {
+            let view = Self::take(store.host(), store).await?;
+            let problems = view.problems();
+            let Some(first) = problems.first() else { return Ok(view) };
+            if !attempts.should_repeat(store, &view, &problems).await? {
+                return Err(VolumeError::Damaged(first.clone()));
+            }
+        }
+    }
+
     /// What is wrong with the lanes.
     pub(crate) fn problems(&self) -> Vec<Problem> {
         self.tails.flaws().map(Problem::from).collect()

@@ -10,7 +10,7 @@ use tarn_api::Kind;
 use tarn_format::Ino;
 use tarn_fuse::{Batch, mount_points};
 use tarn_s3::VolumeUrl;
-use tarn_volume::{Existing, Exported};
+use tarn_volume::{Existing, Exported, Restored};
 
 use crate::earlier::{Earlier, holding};
 use crate::failure::Failure;
@@ -74,7 +74,8 @@ async fn restore(Args { path, from, replace, format }: &Args) -> Result<(), Fail
         async |store| tarn_volume::restore(&store, inner, &mount.directory, existing, &show).await;
     let restored = holding(store, work).await;
     bar.finish_and_clear();
-    let Exported { progress, problems, refused, unfinished, .. } = restored?;
+    let Restored { exported, leftovers } = restored?;
+    let Exported { progress, problems, refused, unfinished, .. } = exported;
     if let Some(problem) = problems.first() {
         return Err(Failure::new(problem)
             .hint("Nothing has changed. `tarn export` rescues what can be read."));
@@ -83,11 +84,21 @@ async fn restore(Args { path, from, replace, format }: &Args) -> Result<(), Fail
         return Err(Failure::at(&path, error).hint("Nothing has changed."));
     }
     batch.map_or(Ok(()), Batch::end)?;
-    let lacking: Vec<_> =
-        unfinished.iter().map(|(path, error)| format!("{}: {error}", path.display())).collect();
+    let [lacking, leftovers] = [unfinished, leftovers].map(|paths| {
+        Vec::from_iter(paths.iter().map(|(path, error)| format!("{}: {error}", path.display())))
+    });
     let (path, bytes) = (path.to_string_lossy(), progress.bytes_done);
-    let json = json!({ "path": path, "from": name, "bytes": bytes, "lacking_attributes": lacking });
+    let json = json!({
+        "path": path,
+        "from": name,
+        "bytes": bytes,
+        "lacking_attributes": lacking,
+        "leftovers": leftovers,
+    });
     let warnings = lacking.iter().map(|it| format!("Lacks some attributes: {it}"));
+    let warnings = warnings.chain(
+        leftovers.iter().map(|it| format!("What was replaced could not be removed from {it}")),
+    );
     format.confirm(
         json,
         warnings.chain([format!("Restored {path} from {name}: {}.", HumanBytes(bytes))]),

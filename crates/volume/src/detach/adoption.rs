@@ -9,6 +9,7 @@ use tarn_store::Store;
 use tarn_upkeep::packs_of;
 
 use super::dependants::Snapshot;
+use crate::chunk_check::{Chunks, blame};
 use crate::head::swap;
 use crate::stored_view::reader_of;
 use crate::{OnProgress, Points, Problem, Progress, VolumeError};
@@ -26,6 +27,7 @@ pub(super) async fn adopt(
 ) -> Result<u64, VolumeError> {
     let mut objects = used_objects(store, head, snapshots).await?;
     objects.retain(|object| head.inherits(*object));
+    check_chunks(store, head, snapshots).await?;
     let (count, directory) =
         (objects.len() as u64, head.kinship.clone().unwrap_or_default().adopted_directory());
     let mut copies = stream::iter(objects)
@@ -72,6 +74,38 @@ async fn used_objects(
         add(&reader_of(&snapshot.store, head.volume), &snapshot.head.manifest, true).await?;
     }
     Ok(objects)
+}
+
+/// Fails if a file needs an inherited chunk that is damaged. The ancestor's owner may yet mend that, but not its copy.
+async fn check_chunks(
+    store: &Store,
+    head: &Head,
+    snapshots: &[Snapshot],
+) -> Result<(), VolumeError> {
+    let (reader, points) = (reader_of(store, head.volume), Points::read(store).await?);
+    let own = points.timeline.points.iter().map(|it| &it.manifest).chain([&head.manifest]);
+    let of_snapshots = snapshots.iter().map(|it| (&it.store, &it.head.manifest));
+    let indexes = Vec::from_iter(own.map(|manifest| (store, manifest)).chain(of_snapshots));
+    let (mut chunks, mut seen) = (Chunks::default(), BTreeSet::new());
+    for (holder, manifest) in &indexes {
+        let reader = reader_of(holder, head.volume);
+        for run in &manifest.runs {
+            // Two snapshots can each have a run of their own under one name.
+            let object = run.contents.object;
+            if seen.insert((holder.cache_scopes(head.volume)(object), object)) {
+                chunks.add(&reader, run).await?;
+            }
+        }
+    }
+    let inherited = |object, all| Ok(if head.inherits(object) { all } else { BTreeSet::new() });
+    let (mut bad, mut problems) = (chunks.find_bad(store, &reader, inherited).await?, Vec::new());
+    for (holder, manifest) in indexes {
+        if !bad.is_empty() {
+            let reader = reader_of(holder, head.volume);
+            blame(&reader, &manifest.runs, &mut bad, &mut problems).await?;
+        }
+    }
+    problems.pop().map_or(Ok(()), |problem| Err(VolumeError::Damaged(problem)))
 }
 
 /// Gives the object's size, and how many bytes were sent.

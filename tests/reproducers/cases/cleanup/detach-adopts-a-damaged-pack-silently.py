@@ -1,12 +1,4 @@
-"""`tarn detach` copies a parent's pack that has a flipped bit, and succeeds with no warning. The fork now owns the damaged copy.
-
-Kind: wrong-answer
-Needs: a damaged object in the parent
-Promise: 215, and docs/operations.md: the ancestors can then be destroyed. Only 214, for a copy, promises in words to refuse a damaged source.
-Cause: `copy` in crates/volume/src/detach/adoption.rs checks its copy against the original, and not against the chunks' checksums. Only skimmed.
-Fix: check the live chunks, and fail with the pack's name before the parent's pin is dropped.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""`tarn detach` does not adopt a parent's damaged pack in silence."""
 import os
 
 FORK = "s3://b/fork"

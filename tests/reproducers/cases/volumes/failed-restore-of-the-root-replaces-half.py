@@ -1,14 +1,4 @@
-"""A user's `tarn restore --replace` of a whole mount fails at a read-only directory, when it has already replaced and deleted the names before it.
-
-Kind: broken-promise
-Needs: plain use (a user who is not root, and a directory of mode 555 at the top of the volume)
-Promise: 177, "`tarn restore` brings a path back whole, or leaves it".
-Cause: read, not traced. `restore` in crates/volume/src/restore.rs renames the root's names one by one, after they have their final modes. Only
-    a directory that the caller may write can change its parent, so that rename gives EACCES. The loop ends, and the scratch directory is
-    removed with the newer files that had been exchanged into it. Such a user can never restore a read-only directory by its own path either.
-Fix: set the modes of the top directories after their renames, as `Staging::place` does, and exchange the earlier names back if one fails.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A user's `tarn restore --replace` of a whole mount replaces every name or none, even beside a read-only directory."""
 import os
 import shutil
 import subprocess

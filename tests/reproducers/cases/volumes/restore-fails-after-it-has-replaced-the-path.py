@@ -1,14 +1,4 @@
-"""A user's `tarn restore --replace` says "cannot restore ... Permission denied", although it has replaced the path and deleted its newer files.
-
-It takes a read-only directory in the tree that is replaced, such as Go's module cache. The status is 5, which is also that of refused keys.
-
-Kind: wrong-answer
-Needs: plain use
-Promise: 177, "`tarn restore` brings a path back whole, or leaves it". A user who is told that it failed takes the path for left.
-Cause: read, not traced. `restore` (volume/src/restore.rs) returns the failure of `remove_dir_all`, which cannot empty a directory of mode 555 in the old tree.
-Fix: make those directories writable first, and only warn if the old tree cannot be removed.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A user's `tarn restore --replace` of a tree that has a read-only directory gives a status that matches what it has done."""
 import os
 import shutil
 import subprocess
