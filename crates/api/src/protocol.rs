@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,13 @@ pub struct MountRequest {
     pub options: Options,
     /// What only root may.
     pub root_options: RootOptions,
+}
+
+impl MountRequest {
+    /// A `cache_dir` for the mount on `directory` alone. The agent removes it once that mount has gone.
+    pub fn own_cache(directory: &Path) -> PathBuf {
+        directory.with_added_extension("tarn-cache")
+    }
 }
 
 /// The flags of `tarn mount` that affect only that mount.

@@ -5,7 +5,7 @@
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{StatVfs, StatVfsMountFlags, statvfs};
@@ -92,13 +92,9 @@ fn publish(agent: &Agent, calls: &Calls, asked: NodePublishVolumeRequest) -> Res
         options,
         ..MountRequest::default()
     };
-    request.root_options.cache_dir = Some(cache_of(directory));
-    let mounted = unless(Code::AlreadyExists, agent.mount(request).map_err(status));
-    // A kubelet does not unpublish what it has failed to publish.
-    if mounted.is_err() && mount_at(directory)?.is_none() {
-        remove_cache(directory)?;
-    }
-    if mounted?.is_some() {
+    // Pods share no cache, since a tenant who holds a volume's keys can forge the id that a cache goes by.
+    request.root_options.cache_dir = Some(MountRequest::own_cache(directory));
+    if unless(Code::AlreadyExists, agent.mount(request).map_err(status))?.is_some() {
         return Ok(());
     }
     let is_read_only = is_read_only || url.contains('@');
@@ -108,22 +104,25 @@ fn publish(agent: &Agent, calls: &Calls, asked: NodePublishVolumeRequest) -> Res
     }
 }
 
-/// Returns once all that the pod wrote is saved.
+/// Returns once all that the pod wrote is saved. It leaves another volume's mount alone.
 fn unpublish(agent: &Agent, asked: &NodeUnpublishVolumeRequest) -> Result<(), Status> {
     required("volume_id", &asked.volume_id)?;
     let directory = target(&asked.target_path)?;
+    let url = names::url("volume_id", &asked.volume_id).unwrap_or_default();
+    if unless(Code::NotFound, mount_at(directory))?
+        .flatten()
+        .is_some_and(|entry| !entry.may_be_of(&url))
+    {
+        return Ok(());
+    }
     unless(Code::NotFound, agent.unmount(directory).map_err(status))?;
     remove_cache(directory)?;
     unless(Code::NotFound, fs::remove_dir(directory).map_err(|it| at(directory, it))).map(drop)
 }
 
-/// Pods share no cache, since a tenant who holds a volume's keys can forge the id that a cache goes by.
-fn cache_of(directory: &Path) -> PathBuf {
-    directory.with_added_extension("tarn-cache")
-}
-
+/// The agent removes it, unless the machine has restarted since the mount was made.
 fn remove_cache(directory: &Path) -> Result<(), Status> {
-    let cache = cache_of(directory);
+    let cache = MountRequest::own_cache(directory);
     unless(Code::NotFound, fs::remove_dir_all(&cache).map_err(|it| at(&cache, it))).map(drop)
 }
 
@@ -142,10 +141,8 @@ fn measure(asked: &NodeGetVolumeStatsRequest) -> Result<NodeGetVolumeStatsRespon
 
 /// Asks the mount of `url` on `directory` how it is. Its daemon answers from its tallies, and walks nothing.
 fn inspect(url: &str, directory: &Path) -> Result<StatVfs, Status> {
-    // The mount of a point in history is listed by that point's exact time, and not by the one that was asked for.
-    let volume = |url: &str| url.split_inclusive('@').next().map(str::to_owned);
     match mount_at(directory)? {
-        Some(entry) if volume(&entry.source) == volume(url) => {
+        Some(entry) if entry.may_be_of(url) => {
             statvfs(directory).map_err(|error| at(directory, error.into()))
         }
         _ => Err(Status::not_found(format!("{url} is not mounted at {directory:?}"))),

@@ -98,23 +98,29 @@ impl Order {
         let url = &self.url;
         let differs = |how: &str| Status::already_exists(format!("{url} is taken by {how}"));
         let found = find(tarn, url)?.ok_or(failure)?;
+        // A fork of a point has the volume itself for its parent. No snapshot's name has a colon.
+        let parent = self.parent.as_deref().map(|url| match url.rsplit_once('@') {
+            Some((volume, time)) if time.contains(':') => volume,
+            _ => url,
+        });
         match &*found.state {
-            // Nobody has been told of it, so it holds nothing.
-            "unfinished" if found.parent == self.parent => {
-                return destroy(tarn, url).and_then(|()| self.make(tarn));
-            }
             "retired" => return Err(differs("a deleted volume whose clones live on")),
-            _ if found.parent != self.parent => return Err(differs("a volume of another source")),
+            _ if found.parent.as_deref() != parent => {
+                return Err(differs("a volume of another source"));
+            }
+            // Nobody has been told of it, so it holds nothing.
+            "unfinished" => return destroy(tarn, url).and_then(|()| self.make(tarn)),
             _ => {}
         }
-        let quota = space(tarn, url, None)?.bytes_limit;
-        let is_large_enough = self.sizes.least <= quota.unwrap_or(0);
-        match self.sizes.chosen() {
-            _ if is_large_enough && self.sizes.allow_as_much_as(quota) => Ok(quota),
-            // The call that made the fork may have ended while it still had its parent's quota.
-            size if self.parent.is_some() && quota < size => self.size_fork(tarn),
-            _ => Err(differs("a volume of another size")),
+        let found = space(tarn, url, None)?;
+        let (quota, size) = (found.bytes_limit, self.sizes.chosen());
+        // The call that made the fork may have ended while it still had its parent's quota.
+        if parent.is_some() && size.is_some() {
+            Space { bytes_limit: size, ..found }.limit_if_enough()?;
+            return if quota == size { Ok(quota) } else { self.size_fork(tarn) };
         }
+        let fits = self.sizes.least <= quota.unwrap_or(0) && self.sizes.allow_as_much_as(quota);
+        if fits { Ok(quota) } else { Err(differs("a volume of another size")) }
     }
 
     fn make(&self, tarn: &Tarn) -> Result<Option<u64>, Status> {
@@ -135,8 +141,14 @@ impl Order {
     }
 
     fn size_fork(&self, tarn: &Tarn) -> Result<Option<u64>, Status> {
-        match space(tarn, &self.url, self.sizes.chosen())? {
-            Space { bytes: Some(bytes), bytes_limit: Some(limit) } if bytes > limit => Err(
+        space(tarn, &self.url, self.sizes.chosen())?.limit_if_enough()
+    }
+}
+
+impl Space {
+    fn limit_if_enough(self) -> Result<Option<u64>, Status> {
+        match self {
+            Self { bytes: Some(bytes), bytes_limit: Some(limit) } if bytes > limit => Err(
                 Status::out_of_range(format!("its source holds {bytes} bytes, so ask for more")),
             ),
             space => Ok(space.bytes_limit),

@@ -91,6 +91,15 @@ impl MountEntry {
         Ok(Self::find(&fs::read("/proc/self/mountinfo")?, directory))
     }
 
+    /// Whether mounting `url` can have made it. A point's mount has that point's exact time, and not the one that was asked for.
+    pub fn may_be_of(&self, url: &str) -> bool {
+        match (self.source.rsplit_once('@'), url.rsplit_once('@')) {
+            // No snapshot's name has a colon.
+            (Some((volume, time)), Some((asked, _))) if time.contains(':') => volume == asked,
+            _ => self.source == url,
+        }
+    }
+
     /// Takes the mount out of the tree, and fails if it is no longer the uppermost on its directory.
     ///
     /// Without root this takes `fusermount3`, which goes by path alone. And a new mount can be just like

@@ -111,16 +111,21 @@ pub(crate) fn serve(
 pub(crate) fn stop_mounts(socket: &Path) -> Result<(), Failure> {
     let stop = |record: Record| {
         let _lock = unmounting::lock(&record.directory)?;
-        let Some(entry) = record.mount()?.filter(|it| !mount_point::is_dead(it)) else {
-            return Ok(None);
-        };
+        let Some(entry) = record.mount()? else { return Ok(None) };
+        if mount_point::is_dead(&entry) {
+            return Ok(entry.unmount(Unmount::Abort).map(|()| None)?);
+        }
         let daemon = Daemon::connect(&entry)?.watch_for_exit()?;
-        // A daemon that cannot be signalled from here ends once its mount has gone.
-        entry.unmount(Unmount::Detach)?;
-        Ok::<_, Failure>(Some(thread::Builder::new().spawn(|| daemon.wait_for_exit())?))
+        // That fails below a dead mount, and the daemon must be stopped all the same.
+        let detached = entry.unmount(Unmount::Detach).map_err(Failure::from);
+        let wait = || daemon.wait_for_exit().and(detached);
+        Ok::<_, Failure>(Some(thread::Builder::new().spawn(wait)?))
     };
+    let mut records = Records::beside(socket).all()?;
+    // A mount takes those inside it out of the table.
+    records.sort_by(|one, other| other.directory.cmp(&one.directory));
     // All are begun, and all are awaited, before any failure is reported.
-    let stopping = Vec::from_iter(Records::beside(socket).all()?.into_iter().map(stop));
+    let stopping = Vec::from_iter(records.into_iter().map(stop));
     let stopping = stopping.into_iter().filter_map(Result::transpose);
     Vec::from_iter(stopping.map(|thread| thread?.join().expect("it does not panic")))
         .into_iter()
@@ -174,6 +179,8 @@ impl Agent {
     fn mount(&self, caller: Caller, request: MountRequest) -> Result<(), Failure> {
         let url = request.url.parse::<VolumeUrl>().map_err(Failure::new)?.to_string();
         let cannot_mount = |failure: Failure| failure.during(format!("cannot mount {url}"));
+        let own_cache = request.root_options.cache_dir.clone();
+        let own_cache = own_cache.filter(|it| *it == MountRequest::own_cache(&request.directory));
         let request = self.policy.admit(caller, request).map_err(cannot_mount)?;
         let directory = &request.directory;
         let claim = self.records.claim(directory)?;
@@ -185,7 +192,8 @@ impl Agent {
                 "a volume is mounted there already",
             )));
         }
-        let record = Record { url: url.clone(), directory: directory.clone(), user: caller.0 };
+        let record =
+            Record { url: url.clone(), directory: directory.clone(), user: caller.0, own_cache };
         // First, so that the next agent knows of the mount however soon this one is killed.
         claim.write(&record)?;
         self.policy.make_mount_point(directory);

@@ -14,6 +14,8 @@ pub(crate) use server::Control;
 
 /// Asks to be told how the daemon ends: [`SAVED`], or a failure.
 const AWAIT_EXIT: &str = "await-exit";
+/// May follow [`AWAIT_EXIT`], and has the effect of SIGTERM on whichever daemon has taken the connection.
+const STOP: &str = "stop";
 const SAVED: &str = "saved";
 /// Followed by the directory that the client has unmounted, as JSON. It asks the daemon to leave its own
 /// directory too. The answer is empty unless that has failed.

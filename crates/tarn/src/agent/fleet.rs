@@ -216,7 +216,7 @@ impl Known {
 
 impl Watched {
     fn describe(&self) -> Mounted {
-        let Record { url, directory, user } = Record::clone(&self.record);
+        let Record { url, directory, user, .. } = Record::clone(&self.record);
         let lapse = self.sample.as_ref().and_then(|sample| sample.vitals.lapse.clone());
         let state = match lapse {
             _ if self.is_dead => State::Dead,

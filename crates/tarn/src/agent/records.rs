@@ -16,13 +16,15 @@ pub(super) struct Record {
     pub(super) url: String,
     pub(super) directory: PathBuf,
     pub(super) user: u32,
+    /// A cache that goes with the mount.
+    pub(super) own_cache: Option<PathBuf>,
 }
 
 impl Record {
     /// The mount, if it is there.
     pub(super) fn mount(&self) -> io::Result<Option<MountEntry>> {
         Ok(MountEntry::at(&self.directory)?
-            .filter(|entry| entry.source == self.url && entry.owner == 0))
+            .filter(|entry| entry.may_be_of(&self.url) && entry.owner == 0))
     }
 
     /// What follows the record is left from a longer one.
@@ -79,6 +81,12 @@ impl Claim {
     }
 
     pub(super) fn remove(self) {
+        if let Some(cache) = self.read().and_then(|record| record.own_cache)
+            && let Err(error) = fs::remove_dir_all(&cache)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(?cache, "cannot remove a mount's cache: {error}");
+        }
         // One that stays is removed by the next agent, which finds no mount for it.
         let _ = fs::remove_file(self.path);
     }

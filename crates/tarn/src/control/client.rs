@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
@@ -14,8 +15,9 @@ use rustix::process::{Pid, Signal, pidfd_send_signal};
 use serde::de::DeserializeOwned;
 use tarn_api::Kind;
 use tarn_fuse::MountEntry;
+use tarn_volume::guarded_path::path_of;
 
-use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, UPGRADE, VACATE, socket_folder};
+use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, STOP, UPGRADE, VACATE, socket_folder};
 use crate::failure::Failure;
 use crate::observer::Question;
 
@@ -29,12 +31,15 @@ pub(crate) struct Daemon {
     stream: UnixStream,
     /// Unknown if it is in another pid namespace.
     process: Option<(Pid, OwnedFd)>,
+    /// The socket's inode, which leads to the daemon's heirs too. Its name may come to be another mount's.
+    socket: File,
 }
 
 impl Daemon {
     pub(crate) fn connect(mount: &MountEntry) -> Result<Self, Failure> {
         let path = socket_folder(mount.owner).join(&mount.device);
-        let stream = UnixStream::connect(&path).map_err(|error| match error.kind() {
+        let socket = File::options().read(true).custom_flags(libc::O_PATH).open(&path);
+        let (daemon, user) = socket.and_then(Self::dial).map_err(|error| match error.kind() {
             io::ErrorKind::ConnectionRefused => {
                 Failure::of(Kind::Unreachable, "the mount's daemon has died")
                     .hint("Mount again, or clear the mount away with `tarn umount`.")
@@ -44,15 +49,21 @@ impl Daemon {
                 .hint("Run this as the user who mounted the volume, in the same container."),
         })?;
         // The folder is the owner's, who can make that name lead to anybody's socket.
-        let peer: libc::ucred = socket_option(&stream, libc::SO_PEERCRED)?;
-        if peer.uid != mount.owner {
+        if user != mount.owner {
             let path = path.display();
             return Err(Failure::new(format!("{path} leads to a process of another user")).hint(
                 "`findmnt -t fuse.tarn,fuseblk.tarn` shows who made the mount, as its user_id.",
             ));
         }
+        Ok(daemon)
+    }
+
+    /// Also gives the user who listens.
+    fn dial(socket: File) -> io::Result<(Self, u32)> {
+        let stream = UnixStream::connect(path_of(&socket))?;
+        let peer: libc::ucred = socket_option(&stream, libc::SO_PEERCRED)?;
         let process = Pid::from_raw(peer.pid).zip(peer_process(&stream));
-        Ok(Self { stream, process })
+        Ok((Self { stream, process, socket }, peer.uid))
     }
 
     pub(crate) fn pid(&self) -> Option<Pid> {
@@ -133,14 +144,23 @@ impl Daemon {
         Ok(self)
     }
 
-    /// Returns once the process is gone, with a failure unless it saved everything.
-    pub(crate) fn wait_for_exit(self) -> Result<(), Failure> {
-        // A copy of the mount in some other namespace would keep it serving for ever.
-        self.signal(Signal::TERM);
-        self.await_verdict().unwrap_or_else(|| {
-            Err(Failure::new("the daemon died before it had saved everything")
-                .hint("Whatever close or fsync confirmed is safe."))
-        })
+    /// Returns once the process is gone, and any heir of it, with a failure unless everything was saved.
+    pub(crate) fn wait_for_exit(mut self) -> Result<(), Failure> {
+        loop {
+            // A copy of the mount in some other namespace would keep it serving for ever.
+            self.signal(Signal::TERM);
+            // That process may have been replaced before the connection was taken. One that hangs up is exiting.
+            let _ = writeln!(self.stream, "{STOP}");
+            let socket = self.socket.try_clone()?;
+            if let Some(verdict) = self.await_verdict() {
+                return verdict;
+            }
+            let heir = Self::dial(socket).ok().and_then(|(it, _)| it.watch_for_exit().ok());
+            self = heir.ok_or_else(|| {
+                Failure::new("the daemon died before it had saved everything")
+                    .hint("Whatever close or fsync confirmed is safe.")
+            })?;
+        }
     }
 
     /// The same without asking it to stop. It gives nothing if the daemon has died, or has been replaced.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use rustix::process::geteuid;
+use rustix::process::{Signal, geteuid, getpid, kill_process};
 use tarn_fuse::Place;
 use tarn_host::blocking::Thread;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
@@ -18,7 +18,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 
-use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, UPGRADE, VACATE, socket_folder};
+use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, STOP, UPGRADE, VACATE, socket_folder};
 use crate::failure::Failure;
 use crate::observer::Observer;
 use crate::succession::program_identity;
@@ -136,7 +136,14 @@ async fn answer(
     let mut lines = BufReader::new(from_client.take(REQUEST_BYTES_MAX)).lines();
     let request = lines.next_line().await.ok()??;
     if request == AWAIT_EXIT {
-        let verdict = wait_for(&mut news, |news| news.verdict.clone()).await?;
+        let verdict = loop {
+            tokio::select! {
+                verdict = wait_for(&mut news, |news| news.verdict.clone()) => break verdict?,
+                Ok(Some(line)) = lines.next_line() => if line == STOP {
+                    kill_process(getpid(), Signal::TERM).ok()?;
+                },
+            }
+        };
         return to_client.write_all(verdict.as_bytes()).await.ok();
     }
     if let Some(unmounted) = request.strip_prefix(VACATE) {

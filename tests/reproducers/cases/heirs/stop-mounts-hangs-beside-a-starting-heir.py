@@ -1,14 +1,4 @@
-"""`tarn agent stop-mounts` hangs if it comes just as a daemon is being replaced and a program uses the mount. The heir is never told to stop, and serves on.
-
-Kind: crash-or-hang
-Needs: rare (the command connects in the few milliseconds between a daemon's end and its heir's start)
-Promise: 340, "`stop-mounts` ends all".
-Cause: read, not traced. `Daemon::connect` (crates/tarn/src/control/client.rs) gets the process that last began to listen, which is the dead
-    one, and `wait_for_exit` sends SIGTERM only to that. The heir then takes the request to await its exit, which never comes. Beside a
-    `tarn upgrade`, it was once seen to say instead that the daemon had died, and to leave the heir running.
-Fix: ask for the stop through the socket, and ask again if the daemon is replaced.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""`tarn agent stop-mounts` ends a mount whose daemon is just being replaced."""
 import os
 import signal
 import subprocess

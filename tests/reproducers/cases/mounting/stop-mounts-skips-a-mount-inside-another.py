@@ -1,13 +1,4 @@
-"""`tarn agent stop-mounts` succeeds, but neither stops nor waits for a mount whose directory is in another of the agent's mounts. A shutdown then loses its writes.
-
-Kind: broken-promise
-Needs: plain use (volumes are mounted inside a workspace, and are in use)
-Promise: 340, "`stop-mounts` ends all"; 80, SIGTERM "unmounts and commits".
-Cause: read, not traced. `stop_mounts` (crates/tarn/src/agent.rs) takes the records in the order of their directory's listing. To detach the
-    outer mount detaches the inner ones too, so `Record::mount` no longer finds those that come later, and their daemons get no signal.
-Fix: find and connect to every daemon before detaching any, and detach the deepest first.
-Seen: 4 of 4 runs; the control held in 1 of 1.
-"""
+"""`tarn agent stop-mounts` stops and awaits mounts that lie inside one another."""
 import os
 import subprocess
 import time
