@@ -11,7 +11,7 @@ use clap::Parser;
 use crate::failure::Failure;
 
 const NAME: &str = "mount.tarn";
-/// Options that are meant for `mount` or systemd, or that ask for what every mount does anyway.
+/// Options that are meant for `mount` or systemd, or that ask for no more than every mount does anyway.
 const IGNORED: &[&str] = &[
     "defaults",
     "rw",
@@ -21,6 +21,12 @@ const IGNORED: &[&str] = &[
     "_netdev",
     "comment",
     "nouser",
+    "user",
+    "users",
+    "owner",
+    "group",
+    "relatime",
+    "lazytime",
     "exec",
     "async",
     "nosuid",
@@ -66,6 +72,11 @@ pub(crate) fn run() -> Result<(), Failure> {
             ("remount", None) => {
                 return Err(Failure::new("a volume cannot be remounted").hint("Unmount it first."));
             }
+            ("noexec" | "suid" | "dev" | "sync" | "dirsync" | "atime" | "strictatime", None) => {
+                return Err(Failure::new(format!("a volume cannot be mounted with `{name}`")).hint(
+                    "Every mount is exec, nosuid, nodev, async and noatime. `user` implies noexec, so put `exec` after it.",
+                ));
+            }
             ("env-file", Some(path)) => tarn.envs(read_variables(Path::new(path))?),
             (flag, _) => tarn.arg(format!("--{flag}{value}")),
         };
@@ -88,12 +99,23 @@ fn read_variables(path: &Path) -> Result<Vec<(String, String)>, Failure> {
     lines.map(|(line, number)| parse_variable(line).ok_or_else(|| malformed(number))).collect()
 }
 
-/// As systemd reads it. A shell, or a library for `.env` files, would expand a `$` in a key.
+/// As systemd reads it, but for a comment at its end. A shell, or a library for `.env` files, would expand a `$` in a key.
 fn parse_variable(line: &str) -> Option<(String, String)> {
     let exported = line.strip_prefix("export").filter(|it| it.starts_with([' ', '\t']));
     let (name, value) = exported.unwrap_or(line).split_once('=')?;
-    let (name, value) = (name.trim(), value.trim());
-    let unquoted = ['"', '\''].iter().find_map(|&it| value.strip_prefix(it)?.strip_suffix(it));
+    let name = name.trim();
+    let is_end = |rest: &str| {
+        rest.is_empty() || rest.starts_with([' ', '\t']) && rest.trim_start().starts_with('#')
+    };
+    let unquoted = ['"', '\''].iter().find_map(|&quote| {
+        let inner = value.trim().strip_prefix(quote)?;
+        inner
+            .match_indices(quote)
+            .find(|(at, _)| is_end(&inner[at + 1..]))
+            .map(|(at, _)| &inner[..at])
+    });
+    let end = value.char_indices().find(|(at, _)| is_end(&value[*at..]));
+    let value = end.map_or(value, |(at, _)| &value[..at]).trim();
     let is_name =
         !name.is_empty() && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
     is_name.then(|| (name.to_owned(), unquoted.unwrap_or(value).to_owned()))
@@ -110,6 +132,9 @@ mod tests {
             ("KEY=--listen 0.0.0.0:7400", "--listen 0.0.0.0:7400"),
             ("export KEY=\"a b\"", "a b"),
             ("KEY = 'a'", "a"),
+            ("KEY=a  # whose it is", "a"),
+            ("KEY= # none", ""),
+            ("KEY='a # b' # it's quoted", "a # b"),
         ] {
             assert_eq!(parse_variable(line), Some(("KEY".into(), value.into())));
         }
