@@ -83,24 +83,28 @@ impl Mount {
     }
 
     /// Brings the view of a dormant mount up to the last checkpoint, for those who read it with no lease, and lets the mount
-    /// sleep on. Returns whether there may be later changes, which only [waking](Self::wake) would bring.
+    /// sleep on. Returns whether there may be later changes, which only [waking](Self::wake) would bring. That
+    /// includes those that have left the mount behind, for which waking fails.
     pub async fn glance(&self) -> bool {
         let (shared, setup) = (&self.shared, &self.shared.setup);
         let slumber =
             |it: &State| matches!(it.dormancy, Dormancy::Asleep).then_some(it.view.generation);
-        let Some(before) = slumber(&shared.state.read()) else { return false };
-        let Ok((current, _)) = head::read(setup, Precedence::Last, GRACE).await else {
-            return false;
+        let is_shut_out = || setup.store.is_superseded() || shared.state.read().is_turned_away();
+        let before = slumber(&shared.state.read());
+        let Some(before) = before else { return is_shut_out() };
+        let head = match head::read(setup, Precedence::Last, GRACE).await {
+            _ if is_shut_out() => return true,
+            Ok((current, _)) => current.head,
+            Err(error) => return matches!(error, MountError::NoVolume | MountError::Head(_)),
         };
-        let head = current.head;
         shared.with_state(|state| {
             // A glance that began later may have ended sooner.
             if slumber(state) == Some(before) && head.secret == state.secret {
                 let watermarks = Vec::from_iter(head.members.iter().map(Watermark::checkpointed));
                 state.view.reset(&head.manifest, &watermarks);
             }
-        });
-        !head.is_all_checkpointed()
+            head.secret != state.secret || !head.is_all_checkpointed()
+        })
     }
 }
 

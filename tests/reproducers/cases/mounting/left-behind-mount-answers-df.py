@@ -1,13 +1,4 @@
-"""A dormant mount whose volume has been rolled back fails other calls, but `df` succeeds for good with the old figures. So a monitor that uses `statfs` takes it for healthy.
-
-Kind: broken-promise
-Needs: plain use. A volume that is destroyed and made again, and a mount with read-only keys, each showed the same once.
-Promise: 197, "A dormant mount whose volume was destroyed, rolled back or given another log gives `EIO`", and 173, "earlier mounts fail every call".
-Cause: read, not traced. `Mount::glance` (coordination/src/mount/dormancy.rs) takes a head that it cannot read or use for "no later changes",
-    and `Quotas::space` (fs/src/quota.rs) then answers from the old view. Neither asks `why_left_behind`.
-Fix: fail STATFS with EIO once the mount has been left behind, or its glance shows that it has.
-Seen: 4 of 4 runs; the control held in 2 of 2.
-"""
+"""`df` fails, as other calls do, on a dormant mount whose volume has been rolled back."""
 import os
 
 from sleepers import await_sleep
