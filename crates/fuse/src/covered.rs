@@ -29,6 +29,21 @@ impl Covered {
         self.names.is_empty()
     }
 
+    /// Whether one of them is at `name` in `parent`, or below that.
+    pub(crate) async fn has_any_from(
+        &self,
+        filesystem: &Filesystem,
+        (parent, name): (Ino, &[u8]),
+    ) -> Result<bool> {
+        let top = BTreeSet::from_iter(filesystem.names.resolve(parent, name).await?);
+        for &ino in &self.inodes {
+            if is_within(filesystem, ino, &top).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(crate) fn may_hide(&self, path: &[u8]) -> bool {
         path.split(|byte| *byte == b'/').any(|name| self.names.contains(name))
     }

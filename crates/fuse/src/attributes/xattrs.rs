@@ -61,7 +61,8 @@ impl Xattrs {
         if let MARK | UNMARK = &name[..] {
             let entry = (self.nodes.ino(node), &value[..]);
             let _holding = self.notifier.holding(node);
-            return marks::answer(&self.filesystem, check.caller, entry, name == MARK).await;
+            let mount = &self.cache.own_calls.mount;
+            return marks::answer(&self.filesystem, mount, check.caller, entry, name == MARK).await;
         }
         let (ino, name) = (self.nodes.ino(node), settable(&name)?);
         self.cache.end_write_call(ino).await;

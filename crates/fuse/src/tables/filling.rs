@@ -47,9 +47,15 @@ impl Filling<'_, '_> {
     /// Checks that the audience could get into the directory from its root. A program may name any inode.
     fn reach(&mut self) -> Option<()> {
         let audience = &self.table.audience;
-        let is_known = |ino: Ino| ino == audience.root || self.table.table().inode(ino.0).is_some();
+        let is_known = |at_hand: &mut AtHand<'_>, ino: Ino| {
+            let still_leads = |(parent, name): &(Ino, Vec<u8>)| {
+                at_hand.entry(*parent, name).flatten().is_some_and(|entry| entry.ino == ino)
+            };
+            ino == audience.root || self.table.ways.get(&ino).is_some_and(still_leads)
+        };
         // A mount point's inode is not known for sure, so where there is any, only names show the way.
-        let is_uncovered = audience.covered.is_empty() || is_known(self.directory);
+        let is_uncovered =
+            audience.covered.is_empty() || is_known(&mut self.at_hand, self.directory);
         let (mut ino, mut is_way_known) = (is_uncovered.then_some(self.directory)?, true);
         for _ in 0..ANCESTORS_MAX {
             // A name that the audience has never given is a secret, unless its directory can be listed.
@@ -57,7 +63,7 @@ impl Filling<'_, '_> {
                 audience.may(SEARCH, ino, it) && (is_way_known || audience.may(READ, ino, it))
             };
             let attributes = self.at_hand.directory(ino).filter(leads_on)?;
-            is_way_known = is_known(ino);
+            is_way_known = is_known(&mut self.at_hand, ino);
             if ino == audience.root {
                 return Some(());
             }
@@ -87,6 +93,9 @@ impl Filling<'_, '_> {
         let (ino, kind) = match entry {
             _ if self.table.audience.covered.may_hide(name) => (0, Name::UNKNOWN),
             Some(entry) => {
+                if entry.kind == Kind::Directory {
+                    self.table.ways.insert(entry.ino, (self.directory, name.to_vec()));
+                }
                 self.add_inode(entry).map(|()| (entry.ino.0, type_bits(entry.kind).into()))?
             }
             None => (0, Name::ABSENT),

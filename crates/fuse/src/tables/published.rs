@@ -18,6 +18,8 @@ pub(super) struct Published {
     pub(super) audience: Audience,
     pub(super) is_in_use: bool,
     pub(super) debts: BTreeMap<Ino, Debt>,
+    /// The parent and the name under which each directory was last published.
+    pub(super) ways: BTreeMap<Ino, (Ino, Vec<u8>)>,
     /// The inodes of which anything is said, names included. It spares a recall a pass over the table.
     shown: BTreeSet<Ino>,
     writer: Writer<'static>,
@@ -49,8 +51,8 @@ impl Published {
         let device = [numbers.0, numbers.1].map(|it| it.parse().expect("it is a number")).into();
         let identity = Identity { device, root: audience.root.0, secret };
         let writer = Writer::new(Table(words.try_into().expect("that is its size")), identity);
-        let (debts, shown) = Default::default();
-        Ok(Self { audience, is_in_use: true, debts, shown, writer, memory })
+        let (debts, ways, shown) = Default::default();
+        Ok(Self { audience, is_in_use: true, debts, ways, shown, writer, memory })
     }
 
     pub(super) fn path(&self) -> &Path {
@@ -93,7 +95,7 @@ impl Published {
 
     pub(super) fn clear(&mut self) {
         self.writer.clear();
-        (self.shown, self.debts) = Default::default();
+        (self.shown, self.debts, self.ways) = Default::default();
     }
 
     pub(super) fn void_key(&mut self, key: &Key) {

@@ -61,6 +61,9 @@ fn set(given: &Path, is_rebuildable: bool) -> Result<(), Failure> {
                 .hint("`tarn status DIR` lists the marks.")
         }
         Some(libc::EPERM) => at(error).hint("Only the directory's owner, or root, may do that."),
+        Some(libc::EBUSY) => at(error).hint(
+            "Something is mounted on it or below it, or the daemon cannot see this program's mounts, as in a chroot.",
+        ),
         Some(libc::ENOSPC) => Failure::new("the volume has as many marks as it may")
             .hint("Remove some, or mark a directory that holds several."),
         _ => at(error),
