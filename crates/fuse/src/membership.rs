@@ -1,7 +1,7 @@
 //! Which batch or run a process is a member of.
 //!
 //! Members inherit their batch's tag. But `/proc` shows that to everybody, and anybody can take it on. So it counts only
-//! in a process of the user who began the batch, and in the descendants of one that carries it.
+//! in a process of the user who began the batch, and in the descendants of its maker, or of such a process that carries it.
 
 use std::iter::successors;
 
@@ -20,6 +20,7 @@ pub(crate) fn batch_of(batches: &Batches, thread: Thread, named: Option<u32>) ->
         user_of(thread, named) == Some(maker)
             || ancestors(thread)
                 .any(|it| user_of(it, None) == Some(maker) && tag_of(it) == Some(tag))
+            || batch_above(batches, thread) == Some(tag)
     };
     batches.admits(tag, comes_from).then_some(tag)
 }

@@ -1,7 +1,10 @@
 //! The gate, at which all that would leave the run waits for a barrier.
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
@@ -20,6 +23,7 @@ pub struct Gate {
     waiting: mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>,
     held_bytes: Arc<AtomicUsize>,
     chore: Arc<OnceLock<Chore>>,
+    is_shut: Arc<AtomicBool>,
 }
 
 struct Chore {
@@ -31,13 +35,14 @@ impl Gate {
     /// `barrier` is called on a thread of its own, and may block for as long as it must.
     pub fn new(mut barrier: impl FnMut() -> std::io::Result<()> + Send + 'static) -> Gate {
         let (waiting, mut arrivals) = mpsc::unbounded_channel::<Box<dyn FnOnce() + Send>>();
-        let gate = Gate { waiting, held_bytes: Arc::default(), chore: Arc::default() };
-        let chore = gate.chore.clone();
+        let (held_bytes, chore, is_shut) = Default::default();
+        let gate = Gate { waiting, held_bytes, chore, is_shut };
+        let (chore, is_shut) = (gate.chore.clone(), gate.is_shut.clone());
         std::thread::spawn(move || {
             let mut actions = Vec::new();
             while arrivals.blocking_recv_many(&mut actions, usize::MAX) > 0 {
                 chore.get().inspect(|chore| (chore.before)());
-                if barrier().is_err() {
+                if barrier().is_err() || is_shut.load(SeqCst) {
                     break;
                 }
                 chore.get().inspect(|chore| (chore.after)());
@@ -45,6 +50,11 @@ impl Gate {
             }
         });
         gate
+    }
+
+    /// Lets nothing pass that comes after this call.
+    pub(crate) fn shut(&self) {
+        self.is_shut.store(true, SeqCst);
     }
 
     /// Sets the one brief chore: what is done `before` each barrier, and `after` it but before anything passes.

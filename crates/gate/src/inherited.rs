@@ -126,6 +126,10 @@ fn treatment(
     let refuse = |kind: &str| Err(Failure::Unholdable(number, kind.to_owned()));
     let kind = FileType::from_raw_mode(stat.stx_mode.into());
     match kind {
+        // The filesystem takes it for the caller's alone, and so would not know that a member shares its pages.
+        FileType::RegularFile if file.0 == plan.gated_device && access == OFlags::RDWR => {
+            Err(Failure::Mappable(number))
+        }
         FileType::RegularFile if file.0 == plan.gated_device => Ok(Treatment::AsItIs),
         // A copy would not share its position, and programs do not write to their input.
         FileType::RegularFile if number == 0 => Ok(Treatment::AsItIs),

@@ -35,6 +35,8 @@ enum Event {
     Settled {
         status: i32,
     },
+    /// So have the streams that were finished by then, except for peers that do not read.
+    Flushed,
     /// No member is left, and nothing is held, except for peers that do not read.
     Drained,
     FrontGone,
@@ -77,7 +79,7 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
     let mut job = session.map(|session| Job::new(session, command, front));
     keeper.listen();
     let (mut running, mut reporter) = (Some(command), JoinSet::new());
-    let (mut settled, mut is_told, mut is_drained) = (None, false, false);
+    let (mut settled, mut is_told, mut is_flushed, mut is_drained) = (None, false, false, false);
     while !(is_told && is_drained) {
         match arrivals.recv().await.expect("the keeper has a sender") {
             Event::Child(child, status) if Some(child) == running => {
@@ -110,13 +112,16 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
                 settled = Some(status);
                 reporter.spawn(keeper.clone().report_delivery());
             }
+            Event::Flushed => is_flushed = true,
             Event::Drained => is_drained = true,
             Event::FrontGone if is_told => {}
-            Event::FrontGone => return Err(Failure::Abandoned),
-            Event::Shut(error) => return Err(Failure::Shut(error.to_string())),
+            Event::FrontGone => return keeper.fail(Failure::Abandoned),
+            Event::Shut(error) => return keeper.fail(Failure::Shut(error.to_string())),
         }
         // If nobody is left behind, the run's ports are free by the time that the caller has its status.
-        if let Some(status) = settled.take_if(|_| is_drained || members::has_children()) {
+        if let Some(status) =
+            settled.take_if(|_| is_drained || is_flushed && members::has_children())
+        {
             reporter.abort_all();
             let has_rest = keeper.network.has_stalled_peers();
             let outcome = match keeper.relays.take_unwritten() {
@@ -195,6 +200,12 @@ impl Keeper {
         });
     }
 
+    /// The members are about to be killed, and their streams must not then seem to have ended.
+    fn fail(&self, failure: Failure) -> Result<(), Failure> {
+        self.gate.shut();
+        Err(failure)
+    }
+
     fn tell(&self, event: Event) {
         _ = self.events.send(event);
     }
@@ -211,8 +222,10 @@ impl Keeper {
             tokio::join!(spawn_blocking(move || barrier.settle()), self.relays.flush());
         match settled.unwrap_or_else(|panic| Err(panic.into())) {
             Ok(()) => self.tell(Event::Settled { status }),
-            Err(error) => self.tell(Event::Shut(error)),
+            Err(error) => return self.tell(Event::Shut(error)),
         }
+        self.network.flush().await;
+        self.tell(Event::Flushed);
     }
 
     /// Tells the front, again and again, that only the run's peers are being waited for.

@@ -14,6 +14,7 @@ mod kept;
 mod namespace;
 mod netlink;
 mod outbound;
+mod owners;
 mod packets;
 mod reservations;
 mod sides;
@@ -46,7 +47,7 @@ const PRUNING_PAUSE: Duration = Duration::from_millis(20);
 pub struct NetworkOptions {
     /// The paths of Unix sockets outside the run that members may use, unheld.
     pub exempt_sockets: Vec<PathBuf>,
-    /// Who owns the sockets outside, as a firewall sees them, if not the keeper.
+    /// The user that the command starts as, if not the keeper's.
     pub user: Option<User>,
     /// Told of each Unix socket outside the run that a member is refused, once.
     pub on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
@@ -112,19 +113,23 @@ impl Network {
             inbound.prune(None),
             datagrams.prune(None),
             kept.prune(None),
-            sides.finish_relays()
+            sides.ending.after_members()
         );
     }
 
-    /// Whether [`drain`](Self::drain) has left bytes for such a peer.
+    /// The same for the streams that members have finished by now, while others may go on.
+    pub async fn flush(&self) {
+        self.supervisor.sides.ending.after_command().await;
+    }
+
+    /// Whether either has left bytes for such a peer.
     pub fn has_stalled_peers(&self) -> bool {
-        !self.supervisor.sides.stalled.is_empty()
+        self.supervisor.sides.ending.has_stalled_peers()
     }
 
     /// Waits until those peers have taken the rest, or have gone.
     pub async fn outlast_stalled_peers(&self) {
-        self.supervisor.sides.stalled.close();
-        self.supervisor.sides.stalled.wait().await;
+        self.supervisor.sides.ending.outlast_stalled_peers().await;
     }
 }
 

@@ -61,6 +61,8 @@ pub enum Failure {
     Unprivileged(String),
     /// It did not start, because another run or a container's runtime supervises this process's calls.
     Supervised,
+    /// It did not start, because a member could store through this descriptor to pages that outsiders see.
+    Mappable(RawFd),
     /// It did not start, because this descriptor, which is of the kind named, cannot be held.
     Unholdable(RawFd, String),
     /// It did not start for another reason.

@@ -2,7 +2,10 @@
 
 mod copy;
 mod end;
+mod ending;
 mod sockets;
+
+pub(crate) use ending::Ending;
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{OwnedFd, RawFd};

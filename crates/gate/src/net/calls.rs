@@ -127,6 +127,7 @@ impl Supervisor {
         {
             ignore_other_machines(&socket, &self.sides.namespace)?;
         }
+        let owners = &self.sides.owners;
         for address in addresses {
             match (kind, address) {
                 (Kind::Unix, Address::Path(path)) => paths.push(path),
@@ -138,8 +139,8 @@ impl Supervisor {
                         self.sides.namespace.follow_route(to)?;
                     }
                     match kind {
-                        Kind::Tcp => self.outbound.expect(to)?,
-                        _ => self.datagrams.expect(to)?,
+                        Kind::Tcp => owners.note_dialler(&socket).and(self.outbound.expect(to))?,
+                        _ => owners.note_sender(&socket).and(self.datagrams.expect(to))?,
                     }
                 }
                 _ => {}

@@ -21,7 +21,7 @@ const INET_DIAG_MSG_BYTES: usize = 72;
 const SHUT_BOTH_WAYS: u8 = 3;
 /// TCP and UDP, over IPv4 and IPv6.
 const DESTROY_GROUPS: u32 = 0b1111;
-pub(super) const SYN_SENT: u8 = 2;
+const SYN_SENT: u8 = 2;
 pub(super) const LISTENING: u8 = 10;
 const BOUND_INACTIVE: u8 = 13;
 
@@ -72,6 +72,12 @@ impl Census {
         };
         find_attribute(&socket[INET_DIAG_MSG_BYTES..], INET_DIAG_SHUTDOWN)
             == Some(&[SHUT_BOTH_WAYS])
+    }
+
+    /// The user and the inode of the socket that is waiting to be connected along `flow`.
+    pub(super) fn dialler(&self, flow: Flow) -> io::Result<Option<(u32, u64)>> {
+        let socket = self.look_up(libc::IPPROTO_TCP, flow)?.filter(|socket| socket[1] == SYN_SENT);
+        Ok(socket.map(|socket| (word(&socket, 64), word(&socket, 68).into())))
     }
 
     pub(super) fn has_udp_receiver(&self, flow: Flow) -> io::Result<bool> {

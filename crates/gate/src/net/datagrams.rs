@@ -178,7 +178,8 @@ impl Datagrams {
         let room =
             self.room.clone().try_acquire_many_owned(cost as u32).map_err(io::Error::other)?;
         if found.is_none() {
-            let socket = self.sides.outside(flow.from, Type::DGRAM)?;
+            let owner = self.sides.owners.sender(flow.from.port());
+            let socket = self.sides.outside(owner, flow.from, Type::DGRAM)?;
             // A member may tell others its port, so the twin has the same one if that is free.
             bind_outside(&socket, flow.from)
                 .or_else(|_| bind_outside(&socket, (flow.from.ip(), 0).into()))?;

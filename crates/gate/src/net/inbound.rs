@@ -128,7 +128,7 @@ async fn serve(sides: Arc<Sides>, opened: oneshot::Receiver<Socket>) -> io::Resu
             continue;
         };
         let Some(peer) = peer.as_socket() else { continue };
-        let (sides, coming) = (sides.clone(), sides.coming_relay());
+        let (sides, coming) = (sides.clone(), sides.ending.coming_relay());
         // A member may accept it and close its listener, which ends this task, before the dial has returned.
         let admission = tokio::spawn(async move {
             let _coming = coming;
@@ -140,7 +140,7 @@ async fn serve(sides: Arc<Sides>, opened: oneshot::Receiver<Socket>) -> io::Resu
 
 async fn admit(sides: &Sides, peer: SocketAddr, outside: Socket) -> io::Result<()> {
     match dial_inside(sides, peer, &outside).await {
-        Ok(inside) => sides.join(inside, outside),
+        Ok(inside) => _ = tokio::spawn(sides.relay(inside, outside, None)),
         Err(_) => {
             _ = outside.set_linger(Some(Duration::ZERO));
             sides.pass().await?;

@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 use tokio_util::sync::CancellationToken;
 
-use super::census::{LISTENING, SYN_SENT};
+use super::census::LISTENING;
 use super::packets::{Packet, hold_syns};
 use super::sides::Sides;
 use super::sockets::{Flow, dial, set_option};
@@ -163,7 +163,7 @@ impl Outbound {
         let mut own_port = None;
         let connected = async {
             let outside = self.dial_outside(flow, &mut own_port).await?;
-            let coming = self.sides.coming_relay();
+            let coming = self.sides.ending.coming_relay();
             // The peer must not take a connection that was never made for one that was empty.
             let inside = self
                 .admit(flow)
@@ -175,7 +175,7 @@ impl Outbound {
         let Some(Attempt { syn, .. }) = self.state.lock().attempts.remove(&flow) else { return };
         match connected.map_err(|error| Errno::from_io_error(&error)) {
             Ok((inside, outside, coming)) => {
-                let relay = self.sides.relay(inside, outside);
+                let relay = self.sides.relay(inside, outside, None);
                 drop(coming);
                 _ = Box::pin(relay).await;
             }
@@ -191,10 +191,9 @@ impl Outbound {
         own_port: &mut Option<OwnPort<'a>>,
     ) -> io::Result<Socket> {
         self.sides.pass().await?;
-        if self.sides.census.tcp_receiver(flow.reversed())? != Some(SYN_SENT) {
-            return Err(Errno::TIMEDOUT.into());
-        }
-        let socket = self.sides.outside(flow.to, Type::STREAM)?;
+        let (uid, inode) = self.sides.census.dialler(flow)?.ok_or(Errno::TIMEDOUT)?;
+        let socket =
+            self.sides.outside(self.sides.owners.dialler(uid, inode), flow.to, Type::STREAM)?;
         set_option(&socket, libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
         if self.sides.reservations.redeem(flow.from) {
             self.state.lock().from_own_port.entry(flow).or_default();

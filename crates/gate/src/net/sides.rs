@@ -7,16 +7,15 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 
 use super::census::Census;
 use super::namespace::Namespace;
+use super::owners::{Owners, owner_of};
 use super::packets::Packets;
 use super::reservations::Reservations;
 use super::sockets::{Flow, SO_PASSRIGHTS, User, local_address, set_option};
 use crate::gate::Gate;
-use crate::relay::relay;
+use crate::relay::{Ending, relay};
 
 /// A member's own probes get only as far as the keeper, which therefore probes every silent peer.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
@@ -27,28 +26,23 @@ pub(super) struct Sides {
     pub(super) census: Arc<Census>,
     pub(super) packets: Packets,
     pub(super) reservations: Reservations,
-    user: Option<User>,
-    relays: TaskTracker,
-    /// The relays that the end of the run no longer waits for, since their peers do not read.
-    pub(super) stalled: TaskTracker,
-    deserted: CancellationToken,
+    pub(super) owners: Owners,
+    pub(super) ending: Arc<Ending>,
 }
 
 impl Sides {
     pub(super) fn new(gate: Gate, user: Option<User>) -> io::Result<Sides> {
         let namespace = Namespace::new()?;
         let (census, packets) = (Arc::new(Census::new(&namespace)?), Packets::new(&namespace)?);
-        let (reservations, relays, stalled, deserted) = Default::default();
+        let (reservations, ending) = Default::default();
         Ok(Sides {
             gate,
             namespace,
             census,
             packets,
             reservations,
-            user,
-            relays,
-            stalled,
-            deserted,
+            owners: Owners::new(user),
+            ending,
         })
     }
 
@@ -57,9 +51,9 @@ impl Sides {
     }
 
     /// A new non-blocking socket on the host, of the same family as `like`.
-    pub(super) fn outside(&self, like: SocketAddr, kind: Type) -> io::Result<Socket> {
+    pub(super) fn outside(&self, owner: User, like: SocketAddr, kind: Type) -> io::Result<Socket> {
         let make = || Socket::new(Domain::for_address(like), kind.nonblocking(), None);
-        let socket = self.user.map_or_else(make, |user| user.make(make))?;
+        let socket = owner.make(make)?;
         if kind == Type::STREAM {
             socket.set_tcp_nodelay(true)?;
             socket.set_tcp_keepalive(&KEEPALIVE)?;
@@ -69,7 +63,7 @@ impl Sides {
 
     /// A socket on the host that will claim as much as a member's does, once it is bound to `address`.
     pub(super) fn twin(&self, member: &Socket, address: SocketAddr) -> io::Result<Socket> {
-        let twin = self.outside(address, member.r#type()?)?;
+        let twin = self.outside(owner_of(member)?, address, member.r#type()?)?;
         twin.set_reuse_port(member.reuse_port()?)?;
         if address.is_ipv6() {
             twin.set_only_v6(member.only_v6()?)?;
@@ -77,19 +71,15 @@ impl Sides {
         Ok(twin)
     }
 
-    /// Relays between two connected streams, in the background.
-    pub(super) fn join(&self, inside: Socket, outside: Socket) {
-        tokio::spawn(self.relay(inside, outside));
-    }
-
-    /// The same as a future, which resolves once both are closed.
+    /// Relays between two connected streams, until both are closed. A Unix socket's `users` are the member's and the peer's.
     pub(super) fn relay(
         &self,
         inside: Socket,
         outside: Socket,
+        users: Option<[User; 2]>,
     ) -> impl Future<Output = io::Result<()>> + use<> {
-        let (gate, deserted) = (self.gate.clone(), self.deserted.clone());
-        let (census, stalled) = (self.census.clone(), self.stalled.clone());
+        let (gate, census, duty) =
+            (self.gate.clone(), self.census.clone(), self.ending.new_relay());
         let member = inside.peer_addr().ok().and_then(|address| address.as_socket());
         let inward = local_address(&inside).ok().zip(member).map(|(from, to)| Flow { from, to });
         let has_left = move || inward.is_some_and(|flow| census.is_tcp_receiver_closing(flow));
@@ -100,23 +90,10 @@ impl Sides {
         {
             _ = set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0);
         }
-        let mut place = self.relays.token();
         async move {
             inside.set_nonblocking(true)?;
             outside.set_nonblocking(true)?;
-            let on_stall = || drop(std::mem::replace(&mut place, stalled.token()));
-            relay(&gate, [inside.into(), outside.into()], has_left, &deserted, on_stall).await
+            relay(&gate, [inside.into(), outside.into()], has_left, users, duty).await
         }
-    }
-
-    /// Counts as a relay while it is held, since a member may write and exit before its relay has begun.
-    pub(super) fn coming_relay(&self) -> TaskTrackerToken {
-        self.relays.token()
-    }
-
-    pub(super) async fn finish_relays(&self) {
-        self.deserted.cancel();
-        self.relays.close();
-        self.relays.wait().await;
     }
 }

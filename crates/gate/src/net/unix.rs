@@ -15,6 +15,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::census::Census;
 use super::namespace::cookie;
+use super::owners::as_peer_of;
 use super::sides::Sides;
 use super::sockets::{SO_PASSRIGHTS, User, set_option};
 
@@ -93,17 +94,17 @@ impl UnixSockets {
     }
 
     /// Connects a member's socket to a relay to `outside`, with that server's user and group.
-    pub(super) fn join(&self, member: &Socket, outside: Socket) -> io::Result<()> {
+    pub(super) fn join(&self, member: &Socket, user: User, outside: Socket) -> io::Result<()> {
         let stand_in = self.sides.namespace.socket_beside(member, Domain::UNIX, Type::STREAM, 0)?;
         // The kernel picks an abstract name.
         stand_in.bind(&SockAddr::unix("")?)?;
-        peer_of(&outside)?.make(|| stand_in.listen(i32::MAX))?;
+        let (peer, ()) = as_peer_of(&outside, || stand_in.listen(i32::MAX))?;
         member.connect(&stand_in.local_addr()?)?;
         loop {
             let (inside, _) = stand_in.accept()?;
             // Any member can connect to an abstract name.
             if getsockopt(&inside, PeerCredentials)?.pid() as u32 == std::process::id() {
-                self.sides.join(inside, outside);
+                tokio::spawn(self.sides.relay(inside, outside, Some([user, peer])));
                 return Ok(());
             }
         }
@@ -144,6 +145,7 @@ impl UnixSockets {
     pub(super) fn accept(
         &self,
         listener: &Socket,
+        user: User,
         reserve: impl FnOnce(&Socket) -> io::Result<i32>,
     ) -> io::Result<Option<(i32, Option<Client>)>> {
         let _alone = self.accepting.lock();
@@ -156,7 +158,7 @@ impl UnixSockets {
         let taken = is_shut.then(|| listener.accept()).transpose()?;
         let number = reserve(&Socket::pair(Domain::UNIX, listener.r#type()?, None)?.0)?;
         let client = taken.or_else(|| listener.accept().ok()).and_then(|(accepted, peer)| {
-            let screened = accepted.try_clone().and_then(|copy| self.screen(listener, copy));
+            let screened = accepted.try_clone().and_then(|copy| self.screen(listener, user, copy));
             if screened.is_err() {
                 self.sides.gate.on_passing(move || drop(accepted));
             }
@@ -167,27 +169,22 @@ impl UnixSockets {
 
     /// What a member gets for a connection to its listener: the connection itself if a member made it,
     /// and otherwise a relay, with the outsider's user and group. It fails for one that cannot be relayed.
-    fn screen(&self, listener: &Socket, accepted: Socket) -> io::Result<Socket> {
+    fn screen(&self, listener: &Socket, user: User, accepted: Socket) -> io::Result<Socket> {
         // The kernel makes both ends in the namespace of whoever connects.
         if self.sides.namespace.contains(&accepted)? || cookie(&accepted)? == cookie(listener)? {
             return Ok(accepted);
         } else if accepted.r#type()? != Type::STREAM {
             return Err(Errno::PROTOTYPE.into());
         }
-        let peer = peer_of(&accepted)?;
-        let (members, keepers) = peer.make(|| Socket::pair(Domain::UNIX, Type::STREAM, None))?;
-        self.sides.join(keepers, accepted);
+        let (peer, (members, keepers)) =
+            as_peer_of(&accepted, || Socket::pair(Domain::UNIX, Type::STREAM, None))?;
+        tokio::spawn(self.sides.relay(keepers, accepted, Some([user, peer])));
         Ok(members)
     }
 }
 
 pub(super) fn is_probed(path: &Path) -> bool {
     PROBED.iter().any(|probed| path.starts_with(probed))
-}
-
-fn peer_of(socket: &Socket) -> io::Result<User> {
-    let peer = getsockopt(socket, PeerCredentials)?;
-    Ok(User { uid: peer.uid(), gid: peer.gid() })
 }
 
 /// Gives `ECONNREFUSED` for a file that a dead server has left, which is how its successor knows to replace it.

@@ -6,7 +6,7 @@ mod last_byte;
 mod pages;
 mod splice;
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
@@ -15,13 +15,17 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_domain;
-use rustix::net::{AddressFamily, RecvFlags, SendFlags};
+use rustix::net::{
+    AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, UCred,
+};
+use rustix::process::{Gid, Uid, getpid};
 use rustix::termios::{OutputModes, tcgetattr};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use self::last_byte::LastByte;
 use self::pages::Sluice;
+use crate::net::User;
 
 /// More than a pipe or a terminal holds, so that one read empties it.
 pub(super) const PIECE_BYTES: usize = 128 << 10;
@@ -49,6 +53,8 @@ pub(super) struct End {
     was_reset: AtomicBool,
     sent_bytes: AtomicUsize,
     last_byte: Option<LastByte>,
+    /// Whom `SO_PASSCRED` shows as the sender of what is written, if not the keeper.
+    sender: Option<UCred>,
     /// Whether the other end has been closed, even if its last bytes have yet to arrive.
     pub(super) has_left: Box<dyn Fn() -> bool + Send + Sync>,
 }
@@ -81,8 +87,29 @@ impl End {
             was_reset,
             sent_bytes,
             last_byte: None,
+            sender: None,
             has_left,
         })
+    }
+
+    pub(super) fn speak_for(&mut self, User { uid, gid }: User) {
+        self.sender =
+            Some(UCred { pid: getpid(), uid: Uid::from_raw(uid), gid: Gid::from_raw(gid) });
+    }
+
+    /// Whether the other end will write no more.
+    pub(super) fn is_finished(&self) -> bool {
+        // In this order, since a closed socket can no longer be found once its last bytes have arrived.
+        (self.has_left)() || is_flagged(self, PollFlags::RDHUP)
+    }
+
+    fn send(&self, bytes: &[u8], flags: SendFlags) -> Result<usize, Errno> {
+        let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
+        let mut control = SendAncillaryBuffer::new(&mut room);
+        if let Some(sender) = self.sender {
+            control.push(SendAncillaryMessage::ScmCredentials(sender));
+        }
+        rustix::net::sendmsg(self, &[IoSlice::new(bytes)], &mut control, flags)
     }
 
     pub(super) fn is_unix(&self) -> bool {
@@ -183,7 +210,7 @@ impl Sink for End {
         let flags = if chunk.is_urgent { QUIETLY | SendFlags::OOB } else { QUIETLY };
         let mut rest = &chunk.bytes[..];
         while !rest.is_empty() {
-            let send = |socket: &OwnedFd| self.note_reset(rustix::net::send(socket, rest, flags));
+            let send = |_: &_| self.note_reset(self.send(rest, flags));
             let sent = self.descriptor.async_io(Interest::WRITABLE, send).await?;
             self.sent_bytes.fetch_add(sent, Relaxed);
             rest = &rest[sent..];
@@ -246,7 +273,11 @@ async fn deserted_or(end: impl AsFd, is_done: impl Fn() -> bool) {
 
 /// Whether nobody is left at the other end.
 pub(crate) fn is_deserted(end: impl AsFd) -> bool {
-    poll(&mut [PollFd::new(&end, PollFlags::empty())], Some(&Timespec::default())) == Ok(1)
+    is_flagged(end, PollFlags::empty())
+}
+
+fn is_flagged(end: impl AsFd, flags: PollFlags) -> bool {
+    poll(&mut [PollFd::new(&end, flags)], Some(&Timespec::default())) == Ok(1)
 }
 
 fn register(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {

@@ -20,7 +20,9 @@ use tokio_util::task::TaskTracker;
 
 use super::copy::{self, Flushes, Stop};
 use super::end::{End, deserted, is_deserted};
+use super::ending::{Duty, Ending};
 use crate::gate::Gate;
+use crate::net::User;
 
 /// A piece waits for at most two barriers, so at 30 ms each this allows over 250 MB a second.
 pub(super) const AHEAD_BYTES: usize = 16 << 20;
@@ -50,24 +52,34 @@ pub(crate) fn has_unfinished_streams() -> bool {
 /// Joins two connected stream sockets until both directions have ended. Bytes, an end of file and
 /// a reset go inward at once, and outward after passing the gate. `has_left` says whether the member has closed its end.
 ///
-/// Once there are `no_members`, it no longer waits for a peer that never closes. If the peer does not read
-/// either, it calls `on_stall`, and carries on.
+/// Once no member is left, it no longer waits for a peer that never closes. If the peer does not read
+/// either, it says so to its `duty`, and carries on. A Unix socket's `users` are the member's and the peer's.
 pub(crate) async fn relay(
     gate: &Gate,
     [inside, outside]: [OwnedFd; 2],
     has_left: impl Fn() -> bool + Send + Sync + 'static,
-    no_members: &CancellationToken,
-    on_stall: impl FnOnce(),
+    users: Option<[User; 2]>,
+    duty: Duty,
 ) -> io::Result<()> {
+    let Ending { command_ended, no_members, .. } = &*duty.ending;
     let (mut inside, mut outside) = (End::socket(inside)?, End::socket(outside)?);
     inside.has_left = Box::new(has_left);
+    if let Some([member, peer]) = users {
+        outside.speak_for(member);
+        inside.speak_for(peer);
+    }
     [&mut inside, &mut outside].into_iter().for_each(End::keep_last_byte);
     let (inside, outside) = (&inside, &outside);
     [inside, outside].into_iter().try_for_each(prepare)?;
     let written = CancellationToken::new();
+    let on_written = || {
+        written.cancel();
+        duty.discharge();
+    };
     let mut joined = pin!(async {
         let stop = tokio::select! {
-            stop = copy_both_ways(gate, inside, outside, None, no_members.cancelled(), || written.cancel()) => stop,
+            stop = copy_both_ways(gate, inside, outside, None, no_members.cancelled(), on_written) => stop,
+            never = follow_refusal(gate, inside, outside) => never,
             never = inside.follow_reader(outside) => never,
             never = outside.follow_reader(inside) => never,
         };
@@ -97,7 +109,12 @@ pub(crate) async fn relay(
         Ok(set_socket_linger(outside, RESETS)?)
     });
     let stall = async {
-        no_members.cancelled().await;
+        no_members.run_until_cancelled(command_ended.cancelled()).await;
+        // A program that is left behind may go on writing for ever.
+        if !inside.is_finished() {
+            duty.discharge();
+            no_members.cancelled().await;
+        }
         stalled(outside, END_PATIENCE).await;
         // The keeper may be killed once the status is told, so the kernel gets the rest, if it lets us force that.
         if setsockopt(outside, SndBufForce, &REST_BYTES_MAX).is_ok() && gate.pass().await.is_ok() {
@@ -106,7 +123,7 @@ pub(crate) async fn relay(
     };
     tokio::select! {
         outcome = &mut joined => return outcome,
-        () = stall => on_stall(),
+        () = stall => duty.note_stall(),
     }
     joined.await
 }
@@ -207,6 +224,18 @@ async fn copy_both_ways(
             Stop::Reset | Stop::Shut => stop,
         },
     }
+}
+
+/// Has a peer's writes fail once the member has shut its Unix socket for reading.
+async fn follow_refusal<T>(gate: &Gate, inside: &End, outside: &End) -> T {
+    if inside.is_unix() {
+        inside.refuses_writes().await;
+        // A close is passed on after the member's last bytes.
+        if !is_deserted(inside) && gate.pass().await.is_ok() {
+            _ = shutdown(outside, Shutdown::Read);
+        }
+    }
+    pending().await
 }
 
 /// Resolves once a member that has ended its output has also closed its socket. Says whether it has reset it by itself.

@@ -137,6 +137,10 @@ fn explain(wrapper: &Wrapper, failure: GateFailure, ungated: impl Fn() -> Comman
             ungated(),
             "another run or the container's runtime already supervises this process",
         ),
+        GateFailure::Mappable(number) => wrapper.run_with_durable_closes(
+            ungated(),
+            &format!("descriptor {number} is a file of the volume that could be mapped for writing"),
+        ),
         GateFailure::Setup(reason) => wrapper.refuse(because(reason)),
         GateFailure::Unprivileged(reason) => wrapper.refuse(because(reason).hint(
             "A run needs root with CAP_SYS_ADMIN, CAP_NET_ADMIN, CAP_NET_RAW and CAP_SYS_PTRACE, \

@@ -1,13 +1,4 @@
-"""An outsider learns of a run's close before it is durable, through a mapped file of the volume that the run has inherited, as by `9<>file`.
-
-Kind: broken-promise
-Needs: an outage of the store, to show it; a crash then loses the close. The outsider is on the same mount
-Promise: 142, and gate/README.md: every close waits if an outsider "has the same file open as a member, and it may be mapped for writing".
-Cause: `Openers::count` in fs/src/openers.rs counts a handle for whoever opened it. An inherited one is an outsider's, so the file is not
-    among `shared_files`, which is all that `may_share_pages` looks at. Read.
-Fix: count a handle for the members too if a run inherits it, or once a member uses it.
-Seen: 3 of 3 runs; the control, in which the member opens the file itself, held in 1 of 1.
-"""
+"""A mapped file of the volume that a run has inherited, as by `9<>file`, tells an outsider of no close before that is durable."""
 import os
 
 from leaks import expect_held

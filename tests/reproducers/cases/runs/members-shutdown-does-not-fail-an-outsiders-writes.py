@@ -1,12 +1,4 @@
-"""A member of a run calls `shutdown(SHUT_RD)` on a Unix socket. Its outside peer's writes go on succeeding for seconds, where each should give `EPIPE`.
-
-Kind: wrong-answer
-Needs: plain use
-Promise: docs/run.md, that a Unix stream socket into or out of the run carries bytes.
-Cause: crates/gate/src/relay/sockets.rs never shuts the outside socket for reading. Only skimmed.
-Fix: shut the outside socket for reading once the inside one can no longer be written.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""After a member of a run calls `shutdown(SHUT_RD)` on a Unix socket, its outside peer's writes give `EPIPE`."""
 import os
 import socket
 import subprocess

@@ -24,7 +24,7 @@ pub(super) async fn accept(call: &Call, unix: &UnixSockets) -> io::Result<Answer
             return Err(Errno::BADF.into());
         }
         let reserve = |placeholder: &_| call.give(placeholder, None, flags & libc::SOCK_CLOEXEC);
-        if let Some((number, client)) = unix.accept(&listener, reserve)? {
+        if let Some((number, client)) = unix.accept(&listener, call.user()?, reserve)? {
             let (socket, peer) = client.unzip();
             if let Some(socket) = socket {
                 socket.set_nonblocking(flags & libc::SOCK_NONBLOCK != 0)?;

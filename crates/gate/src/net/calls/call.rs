@@ -19,6 +19,8 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use rustix::thread::{CapabilitySet, capabilities};
 use socket2::Socket;
 
+use crate::net::User;
+
 const SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP: u64 = 1;
 /// The kernel does not tell the keeper when a signal comes for a caller, so it looks this often.
 pub(super) const SIGNAL_POLL: Duration = Duration::from_millis(50);
@@ -105,6 +107,13 @@ impl Call {
 
     pub(super) fn arguments(&self) -> [u64; 6] {
         self.notice.data.args
+    }
+
+    /// The caller's real ids, with which the kernel stamps what it sends.
+    pub(super) fn user(&self) -> io::Result<User> {
+        let real = |name| field(self.thread(), "status", name);
+        let (uid, gid) = real("Uid").zip(real("Gid")).ok_or(Errno::SRCH)?;
+        self.ensure_waiting().map(|()| User { uid, gid })
     }
 
     pub(super) fn thread(&self) -> i32 {

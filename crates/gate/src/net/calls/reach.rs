@@ -46,7 +46,9 @@ async fn connect(supervisor: &Supervisor, call: &Call, path: &Path) -> io::Resul
         let waits = blocks && limit.is_none_or(|limit| began.elapsed() < limit);
         match tokio::task::spawn_blocking(move || guise::dial(&caller, &to)).await? {
             Ok(Some(outside)) => {
-                return unix.join(&call.socket()?, outside).map_err(|_| unix.refuse(path));
+                return unix
+                    .join(&call.socket()?, call.user()?, outside)
+                    .map_err(|_| unix.refuse(path));
             }
             Ok(None) => return Err(unix.refuse(path)),
             // The server's queue is full.
