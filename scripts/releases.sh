@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Sourced by the scripts that need the build of another release.
 
-last_release=a8b8603e
+earlier_release=a8b8603e
+last_release=f13bc70f
 work=$PWD/target/releases
 
 # build NAME: builds the sources in $work/source, as $work/NAME.
@@ -15,11 +16,15 @@ unpack() {
     tar --extract --touch --directory "$work/source"
 }
 
-# require_earlier_release: builds the last release, unless EARLIER_TARN names its program, and exports that.
-require_earlier_release() {
+# require_releases: builds those two, unless EARLIER_TARN and LAST_TARN name their programs, and exports these.
+require_releases() {
     if [[ -z ${EARLIER_TARN:-} ]]; then
-        git archive "$last_release" | unpack
+        git archive "$earlier_release" | unpack
         build earlier
     fi
-    export EARLIER_TARN=${EARLIER_TARN:-$work/earlier}
+    if [[ -z ${LAST_TARN:-} ]]; then
+        git archive "$last_release" | unpack
+        build last
+    fi
+    export EARLIER_TARN=${EARLIER_TARN:-$work/earlier} LAST_TARN=${LAST_TARN:-$work/last}
 }

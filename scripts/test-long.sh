@@ -16,7 +16,7 @@ for part in "${parts[@]}"; do
     case $part in
     open) # The reproducers that are expected to fail, of which none may break, and the long ones.
         cargo build --locked --release
-        require_earlier_release
+        require_releases
         isolate 90m tests/reproducers/run --only listed target/release/tarn
         ;;
     large) # A file of 30 GB, a thousand crashes, fifty upgrades and kills, and the watchers that come from npm.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs this build beside the last release, and beside a likeness of the next one. It builds both, unless
-# EARLIER_TARN names the last release's program. Real mounts need root, or sudo.
+# Runs this build beside the last two releases, and beside a likeness of the next one. It builds them, unless
+# EARLIER_TARN and LAST_TARN name the releases' programs. Real mounts need root, or sudo.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
@@ -15,7 +15,7 @@ amend() {
     fi
 }
 
-require_earlier_release
+require_releases
 
 # The next release has one more level, with a field in the head. At any level, it adds a field to each
 # heartbeat, and sends one more kind of message.
@@ -33,4 +33,4 @@ build next
 
 cargo build --locked --release
 isolate 20m env NEXT_TARN="$work/next" \
-    tests/reproducers/run target/release/tarn tests/reproducers/{upgrade,upgrade_forks,upgrade_beside,next_release}.py
+    tests/reproducers/run target/release/tarn tests/reproducers/{upgrade,upgrade_forks,upgrade_beside,last_release,next_release}.py
