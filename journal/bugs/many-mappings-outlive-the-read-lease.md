@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**What is left.** At that rate, over 10,000 files would still be too many.
+**What is left.** At that rate, over 10,000 files would still be too many, so their number [is bounded](many-mappings-show-old-bytes.md).
 
 **Test.** `many-mappings-outlive-the-read-lease`.
 

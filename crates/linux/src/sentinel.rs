@@ -57,6 +57,8 @@ const STEP: Duration = Duration::from_millis(10);
 pub struct Sentinel {
     /// `None` for a volume that never changes, whose pages are good for ever.
     list: Option<Mutex<List>>,
+    /// The files that have been given pages, which are far fewer than may be open. They are seen to first.
+    paged: Option<Mutex<List>>,
     timer: OwnedFd,
     /// What the program will need in order to tell the other mounts.
     pub will: File,
@@ -70,10 +72,11 @@ impl Sentinel {
     /// It guards pages only if the volume `may_change`. The process is not started yet.
     pub fn new(may_change: bool) -> io::Result<Self> {
         let list = may_change.then(List::new).transpose()?.map(Mutex::new);
+        let paged = may_change.then(List::new).transpose()?.map(Mutex::new);
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
         let timer = timerfd_create(TimerfdClockId::Boottime, flags)?;
         let will = memfd_create("will", MemfdFlags::CLOEXEC)?.into();
-        Ok(Self { list, timer, will, deposit: None, alarm: Mutex::default() })
+        Ok(Self { list, paged, timer, will, deposit: None, alarm: Mutex::default() })
     }
 
     /// Starts the process, which is this program again. Call this on the main thread, since the sentinel acts
@@ -87,9 +90,9 @@ impl Sentinel {
         device: BorrowedFd<'_>,
         deposit: Deposit,
     ) -> io::Result<()> {
-        let list = self.list.as_ref().map(|list| list.lock().as_raw_fd());
+        let lists = self.list.iter().chain(&self.paged).map(|list| list.lock().as_raw_fd());
         let own = [self.timer.as_raw_fd(), self.will.as_raw_fd()];
-        let shared = Vec::from_iter(deposit.descriptors().into_iter().chain(own).chain(list));
+        let shared = Vec::from_iter(deposit.descriptors().into_iter().chain(own).chain(lists));
         let mut command = Command::new("/proc/self/exe");
         command.arg0(NAME).arg(process::id().to_string()).env_clear();
         command.args(shared.iter().map(ToString::to_string));
@@ -126,6 +129,16 @@ impl Sentinel {
     /// Undoes [`Self::guard`].
     pub fn release(&self, handle: u64) {
         self.list.iter().for_each(|list| list.lock().remove(handle));
+    }
+
+    /// Notes under a new `number` that `node` is about to be given pages.
+    pub fn note_paged(&self, number: u64, node: NodeId) {
+        self.paged.iter().for_each(|list| list.lock().add(number, node));
+    }
+
+    /// Undoes [`Self::note_paged`].
+    pub fn note_unpaged(&self, number: u64) {
+        self.paged.iter().for_each(|list| list.lock().remove(number));
     }
 
     /// Sets the timer by the present read lease. Call it before any page may rest on that lease.

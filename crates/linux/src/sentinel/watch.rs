@@ -33,19 +33,26 @@ pub fn serve_if_sentinel(execute: fn(File)) {
     let daemon = numbers.next().and_then(Pid::from_raw);
     // SAFETY: the daemon has passed these descriptors on for us alone.
     let mut files = numbers.map(|number| unsafe { File::from_raw_fd(number) });
-    let (Some(daemon), Some(deposit), Some(timer), Some(will), list) =
-        (daemon, Deposit::from_files(&mut files), files.next(), files.next(), files.next())
-    else {
+    let (Some(daemon), Some(deposit), Some(timer), Some(will), lists) = (
+        daemon,
+        Deposit::from_files(&mut files),
+        files.next(),
+        files.next(),
+        Vec::from_iter(files),
+    ) else {
         process::exit(2)
     };
     // An heir must not be given these.
-    [&timer, &will].into_iter().chain(&list).for_each(|it| _ = fcntl_setfd(it, FdFlags::CLOEXEC));
+    [&timer, &will].into_iter().chain(&lists).for_each(|it| _ = fcntl_setfd(it, FdFlags::CLOEXEC));
     // Whoever kills every `tarn` by name means the daemons.
     let _ = rustix::thread::set_name(c"sentinel");
     let _ = thread::Builder::new().spawn(abort_once_unmounted);
     let sweep = |hold_ups| {
-        let nodes = list.as_ref().and_then(|list| list::read(list).ok());
-        Sweep::begin(nodes.unwrap_or_default(), hold_ups)
+        let read = |index: usize| lists.get(index).and_then(|it| list::read(it).ok());
+        let [guarded, paged] = [0, 1].map(|index| read(index).unwrap_or_default());
+        // The rest may have pages from an earlier daemon, or from a write.
+        let nodes = guarded.intersection(&paged).chain(guarded.difference(&paged));
+        Sweep::begin(nodes.copied(), hold_ups)
     };
     if watch(daemon, &timer, || drop(sweep(HoldUps::GoRound))).is_err() {
         process::exit(1);

@@ -1,0 +1,16 @@
+# With 60,000 mapped files, a paused daemon's mappings showed old bytes
+
+**Found by** a tester of others' leads, at f13bc70f.
+
+**How it showed.** Up to 0.08 s after another mount's close had returned, a mapping still had the old bytes.
+
+**Cause.** The sentinel begins a fixed time before the read lease ends, and takes the pages away file by file.
+
+**Fix.** At most 8,192 files that are being read have pages (`fuse/src/files/read/paged_files.rs`). The next one has those of an eighth dropped, closed files first and then the oldest. The sentinel has a list of them, and begins there.
+To begin sooner would not do, since a mount may have 524,288 handles, and a read lease lasts only 1.6 s.
+
+**Cost.** A program that keeps using more mapped files than that reads their pages again, from the daemon's cache.
+
+**What is left.** The sentinel still reads its list of all handles first, and nothing bounds the pages of one file. Neither was measured at its limit.
+
+**Tests.** `many-mappings-show-old-bytes`, and the smaller `only-so-many-files-keep-their-pages`.
