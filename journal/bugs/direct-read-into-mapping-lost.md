@@ -1,4 +1,4 @@
-# A direct read into a mapping is lost if its file is mapped again meanwhile (open)
+# A direct read into a mapping is lost if its file is mapped again meanwhile (partly open)
 
 **Found by** a developer who was working on related bugs, and first recorded in 7af63542.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The read pins the pages, and [the kernel drops them](read-into-mapping-lost.md).
 
-**Why it is not fixed.** `fuse_file_mmap` (`fs/fuse/file.c`) calls `invalidate_inode_pages2` for every direct handle, shared or private, and sends no request, and that takes pinned pages out of the file too.
+**Why it is hard.** `fuse_file_mmap` (`fs/fuse/file.c`) calls `invalidate_inode_pages2` for every direct handle, shared or private, and sends no request, and that takes pinned pages out of the file too.
 When the read ends, its pages belong to no file, so marking them dirty does nothing. The target's daemon gets the same requests as if the program had only touched those pages. It
 never has the bytes, and cannot even tell that any are missing. What else was weighed:
 
@@ -43,6 +43,16 @@ The least look that a source's daemon could take is at its reader's call and one
 - *Keeping only the pages that are written back* would be enough, by reasoning. A pin for writing dirties its page, so a WRITE of it reaches the daemon between the pin and any drop, and the drop waits for the answer, even across a pause.
   So this is not impossible. But nothing shows when the pin ends, so each page that a mapping has ever dirtied, and each dropped copy of it, would stay in a pipe until the last unmapping. That has no bound, and a user without root has 64 MiB of pipes. Not built.
 
-Reads from the same mount [are saved](read-into-mapping-lost.md).
+- *A bounded form of that* was designed, and stopped at its first probe. The daemon would take the pages by splicing each request from `/dev/fuse`, which for a WRITE of 1 MiB needs a pipe of 257 buffers. Without `CAP_SYS_RESOURCE` even root gets `EPERM` beyond 256.
+  And all of a user's pipes share one allowance, past which every program of that user gets tiny ones. It would also have to tell a late read from the stores that a truncation has rightly discarded.
 
-**Test.** `direct-read-into-mapping-lost`, which is expected to fail.
+**Fix, for a source on Tarn.** Reads from the same mount [were saved already](read-into-mapping-lost.md). The daemon of any other mount now stores the bytes through its caller's mapping before it replies, and reads them back, since that store pins pages too (`fuse/src/files/read/foreign_buffers.rs`).
+To look at every reader would take each read to another thread, since that look can block. So a daemon announces each process that asks it for pages of a file that could be mapped for writing, by a shared lock on one byte of `/dev/fuse` (`linux/src/mappers.rs`). Only those and their children are looked at.
+
+**Cost.** One `fcntl` for every read, and two reads of `/proc` more while any other mount of the machine has such a mapping. An announced process or its child pays a look at its mappings for each read from another mount, and a read into such a mapping waits for that mount, even if it is killed.
+Each such page fault reads `/proc` once. None of this was timed.
+
+**Still open** is every read that no daemon inspects: `O_DIRECT` from a disk, another FUSE filesystem, AIO, io_uring, or a caller that may not be traced. So is one between daemons that have different nodes for `/dev/fuse` or different pid namespaces,
+and one by a process that has only used pages which others than its parent had asked for. To fail the target's `fsync` would need a sign, and the only one is a page that comes back unchanged, as after any store of equal bytes.
+
+**Tests.** `direct-read-into-mapping-lost` and `read-into-another-mounts-mapping-outlasts-every-drop`. `unseen-read-into-mapping-lost` is expected to fail.

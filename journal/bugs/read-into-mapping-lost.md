@@ -13,7 +13,7 @@ mount are staged as stores, between two drops of their pages (`adapter/mapped_bu
 
 That cannot reach a read that this daemon does not serve or cannot inspect: from another mount, with `O_DIRECT` from a disk, through
 io_uring, or from another pid namespace. The kernel drops the pages by itself, and its last write-back comes before the bytes do, so the
-daemon never sees them. `direct-read-into-mapping-lost` shows that.
+daemon never sees them. [Another entry](direct-read-into-mapping-lost.md) is about those.
 
 **Cost.** While a file may be mapped for writing, each thread's first read after a page of it was read costs a look at its mappings. So does
 every read by a process that has such a mapping: 0.7 ms in place of 0.03, in a debug build on a busy machine. SQLite's shared memory is

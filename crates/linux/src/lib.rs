@@ -6,6 +6,7 @@
 //! | [`channel`], [`request`], [`readers`], [`scope`] | Taking the kernel's requests to a [`readers::Server`], and sending its replies. |
 //! | [`missing_requests`] | Which requests the kernel has withdrawn, because their callers were killed. |
 //! | [`threads`] | What `/proc` shows of whoever made a request. |
+//! | [`mappers`] | Which processes may have a writable mapping on another daemon's mount. |
 //! | [`notifier`], [`own_calls`] | Acting on the kernel: by notifications, and by system calls on our own mount. |
 //! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
 //! | [`sentinel`] | A process that drops the kernel's pages once the daemon has been stopped or killed. |
@@ -19,6 +20,7 @@ pub mod device;
 pub mod id_maps;
 mod intake;
 mod loop_device;
+pub mod mappers;
 pub mod missing_requests;
 pub mod mount;
 pub mod mount_lock;

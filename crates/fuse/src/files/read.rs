@@ -1,7 +1,9 @@
 //! Reading.
 
 mod calls;
+mod foreign_buffers;
 mod mapped_buffers;
+mod paged_files;
 mod room;
 mod starting_over;
 
@@ -20,7 +22,9 @@ use tarn_mirror::Nodes;
 use tokio::time::{sleep, timeout};
 
 use self::calls::{Earlier, ReadCall, ReadCalls, bytes_asked, may_have_sequel};
+use self::foreign_buffers::ForeignBuffers;
 use self::mapped_buffers::{MappedBuffers, Store};
+use self::paged_files::PagedFiles;
 use self::room::RoomMaker;
 use super::logs::Logs;
 use crate::kernel_cache::KernelCache;
@@ -56,6 +60,8 @@ pub(crate) struct Reads {
     logs: Arc<Logs>,
     buffers: Arc<MappedBuffers>,
     pub(crate) calls: ReadCalls,
+    foreign_buffers: Arc<ForeignBuffers>,
+    paged_files: PagedFiles,
     room: RoomMaker,
 }
 
@@ -71,6 +77,8 @@ impl Reads {
             logs: logs.clone(),
             buffers: Arc::new(MappedBuffers::new(cache)),
             calls: ReadCalls::new(cache.filesystem.succession.estate().clone()),
+            foreign_buffers: ForeignBuffers::new(cache),
+            paged_files: PagedFiles::new(cache),
             room: RoomMaker::new(cache),
         }
     }
@@ -99,6 +107,7 @@ impl Reads {
                 self.cache.mirror.drop_old_pages(&self.filesystem.inodes.stat(ino).await?).await;
             }
             let bytes = self.read_piece((handle, ino), read, caller, earlier).await?;
+            self.foreign_buffers.fill(caller, (ino, offset), &bytes).await;
             for store in self.buffers.stores(caller, ino, offset..offset + bytes.len() as u64).await
             {
                 Box::pin(self.stage_store(store, &bytes)).await?;
@@ -125,7 +134,13 @@ impl Reads {
             if self.cache.is_withdrawn() && !access.executes() {
                 return Err(Errno(libc::ENOTCONN));
             }
+            if !access.executes() {
+                self.paged_files.admit(ino).await;
+            }
             let bytes = self.fill_pages(handle, ino, read).await?;
+            if self.buffers.may_be_buffer(ino) {
+                self.foreign_buffers.announce(thread, ino);
+            }
             self.cache.sentinel.follow_read_lease(|| self.filesystem.read_lease_left());
             Ok(bytes)
         };

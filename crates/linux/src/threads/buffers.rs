@@ -99,6 +99,32 @@ pub struct Reading {
     pub buffers: Vec<Range<u64>>,
 }
 
+impl Reading {
+    /// Where its piece for the bytes in `read` meets the writable ones of `mappings`: which of the piece's bytes, and at what address.
+    pub fn parts_in<'a>(
+        &self,
+        mappings: &'a [Mapping],
+        read: Range<u64>,
+    ) -> Vec<(Range<usize>, u64, &'a Mapping)> {
+        let (mut parts, mut position) = (Vec::new(), self.offset);
+        for buffer in &self.buffers {
+            let position_of = |address: u64| {
+                position.saturating_add(address.clamp(buffer.start, buffer.end) - buffer.start)
+            };
+            for mapping in mappings.iter().filter(|it| it.is_writable) {
+                let from = position_of(mapping.addresses.start).max(read.start);
+                let to = position_of(mapping.addresses.end).min(read.end);
+                if from < to {
+                    let bytes = (from - read.start) as usize..(to - read.start) as usize;
+                    parts.push((bytes, buffer.start + (from - position), mapping));
+                }
+            }
+            position = position_of(buffer.end);
+        }
+        parts
+    }
+}
+
 impl Mapping {
     fn parse(line: String) -> Option<Self> {
         let hex = |number: &str| u64::from_str_radix(number, 16).ok();
@@ -117,10 +143,9 @@ impl Mapping {
 }
 
 impl Thread {
-    /// Its shared mappings of files on `device`, which is written as in the mount table.
-    pub fn shared_mappings(self, device: &str) -> Option<Vec<Mapping>> {
-        let shared = self.mappings()?.filter_map(Mapping::parse).filter(|it| it.is_shared);
-        Some(shared.filter(|it| it.device == device).collect())
+    /// Its shared mappings of files.
+    pub fn shared_mappings(self) -> Option<Vec<Mapping>> {
+        Some(self.mappings()?.filter_map(Mapping::parse).filter(|it| it.is_shared).collect())
     }
 
     /// The call that it is waiting in, if that is a `read` of `ino` or its like.

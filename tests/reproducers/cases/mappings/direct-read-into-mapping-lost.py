@@ -1,9 +1,4 @@
-"""A read() from one mount, whose buffer is a shared mapping of a file on another, returns its full count. If that file is mapped a second time meanwhile,
-the bytes never reach it, and fsync succeeds. Any direct read that the target's daemon does not serve does the same.
-
-Cause: the kernel drops a file's pages at each mmap of a direct handle, even those that a read has pinned. The target's daemon never sees the bytes.
-Fix: none is known outside the kernel, while handles are direct (journal/bugs/read-into-mapping-lost.md).
-"""
+"""A read() from one mount reaches the file on another whose shared mapping is its buffer, even if that file is mapped a second time meanwhile."""
 import mmap
 import os
 import threading
@@ -12,9 +7,9 @@ import time
 PART = 1 << 20
 
 
-def run(rig):
+def run(rig, prefix=()):
     rig.start(latency="5")
-    a, b, data = rig.mount("a"), rig.mount("b"), os.urandom(PART)
+    a, b, data = rig.mount("a"), rig.mount("b", prefix=prefix), os.urandom(PART)
     (b / "source").write_bytes(data)
     source, target = os.open(b / "source", os.O_RDONLY), os.open(a / "target", os.O_RDWR | os.O_CREAT)
     os.ftruncate(target, 2 * PART)

@@ -92,7 +92,7 @@ impl MappedBuffers {
     }
 
     /// SQLite reads nothing into its shared memory, and would pay for a look at every read of its database.
-    fn may_be_buffer(&self, ino: Ino) -> bool {
+    pub(super) fn may_be_buffer(&self, ino: Ino) -> bool {
         let nodes = &self.cache.nodes;
         nodes.may_be_dirty(ino) && !Sqlite::is_shared_memory(nodes, ino)
     }
@@ -104,9 +104,9 @@ impl MappedBuffers {
         read: Range<u64>,
         pages_read: u64,
     ) -> Option<Vec<Store>> {
-        let mut mappings =
-            reader.shared_mappings(self.cache.own_calls.device()).unwrap_or_default();
-        mappings.retain(|mapping| self.may_be_buffer(Ino(mapping.ino)));
+        let (mut mappings, device) =
+            (reader.shared_mappings().unwrap_or_default(), self.cache.own_calls.device());
+        mappings.retain(|it| it.device == device && self.may_be_buffer(Ino(it.ino)));
         if !mappings.is_empty() {
             return Some(stores(&reader.reading(source.0)?, &mappings, read));
         }
@@ -124,27 +124,12 @@ impl MappedBuffers {
 
 /// Where the part of `call` that reads the bytes in `read` meets `mappings`.
 fn stores(call: &Reading, mappings: &[Mapping], read: Range<u64>) -> Vec<Store> {
-    let (mut stores, mut position) = (Vec::new(), call.offset);
-    for buffer in &call.buffers {
-        let position_of = |address: u64| {
-            position.saturating_add(address.clamp(buffer.start, buffer.end) - buffer.start)
-        };
-        for Mapping { addresses, ino, offset, .. } in mappings.iter().filter(|it| it.is_writable) {
-            let from = position_of(addresses.start).max(read.start);
-            let to = position_of(addresses.end).min(read.end);
-            if from < to {
-                let address = buffer.start + (from - position);
-                let bytes = (from - read.start) as usize..(to - read.start) as usize;
-                stores.push(Store {
-                    bytes,
-                    ino: Ino(*ino),
-                    offset: offset + (address - addresses.start),
-                });
-            }
-        }
-        position = position_of(buffer.end);
-    }
-    stores
+    let store = |(bytes, address, mapping): (_, u64, &Mapping)| Store {
+        bytes,
+        ino: Ino(mapping.ino),
+        offset: mapping.offset + (address - mapping.addresses.start),
+    };
+    call.parts_in(mappings, read).into_iter().map(store).collect()
 }
 
 #[cfg(test)]
