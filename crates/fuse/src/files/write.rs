@@ -95,6 +95,7 @@ impl Writes {
             }
             return Ok(length);
         }
+        self.nodes.accept(file.ino, Receipt::Lock(file.ino.into()));
         file.holders.lock().note_bytes(write.caller.thread);
         let meaning = self.meaning_of((handle, &file), &write).await;
         let (thread, offset) = (write.caller.thread, write.offset);
