@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tarn_coordination::{Mark, Party};
-use tarn_format::{Ino, Key, Part};
+use tarn_format::{Attributes, Ino, Key, Part};
 
 use crate::context::Context;
 use crate::{Handle, Result};
@@ -97,6 +97,16 @@ impl Outsiders {
                 .learnt_from(&Key::new(directory, Part::Entry(name)))
                 .keys
                 .is_some()
+    }
+
+    /// Whether an outsider could execute `file` without waiting for the last close in a run. The kernel lets it once no writer is left.
+    pub async fn may_execute_early(&self, file: Ino) -> bool {
+        let (mount, key) = (&self.context.mount, Key::first_of(file));
+        if self.last_close().is_none_or(|last| mount.learnt_from(&key).keys == Some(last)) {
+            return false;
+        }
+        let found = mount.glimpse(|transaction| transaction.get::<Attributes>(&key)).await;
+        found.ok().flatten().is_none_or(|attributes| attributes.mode & 0o111 != 0)
     }
 
     /// Has the running call answer for showing the bytes of `file` to an outsider.

@@ -124,7 +124,11 @@ impl Dispatcher {
             Ok(FUSE_READ) if request.fills_pages && is_member && outsiders.have_open(ino()) => {
                 outsiders.show_bytes(ino());
             }
-            Ok(FUSE_FLUSH) if is_member => is_joined |= self.is_overheard(request),
+            Ok(FUSE_FLUSH) if is_member => {
+                is_joined |= self.is_overheard(request)
+                    || self.is_on_writable_handle(request)
+                        && Box::pin(outsiders.may_execute_early(ino())).await;
+            }
             Ok(FUSE_OPENDIR) if !is_member => {
                 is_joined = outsiders.share_directory(ino());
                 outsiders.show_lock(ino());
@@ -173,10 +177,9 @@ impl Dispatcher {
     /// `is_watched` is also told whether the event would be that of a mere read.
     fn raises_event(&self, request: Heading, is_watched: impl Fn(NodeId, bool) -> bool) -> bool {
         let cache = &self.adapter.cache;
-        let writes = |handle| cache.files.get(handle).is_ok_and(|file| file.access.writes);
         let only_reads = match request.kind {
             _ if request.is_change => false,
-            Ok(FUSE_FLUSH) if request.handle.is_some_and(writes) => false,
+            Ok(FUSE_FLUSH) if self.is_on_writable_handle(request) => false,
             Ok(FUSE_OPEN | FUSE_READ | FUSE_FLUSH | FUSE_OPENDIR | FUSE_READDIR) => true,
             _ => return false,
         };
@@ -186,6 +189,11 @@ impl Dispatcher {
             || !request.changes_names()
                 && subject != NodeId::ROOT
                 && cache.nodes.sole_directory_of(subject).is_none_or(is_watched)
+    }
+
+    fn is_on_writable_handle(&self, request: Heading) -> bool {
+        let files = &self.adapter.cache.files;
+        request.handle.is_some_and(|handle| files.get(handle).is_ok_and(|file| file.access.writes))
     }
 
     /// Ends the handle and the reference that `reply` would have given the kernel.
