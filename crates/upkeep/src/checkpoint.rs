@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tarn_format::{DurableBatch, Key, Manifest, ObjectId, Part, Place, Totals, Value};
-use tarn_index::{Merge, stored_bytes};
+use tarn_format::{DurableBatch, Ino, Key, Manifest, ObjectId, Part, Place, Totals, Value};
+use tarn_index::{Index, Merge, stored_bytes};
 use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 
@@ -37,6 +37,7 @@ impl Upkeep {
             return Ok(Revision::keeping(manifest));
         }
 
+        self.drop_unchanged_root(&manifest, &mut changes).await?;
         let changed = Changed::by(&changes, began);
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
         let inline = sift(&mut changes, &mut manifest.totals)?;
@@ -49,6 +50,26 @@ impl Upkeep {
             changed,
             ..self.add_run(manifest, changes, output, frozen_runs).await?
         })
+    }
+
+    /// A change of the quota rewrites the root as it is, which must make no point.
+    async fn drop_unchanged_root(
+        &self,
+        manifest: &Manifest,
+        changes: &mut Changes,
+    ) -> Result<(), UpkeepError> {
+        let root = Key::first_of(Ino::ROOT);
+        if changes.len() > 1 && changes.last_key_value().is_some_and(|(last, _)| *last == root) {
+            let (index, mut loaded) = (Index::new(self.reader.clone(), &manifest.runs), Vec::new());
+            let old = loop {
+                match index.get(&root) {
+                    Ok(old) => break old,
+                    Err(miss) => loaded.push(index.load(miss).await?),
+                }
+            };
+            changes.retain(|key, value| *key != root || *value != old);
+        }
+        Ok(())
     }
 
     /// Tells the resume hint of the chunks of `batches`, whose checkpoint it need not wait for.

@@ -145,6 +145,11 @@ impl Output {
         Ok(self.runs.clone())
     }
 
+    /// Waits for the uploads of a pass that has failed. One that was broken off could land after its volume has been destroyed.
+    pub async fn abandon(mut self) {
+        while self.wait_until_uploading(0).await.is_err() {}
+    }
+
     /// Hands the objects over to a manifest that may be committed.
     pub fn keep(mut self) {
         self.named.clear();

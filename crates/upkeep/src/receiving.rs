@@ -33,7 +33,15 @@ impl Upkeep {
         let mut fetched =
             stream::iter(loads.flat_map(moving::loads)).map(fetch).buffered(PACKS_AT_ONCE);
         let (mut output, mut stored) = (Output::new(&self.destination, PACKS_AT_ONCE), Vec::new());
-        while let Some(load) = fetched.try_next().await? {
+        while let Some(load) = fetched.next().await {
+            let load = match load {
+                Ok(load) => load,
+                Err(error) => {
+                    drop(fetched);
+                    output.abandon().await;
+                    return Err(error.into());
+                }
+            };
             for (chunk, frame) in load {
                 let place = output.push_frame(&frame).await?;
                 changes.insert(Key::new(chunk.ino, Part::Chunk(chunk.id)), Some(place.encode()));

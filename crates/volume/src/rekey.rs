@@ -6,6 +6,7 @@ use tarn_store::{Store, Version};
 use crate::VolumeError;
 use crate::abandonment::check_gone;
 use crate::head::read_head;
+use crate::snapshots::every_snapshot;
 
 /// Has the head of a volume that is not mounted name `encryption`, and then those of its snapshots. No other object is rewritten.
 pub async fn rekey(store: Store, encryption: Encryption) -> Result<(), VolumeError> {
@@ -14,15 +15,11 @@ pub async fn rekey(store: Store, encryption: Encryption) -> Result<(), VolumeErr
     // A mount that has a steward does not read the head, and would go on with the old key.
     check_gone(&store, &stored, &old.members).await?;
     rename_key(&store, &stored.version, old, &encryption).await?;
-    // These include the snapshots of snapshots, and deleted ones that live on for their forks.
-    for listed in store.list("snapshot", None).await? {
-        let Some(directory) = listed.key.strip_suffix(&format!("/{}", Head::KEY)) else { continue };
-        let snapshot = store.relative(&format!("{}/{directory}", store.url()?))?;
+    // These include deleted ones that live on for their forks.
+    for (snapshot, _) in every_snapshot(&store).await? {
         let Some(stored) = read_head(&snapshot).await? else { continue };
         match Head::decode_in_any_phase(&stored.bytes) {
             Err(HeadError::StandIn(_)) => {}
-            // Another volume may have been given a URL down there.
-            Ok(head) if !directory.ends_with(&format!("snapshot/{:016x}", head.fork_id().0)) => {}
             head => rename_key(&snapshot, &stored.version, head?, &encryption).await?,
         }
     }

@@ -24,6 +24,7 @@ use crate::abandonment::is_abandoned;
 use crate::deletion::{after, delete_log, empty_log, list_doomed};
 use crate::head::read_head;
 use crate::pins::holder_of;
+use crate::snapshots::sweep_deleted_snapshots;
 use crate::{Destroyed, VolumeError};
 
 const CACHE_BYTES: u64 = 64 << 20;
@@ -213,9 +214,10 @@ pub(crate) async fn release(store: &Store, kinship: &Kinship) -> Result<Option<S
 
 /// Removes the pins of forks and mounts that have gone without doing so, because they crashed or because their
 /// keys could only read this volume. It passes over any fork that these keys may not look at.
-/// Returns whether it may have removed any.
+/// It also sweeps deleted snapshots, and returns whether it may have removed any pin.
 pub async fn release_stale_pins(store: &Store) -> Result<bool, VolumeError> {
-    visit_pins(store, &Semaphore::new(VISITS_MAX)).await
+    let turns = Semaphore::new(VISITS_MAX);
+    Ok(try_join(visit_pins(store, &turns), sweep_deleted_snapshots(store)).await?.0)
 }
 
 /// The `turns` are shared with the visits to the pins of retired forks, since each holds a connection.
