@@ -15,7 +15,7 @@ use tarn_linux::bequest::Deposit;
 use tarn_linux::id_maps::Mappable;
 use tarn_linux::mount::{Attachment, MountOptions, Place};
 use tarn_linux::mount_table::MountEntry;
-use tarn_linux::own_calls::OwnCalls;
+use tarn_linux::own_calls::{OwnCalls, Shelf};
 use tarn_linux::readers::Readers;
 use tarn_linux::sentinel::Sentinel;
 use tarn_mirror::timing::SUCCESSION_TIME;
@@ -37,6 +37,7 @@ pub struct Mount {
     device: File,
     attachment: Attachment,
     sentinel: Sentinel,
+    shelf: &'static Shelf,
     scratch: Option<File>,
     options: MountOptions,
     /// When it was taken over from a predecessor, if it was, and what keeps its calls' deadlines meanwhile.
@@ -64,9 +65,10 @@ impl Mount {
         options: MountOptions,
         scratch: Option<File>,
     ) -> io::Result<Self> {
+        let shelf = Shelf::new()?;
         let (attachment, device) = Attachment::new(directory, &options)?;
         let sentinel = attachment.post_sentinel(&options)?;
-        Ok(Self { device, attachment, sentinel, scratch, options, inherited: None })
+        Ok(Self { device, attachment, sentinel, shelf, scratch, options, inherited: None })
     }
 
     /// The same for an heir, given its predecessor's [`Self::identity`] and connection. Dropping this one leaves it mounted.
@@ -76,9 +78,10 @@ impl Mount {
         options: MountOptions,
         scratch: Option<File>,
     ) -> io::Result<Self> {
+        let shelf = Shelf::inherit(deposit.read()?.unwrap_or_default())?;
         let (attachment, sentinel) = Attachment::inherit(identity, &device, &options, deposit)?;
         let inherited = Some((Instant::now(), vigil));
-        Ok(Self { device, attachment, sentinel, scratch, options, inherited })
+        Ok(Self { device, attachment, sentinel, shelf, scratch, options, inherited })
     }
 
     /// What tells this mount from any other.
@@ -103,7 +106,7 @@ impl Mount {
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub async fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        let Self { device, mut attachment, sentinel, scratch, options, inherited } = self;
+        let Self { device, mut attachment, sentinel, shelf, scratch, options, inherited } = self;
         let estate = filesystem.succession.estate().clone();
         let twin_room = TwinRoom::new(scratch, estate.clone());
         let mut arrivals = None;
@@ -113,7 +116,7 @@ impl Mount {
         }
         let Attachment { entry, notifier, .. } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
-        let own_calls = Arc::new(OwnCalls::new(entry.clone(), devices));
+        let own_calls = Arc::new(OwnCalls::new(entry.clone(), devices, shelf));
         let nodes = Linux::nodes(notifier, is_named_after_database, estate);
         let cache =
             KernelCache::new(filesystem, nodes, notifier.clone(), own_calls, sentinel, twin_room);

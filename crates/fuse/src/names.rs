@@ -93,6 +93,7 @@ impl Names {
             .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
         self.retire_if_alive(doomed).await;
+        self.nodes.note_removed(&dentry);
         // An earlier wait would store the lock without its removal.
         self.store_change_of(guarded).await;
         Ok(self.cache.mirror.note_moves(check.caller.thread, &[(&dentry, None)]).await)
@@ -136,6 +137,9 @@ impl Names {
         self.note_unlinked(thread, &mut unlinking);
         self.retire_if_alive(doomed).await;
         self.nodes.note_renamed(from, to, mode);
+        if mode == RenameMode::Replace && locked == [None; 2] {
+            self.nodes.note_removal_in(to.directory);
+        }
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
@@ -160,7 +164,7 @@ impl Names {
     /// Deals with the directory that the kernel has at a name which a call has removed or replaced.
     ///
     /// The kernel marks that node as dead, and will never list it or make a name in it again. But another
-    /// mount may have moved its directory away since the kernel looked.
+    /// mount may have moved its directory away since the kernel looked. A node that this misses is caught as it is moved.
     async fn retire_if_alive(&self, doomed: Option<NodeId>) {
         let Some(node) = doomed else { return };
         match Box::pin(self.filesystem.inodes.stat(self.nodes.ino(node))).await {

@@ -1,5 +1,6 @@
 //! Looking names up. `moves` follows the directories that other mounts move.
 
+mod ancestors;
 mod contests;
 mod guards;
 mod layers;
@@ -22,6 +23,7 @@ use tarn_linux::threads::{Shares, Thread};
 use tarn_mirror::{Nodes, Receipt, Unsent};
 
 use self::contests::Contests;
+use self::layers::Surveys;
 use self::moves::Moves;
 pub(crate) use self::moves::RENAME_LOCK;
 use self::rename_race::{Sightings, Verdict};
@@ -57,6 +59,7 @@ pub(crate) struct Namespace {
     guard_permits: GuardPermits,
     contests: Contests,
     restarts: Restarts,
+    surveys: Surveys,
 }
 
 impl Namespace {
@@ -73,6 +76,7 @@ impl Namespace {
             guard_permits: GuardPermits::default(),
             contests: Contests::new(),
             restarts: Restarts::default(),
+            surveys: Surveys::default(),
         }
     }
 

@@ -11,6 +11,7 @@
 
 mod attempt;
 mod directory_lock;
+mod shelf;
 mod target;
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 
 use self::attempt::attempt;
 pub use self::directory_lock::{Guard, GuardPermit, GuardPermits};
+pub use self::shelf::Shelf;
 pub use self::target::{NAME_BYTES, Target, node_of, open_by_number, step};
 use crate::dentry::NodeId;
 use crate::device::{self, Errand, Errands};
@@ -53,6 +55,8 @@ pub struct OwnCalls {
     /// mount busy.
     held_root: OnceLock<OwnedFd>,
     running: Sharded<Thread, Call>,
+    /// Has the descriptors of the guards.
+    pub shelf: &'static Shelf,
 }
 
 struct Call {
@@ -75,7 +79,7 @@ pub struct FileLock {
 
 impl OwnCalls {
     /// `devices` are all our descriptors of the connection.
-    pub fn new(mount: MountEntry, devices: [RawFd; 2]) -> Self {
+    pub fn new(mount: MountEntry, devices: [RawFd; 2], shelf: &'static Shelf) -> Self {
         Self {
             mount,
             errands: Errands::new(devices),
@@ -84,6 +88,7 @@ impl OwnCalls {
             imposing_turns: Shares::of(1),
             held_root: OnceLock::new(),
             running: sharded(),
+            shelf,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tarn_fs::Tenure;
 use tarn_linux::dentry::{Dentry, NodeId};
 
 #[derive(Default)]
@@ -18,6 +19,12 @@ pub(crate) struct Place {
     pub(crate) is_dead: bool,
     /// The last lookup of its dentry found no directory, so a call on that name leaves this one alone.
     pub(crate) is_missed: bool,
+    /// In which parent the directory has lost its dentry, and when. A call there may still have had hold of it.
+    pub(crate) strayed: Option<(NodeId, Duration)>,
+    /// When a call last removed or replaced a directory in this one.
+    pub(crate) removed_in_at: Option<Duration>,
+    /// The tenure in which the names of the directory and of all above it were last found true.
+    pub(crate) rooted_in: Option<Tenure>,
     /// overlayfs has been seen to use the directory.
     pub(crate) is_layer: bool,
     /// Where the kernel last found a file. It is kept only by a daemon that cannot open one by its node id.
@@ -49,8 +56,9 @@ impl Place {
         Standing(self.position.parent, self.confirmations)
     }
 
-    pub(crate) fn lose_dentry(&mut self) -> Option<Dentry> {
+    pub(crate) fn lose_dentry(&mut self, now: Duration) -> Option<Dentry> {
         let dentry = self.dentry.take()?;
+        self.strayed.get_or_insert((dentry.directory, now));
         Some(*self.last_name.insert(dentry).clone())
     }
 }

@@ -48,6 +48,7 @@ impl Testator {
         bequest.add("namespace", hold_namespace()?)?;
         let estate = self.dispatcher.adapter.cache.filesystem.succession.estate();
         bequest.add(Self::ESTATE, estate.file()?)?;
+        self.dispatcher.adapter.cache.own_calls.shelf.bequeath(&mut bequest)?;
         self.deposit()?.leave(&bequest)
     }
 

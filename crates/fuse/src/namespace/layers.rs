@@ -1,25 +1,44 @@
 //! Noticing that overlayfs is being mounted on a directory, after which it uses names without asking.
 
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
 use tarn_format::Kind;
 use tarn_fs::Result;
 use tarn_linux::dentry::NodeId;
+use tarn_linux::threads::Thread;
 
 use super::Namespace;
 use crate::caller::Caller;
 
+/// An overlay has up to 500 layers.
+const SURVEYS_MAX: usize = 4096;
+
+/// The latest STATFS requests of callers that cannot be inspected.
+#[derive(Default)]
+pub(super) struct Surveys(Mutex<VecDeque<(Thread, NodeId)>>);
+
 impl Namespace {
     /// Call this for each STATFS. overlayfs sends one to every layer as it is mounted.
     pub(crate) async fn note_statfs(&self, caller: Caller, node: NodeId) -> Result<()> {
-        match caller.thread.waiting_call().await.is_some_and(|call| call.mounts()) {
-            true => Box::pin(self.become_layer(caller, node)).await,
-            false => Ok(()),
+        match caller.thread.waiting_call().await {
+            Some(call) if call.mounts() => Box::pin(self.become_layer(caller, node)).await?,
+            Some(_) => {}
+            None => {
+                let mut surveys = self.surveys.0.lock();
+                surveys.truncate(SURVEYS_MAX - 1);
+                surveys.push_front((caller.thread, node));
+            }
         }
+        Ok(())
     }
 
-    /// Call this for each GETXATTR. Since Linux 6.8 overlayfs asks every layer for its own attributes as it
-    /// is mounted, which shows even if its caller cannot be seen.
+    /// Call this for each GETXATTR. Since Linux 6.8 overlayfs goes on to ask every layer for its own attributes, which shows
+    /// even if its caller cannot be inspected. Any program may ask for those too, so the question alone proves nothing.
     pub(crate) async fn note_xattr(&self, caller: Caller, node: NodeId, name: &[u8]) -> Result<()> {
-        match name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.") {
+        let is_overlays =
+            name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.");
+        match is_overlays && self.surveys.0.lock().contains(&(caller.thread, node)) {
             true => Box::pin(self.become_layer(caller, node)).await,
             false => Ok(()),
         }

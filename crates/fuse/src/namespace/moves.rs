@@ -15,7 +15,7 @@
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::future::pending;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
@@ -27,7 +27,7 @@ use tarn_fs::{Errno, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::{NAME_BYTES, node_of, step};
 use tarn_linux::threads::{OwnThread, Thread};
-use tarn_mirror::{LIMBO, Position, Standing};
+use tarn_mirror::{LIMBO, Nodes, Position, Standing};
 use tokio::time::{sleep, timeout};
 
 use super::{Entry, Namespace, UNANSWERED};
@@ -111,6 +111,8 @@ struct Move {
     is_abandoned: AtomicBool,
     /// Our lookup has been shown the node, and is held up by a lock as the kernel starts it again.
     is_stuck: AtomicBool,
+    /// Our lookup has returned.
+    has_ended: AtomicBool,
 }
 
 impl Move {
@@ -272,7 +274,8 @@ impl Namespace {
     /// Call this for each GETATTR by a `thread` of ours. It fails if that is the kernel starting a move's
     /// lookup again by itself, which could wait for a program that is waiting for the move.
     pub(crate) fn refuse_restart(&self, thread: Thread) -> Result<()> {
-        match self.move_by(thread).is_some_and(|it| it.left.lock().is_some()) {
+        let attempt = self.move_by(thread).filter(|it| !it.has_ended.load(SeqCst));
+        match attempt.is_some_and(|it| it.left.lock().is_some()) {
             true => Err(Errno(libc::ESTALE)),
             false => Ok(()),
         }
@@ -324,7 +327,7 @@ impl Namespace {
         let (from, is_cleared) = (self.nodes.position(node)?, name.is_none().into());
         let dentry =
             Dentry { directory: parent, name: name.unwrap_or_else(|| self.make_up_name(parent)) };
-        let (thread, left, is_abandoned, is_stuck) = Default::default();
+        let (thread, left, is_abandoned, is_stuck, has_ended) = Default::default();
         let attempt = Arc::new(Move {
             node,
             from,
@@ -335,6 +338,7 @@ impl Namespace {
             left,
             is_abandoned,
             is_stuck,
+            has_ended,
         });
         self.moves.under_way.lock().insert(node, attempt.clone());
         Some(attempt)
@@ -399,6 +403,7 @@ impl Namespace {
             }
         }
         let (own, (end, ended)) = (attempt.clone(), tokio::sync::oneshot::channel());
+        let nodes = self.nodes.clone();
         let look = move |parent: BorrowedFd<'_>| {
             own.thread.get_or_init(Thread::current);
             // The kernel checks a name that it has without any lock, and would wait for one afterwards.
@@ -406,7 +411,13 @@ impl Namespace {
                 drop(step(parent, &own.dentry.name));
                 own.is_cleared.store(true, SeqCst);
             }
-            let _ = end.send(step(parent, &own.dentry.name).map(|found| node_of(&found)));
+            let found = step(parent, &own.dentry.name);
+            let shown = found.as_ref().map(node_of).map_err(|error| *error);
+            own.has_ended.store(true, SeqCst);
+            let _ = end.send(shown);
+            if own.left.lock().is_some() && shown.ok().is_none_or(|it| it == Some(own.node)) {
+                check_for_life(&nodes, own.node, found);
+            }
         };
         let is_worth_waiting = || is_worth_waiting() && !self.may_be_behind_lookup(attempt);
         let called = self.call(caller, dentry.directory, is_worth_waiting, look).await;
@@ -476,6 +487,21 @@ impl Namespace {
     fn is_lock_accounted_for(&self, attempt: &Move) -> bool {
         let locks = [attempt.from.parent, attempt.dentry.directory, RENAME_LOCK];
         locks.into_iter().any(|lock| self.notifier.is_held(lock))
+    }
+}
+
+/// Finds out whether the kernel takes `node` for removed, given what the lookup that was to move it has `found`.
+fn check_for_life(nodes: &Nodes, node: NodeId, found: rustix::io::Result<OwnedFd>) {
+    match found {
+        // In a dead directory, the kernel fails a lookup without asking.
+        Ok(found) if nodes.may_be_dead(node) => match step(found, &[b'-'; NAME_BYTES + 2]) {
+            Err(rustix::io::Errno::NOENT) => nodes.note_dead(node),
+            Err(rustix::io::Errno::NOMEM) => nodes.note_alive(node),
+            _ => {}
+        },
+        // Nothing stays mounted on a dead one.
+        Ok(_) | Err(rustix::io::Errno::XDEV) => nodes.note_alive(node),
+        Err(_) => {}
     }
 }
 

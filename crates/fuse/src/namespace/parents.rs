@@ -55,14 +55,14 @@ impl Namespace {
         if directory != stat.ino.into() {
             self.nodes.note_used(directory);
         }
-        if self.is_in_parent(directory, stat) && !self.nodes.is_stand_in(directory) {
-            return Ok(());
+        if !self.is_in_parent(directory, stat) || self.nodes.is_stand_in(directory) {
+            // Boxed, or the future of every GETATTR would have room for all this.
+            let mut following =
+                Box::pin(self.follow_parent(thread, directory, stat.clone(), prelude.is_some()));
+            // It waits for other calls, and for calls of our own, which have deadlines of their own.
+            Box::pin(self.filesystem.unless_outage_lasts(following.as_mut())).await??;
         }
-        // Boxed, or the future of every GETATTR would have room for all this.
-        let mut following =
-            Box::pin(self.follow_parent(thread, directory, stat.clone(), prelude.is_some()));
-        // It waits for other calls, and for calls of our own, which have deadlines of their own.
-        Box::pin(self.filesystem.unless_outage_lasts(following.as_mut())).await?
+        self.confirm_ancestors(thread, directory).await
     }
 
     /// Fails a rename from `directory` onto `target`, if that is above it by another node. The kernel looks for that by

@@ -5,16 +5,18 @@
 //! back with ESTALE, so that the kernel walks its path again. If that path does not pass the directory's name,
 //! or the node cannot be moved, the call goes ahead, and its node is guarded (`guards.rs`).
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Errno, Handle, Result};
 use tarn_linux::dentry::NodeId;
+use tarn_linux::own_calls::Guard;
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Claim, LIMBO};
+use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::Namespace;
@@ -63,13 +65,25 @@ impl Namespace {
         Ok(Some(claim))
     }
 
-    /// The same for a handle that a predecessor gave out. Its guard has ended with that daemon, and is made again soon.
-    pub(crate) fn claim_again(self: &Arc<Self>, directory: NodeId) -> Option<Claim> {
+    /// The same for the handles that a predecessor gave out.
+    pub(crate) fn inherit_claims(
+        self: &Arc<Self>,
+        mut handles: Vec<(Handle, NodeId)>,
+    ) -> BTreeMap<Handle, Claim> {
+        let mut guards = self.own_calls.inherit_guards();
+        // The node that programs can have locked must come first.
+        handles.sort_by_key(|(_, node)| guards.contains_key(node));
+        let claim = |(handle, node)| Some((handle, self.claim_again(node, guards.remove(&node))?));
+        handles.into_iter().filter_map(claim).collect()
+    }
+
+    fn claim_again(self: &Arc<Self>, directory: NodeId, guard: Option<Guard>) -> Option<Claim> {
         if self.nodes.is_dead(directory) {
             return None;
         }
-        let ((claim, place), this) = (self.cache.nodes.claim(directory), self.clone());
+        let ((claim, place), this) = (self.nodes.claim::<OnceCell<Guard>>(directory), self.clone());
         if let Some(place) = place {
+            guard.map(|guard| place.set(guard));
             let (thread, origin) = (Thread::current(), Origin::Program);
             tokio::spawn(async move {
                 let caller = Caller { thread, user: 0, group: 0, origin, mappable: None };

@@ -1,35 +1,43 @@
 //! Taking a directory's `flock`, which the kernel keeps with the node and by itself.
 
-use std::convert::Infallible;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::collections::{HashMap, HashSet};
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::mpsc::{Sender, channel};
 use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{FlockOperation, Mode, OFlags, flock, openat};
+use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::sleep;
 
 use super::{OwnCalls, Target};
+use crate::dentry::NodeId;
+use crate::device::Errand;
 use crate::threads::{Shares, Thread};
 
 /// Another call of ours may be about to let go of the lock, but nothing tells it from a program.
 const TRIES_MAX: usize = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// A release fails only for want of descriptors or memory.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Keeps programs from locking a directory by one of its nodes, until it is dropped.
 pub struct Guard {
-    _release: Sender<Infallible>,
-    _permit: GuardPermit,
+    calls: Arc<OwnCalls>,
+    node: NodeId,
+    runtime: Handle,
+    /// An inherited one has none.
+    _permit: Option<GuardPermit>,
 }
 
-/// Counts a guard's thread against a user.
+/// Counts a guard against a user.
 #[derive(Clone)]
 pub struct GuardPermit {
     _places: Arc<[OwnedSemaphorePermit; 2]>,
 }
 
-/// Limits the threads that hold such a lock, which they do for as long as a user keeps a directory open.
+/// Limits the guards, each of which takes a descriptor for as long as a user keeps a directory open.
 pub struct GuardPermits {
     shares: Shares<u32>,
     /// Those of all the callers that cannot be seen, whose many ids may be one user's.
@@ -60,11 +68,41 @@ impl OwnCalls {
         caller: Thread,
         permit: &GuardPermit,
     ) -> Option<Guard> {
-        let make = |inode: BorrowedFd<'_>| hold(open(inode).filter(lock)?);
-        Some(Guard {
-            _release: self.on_inode(directory, caller, make).await?,
-            _permit: permit.clone(),
-        })
+        let (this, node) = (self.clone(), directory.node());
+        let (runtime, _permit) = (Handle::current(), Some(permit.clone()));
+        let make = move |inode: BorrowedFd<'_>| {
+            // An earlier guard of this node may be on its way out.
+            this.shelf.clear_out().ok()?;
+            this.shelf.put(node, open(inode).filter(lock)?).ok()?;
+            Some(Guard { calls: this, node, runtime, _permit })
+        };
+        self.on_inode(directory, caller, make).await
+    }
+
+    /// Takes over the guards that a predecessor has left.
+    pub fn inherit_guards(self: &Arc<Self>) -> HashMap<NodeId, Guard> {
+        let guard =
+            |node| Guard { calls: self.clone(), node, runtime: Handle::current(), _permit: None };
+        let nodes = HashSet::<_>::from_iter(self.shelf.inherited.lock().drain(..));
+        nodes.into_iter().map(|node| (node, guard(node))).collect()
+    }
+
+    async fn release_guards(self: Arc<Self>) {
+        let shelf = self.shelf;
+        let work = move |copies| {
+            drop(copies);
+            shelf.clear_out().ok()
+        };
+        while self.errands.start(Errand::Call, work).await.await.is_err() {
+            sleep(RELEASE_INTERVAL).await;
+        }
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        self.calls.shelf.give_up(self.node);
+        self.runtime.spawn(self.calls.clone().release_guards());
     }
 }
 
@@ -77,22 +115,4 @@ fn lock(directory: &OwnedFd) -> bool {
         let locked = flock(directory, FlockOperation::NonBlockingLockExclusive);
         locked.inspect_err(|_| thread::sleep(RETRY_INTERVAL)).is_ok()
     })
-}
-
-/// Keeps `directory` open until what this returns is dropped. The calling thread will not do for that,
-/// since it has a copy of each of the daemon's descriptors.
-fn hold(directory: OwnedFd) -> Option<Sender<Infallible>> {
-    let number = directory.as_raw_fd() as u32;
-    let ((release, released), (part, parted)) = (channel(), channel());
-    let keep = move || {
-        for (first, last) in [(number + 1, u32::MAX), (0, number.saturating_sub(1))] {
-            // SAFETY: it closes them for this thread alone, which uses none.
-            unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };
-        }
-        let _ = part.send(());
-        // The last descriptor is closed as the thread ends.
-        let _ = released.recv();
-    };
-    thread::Builder::new().name("tarn-guard".into()).spawn(keep).ok()?;
-    parted.recv().ok().map(|()| release)
 }

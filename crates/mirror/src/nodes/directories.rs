@@ -15,7 +15,7 @@ use std::iter::successors;
 use std::sync::atomic::Ordering::SeqCst;
 
 use tarn_format::{Ino, Kind};
-use tarn_fs::{RenameMode, Stat};
+use tarn_fs::{RenameMode, Stat, Tenure};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
 
@@ -70,6 +70,40 @@ impl Nodes {
         if let (Some(target), RenameMode::Exchange) = (target, mode) {
             self.put(directories, target, from.clone());
         }
+    }
+
+    /// Follows the removal of the directory at `dentry` on this mount.
+    pub fn note_removed(&self, dentry: &Dentry) {
+        self.vacate(&mut self.directories.lock(), dentry);
+        self.note_removal_in(dentry.directory);
+    }
+
+    /// Notes that the kernel is about to mark some directory in `parent` as dead. That is the one which its caller has
+    /// found, and other lookups may have shown anything at that name since.
+    pub fn note_removal_in(&self, parent: NodeId) {
+        self.with(parent, |node| node.place.removed_in_at = Some(self.observer.now()));
+    }
+
+    /// Whether that may have been `directory`. It is then shown to no program, until [`Self::note_alive`].
+    pub fn may_be_dead(&self, directory: NodeId) -> bool {
+        self.with(directory, |node| node.place.strayed).is_some_and(|(parent, since)| {
+            self.nodes.get(&parent).is_none_or(|it| it.place.removed_in_at >= Some(since))
+        })
+    }
+
+    /// Notes that the kernel has moved `directory`, and does not take it for removed.
+    pub fn note_alive(&self, directory: NodeId) {
+        self.with(directory, |node| node.place.strayed = None);
+    }
+
+    /// Whether the names that lead to `directory` have been found true in `tenure`.
+    pub fn is_rooted(&self, directory: NodeId, tenure: Tenure) -> bool {
+        directory == NodeId::ROOT || self.with(directory, |it| it.place.rooted_in == Some(tenure))
+    }
+
+    /// Notes that they have.
+    pub fn note_rooted(&self, directory: NodeId, tenure: Tenure) {
+        self.with(directory, |node| node.place.rooted_in = Some(tenure));
     }
 
     /// Sees to it that `directory`'s inode gets a new node, since the kernel takes this one for removed.
@@ -285,7 +319,7 @@ impl Nodes {
                 && standing.is_none_or(|it| it == node.place.standing()))
             .then(|| {
                 node.place.position.parent = NodeId::default();
-                node.place.lose_dentry()
+                node.place.lose_dentry(self.observer.now())
             })
         })?;
         dentry.as_ref().map(|dentry| directories.by_dentry.remove(dentry));
@@ -297,7 +331,10 @@ impl Nodes {
     pub fn end_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
         let directories = &mut self.directories.lock();
         self.with(directory, |node| node.place.position.parent = parent);
-        let Some(dentry) = dentry.filter(|_| !self.is_dead(directory)) else { return };
+        let is_safe = |it: &Dentry| it.name.len() >= NAME_BYTES || !self.may_be_dead(directory);
+        let Some(dentry) = dentry.filter(|it| !self.is_dead(directory) && is_safe(it)) else {
+            return;
+        };
         if directories.by_dentry.get(&dentry).is_none_or(|other| self.outranks(directory, *other)) {
             self.vacate(directories, &dentry);
             self.dentry_of(directory).map(|former| self.vacate(directories, &former));
@@ -366,6 +403,7 @@ impl Nodes {
             (node.place.position.parent, node.place.is_missed) = (dentry.directory, false);
             node.place.position.replies = node.place.position.replies.wrapping_add(1);
             node.place.dentry = Some(Box::new(dentry.clone()));
+            node.place.strayed.take_if(|_| dentry.name.len() < NAME_BYTES);
         });
         directories.by_dentry.insert(dentry, directory);
     }
@@ -373,7 +411,7 @@ impl Nodes {
     /// Returns the node that was at `dentry`, which then has none.
     fn vacate(&self, directories: &mut Directories, dentry: &Dentry) -> Option<NodeId> {
         let directory = directories.by_dentry.remove(dentry)?;
-        self.with(directory, |node| node.place.lose_dentry());
+        self.with(directory, |node| node.place.lose_dentry(self.observer.now()));
         Some(directory)
     }
 }

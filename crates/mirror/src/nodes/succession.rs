@@ -197,6 +197,8 @@ impl Nodes {
         place.shown_in = Some(outline.sole_directory.map(NodeId));
         (place.is_stand_in, place.is_dead) = (outline.is_stand_in, outline.is_dead);
         (place.is_missed, place.is_layer) = (outline.is_missed, outline.is_layer);
+        // No parent has this id, so nothing rules out that the kernel has marked it as dead.
+        place.strayed = place.dentry.is_none().then(Default::default);
         node
     }
 }

@@ -57,8 +57,13 @@ impl Listings {
     }
 
     pub(crate) fn inherit(&self, namespace: &Arc<Namespace>) -> Result<(), Unreadable> {
-        for (Id(handle, _), record) in self.filesystem.succession.estate().take(Section::Listing)? {
-            let ListingRecord { node, has_claim, parent, forgotten, names } = record;
+        let records =
+            self.filesystem.succession.estate().take::<ListingRecord>(Section::Listing)?;
+        let claimed = records.iter().filter(|(_, record)| record.has_claim);
+        let claimed = claimed.map(|(Id(handle, _), record)| (Handle(*handle), NodeId(record.node)));
+        let mut claims = namespace.inherit_claims(claimed.collect());
+        for (Id(handle, _), record) in records {
+            let ListingRecord { node, parent, forgotten, names, .. } = record;
             let line = |(name, ino, kind): (ByteVec, _, _)| Listed { name: name.into(), ino, kind };
             let mut listing = self.new_listing(parent);
             (listing.forgotten, listing.names) = (forgotten, names.into_iter().map(line).collect());
@@ -66,7 +71,7 @@ impl Listings {
             self.listed_bytes
                 .fetch_add(listing.names.iter().map(bytes_in).sum(), Ordering::Relaxed);
             let (node, listing) = (NodeId(node), Arc::new(listing.into()));
-            let claim = has_claim.then(|| namespace.claim_again(node)).flatten();
+            let claim = claims.remove(&Handle(handle));
             self.open.lock().insert(Handle(handle), OpenDirectory { node, listing, claim });
         }
         Ok(())
