@@ -15,7 +15,7 @@ finds it removed, and must enter it again. And a replayed `rmdir` or `rename` is
 
 **Cost.** None.
 
-**What is left.** The node is missed if a third program looks the name up, and finds another directory there, between the kernel's lookup and its request. We have not seen that.
+**What is left.** The node is missed if a third program looks the name up, and finds another directory there, between the kernel's lookup and its request. That was [seen and mended later](lookup-leaves-a-living-directory-dead.md).
 
 **Test.** `removal-kills-a-directory-that-was-moved-away` and `replayed-removal-kills-a-live-directory`.
 

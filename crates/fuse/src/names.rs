@@ -122,6 +122,8 @@ impl Names {
             self.cache.write_back(*ino).await?;
         }
         let may_move = |at_source, at_target: Option<Ino>| {
+            self.nodes.note_moving(at_source, to);
+            at_target.inspect(|ino| self.nodes.note_moving(*ino, from));
             self.cache.mirror.may_move(from, at_source)
                 & at_target.is_none_or(|ino| self.cache.mirror.may_move(to, ino))
         };

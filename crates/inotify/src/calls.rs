@@ -33,7 +33,10 @@ pub(crate) struct Calls<'a> {
     replay: &'a Replay,
     root: Rc<OwnedFd>,
     table: &'a EntryTable,
+    /// Those that are to be told.
     watches: &'a Watches,
+    /// All that are known.
+    listeners: &'a Watches,
     /// The directory that was opened last, since changes come in runs.
     recent: Option<(NodeId, Rc<OwnedFd>)>,
 }
@@ -50,9 +53,10 @@ impl<'a> Calls<'a> {
         root: OwnedFd,
         table: &'a EntryTable,
         watches: &'a Watches,
+        listeners: &'a Watches,
     ) -> Self {
         replay.thread.store(Thread::current().0, SeqCst);
-        Self { replay, root: Rc::new(root), table, watches, recent: None }
+        Self { replay, root: Rc::new(root), table, watches, listeners, recent: None }
     }
 
     /// Raises `ATTRIB` on all that is watched.
@@ -147,7 +151,7 @@ impl<'a> Calls<'a> {
         self.recent = None;
         if let Some(dentry) = self.replay.nodes.dentry_of(node) {
             // Removing it from a watched directory would name it there a second time.
-            let is_parent_watched = self.watches.has(self.replay.nodes.ino(dentry.directory));
+            let is_parent_watched = self.listeners.has(self.replay.nodes.ino(dentry.directory));
             let directory = self.open_directory(dentry.directory).filter(|_| !is_parent_watched);
             let spot = directory.map(|directory| Spot { directory, dentry: dentry.clone() });
             if spot.is_some_and(|spot| self.unlink(&spot, Role::Former(node), true).is_ok()) {
@@ -198,7 +202,7 @@ impl<'a> Calls<'a> {
         self.staged(&cast, || aside.open(OFlags::PATH))?;
         let outcome = rename(from, Role::Phantom(self.replay.phantom(true)));
         // Only a rename raises `MOVE_SELF`, but it would show the parent's watches a name that never was.
-        let is_parent_watched = self.watches.has(self.replay.nodes.ino(to.dentry.directory));
+        let is_parent_watched = self.listeners.has(self.replay.nodes.ino(to.dentry.directory));
         if is_parent_watched || rename(&aside, Role::Borrowed(node)).is_err() {
             drop(to.open(OFlags::PATH));
         }
@@ -254,7 +258,7 @@ impl<'a> Calls<'a> {
         }
     }
 
-    fn rename_aside(&self, ino: Ino) {
+    pub(crate) fn rename_aside(&self, ino: Ino) {
         self.aside().map(|[from, to]| self.move_between(&from, Role::Former(ino.into()), &to));
     }
 

@@ -216,7 +216,7 @@ impl Follower {
         if watches.is_empty() {
             return;
         }
-        let (added, mut missed) = (Arc::new(watches), Vec::new());
+        let (added, mut missed, mut moved) = (Arc::new(watches), Vec::new(), Vec::new());
         if self.raised.has_gap_since(since) {
             self.call(added.clone(), |calls| calls.touch_everything()).await;
         }
@@ -226,8 +226,11 @@ impl Follower {
                 EntryEvent::MovedFrom(origin)
                     if was_watched(origin) || was_watched(&change.link) =>
                 {
-                    // The rename itself has been raised, which told both directories and the inode.
+                    // The rename itself has been raised, which told both directories, and the inode unless that is a file.
                     let (link, entry) = (origin.clone(), change.entry);
+                    if entry.kind != Kind::Directory && added.has(entry.ino) {
+                        moved.push(entry.ino);
+                    }
                     let halves = [
                         EntryChange { event: EntryEvent::Removed, link, entry },
                         EntryChange { event: EntryEvent::Created, ..change },
@@ -237,7 +240,17 @@ impl Follower {
                 _ => missed.push(change),
             }
         }
+        self.tell_moved(&moved).await;
         self.raise(missed, added).await;
+    }
+
+    /// Raises `MOVE_SELF` on each of `files`.
+    async fn tell_moved(&self, files: &[Ino]) {
+        for round in files.chunks(ROUND_CHANGES_MAX).map(<[_]>::to_vec) {
+            let tell =
+                |calls: &mut Calls<'_>| round.into_iter().for_each(|it| calls.rename_aside(it));
+            self.call(self.watches.clone(), tell).await;
+        }
     }
 
     /// Brings the table up to date with what has arrived `since`, and returns the changes to replay.
@@ -382,15 +395,13 @@ impl Follower {
         for round in changes.chunks(ROUND_CHANGES_MAX) {
             self.replay(round.to_vec(), watches.clone()).await;
         }
+        self.note_overtaken(&changes).await;
     }
 
     async fn replay(&mut self, round: Vec<EntryChange>, watches: Arc<Watches>) {
         let (mut obstacles, mut others) = (Vec::new(), Vec::new());
         for change in &round {
-            if let Some(origin) = origin_of(change) {
-                self.check(origin, false).await;
-            }
-            let present = self.check(&change.link, change.event != EntryEvent::Removed).await;
+            let present = self.glimpse(&change.link).await.unwrap_or_default();
             let Some(present) = present.filter(|it| !self.watches.has(it.ino)) else { continue };
             for &directory in watches.of(change.link.directory) {
                 let dentry = Dentry { directory, name: change.link.name.clone() };
@@ -416,16 +427,25 @@ impl Follower {
         .await;
     }
 
-    /// Returns what `link` refers to now, and records whether that contradicts `exists`, which is
-    /// what its event said.
-    async fn check(&mut self, link: &Link, exists: bool) -> Option<Entry> {
-        let present =
-            self.replay.filesystem.changes.glimpse(link.directory, &link.name).await.ok()?;
-        match present.is_some() == exists {
-            true => self.overtaken.remove(link),
-            false => self.overtaken.insert(link.clone()),
-        };
-        present
+    /// Notes the names of which the last of `changes` is no longer true. This comes after their events, so that any change
+    /// which it misses has raised its own later.
+    async fn note_overtaken(&mut self, changes: &[EntryChange]) {
+        let mut told = HashMap::new();
+        for change in changes {
+            told.extend(origin_of(change).map(|origin| (origin, None)));
+            let has_left = matches!(change.event, EntryEvent::Removed | EntryEvent::Replaced);
+            told.insert(&change.link, (!has_left).then_some(change.entry));
+        }
+        for (link, entry) in told {
+            if !link.name.is_empty() && self.glimpse(link).await != Ok(entry) {
+                self.overtaken.insert(link.clone());
+            }
+        }
+    }
+
+    /// What `link` refers to now.
+    async fn glimpse(&self, link: &Link) -> tarn_fs::Result<Option<Entry>> {
+        self.replay.filesystem.changes.glimpse(link.directory, &link.name).await
     }
 
     /// Whether `ino` is watched and has no name left. This also takes the lease that a call on it will
@@ -471,8 +491,9 @@ impl Follower {
         make: impl FnOnce(&mut Calls<'_>) + Send + 'static,
     ) {
         let Some(table) = self.table.clone() else { return };
-        let replay = self.replay.clone();
-        let make = move |root| make(&mut Calls::begin(&replay, root, &table.lock(), &watches));
+        let (replay, listeners) = (self.replay.clone(), self.watches.clone());
+        let make =
+            move |root| make(&mut Calls::begin(&replay, root, &table.lock(), &watches, &listeners));
         self.replay.own_calls.make_many(make).await;
     }
 }

@@ -98,8 +98,7 @@ impl Replay {
 
     /// Waits until the replaying thread no longer has `ino` open for writing.
     ///
-    /// That thread opens no executable, but a file can become one while it is open. Running the
-    /// file would then fail with ETXTBSY.
+    /// Running the file would fail with ETXTBSY meanwhile. Call this once the handle of the `exec` is recorded.
     pub async fn outlast_writing(&self, ino: Ino) {
         while self.writing.load(SeqCst) == ino.0 {
             tokio::time::sleep(POLL_INTERVAL).await;

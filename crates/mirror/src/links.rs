@@ -1,6 +1,7 @@
 //! The names under which the kernel has a file, and its count of them.
 
 use std::any::Any;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ const NAMES_MAX: usize = 8;
 pub(crate) struct Links {
     /// The latest names under which the kernel may have cached the file, if it needs to be told them.
     pub(crate) cached_as: Box<[Dentry]>,
+    /// A Bloom filter of all the names that the kernel may have for the file.
+    shown_as: u64,
     pub(crate) shown_to_unseen: Option<Box<Shown>>,
     /// Its change time when the removal that is under way began.
     pub(crate) changed_before_removal: Option<Time>,
@@ -52,10 +55,23 @@ pub(crate) enum Overtaking {
 }
 
 impl Links {
+    pub(crate) fn note_shown_as(&mut self, dentry: &Dentry) {
+        self.shown_as |= filter_bits(dentry);
+    }
+
+    pub(crate) fn may_be_shown_as(&self, dentry: &Dentry) -> bool {
+        filter_bits(dentry) & !self.shown_as == 0
+    }
+
     pub(crate) fn cache_as(&mut self, dentry: &Dentry) {
         if !self.cached_as.contains(dentry) {
             self.cached_as =
                 [dentry].into_iter().chain(&self.cached_as).take(NAMES_MAX).cloned().collect();
         }
     }
+}
+
+fn filter_bits(dentry: &Dentry) -> u64 {
+    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(dentry);
+    hash.to_le_bytes()[..6].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
 }

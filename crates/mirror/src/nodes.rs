@@ -91,7 +91,9 @@ impl Nodes {
                 self.name((id, node), stat, mark)
             });
         }
+        self.directory_at(dentry).inspect(|directory| self.displace(*directory, dentry));
         let mut node = self.entry(stat.ino.into(), stat.ino);
+        node.links.note_shown_as(dentry);
         if self.settings.needs_names && !node.is_directory() {
             node.links.cache_as(dentry);
         }
@@ -228,6 +230,11 @@ impl Nodes {
     /// Whether a reply has shown a node to be a directory.
     pub fn is_directory(&self, id: NodeId) -> bool {
         self.with(id, |node| node.is_directory())
+    }
+
+    /// Whether a program has been started from the file and still runs, or is being started.
+    pub fn is_executed(&self, ino: Ino) -> bool {
+        self.with_open(ino, |open| open.handles.iter().any(|access| access.executes()))
     }
 
     /// Counts a reply that names `node`. Returns whether it contradicts one that has overtaken it.

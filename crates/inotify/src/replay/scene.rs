@@ -2,7 +2,7 @@
 //!
 //! If a lookup contradicts the dentry that the kernel has for a name, the kernel drops that dentry,
 //! which detaches whatever is mounted on it and breaks `getcwd` and `/proc/self/exe`. So the thread is
-//! never lied to about a name whose present inode the kernel holds. Such a lookup fails instead, with
+//! never lied to about a name under which the kernel may hold its present inode. Such a lookup fails instead, with
 //! `ENOMEM`, which leaves the dentry alone.
 //!
 //! Finding out whether the kernel holds that inode takes no lease, since the kernel can have
@@ -158,12 +158,12 @@ impl Replay {
             },
         };
         if self.scene.lock().opens_for_writing {
-            // This is stored before the mode is read. So either we see a mode that allows an
+            // This is stored before the handles are looked at. So either we see that of an
             // `exec`, or that `exec` sees that the file is being opened, and waits.
             self.writing.store(node.0, SeqCst);
             let Stat { attributes, .. } =
                 self.filesystem.inodes.stat(self.nodes.ino(node)).await.map_err(|_| REFUSED)?;
-            if attributes.kind != Kind::File || attributes.mode & 0o111 != 0 {
+            if attributes.kind != Kind::File || self.nodes.is_executed(self.nodes.ino(node)) {
                 return Err(REFUSED);
             }
         }
@@ -188,7 +188,7 @@ impl Replay {
             Kind::Directory => {
                 self.nodes.directory_at(dentry).filter(|node| self.nodes.ino(*node) == present.ino)
             }
-            _ => Some(present.ino.into()).filter(|node| self.nodes.has(*node)),
+            _ => Some(present.ino.into()).filter(|_| self.nodes.may_have_at(present.ino, dentry)),
         }
     }
 }

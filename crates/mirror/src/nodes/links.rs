@@ -24,6 +24,16 @@ pub struct Unlinking<'a> {
 }
 
 impl Nodes {
+    /// Notes that a rename is about to have the kernel move a name of `ino` to `dentry`.
+    pub fn note_moving(&self, ino: Ino, dentry: &Dentry) {
+        self.with(ino, |node| node.links.note_shown_as(dentry));
+    }
+
+    /// Whether the kernel may have `file` at `dentry`.
+    pub fn may_have_at(&self, file: Ino, dentry: &Dentry) -> bool {
+        self.with(file, |node| node.is_inherited || node.links.may_be_shown_as(dentry))
+    }
+
     /// Notes that the kernel has moved a name of `ino` to `dentry`.
     pub fn note_moved(&self, ino: Ino, dentry: &Dentry) {
         self.with(ino, |node| {

@@ -1,9 +1,4 @@
-"""After the kill of a daemon with `--restart`, a second program gets the `flock` of a directory that another mount has moved.
-
-Kind: wrong-answer
-Promise: 306.
-Cause: the kill frees the daemon's guard on the directory's other node.
-"""
+"""The `flock` of a directory that another mount has moved keeps its one holder when a daemon with `--restart` is killed."""
 import fcntl
 import os
 import signal

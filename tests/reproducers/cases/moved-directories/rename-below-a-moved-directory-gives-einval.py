@@ -1,13 +1,4 @@
-"""A shell is in `old/project/src` when another mount moves `project` out of `old`. From then on `mv /old .` there fails with "cannot move to a subdirectory of itself", which is untrue.
-
-Kind: wrong-answer
-Needs: plain use
-Promise: 11, that no mount sees the state from before a rename, 37, and 306, whose only exceptions are `getcwd` and two quick moves.
-Cause: the kernel checks a rename for loops by its own dentries, and gives EINVAL without asking. `confirm_parent` in crates/fuse/src/namespace/parents.rs
-corrects only the parent of a directory that the call passes through, and not that directory's further ancestors. Only read.
-Fix: when the GETATTR is a rename's, confirm the whole lineage of its directory.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A shell is in `old/project/src` when another mount moves `project` out of `old`. It can then move `old` into its own directory."""
 import os
 import subprocess
 import time

@@ -1,16 +1,4 @@
-"""If a mount removes a name just after another has made it, its watchers get DELETE and then CREATE, and nothing more, so they list a name that does not exist.
-
-Kind: wrong-answer
-Needs: plain use (one mount makes jobs and writes a log, and another takes the jobs and has that log open)
-Promise: 103, "Others' changes raise the table's inotify events", and 49. The inotify crate's README lists how events differ from local ones,
-and a false last event is not among them. journal/inotify-by-replay.md says that this mount's own change is replayed "when it has overtaken one".
-Cause: `Follower::replay` in crates/inotify/src/follow.rs fills `overtaken` in `check`, before `evict` and the calls. `evict` polls 40 times
-if any file of the round is in use. A removal or rename in that time is not noted, and its batch comes in a later round, where `pending`
-is empty again. Only read.
-Fix: check the round's names again after its calls, and add to `overtaken` those that no longer agree. The same race can end with DELETE
-for a name that this mount has just made, if the kernel has already forgotten that file.
-Seen: 3 of 3 runs; the control, which removes each file only after its events, held in 1 of 1.
-"""
+"""If a mount removes a name just after another has made it, the last event that its watchers get is DELETE."""
 import ctypes
 import os
 import struct

@@ -1,13 +1,4 @@
-"""A watch that has just been added to a file never gets MOVE_SELF for another mount's rename, if the file's directory was watched already.
-
-Kind: broken-promise
-Needs: plain use (the rename must be stored before the daemon has found the new watch)
-Promise: 103, "Others' changes raise the table's inotify events", and 327. By the inotify crate's README, a new watch's first events are only "delayed".
-Cause: `Follower::catch_up` in crates/inotify/src/follow.rs drops a rename whose directory was watched, since it "told both directories and the
-inode". That is so only for a directory. A file is told by `rename_aside` in calls.rs, and only if its watch is known. Only read.
-Fix: in that arm, also call `rename_aside` for a file that is among the added watches.
-Seen: 3 of 3 runs; the control, with no watch on the directory, held in 1 of 1.
-"""
+"""A watch that has just been added to a file gets MOVE_SELF for another mount's rename, though the file's directory was watched already."""
 import ctypes
 import os
 import random
