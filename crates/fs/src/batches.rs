@@ -62,6 +62,8 @@ struct Batch {
     maker: Option<BatchMaker>,
     /// `None` once it is ending.
     tag: Option<BatchTag>,
+    /// The batch that its maker is in, which answers for its losses too.
+    outer: Option<BatchTag>,
     /// The handles, open for writing, that members have closed and the kernel has not yet released.
     /// They can still hold writes: stores through a mapping, or those of a commit that failed.
     unreleased: BTreeSet<Handle>,
@@ -104,7 +106,7 @@ impl Batches {
         let mut batches = self.running.lock();
         require(!batches.contains_key(&directory), libc::EBUSY)?;
         require(batches.len() < BATCHES_MAX, libc::EAGAIN)?;
-        let batch = Batch { spell, maker: Some(maker), tag: Some(tag), ..Batch::default() };
+        let batch = Batch { spell, maker: Some(maker), tag: Some(tag), outer, ..Batch::default() };
         batches.insert(directory, batch);
         self.change_gated(|gated| {
             let run = spell.map(|spell| (directory, spell)).or_else(|| gated.get(&outer?).copied());
@@ -176,15 +178,23 @@ impl Batches {
         let (Some(tag), writes) = (closer(), self.context.open.writable(handle).is_ok()) else {
             return false;
         };
-        let mut batches = self.running.lock();
-        let Some((directory, batch)) = batches.iter_mut().find(|(_, it)| it.tag == Some(tag))
-        else {
-            return false;
-        };
-        if writes && batch.unreleased.insert(handle) {
-            self.record_membership(*directory, batch, handle);
+        self.for_each_around(tag, |directory, batch| {
+            if writes && batch.unreleased.insert(handle) {
+                self.record_membership(directory, batch, handle);
+            }
+        })
+    }
+
+    /// Visits the batch that has `tag`, and those that it is nested in. Returns whether there is one.
+    fn for_each_around(&self, tag: BatchTag, mut visit: impl FnMut(Handle, &mut Batch)) -> bool {
+        let (mut batches, mut next) = (self.running.lock(), Some(tag));
+        while next.is_some()
+            && let Some((directory, batch)) = batches.iter_mut().find(|(_, it)| it.tag == next)
+        {
+            visit(*directory, batch);
+            next = batch.outer;
         }
-        true
+        next != Some(tag)
     }
 
     /// Has the batch of the process that has just opened `handle` for writing, if it is in one, answer
@@ -194,11 +204,10 @@ impl Batches {
             return;
         }
         let Some(tag) = opener() else { return };
-        let mut batches = self.running.lock();
-        if let Some((directory, batch)) = batches.iter_mut().find(|(_, it)| it.tag == Some(tag)) {
+        self.for_each_around(tag, |directory, batch| {
             batch.opened.insert(handle);
-            self.record_membership(*directory, batch, handle);
-        }
+            self.record_membership(directory, batch, handle);
+        });
     }
 
     /// The first step of ending a batch: its members' closes are durable again from now on. A run goes on.

@@ -16,6 +16,7 @@ struct CommandRecord {
     #[n(2)] gate: Option<(u64, Spell)>,
     #[n(3)] has_lost_writes: bool,
     #[n(4)] maker: Option<(u32, u32)>,
+    #[n(5)] outer: Option<u64>,
 }
 
 /// All is recorded under the lock of `running`.
@@ -28,6 +29,7 @@ impl Batches {
             gate: batch.tag.and_then(gate),
             has_lost_writes: batch.has_lost_writes,
             maker: batch.maker.map(|BatchMaker { user, process }| (user, process)),
+            outer: batch.outer.map(|BatchTag(tag)| tag),
         });
     }
 
@@ -73,14 +75,14 @@ impl Batches {
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         let (open, mut batches) = (&self.context.open, self.running.lock());
         let commands = open.estate.take::<CommandRecord>(Section::Command)?;
-        for (&Id(number, _), &CommandRecord { spell, tag, gate, has_lost_writes, maker }) in
+        for (&Id(number, _), &CommandRecord { spell, tag, gate, has_lost_writes, maker, outer }) in
             &commands
         {
             let maker = maker.map(|(user, process)| BatchMaker { user, process });
-            let (directory, tag) = (Handle(number), tag.map(BatchTag));
+            let (directory, tag, outer) = (Handle(number), tag.map(BatchTag), outer.map(BatchTag));
             batches.insert(
                 directory,
-                Batch { spell, maker, tag, has_lost_writes, ..Batch::default() },
+                Batch { spell, maker, tag, outer, has_lost_writes, ..Batch::default() },
             );
             let gate = gate.filter(|(run, _)| commands.contains_key(&Id::from(*run)));
             let gate = gate.map(|(run, spell)| (Handle(run), spell));
