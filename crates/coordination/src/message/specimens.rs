@@ -139,8 +139,19 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
             earlier_debt: Duration::new(3, 4),
         },
         ToSteward::Open { opened: vec![INO], closed: vec![Ino(10)] },
-        ToSteward::Retain(Retention { keep_seconds: 3600, bytes_max: Some(5000), purges: 2 }),
+        ToSteward::Retain(Retention {
+            keep_seconds: 3600,
+            bytes_max: Some(5000),
+            purges: 2,
+            spared: None,
+        }),
         ToSteward::Checkpoint,
+        ToSteward::Retain(Retention {
+            keep_seconds: 1,
+            bytes_max: None,
+            purges: 2,
+            spared: Some((true, false)),
+        }),
     ]
 }
 

@@ -11,10 +11,10 @@ use crate::{MountError, head};
 impl Mount {
     /// Returns once the head shows `retention`.
     pub async fn retain(&self, retention: Retention) -> Result<(), MountError> {
-        let (setup, Retention { keep_seconds, bytes_max, purges }) =
-            (&self.shared.setup, retention);
+        let setup = &self.shared.setup;
         let is_shown = |it: &History| {
-            (it.keep_seconds, it.bytes_max) == (keep_seconds, bytes_max) && it.purges >= purges
+            (it.keep_seconds, it.bytes_max) == retention.settings_for(it)
+                && it.purges >= retention.purges
         };
         let began = setup.host.now();
         while setup.host.now() - began < 2 * LEASE {
@@ -25,5 +25,14 @@ impl Mount {
             }
         }
         Err(MountError::Stuck("its steward has not changed its history".into()))
+    }
+}
+
+impl Retention {
+    /// The window and the limit that `history` is to have.
+    pub(crate) fn settings_for(self, history: &History) -> (u64, Option<u64>) {
+        let (spares_window, spares_limit) = self.spared.unwrap_or_default();
+        let window = if spares_window { history.keep_seconds } else { self.keep_seconds };
+        (window, if spares_limit { history.bytes_max } else { self.bytes_max })
     }
 }

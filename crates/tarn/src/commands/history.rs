@@ -82,6 +82,7 @@ async fn change(args: &Args) -> Result<Option<usize>, Failure> {
         keep_seconds: args.keep.map_or(old.keep_seconds, |keep| keep.as_secs()),
         bytes_max: args.limit.map_or(old.bytes_max, |Limit(bytes)| bytes),
         purges: old.purges + u64::from(args.purge),
+        spared: Some((args.keep.is_none(), args.limit.is_none())),
     };
     let setup = volume.setup(&args.network, None).await?;
     let store = setup.store.clone();

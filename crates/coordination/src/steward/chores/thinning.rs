@@ -25,11 +25,9 @@ impl Thinning {
     }
 
     /// Taking the same request again changes nothing.
-    pub(in crate::steward) fn set(
-        &mut self,
-        Retention { keep_seconds, bytes_max, purges }: Retention,
-    ) {
-        let history = &mut self.history;
+    pub(in crate::steward) fn set(&mut self, retention: Retention) {
+        let (history, purges) = (&mut self.history, retention.purges);
+        let (keep_seconds, bytes_max) = retention.settings_for(history);
         self.is_wanted |= (history.keep_seconds, history.bytes_max) != (keep_seconds, bytes_max);
         (history.keep_seconds, history.bytes_max) = (keep_seconds, bytes_max);
         if purges > history.purges {

@@ -59,7 +59,7 @@ async fn race(
         (Operator::new(&endpoint, Trap::default()), Operator::new(&endpoint, trap));
     calm.session(ROOT, "inherited", Duration::ZERO).await?;
     calm.fork(ROOT, State::Present, URL).await?;
-    calm.retain(URL, Retention { keep_seconds, bytes_max: None, purges: 0 }).await?;
+    calm.retain(URL, Retention { keep_seconds, bytes_max: None, purges: 0, spared: None }).await?;
     calm.session(URL, "own", Duration::ZERO).await?;
     for step in [Session, Snapshot, Session] {
         Box::pin(step.run(&calm)).await?;

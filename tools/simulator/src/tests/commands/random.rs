@@ -85,7 +85,9 @@ impl Scene {
             Command::Retain | Command::Purge => {
                 let (keep_seconds, bytes_max) =
                     (dice.pick(&[0, 0, 5, 60, 86_400]), dice.pick(&[None, None, Some(1000)]));
-                operator.retain(url, Retention { keep_seconds, bytes_max, purges }).await
+                operator
+                    .retain(url, Retention { keep_seconds, bytes_max, purges, spared: None })
+                    .await
             }
             Command::RollBack => operator
                 .roll_back(url, earlier)

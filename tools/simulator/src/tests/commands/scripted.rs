@@ -149,7 +149,12 @@ fn an_undo_stays_for_the_stores_day_whatever_the_clocks_and_the_limit() {
         operator.roll_back(ROOT, State::Point(1)).await?;
         // As if the clock of whoever rolled back had been far behind.
         edit(operator, |_, it| it.recent.points.iter_mut().for_each(|it| it.until = 1)).await;
-        operator.retain(ROOT, Retention { keep_seconds: 0, bytes_max: Some(1), purges: 0 }).await?;
+        operator
+            .retain(
+                ROOT,
+                Retention { keep_seconds: 0, bytes_max: Some(1), purges: 0, spared: None },
+            )
+            .await?;
         assert_eq!(operator.times(ROOT).await?.len(), 2);
         sleep(History::DEFAULT_WINDOW).await;
         operator.collect(ROOT).await?;
@@ -183,7 +188,10 @@ fn a_rollback_whose_lost_pin_a_late_request_has_brought_back_fails() {
             stalled.process.pause();
             sleep(Duration::from_secs(70)).await;
             operator
-                .retain(ROOT, Retention { keep_seconds: 0, bytes_max: None, purges: 0 })
+                .retain(
+                    ROOT,
+                    Retention { keep_seconds: 0, bytes_max: None, purges: 0, spared: None },
+                )
                 .await?;
             operator.collect(ROOT).await?;
             // The pin's first PUT lands again, and the deletions of the target's objects have yet to land.
