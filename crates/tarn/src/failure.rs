@@ -164,8 +164,8 @@ impl From<VolumeError> for Failure {
             Exists | CopyOfAnother(_) | CopyChanged | Taken(_) | Remains(_) | NameInUse(_)
             | NotEmpty(_) | PathExists(_) => Kind::Exists,
             OverQuota { .. } | Unpinned(_) | Uncheckpointed => Kind::Refused,
-            Mounted(_) | HasSnapshots(_) | HasDependants(_) | Busy | Overtaken | Destroyed
-            | SourceChanged(_) => Kind::Busy,
+            Mounted(_) | HasSnapshots(_) | HasDependants(_) | HasOrphans(_) | Busy | Overtaken
+            | Destroyed | SourceChanged(_) => Kind::Busy,
             _ => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
@@ -189,6 +189,7 @@ impl From<VolumeError> for Failure {
             VolumeError::HasDependants(_) => {
                 "Detach or destroy its own forks first, and unmount its snapshots and points."
             }
+            VolumeError::HasOrphans(_) => "Copy or detach what you need of those, and destroy the rest first.",
             VolumeError::Missing => "Check the URL.",
             VolumeError::Exists => "Mount it, or choose another name.",
             VolumeError::Destroyed => "Try again once that has finished.",

@@ -7,7 +7,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use futures::future::try_join3;
+use futures::future::try_join4;
 use tarn_format::{
     Epoch, Head, HeadError, History, Horizon, Quota, Stage, StandIn, Usage, VolumeId, WriterId,
 };
@@ -17,6 +17,7 @@ use tarn_upkeep::{Destination, wall_clock};
 
 use crate::head::{read_head, swap_head, writer_of};
 use crate::import::import;
+use crate::pins::check_no_orphans;
 use crate::source::{Owner, Source};
 use crate::{OnProgress, VolumeError};
 
@@ -113,7 +114,8 @@ pub(crate) async fn check_vacant(store: &Store) -> Result<(Option<Object>, Write
         }
     };
     let list = async |prefix| Ok(store.list(prefix, None).await?);
-    let ((found, first), segments, packs) = try_join3(no_head, list("log"), list("pack")).await?;
+    let ((found, first), segments, packs, ()) =
+        try_join4(no_head, list("log"), list("pack"), check_no_orphans(store)).await?;
     let mut keys = segments.into_iter().chain(packs).map(|listed| listed.key);
     let in_the_way = keys.find(|key| writer_of(key) >= Some(first));
     in_the_way.map_or(Ok((found, first)), |key| Err(VolumeError::Remains(key)))

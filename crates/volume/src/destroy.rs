@@ -6,6 +6,8 @@ use tarn_store::{Object, Store};
 use crate::abandonment::check_gone;
 use crate::deletion::{Destroyed, after, list_doomed};
 use crate::head::{read_head, swap_head, writer_of};
+use crate::pins::check_no_orphans;
+use crate::purge::await_readers_signs;
 use crate::snapshots::free_damaged_name;
 use crate::{SnapshotName, VolumeError, list_snapshots, open_snapshot, retire};
 
@@ -20,6 +22,9 @@ pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
         && (head.kinship.is_some() || head.log.is_some())
     {
         return destroy_by_retiring(&store, head, stored).await;
+    }
+    if stored.is_none() {
+        check_no_orphans(&store).await?;
     }
     let marker = mark(&store, stored).await?;
     let doomed = list_doomed(&store).await?;
@@ -54,7 +59,7 @@ async fn destroy_by_retiring(
     stored: &Object,
 ) -> Result<Destroyed, VolumeError> {
     if head.phase() == Phase::Retired {
-        return retire::finish(store).await;
+        return finish_beside_readers(store, retire::finish(store).await?).await;
     }
     let head = unmounted(store, head, stored).await?;
     let snapshots = if head.has_pins() { list_snapshots(store).await? } else { Vec::new() };
@@ -65,7 +70,22 @@ async fn destroy_by_retiring(
     // Change nothing unless the fast log can be deleted too. One that is not there may only be
     // at another endpoint.
     store.check_log().await?;
-    retire::retire(store, head, &stored.version).await
+    finish_beside_readers(store, retire::retire(store, head, &stored.version).await?).await
+}
+
+/// The last reader to leave finishes the job, so this must if they have all just died.
+async fn finish_beside_readers(store: &Store, so_far: Destroyed) -> Result<Destroyed, VolumeError> {
+    // A snapshot's volume does that in its next `tarn gc`.
+    let is_snapshot = store.url().is_ok_and(|url| url.rsplit('/').nth(1) == Some("snapshot"));
+    if so_far.dependants == 0 || is_snapshot || !await_readers_signs(store).await? {
+        return Ok(so_far);
+    }
+    let rest = retire::finish(store).await?;
+    Ok(Destroyed {
+        objects: so_far.objects + rest.objects,
+        bytes: so_far.bytes + rest.bytes,
+        ..rest
+    })
 }
 
 async fn mark(store: &Store, stored: Option<Object>) -> Result<StandIn, VolumeError> {

@@ -107,6 +107,9 @@ pub enum VolumeError {
     /// It cannot be detached while these rely on its pin.
     #[error("its ancestors are also used by {}", .0.join(", "))]
     HasDependants(Vec<String>),
+    /// A volume there has lost its head, and these still use its objects.
+    #[error("the volume there has lost its head, but its objects are still needed by {}", .0.join(", "))]
+    HasOrphans(Vec<String>),
     /// There is none, but its name is not free either.
     #[error(transparent)]
     Taken(HeadError),

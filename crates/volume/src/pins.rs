@@ -2,9 +2,11 @@
 //!
 //! A copy of a fork's prefix has the fork's head, but the pin is the original's, and goes with that.
 
-use tarn_format::{Head, Kinship, Pin, PinKey};
+use tarn_format::{Head, HeadError, Kinship, Pin, PinKey};
 use tarn_store::{Store, StoreError};
+use tarn_upkeep::list_pins;
 
+use crate::VolumeError;
 use crate::head::read_head;
 
 /// The URL of the fork that a pin is for, if the pin is there and can be read.
@@ -55,4 +57,34 @@ pub(crate) async fn unpinned_ancestor(
         }
     }
     Ok(None)
+}
+
+/// Fails if forks or snapshots still need the objects in `store`, which has no volume's head.
+pub(crate) async fn check_no_orphans(store: &Store) -> Result<(), VolumeError> {
+    let mut orphans = Vec::new();
+    for key in list_pins(store).await? {
+        if let Some(url) = holder_of(store, key).await?
+            && url != store.url()?
+        {
+            match is_orphan(&store.relative(&url)?, key).await {
+                Ok(false) => {}
+                Ok(true) | Err(StoreError::Refused(_)) => orphans.push(url),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+    if orphans.is_empty() { Ok(()) } else { Err(VolumeError::HasOrphans(orphans)) }
+}
+
+async fn is_orphan(fork: &Store, key: PinKey) -> Result<bool, StoreError> {
+    let head = match read_head(fork).await?.map(|it| Head::decode_in_any_phase(&it.bytes)) {
+        None => return Ok(!list_pins(fork).await?.is_empty()),
+        Some(Err(error)) => return Ok(!matches!(error, HeadError::StandIn(_))),
+        Some(Ok(head)) => head,
+    };
+    let kinship = head.kinship.filter(|kinship| kinship.id == key.fork);
+    let Some(parent) = kinship.and_then(|mut it| it.ancestors.pop()) else { return Ok(false) };
+    // The pin may have been copied here from a parent that is well.
+    let stored = read_head(&fork.relative(&parent.url)?).await?;
+    Ok(stored.is_none_or(|it| Head::decode_in_any_phase(&it.bytes).is_err()))
 }

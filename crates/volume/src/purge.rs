@@ -1,6 +1,6 @@
 //! The steps with which a purge begins and ends.
 
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use tarn_format::{Pin, PinKey, WriterId};
 use tarn_store::Store;
 use tarn_upkeep::{find_residue, list_pins};
@@ -13,18 +13,24 @@ const PINS_AT_ONCE: usize = 256;
 
 /// Like [`release_stale_pins`], but it waits to tell the readers that have only just died from the living.
 pub async fn release_dead_pins(store: &Store) -> Result<(), VolumeError> {
+    await_readers_signs(store).await?;
+    release_stale_pins(store).await.map(drop)
+}
+
+/// Waits until each reader's pin has been rewritten, or looks abandoned. Returns whether there was any.
+pub(crate) async fn await_readers_signs(store: &Store) -> Result<bool, VolumeError> {
     let watch = |key: PinKey| async move {
         if let Some(stored) = store.read_if_present(&key.to_string()).await?
             && let Ok(pin) = Pin::decode(key, &stored.bytes)
             && pin.fork == store.url()?
         {
             await_sign(store, &key.to_string(), &stored).await?;
+            return Ok(true);
         }
-        Ok::<_, VolumeError>(())
+        Ok::<_, VolumeError>(false)
     };
-    let keys = stream::iter(list_pins(store).await?.into_iter().map(Ok));
-    keys.try_for_each_concurrent(PINS_AT_ONCE, watch).await?;
-    release_stale_pins(store).await.map(drop)
+    let signs = stream::iter(list_pins(store).await?).map(watch).buffer_unordered(PINS_AT_ONCE);
+    signs.try_fold(false, |any, it| future::ok(any || it)).await
 }
 
 /// Fails if an object of the volume's own may hold a removed byte, unless it is pinned. The purge's mount must have left,

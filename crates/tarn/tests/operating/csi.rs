@@ -126,6 +126,18 @@ fn a_repeat_finishes_a_clone_that_was_cut_short() {
 }
 
 #[test]
+fn a_clone_of_a_time_is_repeated_and_another_volumes_mount_is_left_alone() {
+    let driver = Driver::new();
+    driver.publish(VOLUME, "a").unwrap();
+    fs::write(driver.path("a/file"), "text").unwrap();
+    let point = format!("{VOLUME}@{}", jiff::Timestamp::now());
+    let clone = || driver.create(clone_of(snapshot(&point), "then", MIB)).unwrap().volume_id;
+    assert_eq!(clone(), clone());
+    driver.unpublish(&clone(), "a").unwrap();
+    assert_eq!(fs::read_to_string(driver.path("a/file")).unwrap(), "text");
+}
+
+#[test]
 fn a_mount_outlives_the_driver_and_rivals_make_only_one() {
     let mut driver = Driver::new();
     let outcomes =
