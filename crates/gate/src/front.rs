@@ -15,7 +15,7 @@ use nix::unistd::{ForkResult, Pid, fork, getpid, getsid};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{WaitOptions, wait};
 
-use crate::inherited::Inherited;
+use crate::inherited::{Inherited, Lent};
 use crate::launch::{Launch, Session};
 use crate::link::{Link, Report, Resume};
 use crate::plan::{Barrier, Failure, Plan};
@@ -36,6 +36,10 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
     members::check_numbering()?;
     let (mut terminal, slave) = Terminal::open()?.unzip();
     let inherited = Inherited::survey(&plan, terminal.as_ref())?;
+    let owner = plan.account.as_ref().map(|account| account.user.uid);
+    let stand_ins = inherited.stand_ins(slave.as_ref(), owner)?;
+    // Programs reach a container's log through /proc/1/fd.
+    let lent = if getpid().as_raw() == 1 { stand_ins.lend_outputs()? } else { Lent::default() };
     let (link, keepers_link) = Link::pair()?;
     let strangers = members::children();
     // If the keeper is killed, the members fall to this process, which can then find them.
@@ -55,7 +59,7 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
     let keeper = match unsafe { fork() } {
         Ok(ForkResult::Parent { child }) => child,
         Ok(ForkResult::Child) => {
-            drop((link, signals));
+            drop((link, signals, lent));
             let session = slave.map(|terminal| Session {
                 terminal,
                 in_foreground,
@@ -64,7 +68,7 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
             });
             let screen = terminal.map(Terminal::into_channel);
             keeper::keep(
-                Launch { plan, inherited, blocked, session, screen },
+                Launch { plan, inherited, stand_ins, blocked, session, screen },
                 barrier,
                 keepers_link,
             )
@@ -74,13 +78,14 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
             return Err(io::Error::from(error).into());
         }
     };
-    drop((keepers_link, slave, barrier, plan));
+    drop((keepers_link, slave, stand_ins, barrier, plan));
     let mut front = Front {
         link,
         signals,
         witnesses,
         terminal,
         inherited,
+        lent,
         describe_refusal,
         keeper,
         stage: Stage::Starting,
@@ -119,6 +124,7 @@ struct Front {
     /// `None` also once it has hung up.
     terminal: Option<Terminal>,
     inherited: Inherited,
+    lent: Lent,
     describe_refusal: fn(&Path) -> String,
     keeper: Pid,
     stage: Stage,
@@ -166,7 +172,7 @@ impl Front {
         match self.link.receive().ok_or(Failure::KeeperDied)? {
             Report::Started { command } => {
                 self.stage = Stage::Running(Pid::from_raw(command));
-                self.inherited.close_outputs();
+                self.inherited.close_outputs(&self.lent);
             }
             Report::Refused { socket } => {
                 let is_raw = self
@@ -178,7 +184,9 @@ impl Front {
                 _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
             }
             Report::Stopped { signal } => self.stop(signal.try_into().unwrap_or(SIGSTOP)),
-            Report::Ended => self.stage = Stage::Ended(Instant::now()),
+            Report::Ended => {
+                (self.stage, self.lent) = (Stage::Ended(Instant::now()), Lent::default())
+            }
             Report::Delivering => match (self.stage, self.told_to_end) {
                 // A signal that comes long after the command's end is meant for this very wait.
                 (Stage::Ended(ended), Some(told)) if told > ended + PATIENCE => {}

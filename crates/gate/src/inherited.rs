@@ -49,21 +49,21 @@ impl Inherited {
         Ok(Self(treatments))
     }
 
-    /// Puts the stand-ins under the descriptors' numbers in this process, for a child to inherit.
-    pub(crate) fn replace(
+    pub(crate) fn stand_ins(
         &self,
         terminal: Option<&OwnedFd>,
         owner: Option<u32>,
-    ) -> io::Result<Vec<Channel>> {
+    ) -> io::Result<StandIns> {
         let (mut channels, mut stand_ins) = (Vec::new(), HashMap::<FileId, OwnedFd>::new());
+        let mut numbered = Vec::new();
         for &(number, treatment) in &self.0 {
-            match treatment {
-                Treatment::AsItIs => {}
-                Treatment::Terminal => put(terminal.expect("the survey has seen it"), number)?,
+            let stand_in = match treatment {
+                Treatment::AsItIs => continue,
+                Treatment::Terminal => terminal.expect("the survey has seen it").try_clone()?,
                 Treatment::ReopenToRead => {
                     let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::CLOEXEC;
                     let path = format!("/proc/self/fd/{number}");
-                    put(rustix::fs::open(path, flags, 0.into())?, number)?;
+                    rustix::fs::open(path, flags, 0.into())?
                 }
                 Treatment::Output(file) | Treatment::Socket(file) => {
                     if let Entry::Vacant(vacancy) = stand_ins.entry(file) {
@@ -78,13 +78,14 @@ impl Inherited {
                         channels.push(Channel { kind, inside, outside });
                         vacancy.insert(stand_in);
                     }
-                    put(&stand_ins[&file], number)?;
+                    stand_ins[&file].try_clone()?
                 }
-            }
+            };
+            numbered.push((number, stand_in));
         }
         // Only the owner can open one again, as `/dev/stdout`.
         stand_ins.values().chain(terminal).try_for_each(|it| fchown(it, owner, None))?;
-        Ok(channels)
+        Ok(StandIns { numbered, channels })
     }
 
     /// For the keeper, which must keep nothing open for longer than the members do.
@@ -94,12 +95,49 @@ impl Inherited {
 
     /// For the front, so that a reader sees the end when the command closes its output. It keeps standard
     /// error for its own messages, and the inputs, whose writers would learn early of the command's end.
-    pub(crate) fn close_outputs(&self) {
+    pub(crate) fn close_outputs(&self, lent: &Lent) {
         for &(number, treatment) in &self.0 {
-            if matches!(treatment, Treatment::Output(_) | Treatment::Socket(_)) && number != 2 {
+            if matches!(treatment, Treatment::Output(_) | Treatment::Socket(_))
+                && number != 2
+                && !lent.0.iter().any(|it| it.0 == number)
+            {
                 close(number);
             }
         }
+    }
+}
+
+/// What the command gets under each number, and the relays' ends of those.
+pub(crate) struct StandIns {
+    numbered: Vec<(RawFd, OwnedFd)>,
+    channels: Vec<Channel>,
+}
+
+/// The caller's own standard outputs, which get their numbers back when this is dropped.
+#[derive(Default)]
+pub(crate) struct Lent(Vec<(RawFd, OwnedFd)>);
+
+impl StandIns {
+    /// Puts them under their numbers in this process, for a child to inherit.
+    pub(crate) fn install(self) -> io::Result<Vec<Channel>> {
+        self.numbered.iter().try_for_each(|(number, stand_in)| put(stand_in, *number))?;
+        Ok(self.channels)
+    }
+
+    /// The same for standard output and error alone, and only for a while.
+    pub(crate) fn lend_outputs(&self) -> io::Result<Lent> {
+        let mut lent = Lent::default();
+        for (number, stand_in) in self.numbered.iter().filter(|it| matches!(it.0, 1 | 2)) {
+            lent.0.push((*number, borrow(*number).try_clone_to_owned()?));
+            put(stand_in, *number)?;
+        }
+        Ok(lent)
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|(number, own)| _ = put(own, *number));
     }
 }
 

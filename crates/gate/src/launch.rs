@@ -11,7 +11,7 @@ use nix::unistd::{Pid, getegid, geteuid, getpid, setsid, tcsetpgrp};
 use rustix::process::{Resource, Rlimit, getrlimit, ioctl_tiocsctty, setrlimit};
 
 use crate::gate::Gate;
-use crate::inherited::Inherited;
+use crate::inherited::{Inherited, StandIns};
 use crate::members;
 use crate::net::{Network, NetworkOptions};
 use crate::plan::{Account, Failure, Plan};
@@ -35,6 +35,7 @@ pub(crate) struct Session {
 pub(crate) struct Launch {
     pub(crate) plan: Plan,
     pub(crate) inherited: Inherited,
+    pub(crate) stand_ins: StandIns,
     pub(crate) blocked: Blocked,
     pub(crate) session: Option<Session>,
     /// The output of the session's terminal.
@@ -69,7 +70,7 @@ impl Launch {
         gate: &Gate,
         on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
     ) -> Result<Launched, Failure> {
-        let Self { plan, inherited, blocked, session, screen } = self;
+        let Self { plan, inherited, stand_ins, blocked, session, screen } = self;
         let Plan { mut command, account, exempt_sockets, .. } = plan;
         let user = account.as_ref().map(|account| account.user);
         members::become_keeper()?;
@@ -78,8 +79,7 @@ impl Launch {
         _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
         let options = NetworkOptions { exempt_sockets, user, on_refusal };
         let network = Network::start(gate.clone(), options).await.map_err(not_entered)?;
-        let terminal = session.as_ref().map(|session| &session.terminal);
-        let mut channels = inherited.replace(terminal, user.map(|user| user.uid))?;
+        let mut channels = stand_ins.install()?;
         channels.extend(screen);
         if let Some(session) = &session {
             session.begin(&mut command)?;
