@@ -52,7 +52,9 @@ impl Chunks {
         let (groups, wanted) = (&self.groups, &wanted);
         let read = |(object, number)| async move {
             let chunks = wanted(object, BTreeSet::from_iter(groups.get(number)?))?;
-            bad_chunks(store, reader, object, chunks).await
+            // It may be only the reply that is damaged.
+            let suspects = bad_chunks(store, reader, object, chunks).await?;
+            bad_chunks(store, reader, object, suspects.iter().map(|it| it.0).collect()).await
         };
         let bad = stream::iter(self.numbers).map(read).buffered(READS_MAX).try_concat().await?;
         Ok(BTreeMap::from_iter(bad))
