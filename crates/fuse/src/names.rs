@@ -5,6 +5,7 @@ mod listing;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Filesystem, NewNode, RenameMode, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
@@ -121,7 +122,16 @@ impl Names {
             self.cache.end_write_call(*ino).await;
             self.cache.write_back(*ino).await?;
         }
+        // Only the transaction shows such a file, or one whose lookup went to an earlier daemon.
+        let written_back = Mutex::new(Vec::from_iter(moving.iter().flatten().copied()));
+        let dirty = Mutex::new(None);
         let may_move = |at_source, at_target: Option<Ino>| {
+            let is_dirty =
+                |ino: &Ino| self.nodes.may_be_dirty(*ino) && !written_back.lock().contains(ino);
+            if let Some(ino) = [at_source].into_iter().chain(at_target).find(is_dirty) {
+                *dirty.lock() = Some(ino);
+                return false;
+            }
             self.nodes.note_moving(at_source, to);
             at_target.inspect(|ino| self.nodes.note_moving(*ino, from));
             self.cache.mirror.may_move(from, at_source)
@@ -134,7 +144,12 @@ impl Names {
         };
         let names = &self.filesystem.names;
         while !names.rename_if(check, source, target, mode, is_locked, may_move).await? {
-            self.cache.mirror.await_receipts([from, to]).await?;
+            let dirty = dirty.lock().take();
+            match dirty {
+                Some(ino) => self.cache.write_back(ino).await?,
+                None => self.cache.mirror.await_receipts([from, to]).await?,
+            }
+            written_back.lock().extend(dirty);
         }
         self.note_unlinked(thread, &mut unlinking);
         self.retire_if_alive(doomed).await;
