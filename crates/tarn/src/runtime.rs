@@ -70,6 +70,32 @@ fn start(builder: &mut Builder) -> Runtime {
         process::exit(1);
     }));
     let runtime = builder.enable_all().build().unwrap_or_else(|error| panic!("{error}"));
-    panic::set_hook(usual);
+    // A build that unwinds, as for tests, would lose only the task, and leave its request unanswered for ever.
+    panic::set_hook(Box::new(move |panic| {
+        usual(panic);
+        process::abort();
+    }));
     runtime
+}
+
+#[cfg(test)]
+mod tests {
+    use std::env;
+    use std::os::unix::process::ExitStatusExt;
+
+    use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+
+    use super::*;
+
+    #[test]
+    fn a_panic_in_any_task_ends_the_process() {
+        const IS_CHILD: &str = "TARN_TEST_PANICS";
+        if env::var_os(IS_CHILD).is_some() {
+            set_dumpable_behavior(DumpableBehavior::NotDumpable).unwrap();
+            return until_exit(1, async { _ = tokio::spawn(async { panic!("a bug") }).await });
+        }
+        let mut child = process::Command::new(env::current_exe().unwrap());
+        let ended = child.arg("a_panic_in_any_task").env(IS_CHILD, "").output().unwrap();
+        assert_eq!(ended.status.signal(), Some(libc::SIGABRT));
+    }
 }
