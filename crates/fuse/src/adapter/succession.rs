@@ -54,8 +54,7 @@ impl Adapter {
             cache,
             listings,
             openings,
-            // It records its long calls as they go, and a drain waits for those.
-            reads: _,
+            reads,
             // Their owners and flags are in the files' records, and the kernel sends their waits again.
             locks: _,
             sqlite: _,
@@ -80,6 +79,7 @@ impl Adapter {
         filesystem.succession.bequeath();
         nodes.bequeath();
         files.bequeath();
+        reads.calls.bequeath();
         listings.bequeath().await;
         for opening in openings {
             filesystem.succession.estate().put(Section::Opening, *opening.key(), || *opening);

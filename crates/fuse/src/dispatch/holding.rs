@@ -28,6 +28,8 @@ use crate::timing::{
 
 /// After so many attempts, a rewrite that has only just begun no longer makes the daemon try again.
 const COURTEOUS_ATTEMPTS: usize = 2;
+/// After so many, nor does a long `read`. An heir can finish that, unless its file shrinks just then.
+const ATTEMPTS_FOR_READS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Holding {
@@ -113,6 +115,7 @@ impl Dispatcher {
                 while self.adapter.namespace.has_guard() {
                     sleep(DRAIN_REST).await;
                 }
+                self.adapter.reads.calls.leave_to_heir(attempt >= ATTEMPTS_FOR_READS);
                 self.commit_ahead().await;
                 if let Some(drained) = self.try_to_drain(attempt < COURTEOUS_ATTEMPTS).await {
                     return drained;
@@ -123,6 +126,7 @@ impl Dispatcher {
             unreachable!("the attempts have no end");
         };
         let drained = timeout(DRAIN_PATIENCE, attempts).await;
+        self.adapter.reads.calls.leave_to_heir(false);
         let refusal = match self.adapter.namespace.has_guard() {
             true => {
                 "a directory that another mount has moved is open by its old path and its new one"

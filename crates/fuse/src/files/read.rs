@@ -90,9 +90,7 @@ impl Reads {
 
     /// Whether a direct READ may stage bytes or be one of several pieces, and so must not be under way when the daemon is replaced.
     pub(crate) fn must_be_drained(&self, caller: Thread, offset: u64, length: u32) -> bool {
-        may_have_sequel(length as usize)
-            || self.calls.is_continued_by(caller, offset)
-            || self.buffers.are_any()
+        self.calls.is_awaited(caller, offset, length) || self.buffers.are_any()
     }
 
     pub(crate) async fn read(&self, handle: Handle, thread: Thread, read: Read) -> Result<Bytes> {
@@ -241,7 +239,7 @@ impl Reads {
             (Some(bytes), _) if bytes.start == piece.start && bytes.end > piece.end => {
                 self.calls.forget_ended();
                 let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
-                ReadCall { bytes, layout }
+                ReadCall { bytes, layout, needs_layout: false }
             }
             (Some(bytes), Some(Earlier::Own(call)))
                 if bytes.start < piece.start && bytes == call.bytes =>
@@ -252,10 +250,13 @@ impl Reads {
                 if bytes.start < piece.start && bytes == call.bytes =>
             {
                 let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
-                if layout.version() != call.version {
-                    return Err(Errno(libc::EIO));
-                }
-                ReadCall { bytes, layout }
+                let layout = match layout.version() == call.version {
+                    true => layout,
+                    // With none, the call starts over.
+                    false if layout.covers(&bytes) => Layout::default(),
+                    false => return Err(Errno(libc::EIO)),
+                };
+                ReadCall { bytes, layout, needs_layout: false }
             }
             _ => return Ok(excerpt.bytes),
         };
@@ -266,6 +267,7 @@ impl Reads {
         };
         let Some(bytes) = bytes else { return Ok(excerpt.bytes) };
         if bytes.len() == length && piece.end < call.bytes.end {
+            call.needs_layout = excerpt.bytes.len() < length;
             self.calls.keep(caller, call);
         }
         Ok(bytes)

@@ -4,10 +4,11 @@
 //! fall between two. So the file's layout is kept from a call's first piece to its last. Only the calling
 //! thread shows which those are, and a new call must not be given an old layout.
 //!
-//! An upgrade waits for such a call. After a kill the layout is gone, so an heir goes on only if the file has had no commit.
+//! An heir gets only the layout's version, and [starts over](super::starting_over) if the file has had a commit since.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
@@ -27,6 +28,8 @@ const SEQUEL_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) struct ReadCalls {
     estate: Estate,
     table: Mutex<Table>,
+    /// Whether a drain has given up waiting for the calls that an heir can finish.
+    are_left_to_heir: AtomicBool,
 }
 
 #[derive(Default)]
@@ -34,8 +37,8 @@ struct Table {
     /// With the time of each one's last piece.
     calls: HashMap<Thread, (ReadCall, Instant)>,
     inherited: HashMap<Thread, CallRecord>,
-    /// The threads that have a record. It outlasts its call, since the last reply may yet be lost.
-    recorded: HashSet<Thread>,
+    /// Each outlasts its call, since the last reply may yet be lost.
+    recorded: HashMap<Thread, CallRecord>,
     /// How many there were when those that have ended were last weeded out.
     recorded_kept: usize,
 }
@@ -43,6 +46,8 @@ struct Table {
 pub(crate) struct ReadCall {
     pub(crate) bytes: Range<u64>,
     pub(crate) layout: Layout,
+    /// Whether the file no longer reaches as far as the call has got, so that it cannot start over.
+    pub(crate) needs_layout: bool,
 }
 
 /// The call that a thread's last piece has left unfinished.
@@ -52,7 +57,7 @@ pub(crate) enum Earlier {
     Inherited(CallRecord),
 }
 
-#[derive(Encode, Decode)]
+#[derive(Clone, Encode, Decode)]
 #[rustfmt::skip]
 pub(crate) struct CallRecord {
     #[n(0)] pub(crate) bytes: Range<u64>,
@@ -61,16 +66,34 @@ pub(crate) struct CallRecord {
 
 impl ReadCalls {
     pub(crate) fn new(estate: Estate) -> Self {
-        Self { estate, table: Mutex::default() }
+        Self { estate, table: Mutex::default(), are_left_to_heir: false.into() }
     }
 
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         let mut table = self.table.lock();
-        for (Id(thread, _), record) in self.estate.take(Section::ReadCall)? {
-            table.inherited.insert(Thread(thread as u32), record);
-            table.recorded.insert(Thread(thread as u32));
+        for (Id(thread, _), record) in self.estate.take::<CallRecord>(Section::ReadCall)? {
+            table.inherited.insert(Thread(thread as u32), record.clone());
+            table.recorded.insert(Thread(thread as u32), record);
         }
         Ok(())
+    }
+
+    pub(crate) fn bequeath(&self) {
+        for (thread, record) in &self.table.lock().recorded {
+            self.estate.put(Section::ReadCall, u64::from(thread.0), || record);
+        }
+    }
+
+    pub(crate) fn leave_to_heir(&self, are_left: bool) {
+        self.are_left_to_heir.store(are_left, SeqCst);
+    }
+
+    /// Whether a drain waits for this piece, as one of several.
+    pub(crate) fn is_awaited(&self, thread: Thread, offset: u64, length: u32) -> bool {
+        match self.are_left_to_heir.load(SeqCst) {
+            true => self.table.lock().calls.get(&thread).is_some_and(|(call, _)| call.needs_layout),
+            false => may_have_sequel(length as usize) || self.is_continued_by(thread, offset),
+        }
     }
 
     /// Call it for every piece, before anything can fail.
@@ -81,10 +104,10 @@ impl ReadCalls {
     }
 
     pub(crate) fn keep(&self, thread: Thread, call: ReadCall) {
-        let record = || CallRecord { bytes: call.bytes.clone(), version: call.layout.version() };
+        let record = CallRecord { bytes: call.bytes.clone(), version: call.layout.version() };
         let mut table = self.table.lock();
-        self.estate.put(Section::ReadCall, u64::from(thread.0), record);
-        table.recorded.insert(thread);
+        self.estate.put(Section::ReadCall, u64::from(thread.0), || &record);
+        table.recorded.insert(thread, record);
         table.calls.insert(thread, (call, Instant::now()));
     }
 
@@ -96,7 +119,11 @@ impl ReadCalls {
     }
 
     pub(crate) fn await_any_sequel(&self) -> bool {
-        self.table.lock().calls.values().any(|(_, since)| since.elapsed() < SEQUEL_PATIENCE)
+        let is_awaited = |(call, since): &(ReadCall, Instant)| {
+            since.elapsed() < SEQUEL_PATIENCE
+                && (call.needs_layout || !self.are_left_to_heir.load(SeqCst))
+        };
+        self.table.lock().calls.values().any(is_awaited)
     }
 
     /// Frees the layouts of calls whose threads were killed.
@@ -104,7 +131,7 @@ impl ReadCalls {
         let mut table = self.table.lock();
         table.calls.retain(|thread, _| !thread.is_gone());
         if table.recorded.len() > 2 * table.recorded_kept {
-            for Thread(ended) in table.recorded.extract_if(|thread| thread.is_gone()) {
+            for (Thread(ended), _) in table.recorded.extract_if(|thread, _| thread.is_gone()) {
                 self.estate.remove(Section::ReadCall, u64::from(ended));
             }
             table.recorded_kept = table.recorded.len();
