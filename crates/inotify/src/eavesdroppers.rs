@@ -84,17 +84,18 @@ impl Eavesdroppers {
     /// Call this while there is a run, before an outsider's `thread` is told the attributes of `ino`.
     pub async fn note_stat(&self, thread: Thread, ino: Ino) {
         let soon = Some(Instant::now() + SUSPICION);
-        let (mask, until) = match thread.waiting_call().await {
-            Some(call) if call.number == libc::SYS_inotify_add_watch => {
-                (call.arguments[2] as u32, soon)
-            }
-            Some(call) if matches!(call.number, libc::SYS_chdir | libc::SYS_fchdir) => {
-                self.change(|known| known.places.extend(soon.map(|soon| (ino, soon))));
-                return self.has_suspect.notify_one();
-            }
-            Some(_) => return,
-            None => (0, soon.filter(|_| thread.shows_descriptors())),
-        };
+        let (mask, until) =
+            match thread.waiting_call().await.filter(|it| !it.is_made || !it.may_be_narrow) {
+                Some(call) if call.number == libc::SYS_inotify_add_watch => {
+                    (call.arguments[2] as u32, soon)
+                }
+                Some(call) if matches!(call.number, libc::SYS_chdir | libc::SYS_fchdir) => {
+                    self.change(|known| known.places.extend(soon.map(|soon| (ino, soon))));
+                    return self.has_suspect.notify_one();
+                }
+                Some(_) => return,
+                None => (0, soon.filter(|_| thread.shows_descriptors())),
+            };
         self.change(|known| {
             let suspicion = known.suspected.entry(ino).or_insert((mask, until));
             *suspicion = (suspicion.0 | mask, suspicion.1.and(until));

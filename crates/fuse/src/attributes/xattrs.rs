@@ -96,6 +96,9 @@ impl Xattrs {
 /// Only a name that the kernel guards may be set. For any other it checks no more than the inode's
 /// write bits, which a symbolic link always has.
 fn settable(name: &[u8]) -> Result<&[u8]> {
+    if GUARDED_PREFIXES.contains(&name) {
+        return Err(Errno(libc::EINVAL));
+    }
     let is_guarded = GUARDED_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
     if is_guarded { Ok(name) } else { Err(Errno(libc::EOPNOTSUPP)) }
 }

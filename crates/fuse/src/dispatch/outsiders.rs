@@ -138,7 +138,9 @@ impl Dispatcher {
                     Box::pin(self.adapter.replay.eavesdroppers.note_stat(thread, ino())).await;
                 }
                 if reply.is_some_and(is_of_fifo)
-                    && Box::pin(thread.waiting_call()).await.is_none_or(|call| call.opens_file())
+                    && Box::pin(thread.waiting_call())
+                        .await
+                        .is_none_or(|it| it.opens_file() || !it.is_known())
                 {
                     is_joined |= self.fifos.note_open(request.node, is_member);
                 }

@@ -139,7 +139,7 @@ impl Sqlite {
     /// Whether giving up the lock in `request` can leave the file's pages alone. SQLite does that at each query. But no
     /// other mount uses what is in its shared memory, and it changes a database only under an exclusive lock.
     pub(crate) fn needs_no_write_back(&self, file: &OpenFile, request: LockRequest) -> bool {
-        Self::is_shared_memory(&self.nodes, file.ino)
+        self.is_wal_lock(file.ino, request)
             || file.is_locked_as_database.load(Ordering::Relaxed)
                 && !self.filesystem.locks.ends_exclusive_lock(file.ino, request)
     }

@@ -4,6 +4,12 @@
 
 use libc::*;
 
+/// How a 32-bit program locks, on x86 or Arm. No 64-bit call that has one of these numbers takes a lock.
+const NARROW_FCNTL: c_long = 55;
+const NARROW_FCNTL64: c_long = 221;
+const NARROW_SETLK64: c_int = 13;
+const NARROW_SETLKW64: c_int = 14;
+
 /// A system call that a thread is in.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct SystemCall {
@@ -39,7 +45,7 @@ impl SystemCall {
             SYS_statx | SYS_newfstatat | SYS_fstat => true,
             #[cfg(target_arch = "x86_64")]
             SYS_stat | SYS_lstat => true,
-            _ => self.may_be_narrow || self.is_queued_io(),
+            _ => !self.is_known(),
         }
     }
 
@@ -87,6 +93,11 @@ impl SystemCall {
             SYS_open | SYS_creat => self.is_made,
             _ => false,
         }
+    }
+
+    /// Whether its number says what the thread is doing, so that it is none of the calls with other numbers.
+    pub fn is_known(&self) -> bool {
+        !self.may_be_narrow && !self.is_queued_io()
     }
 
     /// Whether it hands pages on, a file's or its buffer's, and so reports a failure to read them as its own.
@@ -155,7 +166,8 @@ impl SystemCall {
     /// The descriptor through which it takes an `fcntl` lock for its process, if it does.
     pub fn locked_descriptor(&self) -> Option<u32> {
         let [descriptor, command, ..] = self.arguments;
-        let locks = self.number == SYS_fcntl && matches!(command as i32, F_SETLK | F_SETLKW);
+        let locks = matches!(self.number, SYS_fcntl | NARROW_FCNTL | NARROW_FCNTL64)
+            && matches!(command as i32, F_SETLK | F_SETLKW | NARROW_SETLK64 | NARROW_SETLKW64);
         (self.is_made && locks).then_some(descriptor as u32)
     }
 
