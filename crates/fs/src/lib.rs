@@ -81,7 +81,7 @@ pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
 pub use handover::BetweenCalls;
 pub use inode::Stat;
-pub use locks::{FileLocks, LockRequest};
+pub use locks::{FileLocks, LockRequest, StagedWrites};
 pub use lost_pages::Discards;
 pub use names::{Listed, Made, Names};
 pub use open::Syncer;

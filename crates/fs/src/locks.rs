@@ -45,6 +45,15 @@ struct Manners {
     queues: bool,
 }
 
+/// What the end of a lock does with its file's staged writes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StagedWrites {
+    /// The next holder must see them.
+    Commit,
+    /// They are known not to be the holder's work.
+    Leave,
+}
+
 /// `flock` and `fcntl` locks.
 pub struct FileLocks {
     context: Arc<Context>,
@@ -94,9 +103,19 @@ impl FileLocks {
 
     /// Takes a lock, or fails with EAGAIN. It may be ended by [`unless_interrupted`](crate::unless_interrupted).
     pub async fn try_lock(&self, ino: Ino, request: LockRequest) -> Result<()> {
+        self.try_lock_with(ino, request, StagedWrites::Commit).await
+    }
+
+    /// The same, with a choice of what making a lock shared commits.
+    pub async fn try_lock_with(
+        &self,
+        ino: Ino,
+        request: LockRequest,
+        staged: StagedWrites,
+    ) -> Result<()> {
         if !request.exclusive && self.holds_lock(ino, request.owner) {
             // Going from exclusive to shared lets readers in, just as unlocking does.
-            self.prepare_to_give_up(ino, request).await?;
+            self.prepare_to_give_up(ino, request, staged).await?;
         }
         let obstacle = self.attempt_lock(ino, request, Manners::default()).await?;
         require(obstacle.is_none(), libc::EAGAIN)
@@ -168,8 +187,16 @@ impl FileLocks {
     }
 
     /// Commits the file's staged writes, and waits for the store if `request` ends an exclusive lock.
-    async fn prepare_to_give_up(&self, ino: Ino, request: LockRequest) -> Result<()> {
-        let committed = self.commits.commit_inode(ino).await;
+    async fn prepare_to_give_up(
+        &self,
+        ino: Ino,
+        request: LockRequest,
+        staged: StagedWrites,
+    ) -> Result<()> {
+        let committed = match staged {
+            StagedWrites::Commit => self.commits.commit_inode(ino).await,
+            StagedWrites::Leave => Ok(()),
+        };
         if self.ends_exclusive_lock(ino, request) {
             self.context.mount.store_changes().await?;
         }
@@ -193,10 +220,20 @@ impl FileLocks {
     /// Returns nothing if an outage has kept it from that, and the lock is still held. Programs do not
     /// try an unlock again, so the caller must, after [`Filesystem::outlast_outage`](crate::Filesystem::outlast_outage).
     pub async fn unlock(&self, ino: Ino, request: LockRequest) -> Option<Result<()>> {
+        self.unlock_with(ino, request, StagedWrites::Commit).await
+    }
+
+    /// The same, with a choice of what it commits.
+    pub async fn unlock_with(
+        &self,
+        ino: Ino,
+        request: LockRequest,
+        staged: StagedWrites,
+    ) -> Option<Result<()>> {
         let held = self.held.lock().get(&(ino, request.owner)).map(|holding| holding.life);
         let Some(life) = held else { return Some(Ok(())) };
         // After any other failure the lock goes, or a file that cannot be saved would block everybody.
-        let committed = self.prepare_to_give_up(ino, request).await;
+        let committed = self.prepare_to_give_up(ino, request, staged).await;
         if committed.is_err() && self.context.mount.is_in_outage() {
             return None;
         }

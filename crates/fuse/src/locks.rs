@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use tarn_format::{FileLock, Ino, LockFamily};
-use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result};
+use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result, StagedWrites};
 use tarn_linux::threads::Thread;
 use tokio::time::Instant;
 
@@ -63,6 +63,8 @@ impl Locks {
     ) -> Result<()> {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
+        // The descriptor may have been sent to the rewriter.
+        file.looks_on_at.lock().take_if(|rewrite| !rewrite.is_foreign_to(thread));
         if let Locking::Unlock = locking {
             self.unlock_without_deadline(&file, request, thread).await?;
             self.cache.show_commits(file.ino, thread).await;
@@ -284,7 +286,9 @@ impl Locks {
         let attempt = self.filesystem.locks.try_lock(file.ino, request);
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
-        if may_downgrade {
+        if may_downgrade && self.only_looks_on(file, request, proof) {
+            self.filesystem.locks.try_lock_with(file.ino, request, StagedWrites::Leave).await
+        } else if may_downgrade {
             if self.filesystem.locks.ends_exclusive_lock(file.ino, request) {
                 self.write_back(file, request).await?;
                 Box::pin(self.commit_closed(file, request)).await?;
@@ -432,8 +436,24 @@ impl Locks {
         if handed_over.is_err() && self.filesystem.is_in_outage() {
             return None;
         }
+        if self.only_looks_on(file, request, proof) {
+            let unlock = self.filesystem.locks.unlock_with(file.ino, request, StagedWrites::Leave);
+            return Some(handed_over.and(Box::pin(unlock).await?));
+        }
         let unlock = self.filesystem.locks.unlock(file.ino, request);
         Some(handed_over.and(file.committing(proof, unlock).await?))
+    }
+
+    /// Whether all that is staged is a rewrite that the lock in `request` cannot guard (see `onlookers.rs`).
+    fn only_looks_on(&self, file: &OpenFile, request: LockRequest, proof: Proof) -> bool {
+        let Some(earlier) = file.looks_on_at.lock().clone() else { return false };
+        let (nodes, ino) = (&self.cache.nodes, file.ino);
+        let is_exclusive = self.filesystem.locks.ends_exclusive_lock(ino, request);
+        let rewrite = self.files.sole_rewrite(&self.filesystem, ino);
+        rewrite.is_some_and(|it| it.is_unguarded_since(&earlier, is_exclusive))
+            && !nodes.may_be_dirty(ino)
+            && !nodes.has_been_stored_to(ino)
+            && !matches!(proof, Proof::Thread(thread) if !earlier.is_foreign_to(thread))
     }
 
     /// Commits the other files that a lock on `file` may have guarded. It fails only in an outage, since their own

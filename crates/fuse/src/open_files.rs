@@ -4,6 +4,7 @@ mod closing;
 mod holders;
 mod inodes;
 pub(crate) mod lock_owners;
+mod onlookers;
 mod openings;
 mod succession;
 
@@ -25,6 +26,7 @@ pub(crate) use self::closing::{Closing, has_no_descriptor};
 pub(crate) use self::holders::{Holders, Whose};
 use self::inodes::OpenInode;
 use self::lock_owners::{Owner, OwnerName};
+use self::onlookers::SoleRewrite;
 pub(crate) use self::succession::FileRecord;
 use crate::bypass::Bypass;
 use crate::twins::TwinRoom;
@@ -52,6 +54,8 @@ pub(crate) struct OpenFile {
     pub(crate) closing: Mutex<Closing>,
     /// The thread that an OPEN has given it to, if it can write.
     pub(crate) opened_by: Option<Thread>,
+    /// Another process's rewrite that was under way when it was opened, if it cannot write.
+    pub(crate) looks_on_at: Mutex<Option<Box<SoleRewrite>>>,
     /// Whether io_uring has asked if it can write through this handle.
     pub(crate) is_polled_by_ring: AtomicBool,
     /// What the mirror needs to tell the handle's release from that of a later node's.
@@ -95,6 +99,7 @@ impl OpenFile {
             is_synchronous: false,
             closing: Closing::Expected.into(),
             opened_by: None,
+            looks_on_at: Mutex::default(),
             is_polled_by_ring: false.into(),
             open_since,
             opened_after: 0,

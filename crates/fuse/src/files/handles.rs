@@ -272,7 +272,10 @@ impl Handles {
         }
         let opener = access.writes.then(|| open.caller.thread.leader()).flatten();
         let holders = Holders::new(opener, open.caller.user, open.truncates());
+        let rewrite = (!access.writes).then(|| self.files.sole_rewrite(&self.filesystem, ino));
+        let rewrite = rewrite.flatten().filter(|it| it.is_foreign_to(open.caller.thread));
         let file = OpenFile {
+            looks_on_at: rewrite.map(Box::new).into(),
             named_after,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             closing: closing.into(),

@@ -91,6 +91,12 @@ impl Holders {
         self.writers.contains(&owner) || leader.is_some_and(|it| self.leaders.contains(&it))
     }
 
+    /// Whether there is none but the process of `leader`, given that it was the last to write any bytes.
+    pub(super) fn are_only(&self, leader: Thread) -> bool {
+        self.leaders.iter().all(|it| *it == leader)
+            && self.writers.len() == usize::from(self.last_writer.is_some())
+    }
+
     /// Whether `caller` is the user who opened the handle or last wrote through it, or is its opener, whatever user it has become.
     pub(crate) fn include_caller(&self, caller: Caller) -> bool {
         [self.user, self.writing_user].contains(&caller.user)

@@ -99,6 +99,11 @@ impl OpenFiles {
         }
     }
 
+    /// The first thread of the process that last wrote to `ino`, if that was part of a rewrite.
+    pub(super) fn last_rewriter(&self, ino: Ino) -> Option<Thread> {
+        self.inodes.get(&ino)?.last_rewriter
+    }
+
     /// Whether `thread` may belong to the process that last wrote to `ino`.
     pub(crate) fn author(&self, ino: Ino, thread: Thread) -> Author {
         let writer = self.inodes.get(&ino).and_then(|it| Some((it.last_writer?, it.last_rewriter)));

@@ -64,6 +64,7 @@ impl OpenFiles {
             has_write_failed: _,
             has_close_failed: _,
             has_failed_unheard: _,
+            looks_on_at: _,
             // They are about calls under way. One that has been saved ahead has a record of its own.
             created_by: _,
             write_calls: _,
