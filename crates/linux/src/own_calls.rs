@@ -16,10 +16,13 @@ mod target;
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
+use rustix::fs::{
+    AtFlags, Mode, OFlags, StatVfsMountFlags, StatxFlags, chownat, fstatvfs, open, statx,
+};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 use tokio::time::timeout;
@@ -54,6 +57,8 @@ pub struct OwnCalls {
     /// A descriptor of the root, which is opened only once we are unmounting, since it keeps the
     /// mount busy.
     held_root: OnceLock<OwnedFd>,
+    /// Whether a call has been refused because it went through a read-only mount point.
+    has_met_read_only: AtomicBool,
     running: Sharded<Thread, Call>,
     /// Has the descriptors of the guards.
     pub shelf: &'static Shelf,
@@ -87,6 +92,7 @@ impl OwnCalls {
             imposing_shares: Shares::of(64),
             imposing_turns: Shares::of(1),
             held_root: OnceLock::new(),
+            has_met_read_only: false.into(),
             running: sharded(),
             shelf,
         }
@@ -115,9 +121,19 @@ impl OwnCalls {
         caller: Thread,
         user: Option<u32>,
     ) -> Option<FileLock> {
+        self.past_read_only(|| self.try_to_lock(node, caller, user)).await
+    }
+
+    async fn try_to_lock(
+        self: &Arc<Self>,
+        node: NodeId,
+        caller: Thread,
+        user: Option<u32>,
+    ) -> Option<FileLock> {
+        let this = self.clone();
         let (locked, has_lock) = oneshot::channel();
         let place = self.lock_shares.take_for(user).await;
-        let make = move |inode: BorrowedFd<'_>| (touch(inode), place).0;
+        let make = move |inode: BorrowedFd<'_>| (this.touch(inode), place).0;
         let call = self
             .start(Errand::Lock, Target::FileToLock(node), Some(caller), Some(locked), make)
             .await;
@@ -133,25 +149,55 @@ impl OwnCalls {
         caller: Option<Thread>,
         owner: Option<u32>,
     ) {
+        self.past_read_only(|| self.impose(errand, target.clone(), caller, owner)).await;
+    }
+
+    /// Makes `call` again if it is among the first to find a mount point read-only.
+    async fn past_read_only<T, Call: Future<Output = Option<T>>>(
+        &self,
+        call: impl Fn() -> Call,
+    ) -> Option<T> {
+        let has_met_any = || self.has_met_read_only.load(Ordering::SeqCst);
+        let was_known = has_met_any();
+        match call().await {
+            None if !was_known && has_met_any() => call().await,
+            outcome => outcome,
+        }
+    }
+
+    fn touch(&self, inode: BorrowedFd<'_>) -> Option<()> {
+        let touched = touch(inode);
+        self.has_met_read_only.fetch_or(touched == Err(rustix::io::Errno::ROFS), Ordering::SeqCst);
+        touched.ok()
+    }
+
+    async fn impose(
+        self: &Arc<Self>,
+        errand: Errand,
+        target: Target,
+        caller: Option<Thread>,
+        owner: Option<u32>,
+    ) -> Option<()> {
         let turn = Arc::new(self.imposing_turns.take_for(target.node()).await);
         // Attempts on a stalled caller's inodes grow rarer, and so leave room for the others.
         for patience in (0..).map(|round| THREAD_PATIENCE * (1 << u32::min(round, DOUBLINGS_MAX))) {
             let start = async {
                 let (place, turn) =
                     (self.imposing_shares.take_for((errand, owner)).await, turn.clone());
-                let make = move |inode: BorrowedFd<'_>| (touch(inode), place, turn).0;
+                let this = self.clone();
+                let make = move |inode: BorrowedFd<'_>| (this.touch(inode), place, turn).0;
                 Some(self.start(errand, target.clone(), caller, None, make).await)
             };
             if let Ok(Some(call)) = timeout(patience, start).await {
-                let _ = call.await;
-                return;
+                return call.await.ok();
             }
             if errand == Errand::Precaution
                 || self.try_imposing(target.clone(), caller, turn.clone()).await
             {
-                return;
+                break;
             }
         }
+        Some(())
     }
 
     /// The same, but returns false if the lock is not to be had soon.
@@ -280,9 +326,13 @@ impl OwnCalls {
         let work = move |copies: device::Copies<2>| {
             this.running.insert(Thread::current(), Call::on(target.node(), locked));
             let root = this.held_root.get().and_then(|root| root.try_clone().ok());
-            let root =
-                root.or_else(|| this.open_root()).or_else(|| copies.mount_again(&this.mount));
+            let needs_other =
+                errand != Errand::Call && this.has_met_read_only.load(Ordering::SeqCst);
+            let root = root.or_else(|| this.open_root());
+            let second = (needs_other || root.is_none()).then(|| copies.mount_again(&this.mount));
             drop(copies);
+            let other = || needs_other.then(|| this.open_writable(caller)).flatten();
+            let root = second.flatten().or_else(other).or(root);
             let inode = root.and_then(|root| target.open_from(root));
             let inode = inode.or_else(|| this.follow(caller, &target));
             let outcome = inode.and_then(|inode| make(inode.as_fd()));
@@ -300,6 +350,14 @@ impl OwnCalls {
         let users = caller.map_or_else(Thread::leaders, |caller| vec![caller]);
         let mut starts = users.into_iter().flat_map(Thread::open_places).chain(mounts);
         starts.find_map(|path| target.open_from(self.open_ours(&path)?.0))
+    }
+
+    /// One of the mount points that `caller` can see, through which changes are allowed.
+    fn open_writable(&self, caller: Option<Thread>) -> Option<OwnedFd> {
+        let paths = caller.unwrap_or_else(Thread::current).mount_points(&self.mount);
+        let mut opened = paths.iter().filter_map(|path| Some(self.open_ours(path)?.0));
+        opened
+            .find(|it| fstatvfs(it).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::RDONLY)))
     }
 
     fn open_root(&self) -> Option<OwnedFd> {
@@ -333,6 +391,6 @@ impl FileLock {
 
 /// A `chown` that changes nothing and needs no permission, but for which the kernel locks the file
 /// and sends us a SETATTR.
-fn touch(inode: BorrowedFd<'_>) -> Option<()> {
-    chownat(inode, "", None, None, ITSELF).ok()
+fn touch(inode: BorrowedFd<'_>) -> rustix::io::Result<()> {
+    chownat(inode, "", None, None, ITSELF)
 }
