@@ -99,6 +99,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [fail
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon polls after each reply. **Replaced** by [followers](followers.md). |
 | [And when twenty threads ask at once?](couriers.md) | Other threads send the replies. **Replaced** by [followers](followers.md). |
 | [When does `O_TRUNC` empty a file?](truncating-opens.md) | Only once the kernel has granted the open. |
+| [Where does the daemon guess about a program?](guesses-about-programs.md) | In eight places that can cost more than time. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
 | [How does the kernel follow a directory that another mount moves?](a-node-for-each-place.md) | It does not: the directory gets a new node. **Partly replaced:** that now serves only [until the old one has been moved](bugs/dot-dot-is-old-parent.md). |
 | [What becomes of a node that cannot follow?](ends-of-moved-directories.md) | It keeps its true name, and its watches are told by the replay. |

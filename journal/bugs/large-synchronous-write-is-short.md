@@ -26,3 +26,5 @@ and a `read` of any size could then show pages of two commits.
 **Attacked.** It held at a quota, through an outage of 8 s, and for five threads that appended from two mounts under a signal each millisecond, killed programs, untouched buffers, one mapped from a cold file, and a limit on the
 file's size. A buffer that maps the end of the very file that it is appended to can still give a short count, which is a true one. The call after one that met a bad address
 [was mistaken for it](synchronous-write-is-taken-for-the-last.md).
+
+**Rings.** A descriptor that may be one of io_uring's direct ones is treated as synchronous, so the same holds for it (`untraced-rings-write-is-short`). Its `O_TRUNC` is saved at once, since no close may follow (`rings-rewrite-is-seen-empty`).

@@ -32,3 +32,4 @@ end the lock if it came a moment later, so no program can rely on it. A FLUSH th
 
 That went too far: on ext4 the wait succeeds if another thread merely opens and closes the file. The FLUSH names its handle, so only the close of the waiter's own open file
 counts now (`untraced-lock-wait-outlasts-another-close`). The close of a duplicate still gives `EBADF`, which ext4 does not.
+`untraced-lock-wait-fails-at-a-duplicates-close` shows that.

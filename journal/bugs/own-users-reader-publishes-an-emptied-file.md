@@ -1,4 +1,4 @@
-# A reader of the writer's own user publishes an emptied file (open)
+# A reader of the writer's own user publishes an emptied file
 
 **Found by** the author of an attempt at [a reader's unlock](readers-unlock-publishes-half-a-rewrite.md), which would have left it. Its tester wrote the case.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Such a lock may guard the rewrite, so its end commits. Two promises meet here: that an unlock commits the file, and that a rewritten file is never seen empty.
 
-**Test.** `own-users-reader-publishes-an-emptied-file`, which is expected to fail.
+**Fix.** That of [a reader's unlock](readers-unlock-publishes-half-a-rewrite.md).
+
+**Test.** `own-users-reader-publishes-an-emptied-file`.

@@ -18,3 +18,5 @@ Failing each such write once with `EINTR`, to see where it comes the second time
 **Attacked.** The kernel's source bears this out, and `fuse_direct_write_iter` asks for no attributes first. But a write-only descriptor also failed with no race at all, [which is mended](unseen-write-after-growth-fails.md).
 In true races 11 of 120 `>` beside a `>>` still fail, 5 of 60 pairs of `cp` that make one file, and 55 of 60 such pairs of `dd conv=notrunc`. To take a file's maker for a rewriter would end the second, but let more appends overwrite.
 To move the other mount's record behind the write would end the first, but is in the wrong order whenever that mount's close has given up waiting for this one.
+
+**Since then.** With the write token, such a write fails once with `EINTR` and loses nothing. A shell does not try again (`untraced-slow-redirection-gets-eintr`).

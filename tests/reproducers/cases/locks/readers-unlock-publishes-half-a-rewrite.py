@@ -1,9 +1,4 @@
-"""A user who may only read a file commits half of its rewrite by giving up a shared lock, as `flock -s FILE cat FILE` does.
-
-Other mounts see that half, and a crash leaves it in place of the old bytes. The control reads without a lock.
-
-Every unlock commits whatever is staged. One through a descriptor that cannot write could leave an emptied file alone.
-"""
+"""`flock -s FILE cat FILE`, by a user who may only read the file, commits no part of a rewrite that is under way."""
 import subprocess
 
 OLD = b"the old bytes"

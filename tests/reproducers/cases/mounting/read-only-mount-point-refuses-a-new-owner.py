@@ -1,13 +1,4 @@
-"""If the daemon's own mount point is made read-only beside a writable bind mount, a file's new owner is still refused an `fchmod` 10 s after another mount's `chown`.
-
-Kind: wrong-answer
-Needs: rare (a read-only mount point with a writable bind mount of it)
-Promise: 41, "Each mount enforces the current mode and owner". semantics.md lets `fchmod` refuse a new owner only "briefly".
-Cause: read, not traced. `OwnCalls::start` (linux/src/own_calls.rs) reaches inodes through the first mount point, where the `chown` in `touch` gives `EROFS`.
-    That error is dropped, so the kernel keeps the old owner. `OwnCalls::lock` rests on the same call.
-Fix: on `EROFS`, go through `mount_again`, or through the caller's own mount.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A file's new owner may `fchmod` it through a writable bind mount, even if the daemon's own mount point is read-only."""
 import os
 import subprocess
 import time

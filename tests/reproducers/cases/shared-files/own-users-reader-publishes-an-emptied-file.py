@@ -1,9 +1,4 @@
-"""`flock FILE cat FILE` commits a rewrite that its user has just begun, so other mounts see an empty file.
-
-So does `flock -s` under a daemon that may not trace its callers. The control reads without a lock.
-
-Such a lock may be what guards the rewrite. It could leave alone a file that another process has emptied and not yet written.
-"""
+"""`flock FILE cat FILE` does not commit a rewrite that its user has just begun, even under a daemon that may not trace its callers."""
 import subprocess
 
 OLD = b"the old bytes"
