@@ -19,9 +19,10 @@ use tarn_index::Merge;
 use tarn_store::Store;
 use tarn_upkeep::history_of;
 
+use crate::history::reopen;
 use crate::inode::Inode;
 use crate::lookup::{LOOKUPS_AT_ONCE, Lookup};
-use crate::stored_view::StoredView;
+use crate::stored_view::{Attempts, StoredView};
 use crate::{Points, VolumeError};
 
 /// One path that differs.
@@ -52,9 +53,28 @@ pub async fn diff(
     from: &Store,
     to: &Store,
 ) -> Result<Vec<Difference>, VolumeError> {
-    let (from, to) = try_join(StoredView::take_whole(from), StoredView::take_whole(to)).await?;
-    let suspects = suspects(volume, &from, &to).await?;
-    let (from, to) = (&Lookup::of(&from), &Lookup::of(&to));
+    let (mut stores, mut attempts) = ([from.clone(), to.clone()], Attempts::default());
+    loop {
+        let [from, to] = stores.each_ref().map(StoredView::take_whole);
+        let (from, to) = try_join(from, to).await?;
+        // Nothing is pinned, so cleanup may have deleted a part of either.
+        match compare(volume, &from, &to).await {
+            Err(VolumeError::Read(ReadError::Missing(object))) if attempts.is_news(object)? => {}
+            outcome => return outcome,
+        }
+        for point in stores.iter_mut().filter(|store| store.is_head_fixed()) {
+            *point = reopen(point).await?;
+        }
+    }
+}
+
+async fn compare(
+    volume: &Store,
+    from: &StoredView,
+    to: &StoredView,
+) -> Result<Vec<Difference>, VolumeError> {
+    let suspects = suspects(volume, from, to).await?;
+    let (from, to) = (&Lookup::of(from), &Lookup::of(to));
     let in_lanes: InodeRanges =
         from.changes.keys().chain(to.changes.keys()).map(Key::ino).collect();
     let suspects: InodeRanges = suspects.iter().chain(in_lanes.iter()).collect();

@@ -36,6 +36,9 @@ pub enum Problem {
     /// The object that holds this name leads to no snapshot.
     #[error("the name of the snapshot {0} is damaged")]
     DamagedName(SnapshotName),
+    /// A snapshot's head is damaged, or its pin is.
+    #[error("the snapshot {0} is damaged: {1}")]
+    Snapshot(SnapshotName, String),
     /// A key is of no known kind, or its value is not of its type.
     #[error("the index entry {0:?} does not decode")]
     Undecodable(Key),

@@ -119,6 +119,12 @@ pub(crate) struct Attempts {
 }
 
 impl Attempts {
+    /// Whether `missing` has not been missed before, so that new views may do without it.
+    pub(crate) fn is_news(&mut self, missing: ObjectId) -> Result<bool, VolumeError> {
+        let is_news = self.missed.insert(missing);
+        if self.missed.len() < ATTEMPTS_MAX { Ok(is_news) } else { Err(VolumeError::Busy) }
+    }
+
     /// Whether a job that found `problems` in `view` should be run again on a new one.
     pub(crate) async fn should_repeat(
         &mut self,
