@@ -45,6 +45,11 @@ pub enum MountError {
         "the volume was destroyed, rolled back or given another log while this mount slept, so it must be mounted again"
     )]
     Overslept,
+    /// The same has happened while it was starting.
+    #[error(
+        "the volume was destroyed, rolled back or given another log just as it was being mounted"
+    )]
+    Superseded,
     /// This process was to carry on from another, and cannot.
     #[error(transparent)]
     Estate(#[from] tarn_estate::Unreadable),

@@ -134,6 +134,7 @@ impl From<MountError> for Failure {
             _ => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
+            MountError::Superseded => "Try again.",
             MountError::Overslept => "Unmount it first.",
             MountError::Head(error) => return error.into(),
             MountError::Log(error) => return error.into(),

@@ -130,7 +130,16 @@ impl Upkeep {
         let unpinned = BTreeSet::from_iter(unpinned);
         garbage.retain(|object| !unpinned.contains(object));
         self.destination.abandoned.lock().extend(&garbage);
-        self.destination.store.delete(&keys).await?;
+        let store = &self.destination.store;
+        match head.steward {
+            Some(_) => store.delete(&keys).await?,
+            None => {
+                store
+                    .with_patience(policy::LAST_DELETION_PATIENCE + store.slowness())
+                    .delete(&keys)
+                    .await?
+            }
+        }
         Ok(garbage)
     }
 

@@ -5,6 +5,8 @@ use std::time::Duration;
 use tarn_format::{Manifest, ObjectId, Run};
 use tarn_index::{levels, stored_bytes};
 
+/// For each request that deletes the garbage of a volume that has been closed. Its unmount waits, and its head lists that for the next steward.
+pub(crate) const LAST_DELETION_PATIENCE: Duration = Duration::from_secs(4);
 /// A pack is closed once it holds this much.
 pub(crate) const PACK_BYTES: u64 = 8 << 20;
 /// How many packs a mount's upkeep sends at once.

@@ -106,6 +106,7 @@ impl Mount {
                 biased;
                 joined = joined => joined,
                 error = give_up_mounting(&mount.shared) => Err(error),
+                () = superseded(&mount.shared) => Err(MountError::Superseded),
             }
         };
         // Beside the join, so that a fork mounts no later. A store that is slow to say refuses nothing.
@@ -257,6 +258,12 @@ impl Mount {
     /// What the volume held at its last checkpoint.
     pub fn totals(&self) -> Totals {
         self.shared.with_state(|state| state.view.totals)
+    }
+}
+
+async fn superseded(shared: &Shared) {
+    while !shared.setup.store.is_superseded() {
+        sleep(READ_LEASE).await;
     }
 }
 

@@ -20,6 +20,8 @@ pub(in crate::steward) struct GarbageList {
     lots: VecDeque<Lot>,
     /// The deletion in progress, and how many lots it covers.
     deleting: Option<(Running, usize)>,
+    /// Whether the volume has been closed, after which a deletion is less patient.
+    is_closed: bool,
     /// Packs of listed writers that a fork or a snapshot still needs. The head goes on listing them, since a later
     /// steward could not tell them from packs whose commit is on its way. It finds all else again, as leaks.
     pinned: BTreeSet<ObjectId>,
@@ -45,7 +47,7 @@ impl GarbageList {
         let is_awaited =
             claim.succession.is_by_a_newcomer() && head.garbage.objects.iter().any(is_pack);
         let holds_writes_until = if is_awaited { due + timing::HICCUP } else { Moment::default() };
-        let mut list = Self { lots, deleting, pinned, holds_writes_until };
+        let mut list = Self { lots, deleting, is_closed: false, pinned, holds_writes_until };
         list.add(head.revision, head.garbage.clone());
         list.lots.iter_mut().for_each(|lot| lot.due = Some(due));
         list
@@ -85,6 +87,9 @@ impl GarbageList {
     /// Starts deleting what is due, given the committed `head`.
     pub(in crate::steward) fn advance(&mut self, now: Moment, head: &Head, actions: &mut Actions) {
         let nobody_reads = head.steward.is_none();
+        if std::mem::replace(&mut self.is_closed, nobody_reads) != nobody_reads {
+            self.deleting = None;
+        }
         for lot in self.lots.iter_mut().filter(|lot| lot.revision <= head.revision) {
             lot.due.get_or_insert(now + timing::REPRIEVE);
         }
