@@ -18,3 +18,6 @@ changes meanwhile, the open does both steps again.
 
 **Open again.** The case failed once in a full run of the tests. With 30 copies at once, it then failed 2 times of 60 on f13bc70f, and 18 of 60 on 22b50a00. Neither the race nor the difference has been traced. The case is unchanged, and is expected to fail.
 With 20 copies at once, it failed 2 times of 60 on f13bc70f, never on daafcdc7, and 16 times on 22b50a00. So a commit between those two has made it likelier.
+
+**Traced.** The removal has no part in it. The opener usually stores its create in the moment between the steward's death and its own pause. If not, that create is lost to the two faults, and the opener must lapse.
+Its write then [succeeded all the same](write-succeeds-after-its-mount-has-lapsed.md). With the pause before the kill, all three builds failed 4 times of 4, so they differ only in how often that moment suffices.
