@@ -12,7 +12,7 @@ If the log had just been lost, that process had the only copy. And each steward 
 - A mount asks its steward for a checkpoint, and waits until the index holds its last batch and slot (`coordination/src/mount/fast_log.rs`). A steward of the last release passes over that message, and checkpoints within its ten seconds.
 - A steward checkpoints at the start of its term, and before it hands over.
 - If no mount accepts a nomination, the steward names one all the same. Recovery reads the log only for a mount that does not join, so reads go on and the last mount closes the volume.
-- An unmount that cannot say goodbye fails, since its lane must then be sealed in the log.
+- An unmount that cannot say goodbye fails, unless the head soon shows that its lane has been sealed and checkpointed.
 
 ## What else was tried or weighed
 

@@ -247,12 +247,23 @@ impl FileLocks {
             }
         };
         let note = |left: Result<_>| left.map(|left| self.held.note((ino, request.owner), left));
-        let unlocked = self.context.mount.transact_then(unlock, note).await;
-        // A lease that has not moved in a whole deadline never will, but a call may have had less than that.
-        let was_hurried = || Began::current().is_some() && self.context.mount.is_in_outage();
-        if unlocked.is_err() && (self.context.mount.is_out_of_reach() || was_hurried()) {
-            return None;
-        }
+        let (mount, mut was_log_up) = (&self.context.mount, false);
+        let unlocked = loop {
+            let unlocked = mount.transact_then(unlock, note).await;
+            if unlocked.is_ok() || !mount.is_in_outage() {
+                break unlocked;
+            }
+            // A lease that has not moved in a whole deadline never will. But a call may have had less than that, and
+            // a stalled mount's leases move only while the log is there to be sealed.
+            if mount.is_out_of_reach()
+                || Began::current().is_some()
+                || !Box::pin(mount.is_log_up()).await
+            {
+                return None;
+            } else if std::mem::replace(&mut was_log_up, true) {
+                break unlocked;
+            }
+        };
         if unlocked.is_err() && self.context.require_writer(life).is_ok() {
             // Nobody will try again, and only the end of this writer frees the lock now.
             self.context.mount.lapse("it could not give up a lock");

@@ -146,7 +146,11 @@ impl Mount {
                 _ => READ_LEASE,
             }
         });
-        if timeout(CLOSE_DEADLINE, self.await_goodbye(deadline)).await != Ok(true) {
+        let has_left = async {
+            self.await_goodbye(deadline).await
+                && timeout(LEAVE_DEADLINE, self.shared.outlast_abandoned_lanes()).await.is_ok()
+        };
+        if timeout(CLOSE_DEADLINE, has_left).await != Ok(true) {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
             if self.shared.writes_to_fast_log() {
                 tracing::error!(

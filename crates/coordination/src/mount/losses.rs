@@ -171,6 +171,7 @@ impl Shared {
     fn start_afresh(&self, state: &mut State) {
         let estate = state.estate.clone();
         let forfeit = estate.together();
+        state.abandon_lane();
         state.dead.extend(state.writer.take().map(|writer| writer.id));
         state.record_writer();
         state.record_standing();

@@ -92,6 +92,8 @@ pub(super) struct State {
     pub(super) dead: BTreeSet<WriterId>,
     /// The same for those that were missing from this machine when this mount started.
     pub(super) missing: BTreeSet<WriterId>,
+    /// The writers that this mount has been, and that may not be all in the index, each with its last durable batch.
+    pub(super) abandoned_lanes: BTreeMap<WriterId, u64>,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
     /// Present if the volume's requests are capped.
@@ -200,6 +202,7 @@ impl State {
             bursts: Bursts::default(),
             dead: BTreeSet::new(),
             missing: BTreeSet::new(),
+            abandoned_lanes: BTreeMap::new(),
             shares_lane: false,
             budget: None,
             changed_at: None,

@@ -1,13 +1,4 @@
-"""A mount that cannot reach the steward syncs a file, and `tarn umount` succeeds 30 s later. The fast log is then lost with the steward, and the synced bytes are gone.
-
-Kind: lost-data
-Needs: two faults (a cut between mounts, and the loss of the log's zone with the steward just after the unmount)
-Promise: 97, "After a clean unmount no file needs it", and 96, that only about 10 s are lost.
-Cause: read, and seen in the logs. The mount waits for a checkpoint until its lease runs out, and lapses. `await_goodbye` (coordination/src/mount/life_cycle.rs) takes
-    the writer's end for a goodbye, although the steward has only just read its lane. The last release gave up after 10 s, with status 1.
-Fix: have `leave` fail if the writer has lapsed while it had anything `stored_beyond_index`.
-Seen: 3 of 3 runs, and 1 of 3 without the slow checkpoints; the control held in 1 of 1 each way.
-"""
+"""If a mount that cannot reach the steward unmounts with status 0, what it has synced survives the loss of the fast log and of the steward."""
 import os
 import time
 

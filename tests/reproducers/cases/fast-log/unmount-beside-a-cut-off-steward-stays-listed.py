@@ -1,13 +1,4 @@
-"""With a fast log, a mount is unmounted while the steward cannot reach the store. Both unmounts succeed, yet `tarn move-log` then says that the volume is mounted.
-
-Kind: wrong-answer
-Needs: one ordinary fault
-Promise: journal/leaving-a-fast-log.md, "An unmount that cannot say goodbye fails".
-Cause: read, and seen in the logs. The mount waits for a checkpoint, and so becomes the steward. Its only successor cannot take over, so `hand_over`
-    (coordination/src/steward/retirement.rs) leaves as if it had crashed, and `leave` counts that as a goodbye. The last release left cleanly and at once.
-Fix: have such a steward take itself off the head, or have its unmount fail.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""With a fast log, if a mount unmounts with status 0 while the steward cannot reach the store, and the steward does so later, the volume no longer counts as mounted."""
 import os
 
 
