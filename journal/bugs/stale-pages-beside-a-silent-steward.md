@@ -28,4 +28,7 @@ which no working steward allows. Its faults and `sendfile` wait until then, and 
 the reason, a successor that has had no answer for over 3 s, and a newcomer. A prompt successor and a steward that wakes from a short stall wait for nothing, and the rules about other writers at work have gone.
 `stale-pages-beside-a-successor` holds.
 
-It costs 1.65 s for changes in place after an outage of over 9 s, and after a crashed volume is mounted. A successor that is paused for seconds between deciding to take over and its swap can still skip the wait.
+It costs 1.65 s for changes in place after an outage of over 9 s, and after a crashed volume is mounted.
+
+**Third fix.** A successor that was paused for seconds between deciding to take over and its swap could still skip the wait. It now decides that when its swap has won.
+`a_successor_that_is_paused_before_its_swap_waits_for_the_mounts_that_may_be_polling` shows it.

@@ -32,9 +32,9 @@ use crate::MountError;
 use crate::head::Versioned;
 use crate::message::Whereabouts;
 use crate::timing::{
-    COMPLAINT, DESERTION, EXCHANGE, GRACE, HEARTBEAT, HOST_GRACE, IDLE_RENEWAL, LEASE, LINGER,
-    PATIENCE, READ_LEASE, READ_LEASE_MAX, RENEWAL, RESPITE, SLOW_REQUEST, TRIP, WELCOME_DEADLINE,
-    drift_over,
+    COMPLAINT, DESERTION, EXCHANGE, GRACE, HEARTBEAT, HICCUP, HOST_GRACE, IDLE_RENEWAL, LEASE,
+    LINGER, PATIENCE, READ_LEASE, READ_LEASE_MAX, RENEWAL, RESPITE, SLOW_REQUEST, TRIP,
+    WELCOME_DEADLINE, drift_over,
 };
 
 /// One mount's part in choosing a steward.
@@ -47,6 +47,8 @@ pub(crate) struct Election {
     phase: Phase,
     /// The link to a steward that this mount has, or is opening.
     link: Option<Link>,
+    /// The last link that it opened to another mount, for as long as it has heard of no later steward.
+    last_dialled: Option<Link>,
     is_reading: bool,
     asked_at: Moment,
     /// How long the last read of the head took, or was waited for.
@@ -66,6 +68,10 @@ pub(crate) struct Election {
     silent_links: u32,
     /// As in the last [`Claim`] that won.
     failed_handovers: u32,
+    /// After this time, the head that was last claimed may have stood for [`DESERTION`].
+    deserted_after: Moment,
+    /// If a steward that is too slow to welcome this mount ends its polling before this time, it polls once more.
+    repolls_until: Moment,
     actions: VecDeque<Action>,
 }
 
@@ -82,6 +88,7 @@ enum Phase {
     },
 }
 
+#[derive(Clone)]
 struct Link {
     steward: Whereabouts,
     began: Moment,
@@ -263,6 +270,7 @@ impl Election {
             may_store,
             phase: Phase::Following,
             link: None,
+            last_dialled: None,
             is_reading: false,
             asked_at: now,
             read_took: Duration::ZERO,
@@ -273,8 +281,16 @@ impl Election {
             relieves_until: Moment::default(),
             silent_links: 0,
             failed_handovers: 0,
+            deserted_after: now,
+            repolls_until: now,
             actions: VecDeque::new(),
         }
+    }
+
+    /// Forgets all but where the steward was, since the mount will wake as a newcomer.
+    pub(crate) fn fall_asleep(&mut self, now: Moment) {
+        let last_dialled = self.last_dialled.take();
+        *self = Self { last_dialled, ..Self::new(self.address.clone(), self.may_store, now) };
     }
 
     pub(crate) fn poll_action(&mut self) -> Option<Action> {
@@ -282,7 +298,18 @@ impl Election {
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Moment> {
+        self.next_read().into_iter().chain(self.next_redial().map(|(at, _)| at)).min()
+    }
+
+    fn next_read(&self) -> Option<Moment> {
         (matches!(self.phase, Phase::Watching(_)) && !self.is_reading).then_some(self.next_read_at)
+    }
+
+    /// A mount that cannot read the head tries its last steward, which may be counting its absence against it.
+    fn next_redial(&self) -> Option<(Moment, &Whereabouts)> {
+        let is_blind = matches!(&self.phase, Phase::Watching(watch) if watch.is_store_failing());
+        let last = self.last_dialled.as_ref().filter(|_| is_blind && self.link.is_none())?;
+        Some((last.began + RESPITE, &last.steward))
     }
 
     pub(crate) fn handle(&mut self, facts: &Facts, event: Event) {
@@ -296,14 +323,19 @@ impl Election {
             Phase::Watching(_) if !needs_steward => self.phase = Phase::Following,
             _ => {}
         }
+        self.last_dialled.take_if(|last| last.steward.epoch < facts.epoch);
         match event {
-            Event::Tick if self.next_timeout().is_some_and(|at| at <= facts.now) => {
+            Event::Tick if self.next_read().is_some_and(|at| at <= facts.now) => {
                 (self.is_reading, self.asked_at) = (true, facts.now);
                 // A read that times out shows an outage. But the store may merely be slow.
                 let patience = if self.read_took < SLOW_REQUEST { GRACE } else { COMPLAINT };
                 self.actions.push_back(Action::ReadHead { patience });
             }
-            Event::Tick => {}
+            Event::Tick => {
+                if let Some((_, steward)) = self.next_redial().filter(|(at, _)| *at <= facts.now) {
+                    self.dial(facts.now, steward.clone());
+                }
+            }
             Event::Answered { answer, pause } => self.handle_answer(facts, answer, pause),
             Event::Called(steward) => {
                 if steward.epoch >= facts.epoch && !has_left && !self.is_linked_to(facts, &steward)
@@ -354,7 +386,11 @@ impl Election {
         self.end_claim();
         (self.is_reading, self.read_at, self.next_read_at) = (false, now, now + pause);
         match (answer, &mut self.phase) {
-            (Answer::Won { claim, current, sent }, _) if current.head.epoch >= facts.epoch => {
+            (Answer::Won { mut claim, current, sent }, _) if current.head.epoch >= facts.epoch => {
+                // The claimant may have been paused before its swap.
+                if now > self.deserted_after {
+                    claim.first_new_writer.get_or_insert(current.head.next_writer);
+                }
                 let epoch = current.head.epoch;
                 (self.phase, self.has_held_office) = (Phase::InOffice { epoch, since: now }, true);
                 self.failed_handovers = claim.failed_handovers;
@@ -363,7 +399,10 @@ impl Election {
                 self.actions.push_back(Action::TakeOffice { claim, current, sent });
             }
             (Answer::Refused(why), _) => self.fail(now, MountError::HeadUnwritable(why)),
-            (Answer::Unreadable(error), Phase::Watching(watch)) => watch.note_failure(&error),
+            (Answer::Unreadable(error), Phase::Watching(watch)) => {
+                self.last_dialled.take_if(|_| error.is_lasting());
+                watch.note_failure(&error)
+            }
             (Answer::Head { current, age, identity }, Phase::Watching(watch))
                 if !facts.is_served =>
             {
@@ -397,10 +436,13 @@ impl Election {
         let is_unattended = steward.is_none()
             || (grounds.is_some() && watch.nobody_took_over(facts))
             || watch.steward_gives_no_read_lease(facts)
-            || watch.welcome_is_overdue(facts);
+            || watch.welcome_is_overdue(facts)
+            || now < self.repolls_until;
         match (grounds, steward) {
             _ if !self.may_store && is_unattended => {
                 (self.link, self.next_read_at) = (None, now);
+                self.repolls_until =
+                    if watch.welcome_is_overdue(facts) { now + HICCUP } else { now };
                 let stood = watch.stood(now);
                 let wait = DESERTION.saturating_sub(stood);
                 let is_silent =
@@ -458,10 +500,9 @@ impl Election {
             _ => Box::new(Watch::new(facts.now)),
         };
         let head = &mut current.head;
-        // A steward that answers has replaced the head within an idle renewal. The swap takes time too.
-        let may_be_deserted = head.steward.is_none()
-            || facts.identity.is_none()
-            || facts.now - facts.answered_at + IDLE_RENEWAL + RESPITE > DESERTION;
+        // A steward that answers has replaced the head within an idle renewal. Its swap takes time too.
+        self.deserted_after = facts.answered_at + (DESERTION - IDLE_RENEWAL - RESPITE);
+        let may_be_deserted = head.steward.is_none() || facts.identity.is_none();
         let first_new_writer = may_be_deserted.then_some(head.next_writer);
         let writer = facts.identity.map(|it| it.writer).or_else(|| {
             let taken = head.members.iter().map(|member| member.seat);
@@ -550,6 +591,7 @@ impl Election {
 
     fn dial(&mut self, now: Moment, steward: Whereabouts) {
         self.link = Some(Link { steward: steward.clone(), began: now });
+        self.last_dialled = self.link.clone();
         self.next_read_at = now + EXCHANGE;
         self.actions.push_back(Action::Dial(steward));
     }

@@ -160,3 +160,29 @@ fn a_command_lets_the_steward_renew_a_head_that_an_outage_has_made_old() {
         assert_eq!(actions.any(|action| matches!(action, Action::Claim { .. })), claims);
     }
 }
+
+#[test]
+fn a_successor_that_is_paused_before_its_swap_waits_for_the_mounts_that_may_be_polling() {
+    for (pause, waits) in [(TRIP, false), (DESERTION, true)] {
+        let mut rig = Rig::unserved();
+        rig.facts.answered_at = rig.facts.now;
+        let (_, claim, current) = rig.time_to_claim();
+        let answer = Answer::Won { claim, current, sent: rig.facts.now };
+        rig.facts.now = rig.facts.now + pause;
+        rig.election.handle(&rig.facts, Event::Answered { answer, pause: Duration::ZERO });
+        let Some(Action::TakeOffice { claim, .. }) = rig.election.poll_action() else { panic!() };
+        assert_eq!(claim.first_new_writer.is_some(), waits);
+    }
+}
+
+#[test]
+fn a_read_only_mount_whose_polling_is_cut_short_polls_once_more() {
+    let mut rig = Rig::unserved();
+    (rig.election.may_store, rig.renews_at) = (false, Some(rig.facts.now));
+    rig.election.handle(&rig.facts, Event::Connected);
+    assert!(matches!(rig.run(LEASE), Some(Action::BeginPolling(..))));
+    for polls in [true, false] {
+        rig.election.handle(&Facts { is_served: true, ..rig.facts.clone() }, Event::Tick);
+        assert_eq!(matches!(rig.run(RESPITE), Some(Action::BeginPolling(..))), polls);
+    }
+}

@@ -88,6 +88,10 @@ impl Watch {
         self.has_knocked = true;
     }
 
+    pub(super) fn is_store_failing(&self) -> bool {
+        self.is_store_failing
+    }
+
     pub(super) fn note_failure(&mut self, error: &MountError) {
         if !std::mem::replace(&mut self.is_store_failing, true) {
             tracing::warn!("cannot read the head: {error}");
@@ -157,7 +161,10 @@ impl Watch {
         // A live steward renews the head briskly only while it has reason to: a listed mount is in
         // use or has gone silent, or a newcomer has asked to join. So a head that stands still
         // proves nothing until this mount has given it such a reason.
-        let urged_since = self.wanting_since(facts).or(self.connected_at);
+        // A mount that has slept waits no longer than an awake one, for a process that does not take its call.
+        let is_ignored = facts.has_woken && self.has_knocked && !self.steward_is_alive();
+        let called_at = self.connected_at.or(is_ignored.then_some(self.steward_seen_at));
+        let urged_since = self.wanting_since(facts).or(called_at);
         // A steward that is cut off from some mounts stops renewing so that one of those replaces
         // it. A mount that still hears the steward therefore waits a little longer.
         let deference = match facts.heard_at.is_some_and(|at| now - at < IDLE_HEARTBEAT) {

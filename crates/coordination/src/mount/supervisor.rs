@@ -80,9 +80,7 @@ impl Supervisor {
                 }
             }
             (Signal::Dormant, _) => {
-                let setup = &self.shared.setup;
-                self.election =
-                    Election::new(setup.network.address(), setup.may_store, setup.host.now());
+                self.election.fall_asleep(self.shared.setup.host.now());
                 (self.request, self.link, self.steward, self.log_probe) = Default::default();
                 self.has_slept = true;
             }

@@ -71,10 +71,11 @@ impl Steward {
         // collection, of closing the volume, or of a newcomer that needs its seat.
         let is_in_the_way =
             self.chores.is_urgent() || self.retirement.is_some() || !self.lobby.is_empty();
+        let has_ignored_knock =
+            peer.is_long_silent && self.renewal.waited(self.now, peer.heard_at) > timing::GRACE;
+        let is_out_of_time = self.silence_of(peer) > timing::LEASE + timing::GRACE;
         // A mount cannot ask to resume while the store is down, which only a swap's absence shows.
-        let lease_left = if peer.is_long_silent { Duration::ZERO } else { timing::LEASE };
-        let is_overdue =
-            self.silence_of(peer) > lease_left + timing::GRACE && self.renewal.is_recent(self.now);
+        let is_overdue = (has_ignored_knock || is_out_of_time) && self.renewal.is_recent(self.now);
         if is_overdue || (self.may_give_up_early(peer) && is_in_the_way) {
             tracing::debug!(%writer, "a suspended mount has not come back");
             self.give_up(writer);

@@ -1,12 +1,4 @@
-"""A mount that cannot reach the store never dials its steward again once their connection has been reset. So it lapses and loses its unsynced writes. The cut alone costs only time.
-
-Kind: broken-promise
-Needs: rare (two faults on one mount: a cut from the store alone for over 30 s, and a second of resets, as one change of a firewall can bring)
-Promise: 66, "After a stall of under 30 s a mount has its files, locks and changes". Its exception for two faults is about a change that loses its second copy, and none does here.
-Cause: read, not traced. After `handle_link_end` (coordination/src/election.rs), a mount dials only in `consider`, after a read of the head.
-Fix: as for `brief-stall-lapses-a-mount-that-has-lost-only-the-store`: dial the last steward too while the head cannot be read.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A mount that can reach its steward but not the store keeps its unsynced writes though their connection is reset."""
 import os
 import subprocess
 import time

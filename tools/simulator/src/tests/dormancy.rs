@@ -11,6 +11,7 @@ use super::{assert_sound, harm, make_file, mount, mounts, root};
 use crate::client::Client;
 use crate::history::Call;
 use crate::machine::network::CutKind;
+use crate::machine::store::Outage;
 use crate::run::{enact, simulate};
 use crate::{Fault, Plan};
 
@@ -108,6 +109,20 @@ fn a_mount_that_wakes_in_a_cut_waits_for_its_steward() {
         let node = world.node(clients[1].process.id).unwrap();
         let cut = world.inflict(&node, Fault::Cut(CutKind::Both), Duration::from_secs(15));
         futures::join!(work, cut, make_file(&clients[1], "file"));
+    }));
+}
+
+#[test]
+fn a_mount_that_has_lost_the_store_in_its_sleep_works_through_its_last_steward() {
+    assert_sound(&simulate(&Plan::calm(), 0, async |world| {
+        let clients = mounts(world, 2).await;
+        put_to_sleep(&clients[1]).await;
+        let file = make_file(&clients[0], "file").await;
+        harm(&clients[1]);
+        world.bucket.outages.lock().push((Some(clients[1].process.id), Outage::Silent));
+        assert_eq!(clients[1].find(Call::Lookup(root("file"))).await, Ok(file));
+        make_file(&clients[1], "other").await;
+        world.bucket.outages.lock().clear();
     }));
 }
 
