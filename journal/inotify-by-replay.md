@@ -126,7 +126,7 @@ any other call first, or only closed its copy, left a deaf watch. And changes we
 | **Sweep whenever there have been callers and another mount has changed something** | A sweep rests for 100 times the processor time of its reads, and for 2 s at least. A lone or idle mount makes none. |
 
 Other mounts' changes are kept until a sweep has ended, and for 15 s while any socket holds descriptors, since nothing shows what those watch. That replaces the look at first requests and the tracking of
-recipients and their heirs. What is left: a process that receives a watch and makes a request before the next sweep is taken to have added it, and misses the changes in between.
+recipients and their heirs. What is left: a process that receives a watch and makes a request before the next sweep is taken to have added it, and misses the changes in between. That was [narrowed later](bugs/watch-whose-recipient-uses-the-mount-misses-events.md).
 
 We then measured that on a machine with 5,000 more processes, of ten descriptors each, where a sweep costs about 1.5 s. Another mount made 20 changes a second. These are milliseconds of the daemon's processor time,
 in one run each on a busy machine, for the first 15 s and the next 200 s.

@@ -64,6 +64,8 @@ pub enum Section {
     LostPages = 27,
     /// There is one if the kernel has been told to send no more POLLs.
     DeclinedPolls = 28,
+    /// A name that inotify watches have been told of, by its directory and a number. That is 0 for the directory itself.
+    Told = 29,
 }
 
 /// Which entry of a [`Section`] is meant.

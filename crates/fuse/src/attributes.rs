@@ -98,7 +98,8 @@ impl InodeAttributes {
             true => Box::pin(mirror.under_lock(ino, mirror.catch_up(node, Some(thread)))).await,
             false => mirror.catch_up(node, Some(thread)).await,
         };
-        self.replay.note_caller(thread);
+        self.replay.note_caller(thread, node);
+        self.replay.outlast_renaming(node).await;
         if let (Err(_), Some(created)) = (&stat, created) {
             // A failure would leave an empty file. A file's maker needs no permission, so the kernel can discard this.
             self.notifier.void_replies(node);

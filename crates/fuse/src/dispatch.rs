@@ -279,6 +279,9 @@ impl<'a> Exchange<'a> {
                     dispatcher.queues.note_failure(Heading { node, ..heading }, arrival, false);
                 }
             }
+            if heading.kind == Ok(fuse_opcode::FUSE_GETATTR) {
+                dispatcher.adapter.replay.note_caller(heading.thread, heading.node);
+            }
             dispatcher.answer_late(heading.addressee, outcome);
         });
         Ok(None)

@@ -24,9 +24,14 @@ use tarn_fs::{EntryChange, EntryEvent, EntryTable, Link};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::{NAME_BYTES, node_of, open_by_number};
 use tarn_linux::threads::Thread;
+use tarn_mirror::{LIMBO, Nodes};
+use tokio::time::Instant;
 
 use crate::lookout::Watches;
 use crate::replay::{Replay, Role};
+
+/// No path with so long a name fits `getcwd`, so glibc finds the true one by way of `..`.
+const LIMBO_NAME_BYTES: usize = libc::PATH_MAX as usize - 1;
 
 /// While this exists, its thread is the replaying thread.
 pub(crate) struct Calls<'a> {
@@ -127,6 +132,9 @@ impl<'a> Calls<'a> {
         let mut untold =
             if is_directory && is_dead { self.watches.of(entry.ino).to_vec() } else { Vec::new() };
         for spot in self.spots(link) {
+            if is_directory && self.move_out(&spot, entry.ino).is_some() {
+                continue;
+            }
             let real = untold.iter().copied().find(|it| self.replay.nodes.is_at(*it, &spot.dentry));
             let role =
                 real.map_or_else(|| Role::Phantom(self.replay.phantom(is_directory)), Role::Former);
@@ -136,6 +144,23 @@ impl<'a> Calls<'a> {
             }
         }
         untold.into_iter().for_each(|node| self.remove_directory(node));
+    }
+
+    /// Raises `MOVED_FROM` and `MOVE_SELF` for a watched directory that leaves `spot` before its new name is free, as in an
+    /// exchange. It waits in limbo until it is next used.
+    fn move_out(&self, spot: &Spot, ino: Ino) -> Option<()> {
+        let node = self.replay.nodes.directory_at(&spot.dentry);
+        let node =
+            node.filter(|it| self.watches.of(ino).contains(it) && self.table.has_name(ino))?;
+        let entrance = Spot { directory: self.root.clone(), dentry: Nodes::limbo_dentry() };
+        let limbo =
+            self.staged(&[(&entrance, Role::Limbo)], || entrance.open(OFlags::PATH)).ok()?;
+        let dentry =
+            Dentry { directory: LIMBO, name: format!("{:0LIMBO_NAME_BYTES$}", node.0).into() };
+        self.move_between(spot, Role::Former(node), &Spot { directory: Rc::new(limbo), dentry })
+            .ok()?;
+        self.replay.untold_moves.lock().remove(&node);
+        Some(())
     }
 
     /// A lookup has the kernel drop a name even while it is in use, as by a descriptor with `O_PATH`, whose close we never see.
@@ -190,23 +215,50 @@ impl<'a> Calls<'a> {
     /// Raises the events of a directory's move that the kernel has already followed. The directory only
     /// steps aside within its new parent, so that `..` stays true.
     fn rename_again(&self, node: NodeId, from: &Spot, to: &Spot) -> Result<()> {
-        let rename = |from, role| {
-            self.staged(&[(from, role), (to, Role::Lent(node))], || Spot::rename(from, to))
-        };
         if from.dentry.directory == to.dentry.directory {
-            return rename(from, Role::Borrowed(node));
+            return self.give_back(from, Role::Borrowed(node), to, node);
         }
-        let dentry = Dentry { directory: to.dentry.directory, name: vec![b'a'; NAME_BYTES - 1] };
-        let aside = Spot { directory: to.directory.clone(), dentry };
+        let aside = to.beside();
         let cast = [(&aside, Role::Borrowed(node)), (to, Role::Lent(node))];
         self.staged(&cast, || aside.open(OFlags::PATH))?;
-        let outcome = rename(from, Role::Phantom(self.replay.phantom(true)));
-        // Only a rename raises `MOVE_SELF`, but it would show the parent's watches a name that never was.
-        let is_parent_watched = self.listeners.has(self.replay.nodes.ino(to.dentry.directory));
-        if is_parent_watched || rename(&aside, Role::Borrowed(node)).is_err() {
-            drop(to.open(OFlags::PATH));
-        }
+        let outcome = self.give_back(from, Role::Phantom(self.replay.phantom(true)), to, node);
+        drop(to.open(OFlags::PATH));
+        self.replay.untold_moves.lock().entry(node).or_insert_with(Instant::now);
         outcome
+    }
+
+    /// Renames onto the name from which `lent` has been borrowed.
+    fn give_back(&self, from: &Spot, role: Role, to: &Spot, lent: NodeId) -> Result<()> {
+        self.staged(&[(from, role), (to, Role::Lent(lent))], || Spot::rename(from, to))
+    }
+
+    /// Raises `MOVE_SELF` alone. That takes a rename, which would show the watches on a directory's parent a name that never was.
+    /// So it is owed again if that may have one which is newer than `known_until`.
+    pub(crate) fn tell_moved(
+        &mut self,
+        node: NodeId,
+        owed_since: Instant,
+        known_until: Option<Instant>,
+    ) -> Option<()> {
+        let Replay { nodes, hook, .. } = self.replay;
+        if !nodes.is_directory(node) {
+            self.rename_aside(nodes.ino(node));
+            return Some(());
+        }
+        let named = || hook.make_way_to(node).then(|| nodes.dentry_of(node))?;
+        let dentry =
+            nodes.dentry_of(node).or_else(|| self.table.has_name(nodes.ino(node)).then(named)?);
+        let dentry = dentry
+            .filter(|it| !self.listeners.of(nodes.ino(it.directory)).contains(&it.directory))?;
+        let spot = Spot { directory: self.open_directory(dentry.directory)?, dentry };
+        self.replay.scene.lock().unwatched = known_until.map(|it| (spot.dentry.directory, it));
+        let outcome = self.give_back(&spot.beside(), Role::Borrowed(node), &spot, node);
+        self.replay.scene.lock().unwatched = None;
+        self.replay.renaming_in.store(0, SeqCst);
+        if outcome == Err(Errno::BUSY) && known_until.is_some() {
+            self.replay.untold_moves.lock().insert(node, owed_since);
+        }
+        outcome.inspect_err(|_| drop(spot.open(OFlags::PATH))).ok()
     }
 
     fn move_between(&self, from: &Spot, role: Role, to: &Spot) -> Result<()> {
@@ -258,7 +310,7 @@ impl<'a> Calls<'a> {
         }
     }
 
-    pub(crate) fn rename_aside(&self, ino: Ino) {
+    fn rename_aside(&self, ino: Ino) {
         self.aside().map(|[from, to]| self.move_between(&from, Role::Former(ino.into()), &to));
     }
 
@@ -348,6 +400,12 @@ impl Drop for Calls<'_> {
 }
 
 impl Spot {
+    /// A made-up name in the same directory.
+    fn beside(&self) -> Self {
+        let dentry = Dentry { directory: self.dentry.directory, name: vec![b'a'; NAME_BYTES - 1] };
+        Self { directory: self.directory.clone(), dentry }
+    }
+
     fn rename(from: &Self, to: &Self) -> Result<()> {
         renameat(&from.directory, &from.dentry.name, &to.directory, &to.dentry.name)
     }

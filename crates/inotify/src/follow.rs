@@ -6,9 +6,11 @@
 //! However fast others change the volume, what waits here is bounded. More than that counts as a gap in the
 //! feed, after which the volume is compared with the table, and that reports each name once.
 
+mod new_watches;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::join_all;
@@ -19,8 +21,9 @@ use tarn_host::blocking;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::new_watches::REACTION_TIME;
 use crate::calls::Calls;
-use crate::lookout::{Discovery, Lookout, Watches};
+use crate::lookout::{Lookout, Watches};
 use crate::recent::Recent;
 use crate::replay::{POLL_INTERVAL, Replay};
 
@@ -108,8 +111,10 @@ impl Follower {
     async fn run(mut self, mut lookout: Lookout) {
         // While there is a table, it has taken in all that arrived before this.
         let mut applied_until = Instant::now();
+        let began = applied_until;
         loop {
-            if self.raised.is_empty() && self.batches.is_empty() {
+            let has_moves = !self.replay.untold_moves.lock().is_empty();
+            if self.raised.is_empty() && self.batches.is_empty() && !has_moves {
                 tokio::select! {
                     fed = self.feed.receive() => self.receive(fed, &mut lookout),
                     () = lookout.await_suspects() => {}
@@ -135,7 +140,8 @@ impl Follower {
             let mut arrived = Instant::now();
             let mut discovered = Vec::new();
             if arrived >= lookout.rests_until() {
-                let discovery = lookout.look().await;
+                let told_until = lookout.told_until();
+                let discovery = self.backdate(lookout.look().await, told_until);
                 discovered.extend(discovery.watches.inodes());
                 let earlier = std::mem::replace(&mut self.watches, lookout.watches());
                 if !Arc::ptr_eq(&earlier, &self.watches) {
@@ -150,6 +156,9 @@ impl Follower {
                 // The table goes, and with it the changes that were spelled out from it.
                 self.batches.forget_before(lookout.told_until());
                 self.interest = None;
+                if self.table.is_some() || lookout.told_until() > began {
+                    self.replay.told.lock().clear();
+                }
                 if self.table.take().is_some() {
                     self.stand_down(lookout.told_until());
                     self.replay.filesystem.changes.note_followed(None);
@@ -162,14 +171,27 @@ impl Follower {
                 self.receive_all(&mut lookout);
                 arrived = Instant::now();
             }
-            let changes = self.take_changes(applied_until, arrived).await;
+            let is_first = self.table.is_none();
+            let (changes, renamed) = self.take_changes(applied_until, arrived).await;
             applied_until = arrived;
             self.note_nameless(discovered);
+            self.note_exchanges(&changes);
             self.raise(changes, self.watches.clone()).await;
+            self.tell_moves(lookout.known_until()).await;
             self.finish_deletions().await;
+            self.note_told(renamed, arrived, is_first);
             self.replay.filesystem.changes.note_followed(Some(position));
-            self.raised.forget_before(lookout.told_until());
+            let reacted_until = arrived.checked_sub(REACTION_TIME).unwrap_or(arrived);
+            self.raised.forget_before(lookout.told_until().min(reacted_until));
         }
+    }
+
+    fn note_told(&self, renamed: Vec<Link>, arrived: Instant, is_first: bool) {
+        let (mut told, Some(table)) = (self.replay.told.lock(), &self.table) else { return };
+        if is_first {
+            told.clear();
+        }
+        told.follow(&table.lock(), &self.watches, renamed, SystemTime::now() - arrived.elapsed());
     }
 
     fn receive_all(&mut self, lookout: &mut Lookout) {
@@ -209,52 +231,34 @@ impl Follower {
         (self.raised, self.overtaken) = (Recent::new(CHANGES_MAX), HashSet::new());
         self.orphans.clear();
         self.lingering.clear();
+        self.replay.untold_moves.lock().clear();
     }
 
-    /// Raises what new watches may have missed, without repeating it for the `earlier` ones.
-    async fn catch_up(&mut self, Discovery { watches, since }: Discovery, earlier: &Watches) {
-        if watches.is_empty() {
-            return;
-        }
-        let (added, mut missed, mut moved) = (Arc::new(watches), Vec::new(), Vec::new());
-        if self.raised.has_gap_since(since) {
-            self.call(added.clone(), |calls| calls.touch_everything()).await;
-        }
-        for change in self.raised.since(since).cloned() {
-            let was_watched = |link: &Link| earlier.has(link.directory);
-            match &change.event {
-                EntryEvent::MovedFrom(origin)
-                    if was_watched(origin) || was_watched(&change.link) =>
-                {
-                    // The rename itself has been raised, which told both directories, and the inode unless that is a file.
-                    let (link, entry) = (origin.clone(), change.entry);
-                    if entry.kind != Kind::Directory && added.has(entry.ino) {
-                        moved.push(entry.ino);
-                    }
-                    let halves = [
-                        EntryChange { event: EntryEvent::Removed, link, entry },
-                        EntryChange { event: EntryEvent::Created, ..change },
-                    ];
-                    missed.extend(halves.into_iter().filter(|it| added.has(it.link.directory)));
-                }
-                _ => missed.push(change),
+    /// One rename of a cycle comes as a removal and a creation, which say nothing to the inode's own watches.
+    fn note_exchanges(&self, changes: &[EntryChange]) {
+        let mut removed = HashSet::new();
+        for EntryChange { event, entry, .. } in
+            changes.iter().filter(|it| self.watches.has(it.entry.ino))
+        {
+            match event {
+                EntryEvent::Removed => _ = removed.insert(entry.ino),
+                EntryEvent::Created if removed.remove(&entry.ino) => self.owe_move(entry.ino),
+                _ => {}
             }
         }
-        self.tell_moved(&moved).await;
-        self.raise(missed, added).await;
     }
 
-    /// Raises `MOVE_SELF` on each of `files`.
-    async fn tell_moved(&self, files: &[Ino]) {
-        for round in files.chunks(ROUND_CHANGES_MAX).map(<[_]>::to_vec) {
-            let tell =
-                |calls: &mut Calls<'_>| round.into_iter().for_each(|it| calls.rename_aside(it));
-            self.call(self.watches.clone(), tell).await;
-        }
+    fn owe_move(&self, ino: Ino) {
+        let nodes = self.watches.of(ino).iter();
+        self.replay.untold_moves.lock().extend(nodes.map(|node| (*node, Instant::now())));
     }
 
-    /// Brings the table up to date with what has arrived `since`, and returns the changes to replay.
-    async fn take_changes(&mut self, since: Instant, arrived: Instant) -> Vec<EntryChange> {
+    /// Brings the table up to date with what has arrived `since`. Returns the changes to replay, and every name that has changed.
+    async fn take_changes(
+        &mut self,
+        since: Instant,
+        arrived: Instant,
+    ) -> (Vec<EntryChange>, Vec<Link>) {
         let batches = std::mem::replace(&mut self.batches, Recent::new(BATCH_BYTES_MAX));
         let mut has_gap = batches.has_gap_since(since);
         let is_first = self.table.is_none();
@@ -264,7 +268,7 @@ impl Follower {
         let table = self.table.clone().expect("it has just been read");
         // The events that have yet to be raised can be overtaken too, as can those that are kept.
         let (mut changes, mut pending) = (Vec::new(), HashSet::<Link>::new());
-        let mut kept = None;
+        let (mut kept, mut renamed_links) = (None, Vec::new());
         for (batch, is_own) in batches.since(since) {
             if changes.len() >= CHANGES_MAX {
                 (self.feed, has_gap) = (self.replay.filesystem.changes.feed(), true);
@@ -273,6 +277,7 @@ impl Follower {
             let applied = table.lock().apply(batch);
             for change in applied {
                 self.note_unlink(&change, *is_own);
+                renamed_links.extend(renamed(&change).cloned());
                 let mut has_overtaken = false;
                 for link in renamed(&change) {
                     has_overtaken |= self.overtaken.remove(link) || pending.contains(link);
@@ -291,9 +296,16 @@ impl Follower {
             tokio::task::consume_budget().await;
         }
         if has_gap && is_first {
-            // The table is newer than the gap, so it cannot show what was missed. Every watcher is
+            // The table is newer than the gap, so it cannot show all that was missed. Every watcher is
             // told to look again.
             self.call(self.watches.clone(), |calls| calls.touch_everything()).await;
+            let (replay, table) = (self.replay.clone(), table.clone());
+            let search = move || {
+                replay.told.lock().missed(&table.lock(), SystemTime::now() - since.elapsed())
+            };
+            let recent = blocking::Thread::wait_for_one().await.run(search).await;
+            recent.iter().for_each(|change| self.raised.push(arrived, 1, change.clone()));
+            changes.extend(recent);
         }
         if has_gap {
             let newer = self.read_table().await;
@@ -301,11 +313,12 @@ impl Follower {
             let compare = move || table.lock().since(&older);
             let differences = blocking::Thread::wait_for_one().await.run(compare).await;
             differences.iter().for_each(|change| self.raised.push(arrived, 1, change.clone()));
+            renamed_links.extend(differences.iter().flat_map(renamed).cloned());
             changes.extend(differences);
             // This mount's own changes are among the differences.
             self.overtaken.clear();
         }
-        changes
+        (changes, renamed_links)
     }
 
     /// Whether the kernel may have raised this mount's `change` on another node of its directory than one that is watched.

@@ -15,6 +15,7 @@ mod hook;
 mod lookout;
 mod recent;
 mod replay;
+mod succession;
 
 pub use eavesdroppers::Eavesdroppers;
 pub use follow::follow_changes;

@@ -50,6 +50,11 @@ impl<T> Recent<T> {
         self.items.iter().map(|(.., item)| item)
     }
 
+    /// Those that arrived before `moment`, each with its time.
+    pub(crate) fn before(&self, moment: Instant) -> impl Iterator<Item = (Instant, &T)> {
+        self.items.iter().map(|(at, _, item)| (*at, item)).filter(move |(at, _)| *at < moment)
+    }
+
     pub(crate) fn since(&self, moment: Instant) -> impl Iterator<Item = &T> {
         self.items.iter().filter(move |(arrived, ..)| *arrived >= moment).map(|(.., item)| item)
     }

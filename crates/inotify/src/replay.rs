@@ -2,6 +2,7 @@
 
 mod scene;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -10,10 +11,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::Filesystem;
+use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
+use tokio::time::Instant;
 
 pub use self::scene::Phantom;
 pub(crate) use self::scene::Role;
@@ -21,6 +24,7 @@ use self::scene::Scene;
 use crate::eavesdroppers::Eavesdroppers;
 use crate::hook::Hook;
 use crate::lookout::Callers;
+use crate::succession::Told;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -40,6 +44,11 @@ pub struct Replay {
     phantoms_made: AtomicU64,
     /// The real file that the thread may have open for writing, or 0.
     pub(crate) writing: AtomicU64,
+    /// The nodes that are owed a `MOVE_SELF`, and since when.
+    pub(crate) untold_moves: Mutex<HashMap<NodeId, Instant>>,
+    /// The directory in which the thread is renaming from a made-up name, and has the lock, or 0.
+    pub(crate) renaming_in: AtomicU64,
+    pub(crate) told: Mutex<Told>,
 }
 
 impl Replay {
@@ -51,7 +60,8 @@ impl Replay {
         own_calls: Arc<OwnCalls>,
         hook: Box<dyn Hook>,
     ) -> Self {
-        let (thread, scene, phantoms_made, writing) = Default::default();
+        let (thread, scene, phantoms_made, writing, untold_moves, renaming_in) = Default::default();
+        let told = Mutex::new(Told::inherit(filesystem.succession.estate().clone()));
         let (callers, eavesdroppers) = (Arc::new(Callers::new()), Eavesdroppers::default());
         if filesystem.succession.estate().is_inherited() {
             callers.meet_everybody();
@@ -71,6 +81,9 @@ impl Replay {
             scene,
             phantoms_made,
             writing,
+            untold_moves,
+            renaming_in,
+            told,
         }
     }
 
@@ -85,15 +98,30 @@ impl Replay {
         self.eavesdroppers.keep_surveying(&self.own_calls.mount.device, Arc::new(outsiders)).await;
     }
 
+    /// Records what the watches have been told, in an estate that has just begun to be kept.
+    pub fn bequeath(&self) {
+        self.told.lock().bequeath();
+    }
+
     /// Whether `thread` is the replaying thread.
     pub fn is_made_by(&self, thread: Thread) -> bool {
         !thread.is_unseen() && self.thread.load(SeqCst) == thread.0
     }
 
-    /// Records that `thread` has been answered a GETATTR, and so may be adding a watch. That is the
-    /// only request that `inotify_add_watch` causes.
-    pub fn note_caller(&self, thread: Thread) {
+    /// Records that `thread` is about to be answered a GETATTR of `node`, and so may be adding a watch. That is the
+    /// only request that `inotify_add_watch` causes. Call this again if the reply has had to wait.
+    pub fn note_caller(&self, thread: Thread, node: NodeId) {
         self.callers.note(thread);
+        if self.own_calls.node_of(thread).is_none() {
+            self.nodes.note_checked(node);
+        }
+    }
+
+    /// Waits until a new watch on `directory` cannot hear a made-up name. Call this after [`Self::note_caller`].
+    pub async fn outlast_renaming(&self, directory: NodeId) {
+        while self.renaming_in.load(SeqCst) == directory.0 {
+            Box::pin(tokio::time::sleep(POLL_INTERVAL)).await;
+        }
     }
 
     /// Waits until the replaying thread no longer has `ino` open for writing.

@@ -13,6 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
@@ -209,6 +210,16 @@ impl Nodes {
             true => node.place.dentry.as_ref().map(|dentry| dentry.directory),
             false => node.place.shown_in.flatten(),
         })
+    }
+
+    /// Notes that a program is being answered a GETATTR.
+    pub fn note_checked(&self, id: NodeId) {
+        self.nodes.entry(id).and_modify(|node| node.place.checked_at = Some(self.observer.now()));
+    }
+
+    /// How long ago that last was, if this daemon has seen it.
+    pub fn time_since_check(&self, id: NodeId) -> Option<Duration> {
+        Some(self.observer.now().saturating_sub(self.nodes.get(&id)?.place.checked_at?))
     }
 
     /// Whether the kernel holds a node.

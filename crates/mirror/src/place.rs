@@ -34,6 +34,8 @@ pub(crate) struct Place {
     pub(crate) shown_in: Option<Option<NodeId>>,
     /// When one directory last took the name of another in this directory.
     pub(crate) replaced_in_at: Option<Duration>,
+    /// When a program last asked for its attributes, as it does to add a watch.
+    pub(crate) checked_at: Option<Duration>,
     /// When a program last used another node of this directory.
     pub(crate) bypassed_at: Option<Duration>,
 }

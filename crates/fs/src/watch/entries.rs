@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::replace;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use tarn_chunks::ReadError;
 use tarn_coordination::{Feed, FeedPosition, InUse, Interest};
@@ -70,6 +71,8 @@ struct Digest {
     access: u32,
     modified: u32,
     changed: u32,
+    /// The change time itself, in seconds.
+    changed_second: u32,
 }
 
 impl Changes {
@@ -167,6 +170,48 @@ impl EntryTable {
             let (is_written, is_altered) = digest.since(older.digests.get(ino).copied());
             is_written.then(|| self.report(*ino, true, &mut changes));
             is_altered.then(|| self.report(*ino, false, &mut changes));
+        }
+        changes
+    }
+
+    /// What has become of the names in some directories, since these were all that they had.
+    pub fn since_listings<'a>(
+        &self,
+        listings: impl Iterator<Item = (Ino, impl Iterator<Item = (&'a [u8], Entry)>)>,
+    ) -> Vec<EntryChange> {
+        let (mut older, mut newer) = (Self::default(), Self::default());
+        for (directory, names) in listings {
+            let add = |table: &mut Self, name: &[u8], entry: Entry| {
+                table.names.set(&Key::new(directory, Part::Entry(name)), Some(&entry.encode()));
+            };
+            names.for_each(|(name, entry)| add(&mut older, name, entry));
+            self.list(directory).for_each(|(link, entry)| add(&mut newer, &link.name, entry));
+        }
+        newer.since(&older)
+    }
+
+    /// What `link` refers to.
+    pub fn get(&self, link: &Link) -> Option<Entry> {
+        self.names.entries.get(&Key::new(link.directory, Part::Entry(&link.name))).copied()
+    }
+
+    /// The names in `directory`.
+    pub fn list(&self, directory: Ino) -> impl Iterator<Item = (Link, Entry)> {
+        let entries = self.names.entries.range(Key::family(directory, Part::Entry(b"")));
+        entries.filter_map(|(key, entry)| Some((Link::of(key)?, *entry)))
+    }
+
+    /// Every inode whose change time is no earlier than `moment`, as if it had just been made. It is for want of an older table.
+    pub fn changed_since(&self, moment: SystemTime) -> Vec<EntryChange> {
+        let second = moment.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let mut changes = Vec::new();
+        for (ino, _) in self.digests.iter().filter(|(_, it)| u64::from(it.changed_second) >= second)
+        {
+            changes.extend(self.names.links_to(*ino).take(LINKS_MAX).filter_map(|key| {
+                let (link, entry) = (Link::of(key)?, self.names.entries[key]);
+                Some(EntryChange { event: EntryEvent::Created, link, entry })
+            }));
+            self.report(*ino, true, &mut changes);
         }
         changes
     }
@@ -304,8 +349,9 @@ impl Digest {
             Attributes::decode(value).ok().filter(|attributes| attributes.links > 0)?;
         // A directory gets a new version when its time is set.
         let version = if kind == Kind::File { version } else { 0 };
+        let changed_second = (changed / 1_000_000_000) as u32;
         let (access, modified, changed) = (hash((mode, uid, gid)), hash(modified), hash(changed));
-        Some(Self { version, access, modified, changed })
+        Some(Self { version, access, modified, changed, changed_second })
     }
 
     /// Whether the inode has been written since it was `old`, and whether it has been altered.

@@ -54,6 +54,7 @@ impl Adapter {
             cache,
             listings,
             openings,
+            replay,
             reads,
             // Their owners and flags are in the files' records, and the kernel sends their waits again.
             locks: _,
@@ -61,8 +62,6 @@ impl Adapter {
             ioctls: _,
             // Its moves are in the nodes' records, and a drain waits for its guards.
             namespace: _,
-            // An heir finds the watches again.
-            replay: _,
             // They are about staged writes.
             logs: _,
             writes: _,
@@ -78,6 +77,7 @@ impl Adapter {
         let KernelCache { filesystem, nodes, files, .. } = &**cache;
         filesystem.succession.bequeath();
         nodes.bequeath();
+        replay.bequeath();
         files.bequeath();
         reads.calls.bequeath();
         listings.bequeath().await;

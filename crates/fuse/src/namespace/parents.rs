@@ -14,9 +14,8 @@ use std::sync::Arc;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
-use tarn_mirror::{LIMBO, Standing};
+use tarn_mirror::{LIMBO, Nodes, Standing};
 use tokio::time::sleep;
 
 use super::Namespace;
@@ -287,11 +286,9 @@ impl Namespace {
         let mark = self.nodes.mark();
         let root =
             self.filesystem.inodes.stat(Ino::ROOT).await.map_err(|_| Obstacle::Unreachable)?;
-        // It is too long for a real name.
-        let dentry = Dentry { directory: NodeId::ROOT, name: vec![b'-'; NAME_BYTES + 1] };
-        self.nodes.introduce_limbo(dentry.clone(), &root, mark);
+        self.nodes.introduce_limbo(&root, mark);
         let _pinned = self.nodes.withhold(LIMBO);
-        self.show(caller, &dentry).await?;
+        self.show(caller, &Nodes::limbo_dentry()).await?;
         self.bring(
             caller,
             directory,

@@ -9,6 +9,7 @@
 //! learned a name only from this mount's own view.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use rustix::process::{getegid, geteuid};
 use tarn_format::{Attributes, Ino, Kind};
@@ -16,6 +17,8 @@ use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
+use tarn_mirror::LIMBO;
+use tokio::time::Instant;
 
 use super::Replay;
 use crate::hook::Shown;
@@ -23,6 +26,8 @@ use crate::hook::Shown;
 /// Phantoms are numbered from here: above the later nodes of directories, and below the decoys that
 /// a rename can be shown.
 const FIRST_PHANTOM: u64 = 3 << 62;
+/// How long a thread is expected to take to add its watch, once it has been answered.
+const ADDING_TIME: Duration = Duration::from_millis(200);
 const REFUSED: Errno = Errno(libc::ENOMEM);
 
 /// A node that stands for no inode. Its id says whether it is a directory.
@@ -38,6 +43,8 @@ pub(crate) struct Scene {
     /// The names that the kernel has looked up for this call.
     pub(crate) looked_up: Vec<Dentry>,
     pub(crate) opens_for_writing: bool,
+    /// A directory that has had no watch up to that time, and must have none when the call takes effect.
+    pub(crate) unwatched: Option<(NodeId, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +59,7 @@ pub(crate) enum Role {
     Borrowed(NodeId),
     /// Absent, since this directory has just been borrowed from here.
     Lent(NodeId),
+    Limbo,
 }
 
 impl Phantom {
@@ -104,11 +112,19 @@ impl Replay {
     /// A rename on this mount can put a cached name in the place of one, just before the call. The kernel
     /// would then move that real directory, or mark it as dead.
     pub fn require_roles_shown(&self) -> Result<()> {
-        let Scene { roles, looked_up, .. } = &*self.scene.lock();
-        match roles.iter().all(|(at, _)| looked_up.contains(at)) {
+        let Scene { roles, looked_up, unwatched, .. } = &*self.scene.lock();
+        // In this order, a program that is adding a watch is either seen here or waits.
+        unwatched.inspect(|(directory, _)| self.renaming_in.store(directory.0, SeqCst));
+        let is_unheard = unwatched.is_none_or(|(it, since)| !self.may_have_new_watch(it, since));
+        match is_unheard && roles.iter().all(|(at, _)| looked_up.contains(at)) {
             true => Ok(()),
             false => Err(Errno(libc::EBUSY)),
         }
+    }
+
+    /// Whether a watch can have been added to `node` `since` then.
+    pub(crate) fn may_have_new_watch(&self, node: NodeId, since: Instant) -> bool {
+        self.nodes.time_since_check(node).is_some_and(|it| it <= since.elapsed() + ADDING_TIME)
     }
 
     fn role_of(&self, dentry: &Dentry) -> Option<Role> {
@@ -132,6 +148,7 @@ impl Replay {
         let role = self.role_of(&dentry);
         self.scene.lock().looked_up.extend(role.map(|_| dentry.clone()));
         let node = match (role, held) {
+            (Some(Role::Limbo), _) => return self.look_up_limbo(thread).await.map_err(|_| REFUSED),
             (Some(Role::Former(node)), _) if self.is_elsewhere(node, &dentry) => {
                 return Err(REFUSED);
             }
@@ -175,6 +192,13 @@ impl Replay {
             false => self.hook.look_up_node(thread, node).await,
         }
         .map_err(|_| REFUSED)
+    }
+
+    async fn look_up_limbo(&self, thread: Thread) -> Result<Shown> {
+        let mark = self.nodes.mark();
+        self.nodes.introduce_limbo(&self.filesystem.inodes.stat(Ino::ROOT).await?, mark);
+        let _pinned = self.nodes.withhold(LIMBO);
+        self.hook.look_up_node(thread, LIMBO).await
     }
 
     /// Whether showing `node` at `dentry` would make the kernel move a directory.

@@ -342,11 +342,16 @@ impl Nodes {
         }
     }
 
-    /// Like [`Self::introduce`], for [`LIMBO`].
-    pub fn introduce_limbo(&self, dentry: Dentry, root: &Stat, mark: ReplyMark) {
+    /// Like [`Self::introduce`], for [`LIMBO`] at [`Self::limbo_dentry`].
+    pub fn introduce_limbo(&self, root: &Stat, mark: ReplyMark) {
         let directories = &mut self.directories.lock();
         self.name((LIMBO, &mut self.entry(LIMBO, root.ino)), root, mark);
-        self.put(directories, LIMBO, dentry);
+        self.put(directories, LIMBO, Self::limbo_dentry());
+    }
+
+    /// Its name is too long for a real one.
+    pub fn limbo_dentry() -> Dentry {
+        Dentry { directory: NodeId::ROOT, name: vec![b'-'; NAME_BYTES + 1] }
     }
 
     /// Notes that overlayfs uses `directory`, and returns whether that is news.
