@@ -15,7 +15,7 @@ A file is written afresh when a truncation to nothing is committed, and nothing 
 The check is within the rename's transaction, since the release that throws the writes away runs beside the rename.
 A [directory's rename](bugs/directorys-rename-publishes-a-file-that-a-kill-has-emptied.md) answers for the files beneath it.
 
-The record is in the daemon's memory, and an heir inherits it. Other mounts do not know of it, so a rename there sees the file as after a crash of its writer.
+The record is in the daemon's memory, and an heir inherits it. Other mounts learn of it from [a register](register-of-unsaved-writes.md).
 
 ## `syncfs`
 
@@ -45,4 +45,4 @@ A call takes the exclusive lease on the token's key, and takes no token. Holders
 | f13bc70f | 273 and 296 | 90 and 85 ms | 145 and 130 ms |
 | With the recall | 208 and 193 | 119 and 128 ms | 184 and 195 ms |
 
-A recall reaches only what is staged under a token. It does not fetch stores that are still in another kernel's dirty pages.
+A recall reaches only what is staged under a token. [The register](register-of-unsaved-writes.md) covers the rest.

@@ -8,7 +8,7 @@
 
 **Fix.** A directory's rename or exchange climbs from each incomplete file to the root, and gives `EIO` if it meets the directory. The climb has transactions of its own, since a long one would start again at every miss. The rename's transaction checks that the record is still the same.
 
-**What is left.** From reading the code: a file with several links counts as being where it was made or last moved to. A directory's rename does not commit the files beneath it, so it knows nothing of writes that are thrown away after it.
+**What is left.** From reading the code: a directory's rename does not commit the files beneath it, so it knows nothing of writes that are thrown away after it.
 
 **Cost.** None without a loss. After one, each rename of a directory reads the attributes of every inode with an unreported loss, and of those files' ancestors. That was not measured.
 

@@ -4,6 +4,7 @@ pub(crate) mod at_hand;
 mod paths;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tarn_coordination::Transaction;
@@ -117,15 +118,15 @@ impl Inodes {
             }
         }
         let mut collected = Collected::default();
-        let change = |transaction: &mut Transaction<'_>, now| {
+        let change = |transaction: &mut Transaction<'_>, now, collected: &mut Collected| {
             let old = inode::load(transaction, ino)?;
             let changed = (store(transaction, now)?, self.context.stat_in(transaction, ino)?);
             if old.kind == Kind::File && changes.grants(&old) {
                 self.commits.require_grantable(transaction, ino)?;
-            }
-            // A later commit of earlier writes would replace the time.
-            if old.kind == Kind::File && (changes.grants(&old) || changes.sets_time()) {
-                self.commits.collect_in(transaction, ino, &mut collected)?;
+                self.commits.collect_in(transaction, ino, collected)?;
+            } else if old.kind == Kind::File && changes.sets_time() {
+                // A later commit of earlier writes would replace the time.
+                self.commits.recall_in(transaction, ino, collected)?;
             }
             Ok(changed)
         };
@@ -143,7 +144,14 @@ impl Inodes {
             (stat, !staged.is_empty())
         };
         let only_truncates = AttributeChanges { size: None, cleared_mode: 0, ..changes }.is_empty();
-        match self.context.change_then(change, outlast_writes).await {
+        let changed = loop {
+            let attempt = |it: &mut Transaction<'_>, now| change(it, now, &mut collected);
+            let changed = self.context.change_then(attempt, outlast_writes).await;
+            if !self.commits.must_try_again(&mut collected).await? {
+                break changed;
+            }
+        };
+        match changed {
             Ok((stat, true)) => Ok(self.stat(ino).await.unwrap_or(stat)),
             Ok((stat, false)) => Ok(stat),
             // The truncation has been made, though the wait for its second copy may have used up the deadline.
@@ -159,7 +167,10 @@ impl Inodes {
         }
         let old = self.context.inspect(|transaction| inode::load(transaction, ino)).await?;
         if old.kind == Kind::File && (changes.grants(&old) || changes.sets_time()) {
-            self.commits.collect(ino).await?;
+            match changes.grants(&old) {
+                true => self.commits.collect(ino).await?,
+                false => self.commits.recall(ino).await?,
+            }
             let is_lost = |mode: &u16| mode & SET_ID != 0 && self.commits.loses_privileges(ino);
             if let Some(mode) = changes.mode.filter(is_lost) {
                 changes.mode = Some(mode & !SET_ID);
@@ -188,19 +199,27 @@ impl Inodes {
     async fn truncate_by_name(&self, ino: Ino, size: u64, cleared_mode: u16) -> Result<Stat> {
         let (handle, mut stat) =
             self.handles.open(ino, OpenMode { write: true, truncate: false }).await?;
-        let file = self.context.open.handle(handle)?.file.clone();
+        let open = self.context.open.handle(handle)?;
         let truncated = async {
-            // By itself, a truncation that fails can be taken back.
-            self.commits.commit_file(&file).await?;
-            // A set-group-id bit that grants nothing is left for the caller's permissions to decide.
-            self.writes.drop_privileges(handle, cleared_mode & !(libc::S_ISGID as u16))?;
-            self.writes.truncate(handle, size).await?;
-            self.commits.commit(handle).await
+            loop {
+                // By itself, a truncation that fails can be taken back.
+                self.commits.commit_file(&open.file).await?;
+                // A set-group-id bit that grants nothing is left for the caller's permissions to decide.
+                self.writes.drop_privileges(handle, cleared_mode & !(libc::S_ISGID as u16))?;
+                open.is_tentative.store(true, Ordering::Relaxed);
+                self.writes.truncate(handle, size).await?;
+                let committed = self.commits.commit(handle).await;
+                // Otherwise another mount's commit has overtaken it, and it comes after that.
+                if open.is_tentative.load(Ordering::Relaxed) {
+                    return committed;
+                }
+            }
         };
         let truncated = truncated.await;
         if truncated.is_err() {
             self.commits.take_back(handle).await;
         }
+        drop(open);
         self.handles.remove(handle).await;
         stat.attributes.size = size;
         truncated.map(|()| stat)

@@ -164,6 +164,11 @@ impl Baseline {
     }
 }
 
+/// The versions that a file has from `version` on, until it is next truncated.
+pub(crate) fn until_truncated(version: u64) -> tarn_coordination::Versions {
+    tarn_coordination::Versions { version, mask: TRUNCATIONS }
+}
+
 /// The version that a commit gives to a file that had the version `old`.
 pub(crate) fn next_version(old: u64, truncates: bool, random: u64) -> u64 {
     let step = u64::from(truncates) << TRUNCATIONS.trailing_zeros();

@@ -42,6 +42,7 @@ impl Context {
     /// Enters what lapses have taken in the record of losses. A program that renames a file, and only then opens
     /// the directory to sync it, would otherwise never learn of that.
     pub(crate) fn update_losses(&self) {
+        self.open.enter_doomed(self.mount.life());
         self.mount.hand_over_losses(|lost| {
             lost.into_iter().for_each(|ino| self.open.losses.enter(ino));
             self.open.losses.record(&self.open.estate);

@@ -36,21 +36,59 @@ const DEADLINE: Duration = Timing::LEASE;
 pub type BetweenCalls =
     Box<dyn for<'a> Fn(Ino, BoxFuture<'a, ()>) -> BoxFuture<'a, ()> + Send + Sync>;
 
+/// Ends once the stores that mappings have made to a file are staged, or recorded as lost. Gives false if it cannot.
+pub type WriteBack = Box<dyn Fn(Ino) -> BoxFuture<'static, bool> + Send + Sync>;
+
 pub(crate) struct Handovers {
     pub(crate) context: Arc<Context>,
     pub(crate) commits: Arc<Commits>,
     /// Without it, each write is a whole call.
     pub(crate) between_calls: OnceLock<BetweenCalls>,
+    pub(crate) write_back: OnceLock<WriteBack>,
 }
 
 impl Handovers {
     /// Answers every recall from now on. A file that cannot be committed holds up no other.
     pub(crate) fn serve(self: Arc<Self>) -> impl Future<Output = ()> {
         let mut recalled = self.context.mount.recalled_tokens();
+        let weak = Arc::downgrade(&self);
+        self.context.mount.save_with(Box::new(move |ino| match weak.upgrade() {
+            Some(this) => async move { this.save(ino).await }.boxed(),
+            None => std::future::ready(false).boxed(),
+        }));
         async move {
             let recalled = stream::poll_fn(|context| recalled.poll_recv(context));
             recalled.for_each_concurrent(None, |token| self.hand_over(token)).await
         }
+    }
+
+    /// Commits what no recall has reached, and returns whether nothing is left that could yet be saved.
+    async fn save(&self, ino: Ino) -> bool {
+        let Some(file) = self.context.open.file(ino) else { return true };
+        if let Some(write_back) = self.write_back.get()
+            && !write_back(ino).await
+        {
+            return false;
+        }
+        let mut is_saved = !self.commits.may_yet_commit(ino);
+        if !is_saved {
+            let commit = async { is_saved = self.commits.commit_file(&file).await.is_ok() };
+            self.between_calls(ino, commit.boxed()).await;
+        }
+        is_saved || !self.commits.may_yet_commit(ino)
+    }
+
+    async fn between_calls(&self, ino: Ino, commit: BoxFuture<'_, ()>) {
+        match self.between_calls.get() {
+            Some(between_calls) => between_calls(ino, commit).await,
+            None => commit.await,
+        }
+    }
+
+    /// The mount that gets the token must know if writes are left behind.
+    fn give_up(&self, token: &Token) {
+        self.context.mount.registration().note_tokenless(token.ino());
+        token.give_up();
     }
 
     /// The token is given up as this returns, if not before.
@@ -65,7 +103,7 @@ impl Handovers {
         tokio::select! {
             biased;
             () = &mut commit => return,
-            () = self.outlast_progress(&file) => token.give_up(),
+            () = self.outlast_progress(&file) => self.give_up(&token),
         }
         tracing::warn!("inode {} cannot be committed in time, and has lost its token", file.ino);
         commit.await
@@ -102,11 +140,7 @@ impl Handovers {
     /// An outage stops the waiting mount too, so the token is kept through it. The file's own writes go on meanwhile.
     async fn commit_after_outage(&self, file: &OpenFile, token: &Token, began: Moment) {
         while while_held(token, self.context.mount.outlast_outage()).await.is_some() {
-            let commit = self.commit(file, token, began).boxed();
-            match self.between_calls.get() {
-                Some(between_calls) => between_calls(file.ino, commit).await,
-                None => commit.await,
-            }
+            self.between_calls(file.ino, self.commit(file, token, began).boxed()).await;
             self.let_holder_go_on(file, token, began).await;
         }
     }
@@ -129,7 +163,7 @@ impl Handovers {
         }
         // After a failure the writes are still staged or recorded as lost, and their close reports it.
         if outcome.is_ok() || !self.context.mount.is_out_of_reach() {
-            token.give_up();
+            self.give_up(token);
         }
     }
 

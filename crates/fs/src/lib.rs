@@ -68,7 +68,7 @@ pub use tarn_coordination::{
     Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_estate::Estate;
-use tarn_format::Totals;
+use tarn_format::{Ino, Totals};
 use tarn_host::Task;
 
 pub use attributes::Inodes;
@@ -79,7 +79,7 @@ pub use context::Options;
 pub use errno::{Errno, Result};
 pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
-pub use handover::BetweenCalls;
+pub use handover::{BetweenCalls, WriteBack};
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest, StagedWrites};
 pub use lost_pages::Discards;
@@ -153,7 +153,8 @@ impl Filesystem {
         if options.rejoin {
             mount.allow_revival();
         }
-        let (open, references) = (OpenFiles::new(estate.clone()), Default::default());
+        let (open, references) =
+            (OpenFiles::new(estate.clone(), mount.registration().clone()), Default::default());
         let context = Arc::new(Context { host, options, mount, open, references });
         let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
@@ -198,6 +199,7 @@ impl Filesystem {
             context: context.clone(),
             commits: commits.clone(),
             between_calls: Default::default(),
+            write_back: Default::default(),
         });
         let rejoining = Rejoining::new(context.clone(), locks.clone());
         let succession = Succession {
@@ -336,6 +338,18 @@ impl Filesystem {
     /// From now on, the commits that other mounts' writes bring about run through `between_calls`. Call it at most once.
     pub fn commit_only(&self, between_calls: BetweenCalls) {
         let _ = self.handovers.between_calls.set(between_calls);
+    }
+
+    /// From now on, `write_back` fetches the stores that another mount wants saved. Call it at most once.
+    pub fn fetch_stores_with(&self, write_back: WriteBack) {
+        let _ = self.handovers.write_back.set(write_back);
+    }
+
+    /// Call this before the kernel is given pages of `ino`, and after [`Handles::note_page_fill`].
+    pub async fn register_mapping(&self, ino: Ino) {
+        if self.context.open.handles_of(ino).iter().any(|open| open.may_have_stored()) {
+            self.context.mount.register_mapping(ino).await;
+        }
     }
 
     /// What the volume held at its last checkpoint.

@@ -245,7 +245,6 @@ impl HandleLosses {
 
     /// Fails a call that would publish the file without stores that were refused.
     pub(crate) fn check_stores(&self) -> Result<()> {
-        require(!self.has_failed_for_good, libc::EIO)?;
         if let Some(Loss::Refused(errno)) = self.own { Err(errno) } else { Ok(()) }
     }
 

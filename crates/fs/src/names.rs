@@ -202,8 +202,8 @@ impl Names {
         self.context.update_losses();
         self.commits.commit_inode(ino).await?;
         let mut collected = Collected::default();
-        self.context
-            .change(|transaction, now| {
+        loop {
+            let attempt = self.context.change(|transaction, now| {
                 self.context.open.require_complete(ino)?;
                 let mut attributes = inode::load(transaction, ino)?;
                 require(transaction.get_bytes(&key)?.is_none(), libc::EEXIST)?;
@@ -226,8 +226,12 @@ impl Names {
                 let stat = self.context.stat_in(transaction, ino)?;
                 self.commits.collect_in(transaction, ino, &mut collected)?;
                 Ok(stat)
-            })
-            .await
+            });
+            let linked = attempt.await;
+            if !self.commits.must_try_again(&mut collected).await? {
+                return linked;
+            }
+        }
     }
 
     /// Removes a name that is not a directory's.

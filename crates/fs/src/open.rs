@@ -8,13 +8,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{CallerId, Generation, InUse, Life, Party, Spell, Stake};
+use tarn_coordination::{
+    CallerId, Generation, InUse, Life, Party, Registration, Spell, Stake, Versions,
+};
 use tarn_estate::{Entry, Estate, Section};
 use tarn_format::{Attributes, Ino, Kind, Time};
 
 pub use self::reporting::Syncer;
 pub(crate) use self::succession::Inherited;
 use crate::account::Account;
+use crate::baseline::until_truncated;
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Losses};
@@ -55,6 +58,9 @@ pub(crate) struct OpenFile {
     estate: Estate,
     /// Its entries for the handles that have staged anything in this round.
     unsaved: Mutex<BTreeMap<Handle, Entry>>,
+    registration: Arc<Registration>,
+    /// The versions that lack this round's writes, as the other mounts have been told.
+    registered: Mutex<Option<Versions>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,6 +79,8 @@ pub(crate) struct OpenHandle {
     pub(crate) is_directory: bool,
     /// Whether its program has let go of it, and left its writes to the release.
     pub(crate) is_finished: AtomicBool,
+    /// Whether it serves one call that has yet to return, and can stage its change again. A conflict clears this.
+    pub(crate) is_tentative: AtomicBool,
     /// The time of the last staged write, as of a close that failed them all for good.
     pub(crate) failed_up_to: Mutex<Option<Time>>,
     /// The round in which it last wrote; 0 if it never did.
@@ -116,8 +124,10 @@ struct Opening {
 #[derive(Default)]
 pub(crate) struct OpenFiles {
     pub(crate) estate: Estate,
+    registration: Arc<Registration>,
     tables: Mutex<Tables>,
     pub(crate) losses: Losses,
+    doomed_entered_in: Mutex<Life>,
     /// Whether a member of a run and an outsider have the same directory open. It spares every request the lock.
     pub(crate) is_any_directory_shared: AtomicBool,
 }
@@ -174,6 +184,23 @@ impl OpenFile {
     pub(crate) fn end_round(&self) {
         self.round.fetch_add(1, Ordering::Relaxed);
         self.unsaved.lock().clear();
+        self.unregister();
+    }
+
+    /// Tells the other mounts of this round's writes, once.
+    fn register(&self) {
+        let versions = until_truncated(self.seen.lock().version);
+        if self.registered.lock().is_none() {
+            *self.registered.lock() = Some(versions);
+            let has_token = self.staged.lock().token.as_ref().is_some_and(|it| it.is_held());
+            self.registration.note_staged(self.ino, versions, has_token);
+        }
+    }
+
+    fn unregister(&self) {
+        if self.registered.lock().take().is_some() {
+            self.registration.note_unstaged(self.ino);
+        }
     }
 
     pub(crate) fn note_write_back(&self) {
@@ -200,6 +227,7 @@ impl OpenHandle {
             self.record();
         }
         self.file.record_unsaved(self.handle);
+        self.file.register();
     }
 
     pub(crate) fn is_writable(&self) -> bool {
@@ -250,14 +278,15 @@ impl Tables {
             let writes = |open: &Arc<OpenHandle>| open.file.ino == ino && open.stake.is_some();
             require(staged.life < life && !self.handles.values().any(writes), libc::EIO)?;
             *staged = Staged::new(life);
+            file.unregister();
         }
         Ok(())
     }
 }
 
 impl OpenFiles {
-    pub(crate) fn new(estate: Estate) -> Self {
-        Self { estate, ..Self::default() }
+    pub(crate) fn new(estate: Estate, registration: Arc<Registration>) -> Self {
+        Self { estate, registration, ..Self::default() }
     }
 
     fn take_slot_anyway(&self) -> Slot {
@@ -324,6 +353,8 @@ impl OpenFiles {
                 is_removed: AtomicBool::new(false),
                 estate: self.estate.clone(),
                 unsaved: Mutex::default(),
+                registration: self.registration.clone(),
+                registered: Mutex::default(),
             })
         };
         let (file, handles) =
@@ -335,6 +366,7 @@ impl OpenFiles {
             is_directory,
             spell: if let Party::Member(spell) = opener { Some(spell) } else { None },
             is_finished: AtomicBool::new(false),
+            is_tentative: AtomicBool::new(false),
             opened_in: life,
             opened_by: CallerId::current(),
             resumed: Mutex::default(),
@@ -366,9 +398,14 @@ impl OpenFiles {
         handles.remove(&handle);
         if handles.is_empty() {
             tables.files.remove(&open.file.ino);
+            open.file.unregister();
             if open.file.is_removed.load(Ordering::Relaxed) {
                 self.forget_losses(open.file.ino);
             }
+        }
+        let mut others = tables.files.get(&open.file.ino).into_iter().flat_map(|it| &it.1);
+        if open.may_have_stored() && !others.any(|it| tables.handles[it].may_have_stored()) {
+            self.registration.note_mapped(open.file.ino, false);
         }
     }
 

@@ -30,6 +30,9 @@ pub trait Permissions: Sync {
 
     /// Fails unless the extended attribute `name` may be set, or removed.
     fn change_xattr(&self, inode: &Stat, name: &[u8], is_removal: bool) -> Result<()>;
+
+    /// Whether the caller is this user.
+    fn is_user(&self, uid: u32) -> bool;
 }
 
 /// A name in a directory.
@@ -62,6 +65,10 @@ impl<'a> Place<'a> {
 pub struct Trusted;
 
 impl Permissions for Trusted {
+    fn is_user(&self, _: u32) -> bool {
+        true
+    }
+
     fn make(&self, _: &Stat, node: &NewNode) -> Result<u16> {
         Ok(node.mode)
     }

@@ -117,6 +117,10 @@ impl<'a> Check<'a> {
 }
 
 impl Permissions for Check<'_> {
+    fn is_user(&self, uid: u32) -> bool {
+        self.caller.user == uid
+    }
+
     fn make(&self, directory: &Stat, node: &NewNode) -> Result<u16> {
         let right = if node.kind == Kind::Socket { Right::Bind } else { Right::ChangeNames };
         self.require(right, directory)?;

@@ -3,6 +3,7 @@
 
 mod absences;
 mod answers;
+mod arrears;
 mod directories;
 mod durability;
 mod lapses;

@@ -8,6 +8,7 @@ use tarn_format::{Batch, ChunkId, InlineChunk, Key, KeyRange, Part, RequestCap};
 use super::*;
 use crate::lease::Mode;
 use crate::status::{Leases, MountState, Mounted, StatusReply, Suspension};
+use crate::unsaved::{Arrears, Question};
 
 const WRITER: WriterId = WriterId(3);
 const BATCH: BatchId = BatchId { writer: WRITER, sequence: 281 };
@@ -23,6 +24,9 @@ const HEARTBEAT: Heartbeat = Heartbeat {
 };
 
 pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };
+const VERSIONS: Versions = Versions { version: 7, mask: 3 };
+const ARREARS: Arrears = Arrears { staged: Some(VERSIONS), is_mapped: false, needs_asking: true };
+const QUESTION: Question = Question { asker: WRITER, holder: WriterId(4), ino: INO, number: 5 };
 
 fn keys(ino: u64) -> KeyRange {
     Key::all_of(Ino(ino))
@@ -72,6 +76,10 @@ fn roster() -> Roster {
 }
 
 pub(super) fn greetings() -> Vec<Greeting> {
+    let register = Register {
+        arrears: [(WRITER, [(INO, ARREARS)].into())].into(),
+        losses: [(INO, VERSIONS)].into(),
+    };
     let join = |doubted| Join {
         writer: Some(WRITER),
         address: "here:1".into(),
@@ -89,10 +97,15 @@ pub(super) fn greetings() -> Vec<Greeting> {
         resumption: Some(Resumption { slot: 299, carried: vec![BATCH], outbox: Vec::new() }),
         levels: LEVELS,
         doubted,
+        unsaved: None,
     };
     vec![
         Greeting::Join(Box::new(join(None))),
         Greeting::Join(Box::new(join(Some(BATCH)))),
+        Greeting::Join(Box::new(Join {
+            unsaved: Some((register, vec![(INO, VERSIONS)])),
+            ..join(None)
+        })),
         Greeting::Summons { writer: WRITER, steward: whereabouts() },
         Greeting::Died(WRITER),
         Greeting::Status,
@@ -152,6 +165,8 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
             purges: 2,
             spared: Some((true, false)),
         }),
+        ToSteward::Unsaved(Notice::Arrears(WRITER, INO, ARREARS)),
+        ToSteward::Unsaved(Notice::Save(QUESTION)),
     ]
 }
 
@@ -214,6 +229,8 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::UnspokenLevel(Level(2)),
         ToMount::Debt(Duration::new(1, 2)),
         ToMount::Survived(BATCH),
+        ToMount::Unsaved(Notice::Loss(INO, Some(VERSIONS))),
+        ToMount::Unsaved(Notice::Answer(QUESTION, true)),
     ]
 }
 

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, Levels, LooseBatch, WriterId};
+use tarn_estate::{Id, Section};
+use tarn_format::{BatchId, DurableBatch, Ino, Levels, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::deputy::Kept;
@@ -19,6 +20,7 @@ use super::view::View;
 use super::writer::Writer;
 use crate::lease::{Mode, is_leased};
 use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Welcome};
+use crate::unsaved::Versions;
 
 /// A mount joins only once it has no more than this that is not durable, since all of it may have
 /// to go in one message.
@@ -87,7 +89,13 @@ impl Shared {
         let brings_kept = self.setup.may_store && bytes <= UNDURABLE_BYTES_MAX;
         let kept = if brings_kept { state.kept.in_order() } else { Vec::new() };
         let heartbeat = self.liveness.lock().heartbeat(state.now);
+        let registration = &self.in_use.registration;
+        // Whoever waits for a predecessor's writes must hear of their loss as that wait ends.
+        for Id(ino, _) in state.estate.peek_ids(Section::Unsaved) {
+            registration.note_loss(Ino(ino), Versions::default());
+        }
         let join = Join {
+            unsaved: Some(registration.for_join(state.writer_id().or(reserved))),
             writer: state.writer_id().or(reserved),
             address: self.setup.network.address(),
             epoch: state.epoch,
@@ -165,6 +173,7 @@ impl Shared {
             sender.send(&ToSteward::CollectGarbage);
         }
         self.nameless.note_welcome(state.now, (welcome.epoch, &welcome.roster), &sender);
+        self.in_use.registration.note_welcome(welcome.writer, &sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
         self.in_use.tokens.keep_only(&writer.retained);

@@ -74,6 +74,11 @@ impl Mount {
         self.shared.state.read().life != Life::default()
     }
 
+    /// Its present life.
+    pub fn life(&self) -> Life {
+        self.shared.state.read().life
+    }
+
     /// Fails if this mount has been revived since `life`.
     pub fn check_life(&self, life: Life) -> Result<(), Unavailable> {
         let is_current = self.shared.with_state(|state| state.life == life);

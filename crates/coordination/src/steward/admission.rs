@@ -12,6 +12,7 @@ use super::{End, Steward};
 use crate::election::enrol;
 use crate::message::{Join, ToMount, Watermark, Welcome};
 use crate::timing;
+use crate::unsaved::Notice;
 
 /// The most metadata that a welcome may bring, which leaves room in its message for the rest.
 const TAIL_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 4 * 3;
@@ -153,6 +154,11 @@ impl Steward {
         self.take_offers(Some(writer), join.offers);
         self.take_offers(None, join.kept);
         self.rounds.note_joined(writer);
+        let (register, losses) = join.unsaved.unwrap_or_default();
+        for (ino, versions) in losses {
+            self.registrar.announce(Notice::Loss(ino, Some(versions)), &mut self.peers);
+        }
+        self.registrar.admit(writer, register, self.recovery.is_some(), &mut self.peers);
         Ok(())
     }
 
@@ -210,6 +216,7 @@ impl Steward {
             self.peers[writer].send(&ToMount::UnknownReaders { first_new_writer });
         }
         self.holders.welcome(writer, &mut self.peers);
+        self.registrar.welcome(writer, &mut self.peers);
         self.answer_heartbeat(writer);
         self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);

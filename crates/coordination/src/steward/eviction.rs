@@ -161,6 +161,7 @@ impl Steward {
         self.evictions.note(self.now, &self.peers[writer].record, reason);
         self.offer_kept(writer);
         self.note_vacated(writer);
+        self.registrar.expose(writer, &mut self.peers);
         let peer = &mut self.peers[writer];
         peer.send(&ToMount::Suspended);
         peer.standing = Standing::Sealing;

@@ -111,6 +111,9 @@ impl Steward {
             self.appointments += 1;
             drop(deputy);
             self.tell_host(&ToMount::NewKeeper);
+            if let Some(host) = self.peers.host {
+                self.registrar.expose(host, &mut self.peers);
+            }
         }
     }
 
@@ -123,7 +126,8 @@ impl Steward {
 
 impl Event {
     pub(super) fn is_about_copies(&self) -> bool {
-        matches!(self, Self::Heard { message: Some(ToSteward::Keep(_) | ToSteward::Kept(_)), .. })
+        use ToSteward::{Keep, Kept, Unsaved};
+        matches!(self, Self::Heard { message: Some(Keep(_) | Kept(_) | Unsaved(_)), .. })
     }
 
     /// Whether it can make nothing urgent but a lease or a round.

@@ -133,6 +133,8 @@ impl Steward {
                 _ => {}
             }
         }
+        // Last, since a writer that has just been given up may be dismissed before the next review.
+        self.registrar.advance(&mut self.peers);
         Ok(())
     }
 

@@ -117,6 +117,7 @@ impl Rig {
             read_leases_left: None,
             levels: self.levels,
             doubted: None,
+            unsaved: None,
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);

@@ -15,7 +15,7 @@ use tarn_host::Moment;
 use super::Commits;
 use crate::errno::require;
 use crate::open::OpenFile;
-use crate::{Result, inode};
+use crate::{Errno, Result, inode};
 
 /// A grant that comes this much later is taken to be meant for whatever the file then holds.
 const UNSEEN_FOR: Duration = Duration::from_secs(30);
@@ -30,11 +30,23 @@ pub(crate) struct Collected {
     recalled: Vec<Ino>,
     /// Each file's version before its recall.
     seen: BTreeMap<Ino, u64>,
+    /// The files whose [holders](tarn_coordination::Registration::holders) have been asked.
+    asked: Vec<Ino>,
+    /// The one for which the last attempt has failed, since they have not.
+    unasked: Option<Ino>,
 }
 
 impl Commits {
-    /// The caller must not have the file's turn, since another mount may be waiting for this one in the same way.
+    /// Fails if `ino` will still lack another mount's writes. The caller must not have the file's turn, since another
+    /// mount may be waiting for this one in the same way.
     pub(crate) async fn collect(&self, ino: Ino) -> Result<()> {
+        self.recall(ino).await?;
+        self.ask(ino, true).await?;
+        self.require_none_lost(ino, self.version_of(ino).await?)
+    }
+
+    /// Collects only what is staged under a token, on the same terms.
+    pub(crate) async fn recall(&self, ino: Ino) -> Result<()> {
         // Or a commit of this mount's own could be taken for another's.
         if !self.may_have_other_writers(ino).await? {
             return Ok(());
@@ -46,14 +58,70 @@ impl Commits {
     pub(crate) async fn collect_for_sync(&self, file: &OpenFile) -> Result<()> {
         let (ino, before) = (file.ino, file.seen.lock().version);
         // A mount that may change nothing must not have a rewrite published half done.
-        if self.context.options.read_only || !self.may_have_other_writers(ino).await? {
+        if self.context.options.read_only {
+            return Ok(());
+        } else if self.may_have_other_writers(ino).await? {
+            self.collect_since(ino, before).await?;
+        }
+        // A file's writers go on without one that stalls or fails. Anybody else can only be syncing it for them.
+        if self.context.open.handles_of(ino).iter().any(|open| open.may_have_written()) {
+            return self.ask(ino, false).await;
+        }
+        self.ask(ino, true).await?;
+        if self.context.open.losses.is_incomplete(ino) {
+            // This fsync fails for that, and so reports both.
             return Ok(());
         }
-        self.collect_since(ino, before).await
+        self.require_none_lost(ino, self.version_of(ino).await?)
+            .inspect_err(|_| self.context.mount.registration().end_loss(ino))
     }
 
-    /// The same, as the last step of a transaction.
+    /// Collects what no recall reaches.
+    async fn ask(&self, ino: Ino, outwaits_stalls: bool) -> Result<()> {
+        if self.context.mount.registration().holders(ino).is_empty() {
+            return Ok(());
+        }
+        let before = self.version_of(ino).await?;
+        Box::pin(self.context.mount.have_saved(ino, outwaits_stalls)).await?;
+        self.note_if_changed(ino, before).await
+    }
+
+    pub(crate) fn require_none_lost(&self, ino: Ino, version: u64) -> Result<()> {
+        let is_lost = self.context.mount.registration().is_lost_elsewhere(ino, version);
+        require(!is_lost, libc::EIO).inspect_err(|_| {
+            tracing::warn!(
+                "another mount has lost writes to inode {ino}: write it afresh, \
+                 or accept it as it is with `sync FILE`"
+            );
+        })
+    }
+
+    /// [`Self::collect`], as the last step of a transaction. If that fails, see [`Self::must_try_again`].
     pub(crate) fn collect_in(
+        &self,
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        so_far: &mut Collected,
+    ) -> Result<()> {
+        self.recall_in(transaction, ino, so_far)?;
+        if !so_far.asked.contains(&ino)
+            && !self.context.mount.registration().holders(ino).is_empty()
+        {
+            so_far.unasked = transaction.confirm().ok().map(|()| ino);
+            return Err(Errno(libc::EIO));
+        }
+        self.require_none_lost(ino, inode::load(transaction, ino)?.version)
+    }
+
+    /// Whether a transaction has failed only because other mounts had yet to be asked, as they now have been.
+    pub(crate) async fn must_try_again(&self, so_far: &mut Collected) -> Result<bool> {
+        let Some(ino) = so_far.unasked.take() else { return Ok(false) };
+        so_far.asked.push(ino);
+        Box::pin(self.ask(ino, true)).await.map(|()| true)
+    }
+
+    /// [`Self::recall`], as the last step of a transaction.
+    pub(crate) fn recall_in(
         &self,
         transaction: &mut Transaction<'_>,
         ino: Ino,
@@ -70,6 +138,10 @@ impl Commits {
 
     async fn collect_since(&self, ino: Ino, version: u64) -> Result<()> {
         Box::pin(self.context.mount.recall_tokens(ino)).await?;
+        self.note_if_changed(ino, version).await
+    }
+
+    async fn note_if_changed(&self, ino: Ino, version: u64) -> Result<()> {
         if self.version_of(ino).await? != version {
             self.note_unseen(ino);
         }

@@ -1,5 +1,7 @@
 //! What becomes of staged changes that do not fit another mount's commit.
 
+use std::sync::atomic::Ordering;
+
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Commits;
@@ -14,7 +16,16 @@ impl Commits {
     /// Gives the staged changes up, unless all that has happened beneath them is that bytes which stores replace
     /// have moved. After an error they are still staged. The caller has the file's turn.
     pub(crate) async fn settle_conflict(&self, file: &OpenFile) -> Result<()> {
-        if !Box::pin(self.refit(file)).await? {
+        if Box::pin(self.refit(file)).await? {
+            return Ok(());
+        }
+        let mut owners = self.context.open.handles_of(file.ino);
+        owners.retain(|open| open.has_staged());
+        if let [only] = &owners[..]
+            && only.is_tentative.swap(false, Ordering::Relaxed)
+        {
+            self.discard(file);
+        } else {
             tracing::warn!(
                 "the writes to inode {} would destroy what another mount has saved",
                 file.ino

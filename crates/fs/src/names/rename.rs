@@ -1,12 +1,12 @@
 //! Renames. Each is one transaction, whichever directories and whoever's leases it spans.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeSet;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Time};
 
-use super::Names;
+use super::{Listed, Names};
 use crate::commit::Collected;
 use crate::errno::require;
 use crate::limits::ANCESTORS_MAX;
@@ -33,7 +33,7 @@ struct Search {
 
 impl Names {
     /// Renames, having first committed every mount's staged writes to what moves: a program that writes a
-    /// new file and renames it over the old one must never publish it empty. So it fails if this mount has lost any,
+    /// new file and renames it over the old one must never publish it empty. So it fails if a mount has lost any,
     /// even beneath a directory that moves.
     ///
     /// ESTALE if that needs a commit of a file for which `is_between_writes` cannot vouch.
@@ -97,7 +97,11 @@ impl Names {
                 let removed = replaced.map(|entry| self.removed_file(transaction, entry));
                 Ok(Attempt::Done(removed.transpose()?.flatten()))
             });
-            match attempt.await? {
+            let attempt = attempt.await;
+            if self.commits.must_try_again(&mut collected).await? {
+                continue;
+            }
+            match attempt? {
                 Attempt::Done(removed) => {
                     removed.into_iter().for_each(|ino| self.context.open.note_removed(ino));
                     break;
@@ -109,7 +113,7 @@ impl Names {
                     committed.push(ino);
                 }
                 Attempt::NeedsSearch(search) => {
-                    Box::pin(self.require_complete_beneath(&search)).await?;
+                    Box::pin(self.require_complete_beneath(caller, &search)).await?;
                     searched = search;
                 }
             }
@@ -120,43 +124,81 @@ impl Names {
         Ok(true)
     }
 
-    async fn require_complete_beneath(&self, search: &Search) -> Result<()> {
+    /// Only the caller's own files count. It may be unable to see, sync or remove another user's.
+    async fn require_complete_beneath(
+        &self,
+        caller: &dyn Permissions,
+        search: &Search,
+    ) -> Result<()> {
         let mut inodes = search.incomplete.clone().into_iter().flatten().peekable();
+        let mut by_parent = BTreeMap::<Option<Ino>, BTreeMap<Ino, Errno>>::new();
         while inodes.peek().is_some() {
             let some = Vec::from_iter(inodes.by_ref().take(SEARCHED_AT_ONCE).map(Ino));
             let checked = self.context.inspect(|transaction| {
+                let mut elsewhere = Vec::new();
                 for &ino in &some {
-                    if is_file_beneath(transaction, ino, &search.directories)? {
-                        self.context.open.require_complete(ino)?;
-                    }
+                    // A lapse may have taken the inode itself.
+                    let file = transaction.get::<Attributes>(&Key::first_of(ino))?;
+                    let counts = |it: &Attributes| {
+                        it.kind == Kind::File && it.links > 0 && caller.is_user(it.uid)
+                    };
+                    let Some(file) = file.filter(counts) else { continue };
+                    let verdict = (self.context.open.require_complete(ino))
+                        .and_then(|()| self.commits.require_none_lost(ino, file.version));
+                    let Err(errno) = verdict else { continue };
+                    require(!is_within(transaction, file.parent, &search.directories)?, errno.0)?;
+                    elsewhere.push(((file.links == 1).then_some(file.parent), ino, errno));
                 }
-                Ok(())
+                Ok(elsewhere)
             });
-            checked.await?;
+            for (parent, ino, errno) in checked.await? {
+                by_parent.entry(parent).or_default().insert(ino, errno);
+            }
+        }
+        // A file's parent is where it was made or last moved to, whatever links it has gained and lost since.
+        let mut astray = BTreeMap::new();
+        for (parent, mut files) in by_parent {
+            if let Some(parent) = parent {
+                self.visit_names(parent, |listed| _ = files.remove(&listed.ino)).await?;
+            }
+            astray.append(&mut files);
+        }
+        let (mut unvisited, mut found) = (search.directories.clone(), None);
+        while let Some(directory) =
+            unvisited.pop().filter(|_| !astray.is_empty() && found.is_none())
+        {
+            let visit = |listed: &Listed| match listed.kind {
+                Kind::Directory => unvisited.push(listed.ino),
+                _ => found = found.or(astray.get(&listed.ino).copied()),
+            };
+            self.visit_names(directory, visit).await?;
+        }
+        found.map_or(Ok(()), Err)
+    }
+
+    async fn visit_names(&self, directory: Ino, mut visit: impl FnMut(&Listed)) -> Result<()> {
+        let mut page = self.list(directory, None, SEARCHED_AT_ONCE).await?;
+        while let Some(last) = page.last() {
+            page.iter().for_each(&mut visit);
+            page = self.list(directory, Some(&last.name), SEARCHED_AT_ONCE).await?;
         }
         Ok(())
     }
 }
 
-/// Whether `ino` is a file that was made, or last moved, beneath one of `directories`. A lapse may have taken the inode itself.
-fn is_file_beneath(
+/// Whether `directory` is one of `directories`, or beneath one.
+fn is_within(
     transaction: &mut Transaction<'_>,
-    ino: Ino,
+    mut directory: Ino,
     directories: &[Ino],
 ) -> Result<bool> {
-    let mut load = |ino| transaction.get::<Attributes>(&Key::first_of(ino));
-    let mut below = load(ino)?.filter(|it| it.kind == Kind::File);
     // A view that lacks leases can hold a loop. That attempt is thrown away.
     let mut visited = BTreeSet::from([Ino(0), Ino::ROOT]);
-    while let Some(Attributes { parent, links: 1.., .. }) = below
-        && visited.insert(parent)
-    {
-        if directories.contains(&parent) {
-            return Ok(true);
-        }
-        below = load(parent)?;
+    while visited.insert(directory) && !directories.contains(&directory) {
+        let attributes = transaction.get::<Attributes>(&Key::first_of(directory))?;
+        directory = attributes.filter(|it| it.links > 0).map_or(Ino::ROOT, |it| it.parent);
     }
-    Ok(false)
+    Ok(directories.contains(&directory))
 }
 
 fn rename(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rangemap::RangeSet;
-use tarn_coordination::CallerId;
+use tarn_coordination::{CallerId, Life};
 use tarn_format::Ino;
 
 use super::{OpenFiles, OpenHandle};
@@ -28,6 +28,7 @@ impl OpenFiles {
     pub(crate) fn note_loss(&self, ino: Ino, loss: Loss) {
         if let Some(file) = self.file(ino) {
             file.staged.lock().is_fresh_start = false;
+            self.registration.note_loss(ino, file.registered.lock().unwrap_or_default());
         }
         self.losses.note(ino);
         self.losses.record(&self.estate);
@@ -43,7 +44,27 @@ impl OpenFiles {
 
     /// Notes a commit that has replaced all that `ino` had before its losses.
     pub(crate) fn note_fresh_start(&self, ino: Ino) {
+        self.registration.end_loss(ino);
         if self.losses.note_rewritten(ino) {
+            self.losses.record(&self.estate);
+        }
+    }
+
+    /// A file that another mount has accepted, or written afresh, may be published here too.
+    fn heed_other_mounts(&self) {
+        for ino in self.registration.take_ended() {
+            self.losses.note_rewritten(ino);
+            self.losses.record(&self.estate);
+        }
+    }
+
+    /// Enters the writes that were staged before `life`, which stay staged until their handles are released.
+    pub(crate) fn enter_doomed(&self, life: Life) {
+        let mut entered_in = self.doomed_entered_in.lock();
+        if std::mem::replace(&mut *entered_in, life) != life {
+            let doomed =
+                self.files().into_iter().filter(|it| it.life() < life && self.has_staged(it.ino));
+            doomed.for_each(|file| self.losses.enter(file.ino));
             self.losses.record(&self.estate);
         }
     }
@@ -57,6 +78,7 @@ impl OpenFiles {
     }
 
     pub(super) fn forget_losses(&self, ino: Ino) {
+        self.registration.end_loss(ino);
         if self.losses.take(ino) {
             self.losses.record(&self.estate);
         }
@@ -77,6 +99,7 @@ impl OpenFiles {
         if !self.losses.has_any() {
             return Ok(());
         }
+        self.heed_other_mounts();
         self.handles_of(ino).iter().try_for_each(|open| open.losses.lock().check_stores())?;
         require(!self.losses.is_incomplete(ino), libc::EIO).inspect_err(|_| {
             tracing::warn!(
@@ -86,15 +109,17 @@ impl OpenFiles {
         })
     }
 
-    /// The numbers of the inodes for which [`Self::require_complete`] fails.
+    /// The numbers of the inodes for which [`Self::require_complete`] fails, or which may lack another mount's writes.
     pub(crate) fn incomplete(&self) -> RangeSet<u64> {
+        let elsewhere = self.registration.lost().into_iter().map(alone);
         if !self.losses.has_any() {
-            return RangeSet::new();
+            return elsewhere.collect();
         }
+        self.heed_other_mounts();
         let handles = Vec::from_iter(self.tables.lock().handles.values().cloned());
         let refused = handles.iter().filter(|open| open.losses.lock().check_stores().is_err());
         let mut inodes = self.losses.incomplete();
-        inodes.extend(refused.map(|open| alone(open.file.ino)));
+        inodes.extend(refused.map(|open| alone(open.file.ino)).chain(elsewhere));
         inodes
     }
 
@@ -106,6 +131,9 @@ impl OpenFiles {
     /// Fails if the file has lost writes that an fsync through `open` must report.
     pub(crate) fn report_loss(&self, open: &OpenHandle) -> Result<()> {
         let is_unreported = self.losses.take(open.file.ino);
+        if is_unreported {
+            self.registration.end_loss(open.file.ino);
+        }
         let outcome = open.losses.lock().report().and(require(!is_unreported, libc::EIO));
         outcome.inspect_err(|_| {
             self.losses.record(&self.estate);

@@ -14,7 +14,7 @@ use tarn_format::Ino;
 
 use super::{OpenFile, OpenFiles, OpenHandle, Opening, Seen};
 use crate::Handle;
-use crate::losses::HandleLosses;
+use crate::losses::{HandleLosses, Loss};
 
 /// Stands for every handle through which a mapping's pages may have been stored to.
 pub(super) const MAPPINGS: Handle = Handle(0);
@@ -41,12 +41,11 @@ struct HandleRecord {
 /// The handles that a predecessor had.
 pub(crate) struct Inherited {
     handles: BTreeMap<Id, HandleRecord>,
-    unsaved: BTreeMap<Id, ()>,
 }
 
 impl Inherited {
     pub(crate) fn take(estate: &Estate) -> Result<Self, Unreadable> {
-        Ok(Self { handles: estate.take(Section::Handle)?, unsaved: estate.take(Section::Unsaved)? })
+        Ok(Self { handles: estate.take(Section::Handle)? })
     }
 
     pub(crate) fn has_writer(&self) -> bool {
@@ -85,7 +84,8 @@ impl OpenHandle {
             // The adapter has these set again, by reopening the handle or by releasing it.
             mappable_after: _,
             is_finished: _,
-            // It is about staged writes.
+            // They are about staged writes.
+            is_tentative: _,
             failed_up_to: _,
             // An heir knows that it does not know.
             opened_by: _,
@@ -136,6 +136,9 @@ impl OpenFiles {
                 // Without it, the file's losses are only remembered for longer.
                 is_removed: _,
                 estate: _,
+                // An heir registers afresh.
+                registration: _,
+                registered: _,
             } = &*file;
             let handles = self.handles_of(*ino);
             handles.iter().for_each(|open| open.record());
@@ -152,6 +155,7 @@ impl OpenFiles {
 
     pub(crate) fn inherit(&self, mount: &Mount, left: Inherited) -> Result<(), Unreadable> {
         self.losses.inherit(&self.estate)?;
+        let unsaved = self.estate.take::<()>(Section::Unsaved)?;
         self.tables.lock().handles_issued = mount.generation() << GENERATION_SHIFT;
         for (Id(number, _), record) in left.handles {
             let HandleRecord {
@@ -176,7 +180,7 @@ impl OpenFiles {
                 in_use: mount.keep(ino).expect("an heir has let nothing go"),
             };
             let open = self.add(&mut self.tables.lock(), Handle(number), opening);
-            let had_staged = |handle: u64| left.unsaved.contains_key(&Id(ino.0, handle));
+            let had_staged = |handle: u64| unsaved.contains_key(&Id(ino.0, handle));
             if had_staged(number) || is_writable && had_staged(MAPPINGS.0) {
                 losses.fail_for_good();
             }
@@ -199,16 +203,20 @@ impl OpenFiles {
                 None => self.estate.remove(Section::LostPages, id),
             }
         }
-        for Id(ino, _) in left.unsaved.keys() {
+        for Id(ino, _) in unsaved.keys() {
             tracing::error!("inode {ino} has lost writes with the last daemon");
             self.losses.note(Ino(*ino));
+            for open in self.handles_of(Ino(*ino)) {
+                open.losses.lock().note(Loss::Discarded, false);
+                open.record();
+            }
             if let Some(file) = self.file(Ino(*ino)) {
                 // The estate does not say where they were.
                 file.lost_pages.lock().note_discard(Some(0..u64::MAX));
             }
         }
         self.losses.record(&self.estate);
-        left.unsaved.into_keys().for_each(|id| self.estate.remove(Section::Unsaved, id));
+        unsaved.into_keys().for_each(|id| self.estate.remove(Section::Unsaved, id));
         Ok(())
     }
 }

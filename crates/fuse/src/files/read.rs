@@ -161,6 +161,7 @@ impl Reads {
         self.room.admit(ino, read.bytes()).await;
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
+        self.filesystem.register_mapping(ino).await;
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let mut has_size_risen = false;

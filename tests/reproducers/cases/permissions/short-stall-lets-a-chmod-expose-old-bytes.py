@@ -1,12 +1,4 @@
-"""A program has overwritten a private file's secret, and its mount stalls for 2 s. Another mount's `chmod 644` then succeeds, and anybody can read the secret. Its rename likewise publishes an empty file, and its fsync saves nothing.
-
-Kind: security
-Needs: one ordinary fault
-Promise: 131, "a wider mode, new owner or capability never applies to a rewrite's old bytes", 20 and 301. A pause may cost time, but never a right answer.
-Cause: `recall_tokens` (crates/coordination/src/mount/taking_tokens.rs) only takes the token's lease. It also gets that when the holder is suspended, with its writes still staged.
-Fix: have the steward remember the tokens that it took from a suspended mount, and hold these recalls until that resumes or lapses.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""While a writer's mount stalls, another mount's `chmod` exposes no bytes that it has overwritten, and a rename publishes no empty file."""
 import os
 import threading
 import time

@@ -1,9 +1,4 @@
-"""An fsync does not save what a program on another mount has stored through a mapping.
-
-Kind: broken-promise
-Promise: 301.
-Cause: pages that the other kernel has not written back hold no token, so the recall does not reach them.
-"""
+"""An fsync saves what a program on another mount has stored through a mapping."""
 import mmap
 import os
 

@@ -1,10 +1,4 @@
-"""An fsync does not save another mount's uncommitted writes, if that mount has since stalled for a few seconds and come back.
-
-Kind: broken-promise
-Promise: 301.
-Cause: the suspension has ended the writer's token, so there is none to recall.
-Fix: have a mount that comes back take the tokens of its unsaved files again.
-"""
+"""An fsync saves another mount's uncommitted writes, even if that mount has since stalled and come back."""
 import os
 import time
 

@@ -1,9 +1,4 @@
-"""A rename on one mount replaces a saved file with one whose writes another mount is known to have lost.
-
-Kind: lost-data
-Promise: 20.
-Cause: only the writer's own mount has the record of that loss.
-"""
+"""A rename never replaces a saved file with one whose writes another mount has lost."""
 import contextlib
 import os
 import time

@@ -1,14 +1,4 @@
-"""A cut of a few seconds that catches a `truncate` of a log fails it with EIO, if another mount appends meanwhile. The next program's fsync there fails too, though nothing accepted was lost.
-
-Kind: broken-promise
-Needs: one ordinary fault
-Promise: 66, and semantics.md: "A call that the stall catches before then takes effect once, when the mount is back". 72 is of writes that had returned,
-but this call has not, so it can simply come after the append. 134 fails an fsync only for a write that was accepted.
-Cause: `truncate_by_name` in crates/fs/src/attributes.rs stages a truncation and commits it. The suspension voids the commit and takes the token, and
-the second attempt meets a conflict, which `Commits::lose` records as a loss. Only read, but the log has "would destroy what another mount has saved".
-Fix: after a conflict, take the call's own truncation back without recording a loss, and stage it again.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A `truncate` that a short cut catches succeeds, though another mount appends meanwhile, and fails no later fsync."""
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tarn_fs::Errno;
+use tarn_fs::{Errno, Timing};
 
 use super::Verdict;
+use super::arrears::debtors;
 use crate::chronicle::Chronicle;
 use crate::history::{Answer, Call, Event, Fact, ProcessId};
 
@@ -86,6 +87,11 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                     _ if !may_queue && stall > STALL_MAX => "an unharmed mount stalled",
                     _ => continue,
                 };
+                // It must not publish a file without a harmed mount's writes, so it waits for them, and fails if they are lost.
+                let debtors = debtors(&chronicle.history[..=position], returned);
+                if !debtors.is_disjoint(&excuses.harmed) && stall <= Timing::LEASE + STALL_MAX {
+                    continue;
+                }
                 return Err((position, why.into()));
             }
             _ => {}

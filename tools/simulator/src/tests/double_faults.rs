@@ -257,7 +257,7 @@ fn commit_after_maker_has_left(then: impl AsyncFn(&World, &Client)) {
             world.bucket.outages.lock().push((Some(writer.process.id), Outage::Silent));
             writer.process.pause();
             steward.call(Call::SetMode(bait, 0o600)).await.unwrap();
-            maker.call(Call::SetMode(ino, 0o640)).await.unwrap();
+            maker.call(Call::SetMode(ino, 0o400)).await.unwrap();
             world.leave(&world.node(maker.process.id).unwrap()).await;
             sleep(Duration::from_secs(15)).await;
             assert_eq!(world.head().await.members.len(), 2);

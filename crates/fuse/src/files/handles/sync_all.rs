@@ -20,7 +20,8 @@ impl Handles {
         let handles = self.files.select(|file| file.access.writes.then_some(()));
         let open = try_all(handles, |(handle, ())| self.commit_for_sync(handle)).await;
         // The kernel has let go of some files, whose releases are under way or waiting out an outage.
-        let kept = self.filesystem.commits.unsaved();
+        let mut kept = self.filesystem.commits.unsaved();
+        kept.retain(|ino| self.filesystem.commits.may_yet_commit(*ino));
         let kept = try_all(kept, |ino| self.commit_between_calls(ino)).await;
         let stored = self.filesystem.handles.sync_committed().await;
         open.and(kept).and(stored).and(self.report_losses(thread).await)
@@ -64,7 +65,11 @@ impl Handles {
         }
         // Newer kernels start a write-back for these calls, but do not wait for it.
         self.cache.write_back(file.ino).await?;
-        if commits.has_staged(handle) {
+        let has_lapsed = self.filesystem.rejoining.has_lapsed_handle(file.ino);
+        if has_lapsed || self.filesystem.succession.has_failed(handle) {
+            // It fails for good, whereas the record of losses knows who has been told.
+            return Ok(());
+        } else if commits.has_staged(handle) {
             self.commit_between_calls(file.ino).await?;
         }
         commits.await_alerts(file.ino).await;

@@ -1,0 +1,113 @@
+//! Keeping the [register of unsaved writes](crate::unsaved), and telling each mount what it must know of it.
+
+use tarn_format::{Ino, WriterId};
+
+use super::peer::Standing;
+use super::peers::Peers;
+use crate::message::ToMount;
+use crate::unsaved::{Arrears, Notice, Question, Register, Versions};
+
+#[derive(Default)]
+pub(super) struct Registrar(Register);
+
+impl Registrar {
+    /// `copy_links` lead to the mounts that must know the steward's own arrears, in case it stalls.
+    pub(super) fn hear(&mut self, notice: Notice, peers: &mut Peers, copy_links: &[u64]) {
+        match notice {
+            Notice::Arrears(writer, ino, arrears) => {
+                if arrears.needs_asking || self.0.get(writer, ino).needs_asking {
+                    return self.expose_file(writer, ino, arrears, peers);
+                }
+                self.0.take_in(notice);
+                if peers.is_host(writer) {
+                    (peers.iter_mut())
+                        .filter(|peer| copy_links.iter().any(|link| peer.is_on_link(*link)))
+                        .for_each(|deputy| deputy.send(&ToMount::Unsaved(notice)));
+                }
+            }
+            Notice::Loss(..) => self.announce(notice, peers),
+            Notice::Save(Question { holder: to, .. })
+            | Notice::Answer(Question { asker: to, .. }, _) => {
+                peers.get_mut(to).into_iter().for_each(|peer| peer.send(&ToMount::Unsaved(notice)))
+            }
+        }
+    }
+
+    /// Takes what `writer` has `brought` as it joins. What it says of others counts only while a term `is_beginning`.
+    pub(super) fn admit(
+        &mut self,
+        writer: WriterId,
+        brought: Register,
+        is_beginning: bool,
+        peers: &mut Peers,
+    ) {
+        for (ino, _) in self.arrears_of(writer) {
+            self.expose_file(writer, ino, brought.get(writer, ino), peers);
+        }
+        for (holder, files) in brought.arrears {
+            let is_unheard = peers.get(holder).is_some_and(|peer| peer.link.is_none());
+            if holder == writer || is_beginning && is_unheard {
+                files.into_iter().for_each(|(ino, it)| self.expose_file(holder, ino, it, peers));
+            }
+        }
+        for (ino, versions) in brought.losses.into_iter().filter(|_| is_beginning) {
+            self.0.take_in(Notice::Loss(ino, Some(versions)));
+        }
+    }
+
+    pub(super) fn welcome(&self, writer: WriterId, peers: &mut Peers) {
+        let mut tell = |notice| peers[writer].send(&ToMount::Unsaved(notice));
+        for (holder, files) in &self.0.arrears {
+            let exposed = files.iter().filter(|(_, arrears)| arrears.needs_asking);
+            exposed.for_each(|(ino, arrears)| tell(Notice::Arrears(*holder, *ino, *arrears)));
+        }
+        self.0.losses.iter().for_each(|(ino, versions)| tell(Notice::Loss(*ino, Some(*versions))));
+    }
+
+    /// Tells every mount of the arrears of a `writer` that is about to lose its tokens.
+    pub(super) fn expose(&mut self, writer: WriterId, peers: &mut Peers) {
+        for (ino, arrears) in self.arrears_of(writer) {
+            self.expose_file(writer, ino, arrears, peers);
+        }
+    }
+
+    /// Strikes off the writers that cannot come back.
+    pub(super) fn advance(&mut self, peers: &mut Peers) {
+        for writer in Vec::from_iter(self.0.arrears.keys().copied()) {
+            match peers.get(writer) {
+                Some(peer) if peer.standing == Standing::Ended => {
+                    self.strike_off(writer, peer.is_sealed() && !peer.is_dead, peers)
+                }
+                Some(peer) if !peer.has_crashed() => {}
+                _ => self.strike_off(writer, false, peers),
+            }
+        }
+    }
+
+    /// The programs of a writer that `has_lapsed` live on, and others may act on their word. A crash ends them, as on a disk.
+    pub(super) fn strike_off(&mut self, writer: WriterId, has_lapsed: bool, peers: &mut Peers) {
+        for (ino, arrears) in self.arrears_of(writer) {
+            if let Some(Versions { version, .. }) = arrears.staged.filter(|_| has_lapsed) {
+                // Any later version may be their commit, of which word never came.
+                self.announce(Notice::Loss(ino, Some(Versions { version, mask: !0 })), peers);
+            }
+            self.expose_file(writer, ino, Arrears::default(), peers);
+        }
+    }
+
+    fn arrears_of(&self, writer: WriterId) -> Vec<(Ino, Arrears)> {
+        self.0.arrears.get(&writer).cloned().into_iter().flatten().collect()
+    }
+
+    fn expose_file(&mut self, writer: WriterId, ino: Ino, arrears: Arrears, peers: &mut Peers) {
+        let arrears = Arrears { needs_asking: true, ..arrears };
+        if self.0.get(writer, ino) != arrears {
+            self.announce(Notice::Arrears(writer, ino, arrears), peers);
+        }
+    }
+
+    pub(super) fn announce(&mut self, notice: Notice, peers: &mut Peers) {
+        self.0.take_in(notice);
+        peers.broadcast(&ToMount::Unsaved(notice));
+    }
+}

@@ -1,0 +1,22 @@
+"""An fsync on a mount that has itself written to a file succeeds without the uncommitted writes of a mount that is stalled just then.
+
+Kind: broken-promise
+Promise: 301.
+Cause: `collect_for_sync` in crates/fs/src/commit/collecting.rs does not wait for that mount, since promise 65 lets a file's other writers go on.
+"""
+import os
+import threading
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a")
+    (a / "file").write_text("old old")
+    os.write(os.open(a / "file", os.O_WRONLY), b"new")
+    rig.pause("a")
+    threading.Timer(10, rig.resume, ["a"]).start()
+    file = os.open(b / "file", os.O_WRONLY)
+    os.pwrite(file, b"own", 4)
+    os.fsync(file)
+    found = (b / "file").read_text()
+    rig.expect(found == "new own", f"the file holds {found!r}")
