@@ -9,7 +9,7 @@
 **Fix.** The daemon need not know which block it is. If all that could be the piece's are equally long, that is the call's length. The call is kept as soon as the next bytes of
 *any* write in the batch cannot be read, since it may then have ended with a short count (`Source::addresses_of` in `fuse/src/write_calls/intent.rs`).
 
-**What is left.** Appends of different lengths, [beyond the shorter's](killed-first-of-unequal-aio-appends-is-torn.md) (`killed-batch-of-unequal-aio-appends-is-torn`, expected to fail). Two ways to tell them apart were thought through and not built, since each could take back a finished append:
+**Appends of different lengths** [came later](killed-first-of-unequal-aio-appends-is-torn.md). Two ways to tell them apart were thought through and not built, since each could take back a finished append:
 
 - The ring of completions names the last block that has ended, but not its batch. If that is A, the batch A, B may be at B, or at A again after an earlier batch of A alone.
 - A piece's bytes could be compared with each buffer. But buffers may begin alike, and another thread may have changed the right one since the kernel copied it.

@@ -9,7 +9,7 @@ stores were gone, though `msync` succeeded.
 
 **Fix.** The savepoint leaves the stores out of what it would take back (`Staged::keep_stores`).
 
-**Cost.** Beyond [a bound](killed-write-beside-many-stores-is-torn.md) the savepoint is given up, so the stores stay and the killed call can be torn.
+**Cost.** Beyond [a bound](killed-write-beside-many-stores-is-torn.md) the savepoint was given up, and the killed call torn. [That has been mended](store-over-a-killed-write-is-saved-in-part.md).
 
 **Test.** `killed-write-takes-mapped-stores`, and `stalled-write-takes-a-store`, which has no race.
 

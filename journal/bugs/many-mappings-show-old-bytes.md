@@ -13,4 +13,4 @@ To begin sooner would not do, since a mount may have 524,288 handles, and a read
 
 **What is left.** The sentinel still reads its list of all handles first, and nothing bounds the pages of one file. Neither was measured at its limit.
 
-**Tests.** `many-mappings-show-old-bytes`, and the smaller `only-so-many-files-keep-their-pages`.
+**Tests.** `many-mappings-show-old-bytes`, and the smaller `only-so-many-files-keep-their-pages`. The first is a race, and held in our one run without the fix too. The second failed without it.

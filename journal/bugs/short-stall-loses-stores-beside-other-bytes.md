@@ -6,7 +6,12 @@
 
 **Cause.** A mount that is in touch stages whole pages, and all of each page was checked once the token had been lost.
 
-**Still open.** Commit b1c6123c had the baseline note which bytes only pad the stores, and dropped those after a conflict. This case held. But it took 946 MiB in `scattered-stores-fill-memory` until 391554cc bounded it,
-and it [saved wrong bytes](short-stall-commits-a-store-as-wrong-bytes.md), so it was undone. Another attempt must prepare the commit again after it has cut any piece.
+**A first attempt.** Commit b1c6123c had the baseline note which bytes only pad the stores, and dropped those after a conflict. This case held. But it took 946 MiB in `scattered-stores-fill-memory` until 391554cc bounded it,
+and it [saved wrong bytes](short-stall-commits-a-store-as-wrong-bytes.md), so it was undone.
 
-**Tests.** `short-stall-loses-stores-beside-other-bytes`.
+**Fix.** The baseline keeps the committed bytes beneath each staged page. After a conflict, the bytes in which the page differs from those are laid over the new commit's, unless that has changed one of them too (`fs/src/commit/conflict.rs`).
+The pages stay whole, so there are no fragments, and no list of stores that a later write-back could miss. The commit is then prepared again.
+
+**Cost.** Up to 16 MiB of memory for a mount. Pages beyond that, those that a `write` has changed too, and those of a file with staged appends still fail with `EIO`.
+
+**Tests.** `short-stall-commits-a-store-as-wrong-bytes`, `staged-pages-take-in-another-mounts-bytes` and `short-stall-loses-stores-beside-other-bytes`.

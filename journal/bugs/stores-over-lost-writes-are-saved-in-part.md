@@ -22,12 +22,6 @@ unless its twin is just what the file has now. An heir does not know where the l
 
 **Cost.** Unsaved stores to the rest of such a page are lost too, with an error, as may be others that the kernel sends in the same request. Nothing tells them from a longer record. Promise 159 has gained that exception.
 
-**Left.** Undoing a [killed write](killed-write-takes-mapped-stores.md) notes no pages, since the stores beside it must be kept. So a store that races with that call for the same bytes can be saved in part:
-in `store-over-a-killed-write-is-saved-in-part`, `SnSn` over the call's `nnnn` leaves `SoSo`. Two stores of `S` send the same requests, and for them that is right. We built none of these remedies, since each is a trade:
-
-- Keeping the call's bytes in such a page is what a disk does, but tears the call in `killed-write-puts-back-bytes-between-stores`.
-- Refusing the page loses those two stores.
-- Filling pages without the unfinished call moves the mix to the commoner case, in which the call finishes.
-- Holding the fault until the call ends can deadlock, since the call drops those pages and may have one for its buffer.
+Undoing a killed write had [the same bug](store-over-a-killed-write-is-saved-in-part.md).
 
 **Tests.** `stores-over-lost-writes-are-saved-in-part` and `stores-over-a-killed-daemons-writes-are-saved-in-part`.

@@ -82,7 +82,7 @@ impl LostPages {
 }
 
 /// `None` if there are no `bytes`.
-fn whole_pages(bytes: Range<u64>) -> Option<Range<u64>> {
+pub(crate) fn whole_pages(bytes: Range<u64>) -> Option<Range<u64>> {
     let page = page_size() as u64;
     let end = bytes.end.checked_next_multiple_of(page).unwrap_or(u64::MAX);
     (!bytes.is_empty()).then_some(bytes.start / page * page..end)

@@ -48,6 +48,8 @@ pub(crate) const DETOUR_DELAY: Duration = Duration::from_millis(20);
 /// How long a READ first waits for the kernel to take a smaller size. Each wait is twice the last.
 pub(crate) const SHRINKING_PATIENCE: Duration = Duration::from_millis(2);
 pub(crate) const SHRINKING_PATIENCE_MAX: Duration = Duration::from_millis(600);
+/// How long a page that could be stored to waits for the `write` call that has just changed it.
+pub(crate) const CALL_PATIENCE: Duration = Duration::from_millis(20);
 /// While no room for twins comes free, one READ in so long is answered nonetheless.
 pub(crate) const ROOM_PATIENCE: Duration = Duration::from_millis(100);
 /// How often it asks again for pages that are being withheld.

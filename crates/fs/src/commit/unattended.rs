@@ -54,7 +54,7 @@ impl Commits {
         self.context.require_writer(earlier.life)?;
         let packs = self.packs_of(&earlier).await?;
         // Once those packs are committed, upkeep may delete them with whatever no commit refers to.
-        for pieces in [&mut call.positioned, &mut call.appended] {
+        for pieces in [&mut call.positioned, &mut call.appended, &mut call.withheld] {
             if !self.take_out_of(&packs, pieces).await? {
                 return Ok(false);
             }

@@ -5,6 +5,8 @@
 //!
 //! The same parting lets all the rest be committed while the call is still under way.
 
+mod withholding;
+
 use std::ops::Range;
 
 use rangemap::RangeSet;
@@ -22,7 +24,7 @@ pub(crate) enum Savepoint {
     Overlaying(Box<Overlay>),
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Overlay {
     /// Where the whole call goes.
     range: Range<u64>,
@@ -32,6 +34,14 @@ pub(crate) struct Overlay {
     displaced: Pieces,
     /// What [`Staged::least_size`] would be without the call, once that has written anything.
     least_size: Option<u64>,
+    /// Whether [`Staged::withheld`] is this call's.
+    withholds: bool,
+    /// The pages in which a program may have seen its bytes.
+    shown: RangeSet<u64>,
+    /// Those of them that have been stored to since.
+    stored_over: RangeSet<u64>,
+    /// Whether stores have been left in `written`, since there were too many to part from it.
+    has_swallowed_stores: bool,
 }
 
 impl Staged {
@@ -42,9 +52,7 @@ impl Staged {
             Position::At(start) | Position::InDoubt(start) => {
                 Savepoint::Overlaying(Box::new(Overlay {
                     range: start..start.saturating_add(length),
-                    written: RangeSet::new(),
-                    displaced: Pieces::default(),
-                    least_size: None,
+                    ..Overlay::default()
                 }))
             }
         });
@@ -52,6 +60,10 @@ impl Staged {
 
     /// Saves what `edit` is about to replace, if it is part of the call.
     pub(crate) fn save_from(&mut self, edit: &Edit<'_>, is_from_mapping: bool) {
+        let is_of_that_call = self.is_withholding() && matches!(edit, Edit::Write(..));
+        if !is_from_mapping && !is_of_that_call {
+            self.put_back_withheld();
+        }
         match (&mut self.savepoint, edit) {
             (Some(Savepoint::Overlaying(call)), Edit::Write(..)) => {
                 let range = edit.replaces();
@@ -80,12 +92,14 @@ impl Staged {
         // Cutting a piece copies what follows the cut, so this goes from the end.
         for store in stores.rev() {
             call.least_size = call.least_size.map(|size| size.max(store.end));
+            // Beyond this bound, the fragments that undoing the call would leave could not be committed.
+            if call.written.len() + call.displaced.count() > room && call.written.overlaps(&store) {
+                call.has_swallowed_stores = true;
+                continue;
+            }
+            call.note_store(&store);
             call.written.remove(store.clone());
             call.displaced.remove(store);
-        }
-        // Beyond this bound the call stays, since the fragments that it would leave could not be committed.
-        if call.written.len() + call.displaced.count() > room {
-            self.savepoint = None;
         }
     }
 
@@ -103,6 +117,9 @@ impl Staged {
                     taken.positioned.absorb(self.positioned.take(range.clone()), 0);
                     taken.least_size = taken.least_size.max(range.end);
                 }
+                if call.withholds {
+                    taken.withheld = std::mem::take(&mut self.withheld);
+                }
                 self.positioned.absorb(call.displaced, 0);
                 self.least_size = call.least_size.unwrap_or(self.least_size);
             }
@@ -113,11 +130,15 @@ impl Staged {
     /// Copies of what would be staged without the call that is under way, and of that call's pieces.
     pub(crate) fn split_at_call(&self) -> Option<(Self, Self)> {
         let is_wholesale = self.baseline.as_ref().is_some_and(Baseline::is_wholesale);
+        let is_tangled = self.overlay().is_some_and(|call| call.has_swallowed_stores);
         let mut earlier = Self {
-            savepoint: Some(self.savepoint.as_ref().filter(|_| !is_wholesale)?.clone()),
+            savepoint: Some(
+                self.savepoint.as_ref().filter(|_| !is_wholesale && !is_tangled)?.clone(),
+            ),
             cut: self.cut,
             least_size: self.least_size,
             positioned: self.positioned.clone(),
+            withheld: self.withheld.clone(),
             appended: self.appended.clone(),
             appended_length: self.appended_length,
             times: self.times,
@@ -125,7 +146,9 @@ impl Staged {
             lost_privileges: self.lost_privileges.clone(),
             ..Self::new(self.life)
         };
-        earlier.roll_back().map(|call| (earlier, call))
+        let call = earlier.roll_back()?;
+        // An earlier call has yet to be given its pieces back.
+        (earlier.withheld.count() == 0).then_some((earlier, call))
     }
 
     /// Notes that all but the `call` of [`Self::split_at_call`] has been committed, as `version`.
@@ -141,12 +164,15 @@ impl Staged {
             }
             None => {}
         }
-        let written = call.positioned.overlapping(0..u64::MAX);
+        let written = [&call.positioned, &call.withheld]
+            .into_iter()
+            .flat_map(|it| it.overlapping(0..u64::MAX));
         let written = RangeSet::from_iter(written.map(|(start, it)| start..start + it.length()));
         let baseline = self.baseline.take().filter(|_| !written.is_empty());
         self.baseline = baseline.map(|it| it.narrowed(version, written, displaced));
         (self.cut, self.least_size, self.appended_length) =
             (None, call.least_size, call.appended_length);
-        (self.positioned, self.appended) = (call.positioned, call.appended);
+        (self.positioned, self.appended, self.withheld) =
+            (call.positioned, call.appended, call.withheld);
     }
 }

@@ -104,7 +104,12 @@ impl Reads {
             if self.nodes.may_be_mapped(ino) {
                 self.cache.mirror.drop_old_pages(&self.filesystem.inodes.stat(ino).await?).await;
             }
+            let write_calls = self.files.write_calls(ino).ok_or(Errno(libc::EBADF))?;
+            write_calls.before_reading(caller, read.bytes()).await;
             let bytes = self.read_piece((handle, ino), read, caller, earlier).await?;
+            if write_calls.awaits_sequel() {
+                self.filesystem.writes.note_shown(ino, read.bytes());
+            }
             self.foreign_buffers.fill(caller, (ino, offset), &bytes).await;
             for store in self.buffers.stores(caller, ino, offset..offset + bytes.len() as u64).await
             {
@@ -164,10 +169,17 @@ impl Reads {
         self.filesystem.register_mapping(ino).await;
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
-        let mut has_size_risen = false;
+        let (mut has_size_risen, mut has_awaited_call) = (false, false);
         loop {
             let (mark, discards) = (self.nodes.mark(), self.filesystem.handles.discards(ino));
             let bytes = self.excerpt(handle, read).await?.bytes;
+            if self.nodes.may_be_dirty(ino)
+                && let Some(calls) = self.files.write_calls(ino)
+                && calls.withhold_from(read.bytes(), &mut has_awaited_call).await
+            {
+                continue;
+            }
+            self.filesystem.writes.note_shown(ino, read.bytes());
             if self.cache.withholds_pages() && !self.files.get(handle)?.access.executes() {
                 if self.cache.is_stopping() {
                     return Err(Errno(libc::ENOTCONN));

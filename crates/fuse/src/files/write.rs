@@ -132,6 +132,9 @@ impl Writes {
         if outcome.is_err() {
             file.write_calls.note_refusal().await;
         }
+        if file.access.is_direct {
+            file.write_calls.show_withheld().await;
+        }
         finish(outcome?).await
     }
 

@@ -1,9 +1,4 @@
-"""A large append is torn if its program is killed, and had submitted it to Linux's AIO together with a large one of another length, to that file.
-
-That takes a kill after as many bytes as the shorter has.
-Cause: nothing shows which control block a piece belongs to, and so not how long its call is (journal/bugs/killed-batch-of-aio-appends-is-torn.md).
-Fix: none is known that could not take back a finished append.
-"""
+"""A large append leaves all its bytes or none if its program is killed, even if that had submitted it to Linux's AIO behind a shorter one to the same file."""
 import subprocess
 import time
 

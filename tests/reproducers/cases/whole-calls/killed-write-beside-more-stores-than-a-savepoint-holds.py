@@ -1,7 +1,4 @@
-"""A killed program's `write` is torn, if it has replaced uncommitted bytes among which a mapping then makes 100,000 separate stores.
-
-Cause: putting those bytes back would leave more fragments than a commit holds, so the savepoint is given up (journal/bugs/scattered-stores-outnumber-a-commit.md).
-"""
+"""A killed program's `write` is not torn, even if it has replaced uncommitted bytes among which a mapping then makes 100,000 separate stores."""
 import ctypes
 import mmap
 import os

@@ -1,8 +1,4 @@
-"""A mapping stores a record over bytes that a large `write` has just written. That call's program is killed, and the call is taken back.
-So are those of the record's bytes that were equal to the call's.
-
-Cause: a store shows only as a difference from its page's twin (journal/bugs/stores-over-lost-writes-are-saved-in-part.md).
-"""
+"""A mapping stores a record where a large `write` has just written some of the same bytes. That call's program is killed, and the record is saved whole."""
 from killed_writes import kill_write_beside_stores
 
 

@@ -48,7 +48,7 @@ impl Writes {
         let mut piece = Piece::new(write.caller, handle, bytes.clone(), file.access.is_direct);
         piece.is_copied = write.is_copied;
 
-        let last = file.write_calls.last_piece().await;
+        let last = file.write_calls.piece_before(piece).await;
         let earlier = last.filter(|last| piece.may_continue(last) && !last.is_surely_last());
         piece.may_append = earlier.is_some_and(|earlier| earlier.may_append)
             || self.nodes.copy(ino, |copy| copy.may_have_ended_at(offset, file.opened_after));

@@ -7,11 +7,14 @@
 //! Only AIO's are believed about a call's length. A program may reuse a ring's entry as soon as it has
 //! been submitted, and a wrong length could have a finished call taken back.
 
+mod completions;
+
 use std::collections::HashMap;
 use std::ops::Range;
 
 use tarn_linux::threads::{Buffers, SystemCall, Thread, field};
 
+pub(crate) use self::completions::{NextEvent, Verdict};
 use super::{Intent, Placement, Sought, Source, length_of};
 
 /// Both kinds of description are this many 64-bit words long.
@@ -65,7 +68,8 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
             Placement::AtOffset => description.offset == Some(piece.bytes.start),
             Placement::AtEnd | Placement::Unknown => !piece.may_continue,
         };
-        let source = (is_aio && is_first).then_some(Source::new(buffers, call));
+        let appends = placement == Placement::AtEnd;
+        let source = (is_aio && is_first).then_some(Source { appends, ..Source::new(buffers, call) });
         let seems_to_go_on = placement == Placement::AtOffset
             && matches!((description.offset, buffers), (Some(start), Buffers::One { length, .. }) if start.saturating_add(length) > piece.bytes.end);
         Some(Intent { placement, buffers: Some(buffers.count()), seems_to_go_on, call: None, source })
@@ -83,6 +87,7 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
         Some(Source {
             has_twins: true,
             may_be_longer: one.may_be_longer || order.is_ne(),
+            appends: one.appends && other.appends,
             ..shorter
         })
     };
