@@ -38,9 +38,9 @@ even if the other choice has a bug of its own.
 
 | Case | Verdict | Evidence |
 | --- | --- | --- |
-| `killed-batch-of-unequal-aio-appends-is-torn` | **As on a disk.** | ext4 was left with 71,303,168 bytes after appends of 64 and 128 MiB. No mount crashes, and Tarn cannot tell which call a piece is of. |
-| `killed-untraced-write-is-torn` | **As on a disk.** | ext4 was left with 4 MiB of a write of 128. A call of 4 MiB that returned sends the same requests, so Tarn cannot tell. |
-| `killed-write-beside-more-stores-than-a-savepoint-holds` | **As on a disk.** | Its proposer saw ext4 tear it. In our seven runs ext4 held, and the one that we looked into had finished the write before the kill. Without the wait for the write-back, the kill came in time and left 417,333,248 bytes of 512 MiB unwritten. Tarn knows when it gives the savepoint up, but could refuse only by losing another program's stores. |
+| `killed-batch-of-unequal-aio-appends-is-torn` | **Does not stand.** | The ring of completions [tells which call a piece is of](bugs/killed-first-of-unequal-aio-appends-is-torn.md). |
+| `killed-untraced-write-is-torn` | **Impossible.** | `fuse_direct_io` keeps a call's length in a local count, and its loop ends alike when that is used up and when a piece fails. Take a call of 128 MiB that is killed after four, and a call of 4 MiB that returns, whose program is killed in the first piece of its next. Both send the same requests and withdraw one, and the first must go while the second must stay. `syscall`, `mem`, `stack` and `io` in `/proc` all need the right to trace. So the daemon cannot tell that it is in this case, and could refuse only by giving every large write a short count. ext4 was left with 4 MiB too. |
+| `killed-write-beside-more-stores-than-a-savepoint-holds` | **Does not stand.** | ext4 tears it too, but the bound was Tarn's own, and [has gone](bugs/store-over-a-killed-write-is-saved-in-part.md). |
 | `read-across-a-compaction-mixes-two-commits` | **Does not stand.** | On ext4 too, one read began with `old` and ended with `new`. But Tarn can tell, and now [starts over](bugs/read-across-a-compaction-mixes-two-commits.md). |
 | `small-io-uring-read-mixes-two-commits` | **As on a disk.** | Beside a loop of overwrites, the 37th read on ext4 gave 36 old bytes and 164 new ones. The second request looks like a new call. |
 | `readers-unlock-publishes-half-a-rewrite`, `own-users-reader-publishes-an-emptied-file`, `writers-widening-chmod-publishes-half-a-rewrite`, `close-beside-page-faults-publishes-half-a-rewrite` | **As on a disk.** | All four fail on ext4, as do their controls. Only whole calls that have returned are shown, and the old bytes went by the program's own `O_TRUNC`. |
