@@ -26,6 +26,7 @@ use futures::FutureExt;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
+use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
 
 use super::{Mirror, first};
@@ -199,6 +200,10 @@ impl<D: Driver> Mirror<D> {
     }
 
     async fn outlast_if_false(&self, thread: Thread, name: &CachedName) -> Result<()> {
+        // A move has made it up, so it is on no program's path. Its record only waits for the node's next name.
+        if name.dentry.name.len() >= NAME_BYTES {
+            return Ok(());
+        }
         let withdraw_if_false = async {
             if !self.is_true(name).await? || name.is_condemned() {
                 self.withdraw_once_overdue(thread, name).await?;
