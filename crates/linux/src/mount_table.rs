@@ -134,7 +134,11 @@ impl MountEntry {
             rustix::fs::open(&self.directory, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         self.check_device(&root, Path::new(""))?;
         let link = format!("/proc/self/fd/{}", root.as_raw_fd());
-        Ok(rustix::mount::unmount(link, flags | UnmountFlags::DETACH)?)
+        let call = || rustix::mount::unmount(&link, flags | UnmountFlags::DETACH);
+        call()?;
+        // If another has just been put on top, that call has taken only that one. It fails once this one has gone.
+        while call().is_ok() {}
+        Ok(())
     }
 
     /// Removes the mount if it is idle. A descriptor would keep it busy, so this must go by path.
