@@ -228,10 +228,10 @@ impl Peer {
         self.record.end.is_some_and(|end| end.sealed)
     }
 
-    /// Whether it is suspended, and nothing is left of it to resume.
+    /// Whether it is suspended, and nothing is left of it to resume. A closed port does not show that, since it may be a firewall's.
     pub(super) fn has_crashed(&self) -> bool {
         self.standing == Standing::Suspended
-            && (self.is_gone || self.is_said_gone)
+            && (self.is_dead || self.is_disowned || self.seems_dead || self.is_said_gone)
             && self.resumption.is_none()
     }
 
