@@ -22,7 +22,8 @@ use tarn_estate::{Id, Section};
 
 use crate::context::Context;
 use crate::errno::require;
-use crate::limits::BATCHES_MAX;
+use crate::limits::BATCHES;
+use crate::shares::{Shares, Slot};
 use crate::{Errno, Handle, Result};
 
 /// The number by which a process shows that it belongs to a batch.
@@ -71,6 +72,7 @@ struct Batch {
     /// mapping are refused, the kernel fails the close by itself, and this mount never hears of it.
     opened: BTreeSet<Handle>,
     has_lost_writes: bool,
+    _slot: Option<Slot>,
 }
 
 /// The commands that are running under `tarn batch` or `tarn run`.
@@ -82,12 +84,13 @@ pub struct Batches {
     gated: RwLock<BTreeMap<BatchTag, (Handle, Spell)>>,
     /// How many those are. It spares a mount with no run the lock.
     gated_count: AtomicUsize,
+    shares: Shares,
 }
 
 impl Batches {
     pub(crate) fn new(context: Arc<Context>) -> Self {
-        let (running, gated, gated_count) = Default::default();
-        Self { context, running, gated, gated_count }
+        let (running, gated, gated_count, shares) = Default::default();
+        Self { context, running, gated, gated_count, shares }
     }
 
     /// Begins a batch, which lasts until it is ended or `directory` is released. `outer` is the batch that its `maker` is in.
@@ -103,10 +106,11 @@ impl Batches {
         let spell = (kind == BatchKind::Run).then(|| self.context.mount.spell()).transpose()?;
         let Range { start, end } = BatchTag::RANGE;
         let tag = BatchTag(start + self.context.host.random() % (end - start));
+        let _slot = Some(self.shares.take(BATCHES).ok_or(Errno(libc::EAGAIN))?);
         let mut batches = self.running.lock();
         require(!batches.contains_key(&directory), libc::EBUSY)?;
-        require(batches.len() < BATCHES_MAX, libc::EAGAIN)?;
-        let batch = Batch { spell, maker: Some(maker), tag: Some(tag), outer, ..Batch::default() };
+        let batch =
+            Batch { spell, maker: Some(maker), tag: Some(tag), outer, _slot, ..Batch::default() };
         batches.insert(directory, batch);
         self.change_gated(|gated| {
             let run = spell.map(|spell| (directory, spell)).or_else(|| gated.get(&outer?).copied());

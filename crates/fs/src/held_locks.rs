@@ -1,6 +1,6 @@
 //! The advisory locks that this mount holds. A read fails if a lapse has taken one of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::{Mutex, MutexGuard};
 use tarn_coordination::{Life, Stake, Transaction};
@@ -11,6 +11,8 @@ use tarn_format::{FileLock, Ino};
 pub(crate) struct Holding {
     pub(crate) life: Life,
     pub(crate) exclusive: Vec<FileLock>,
+    /// The user whom its locks count against. An heir knows that only once the owner locks again.
+    pub(crate) payer: Option<u32>,
     pub(crate) _stake: Stake,
 }
 
@@ -55,6 +57,13 @@ impl Held {
             Some(it) => self.estate.put(Section::Locker, Id(ino.0, owner), || Some(it.life)),
             None => self.estate.remove(Section::Locker, Id(ino.0, owner)),
         }
+    }
+
+    /// The owners whose locks on `ino` count against `payer`.
+    pub(crate) fn owners_of(&self, ino: Ino, payer: Option<u32>) -> BTreeSet<u64> {
+        let held = self.lock();
+        let all = held.range((ino, 0)..=(ino, u64::MAX));
+        all.filter(|(_, holding)| holding.payer == payer).map(|((_, owner), _)| *owner).collect()
     }
 
     pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {

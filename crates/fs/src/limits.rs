@@ -7,6 +7,7 @@ use tarn_coordination::Transaction;
 
 use crate::Result;
 use crate::errno::require;
+use crate::shares::Limit;
 
 pub(crate) const NAME_BYTES_MAX: usize = 255;
 pub(crate) const FILE_BYTES_MAX: u64 = i64::MAX as u64;
@@ -22,20 +23,21 @@ pub(crate) const XATTR_LIST_BYTES_MAX: usize = 64 << 10;
 pub(crate) const XATTR_VALUES_BYTES_MAX: usize = 1 << 20;
 
 /// How many locks one file may have. They are one value, which every change of a lock rewrites.
-pub(crate) const LOCKS_MAX: usize = 4096;
+pub(crate) const LOCKS: Limit = Limit { each: 4096, all: 4 * 4096 };
 /// How many waiters for a file's locks get a place in its queue. The others race.
 pub(crate) const QUEUED_WAITERS_MAX: usize = 64;
 
 /// How many files and directories one mount may have open, at up to a kilobyte each.
-pub(crate) const HANDLES_MAX: usize = 1 << 19;
+pub(crate) const HANDLES: Limit = Limit { each: 1 << 19, all: 5 << 17 };
 
 /// How many separate runs of inode numbers an heir is told of as having lost writes.
 pub(crate) const LOST_RANGES_MAX: usize = 4096;
 
 /// How many commands may be running under `tarn batch` on one mount.
-pub(crate) const BATCHES_MAX: usize = 1024;
+pub(crate) const BATCHES: Limit = Limit { each: 1024, all: 4096 };
 /// How many directories of a volume may be marked as rebuildable.
-pub(crate) const MARKS_MAX: usize = 1024;
+pub(crate) const MARKS: Limit = Limit { each: 1024, all: MARKS_MAX };
+pub(crate) const MARKS_MAX: usize = 4096;
 
 /// How many of a file's fragments one transaction looks at, unless it is a commit.
 pub(crate) const FRAGMENTS_PER_PAGE: usize = 4096;

@@ -241,7 +241,7 @@ impl FileLocks {
             let mut locks = Locks::load(transaction, ino, request)?;
             // Unlocking the middle of a range makes two locks of one. The caller is told if there
             // is no room for that, and keeps the lock.
-            match locks.within_limit(Locks::remove_requested) {
+            match locks.within_limit(&self.held, ino, Locks::remove_requested) {
                 Ok(()) => self.store_locks(transaction, ino, locks).map(Ok),
                 Err(refusal) => Ok(Err(refusal)),
             }
@@ -288,7 +288,7 @@ impl FileLocks {
             let has_overtaken = manners.overtakes.is_some_and(|waiter| locks.dequeue(&waiter));
             let ahead = || locks.waiter_ahead().filter(|_| manners.defers);
             let Some(obstacle) = locks.conflict().or_else(ahead) else {
-                locks.within_limit(Locks::add_requested)?;
+                locks.within_limit(&self.held, ino, Locks::add_requested)?;
                 transaction.undo_on_failure();
                 return self.store_locks(transaction, ino, locks).map(Ok);
             };
@@ -325,6 +325,11 @@ impl FileLocks {
         )?;
         let _stake = transaction.confirm_with_lock(ino)?;
         let exclusive = locks.exclusive_locks_of_owner();
-        Ok(locks.owner_holds_any().then_some(Holding { life, exclusive, _stake }))
+        Ok(locks.owner_holds_any().then_some(Holding {
+            life,
+            exclusive,
+            payer: locks.payer(),
+            _stake,
+        }))
     }
 }

@@ -19,10 +19,12 @@ pub(crate) use self::succession::Inherited;
 use crate::account::Account;
 use crate::baseline::until_truncated;
 use crate::errno::require;
-use crate::limits::HANDLES_MAX;
+use crate::limits::HANDLES;
 use crate::losses::{HandleLosses, Losses};
 use crate::lost_pages::LostPages;
 use crate::openers::Openers;
+use crate::shares::Shares;
+pub(crate) use crate::shares::Slot;
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::{Errno, Handle, Result, Stat};
@@ -101,16 +103,12 @@ pub(crate) struct OpenHandle {
     /// Present if it is open for writing.
     stake: Option<Stake>,
     _in_use: InUse,
-    _slot: Slot,
-}
-
-/// A place in the table of handles. A create takes it first, so that it cannot fail once it has made its name.
-pub(crate) struct Slot {
-    _counted: Arc<()>,
+    slot: Slot,
 }
 
 /// What a handle is made from.
 struct Opening {
+    /// A create takes it first, so that it cannot fail once it has made its name.
     slot: Slot,
     /// With whether it is a directory.
     inode: (Ino, bool),
@@ -126,6 +124,7 @@ pub(crate) struct OpenFiles {
     pub(crate) estate: Estate,
     registration: Arc<Registration>,
     tables: Mutex<Tables>,
+    slots: Shares,
     pub(crate) losses: Losses,
     doomed_entered_in: Mutex<Life>,
     /// Whether a member of a run and an outsider have the same directory open. It spares every request the lock.
@@ -139,8 +138,6 @@ struct Tables {
     files: BTreeMap<Ino, (Arc<OpenFile>, BTreeSet<Handle>)>,
     openers: Openers,
     handles_issued: u64,
-    /// Each [`Slot`] has a reference.
-    slots: Arc<()>,
     /// Whether the mount is ending, and so gives out no more slots.
     is_closed: bool,
 }
@@ -260,13 +257,9 @@ impl OpenHandle {
 }
 
 impl Tables {
-    fn slots_taken(&self) -> usize {
-        Arc::strong_count(&self.slots) - 1
-    }
-
-    fn is_idle(&self) -> bool {
+    fn is_idle(&self, slots: &Shares) -> bool {
         let finished = self.handles.values().filter(|it| it.is_finished.load(Ordering::Relaxed));
-        self.slots_taken() == finished.count()
+        slots.total() == finished.count()
     }
 
     /// Writers of different lives never share a file: the kernel would mix their mapped pages, and
@@ -289,26 +282,21 @@ impl OpenFiles {
         Self { estate, registration, ..Self::default() }
     }
 
-    fn take_slot_anyway(&self) -> Slot {
-        Slot { _counted: self.tables.lock().slots.clone() }
-    }
-
     pub(crate) fn take_slot(&self) -> Result<Slot> {
-        let tables = self.tables.lock();
-        require(!tables.is_closed, libc::ENOTCONN)?;
-        require(tables.slots_taken() < HANDLES_MAX, libc::ENFILE)?;
-        Ok(Slot { _counted: tables.slots.clone() })
+        // In this order, a mount that is closed meanwhile either counts the slot or refuses it.
+        let slot = self.slots.take(HANDLES).ok_or(Errno(libc::ENFILE))?;
+        require(!self.tables.lock().is_closed, libc::ENOTCONN).map(|()| slot)
     }
 
     /// Whether no program has or is opening a handle.
     pub(crate) fn is_idle(&self) -> bool {
-        self.tables.lock().is_idle()
+        self.tables.lock().is_idle(&self.slots)
     }
 
     /// The same, and if so, none can be opened from now on.
     pub(crate) fn close_if_idle(&self) -> bool {
         let mut tables = self.tables.lock();
-        tables.is_closed |= tables.is_idle();
+        tables.is_closed |= tables.is_idle(&self.slots);
         tables.is_closed
     }
 
@@ -379,7 +367,7 @@ impl OpenFiles {
             whole_in: Mutex::default(),
             stake,
             _in_use: in_use,
-            _slot: slot,
+            slot,
         });
         tables.openers.add(handle, (ino, open.is_directory), opener);
         self.note_sharing(&tables.openers);

@@ -1,28 +1,23 @@
-//! A local file, in which spilled chunks wait out an outage.
+//! A local file, in which bytes wait when memory has no room for them.
 //!
-//! A `write` can wait for its uploads instead. But the kernel writes all of a mapping's stores back as an outage begins,
+//! A `write` waits for its uploads, but thousands can come at once. And the kernel writes all of a mapping's stores back as an outage begins,
 //! and a process that unmaps them can neither map memory nor start a thread until they are taken.
 
 use std::fs::File;
+use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tarn_format::Checksum;
 
 use crate::{Errno, Result};
 
 pub(crate) struct Parking {
     file: File,
-    taken: Mutex<Taken>,
-}
-
-/// Chunks come in one outage and leave soon after it, so places are used again only once all have left.
-#[derive(Default)]
-struct Taken {
-    chunks: usize,
-    end: u64,
+    taken: Mutex<RangeSet<u64>>,
 }
 
 /// A chunk's content in the file.
@@ -40,11 +35,12 @@ impl Parking {
 
     /// `None` if the file cannot take `content`, as when its disk is full.
     pub(crate) fn park(self: &Arc<Self>, content: &[u8]) -> Option<Parked> {
+        let size = NonZero::new(content.len() as u64)?.get();
         let offset = {
-            let taken = &mut *self.taken.lock();
-            taken.chunks += 1;
-            taken.end += content.len() as u64;
-            taken.end - content.len() as u64
+            let mut taken = self.taken.lock();
+            let start = taken.gaps(&(0..u64::MAX)).find(|gap| gap.end - gap.start >= size)?.start;
+            taken.insert(start..start + size);
+            start
         };
         let (length, checksum) = (content.len(), Checksum::of(content));
         let parked = Parked { parking: self.clone(), offset, length, checksum };
@@ -67,9 +63,8 @@ impl Parked {
 impl Drop for Parked {
     fn drop(&mut self) {
         let mut taken = self.parking.taken.lock();
-        taken.chunks -= 1;
-        if taken.chunks == 0 {
-            taken.end = 0;
+        taken.remove(self.offset..self.offset + self.length as u64);
+        if taken.is_empty() {
             // This only gives the disk its room back.
             let _ = self.parking.file.set_len(0);
         }

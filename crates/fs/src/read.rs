@@ -7,8 +7,9 @@
 mod committed;
 mod holes;
 mod layout;
+mod room;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::pin::pin;
@@ -26,6 +27,7 @@ use tokio::task::yield_now;
 
 use self::layout::LAYOUTS_BYTES_MAX;
 pub use self::layout::Layout;
+use self::room::{CHUNKS_HELD_MAX, Room};
 use crate::context::Context;
 use crate::errno::require;
 use crate::extents::{self, Located};
@@ -38,8 +40,6 @@ use crate::streams::{Ahead, Streams};
 use crate::{Errno, Handle, Result, inode, orphans};
 
 const READ_AHEAD_EXTENTS_MAX: usize = 256;
-/// A read of more fills than this copies each out of its chunk at once, and lets go of the chunk.
-const CHUNKS_HELD_MAX: usize = 4;
 /// Each peek can cost the decoding of a chunk, which the fills of a larger read share.
 const PEEKED_FILLS_MAX: usize = 2;
 
@@ -94,12 +94,13 @@ pub struct Reads {
     locks: Arc<Held>,
     streams: Streams,
     layouts_room: Arc<Semaphore>,
+    room: Room,
 }
 
 impl Reads {
     pub(crate) fn new(context: Arc<Context>, locks: Arc<Held>) -> Self {
         let layouts_room = Arc::new(Semaphore::new(LAYOUTS_BYTES_MAX));
-        Self { context, locks, streams: Streams::default(), layouts_room }
+        Self { context, locks, streams: Streams::default(), layouts_room, room: Room::default() }
     }
 
     /// Up to `length` bytes from `offset`.
@@ -347,6 +348,14 @@ impl Reads {
 
     async fn assemble(&self, plan: Plan) -> Result<Bytes, Failure> {
         let Plan { range, fills, manner, .. } = plan;
+        let length = (range.end - range.start) as usize;
+        let chunks = BTreeSet::from_iter(fills.iter().filter_map(|(_, fill)| fill.chunk()));
+        let _room = match (chunks.is_empty(), manner) {
+            (true, _) => None,
+            // It has its one chunk only for a moment, and thousands of small files may be wanted at once.
+            (_, Manner::Whole) => Some(self.room.take(length, 0).await),
+            _ => Some(self.room.take(length, chunks.len()).await),
+        };
         let copies = fills.len() > CHUNKS_HELD_MAX;
         // Scattered writes can cut one chunk into thousands of fills, which must not each decode it.
         let (mut groups, mut group_of) = (Vec::<Vec<_>>::new(), BTreeMap::new());
@@ -376,7 +385,6 @@ impl Reads {
         let groups = try_join_all(groups.into_iter().map(fetch)).await?;
         let mut parts = Vec::from_iter(groups.into_iter().flatten());
         parts.sort_by_key(|(order, ..)| *order);
-        let length = (range.end - range.start) as usize;
         if let [(_, 0, only)] = &parts[..]
             && only.len() == length
         {

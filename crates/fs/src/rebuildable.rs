@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_chunks::ReadError;
 use tarn_coordination::Transaction;
@@ -14,7 +15,7 @@ use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, RebuildableMark, Valu
 
 use crate::context::Context;
 use crate::errno::require;
-use crate::limits::{ANCESTORS_MAX, MARKS_MAX};
+use crate::limits::{ANCESTORS_MAX, MARKS, MARKS_MAX};
 use crate::{Errno, Result, inode};
 
 const RECENT_NAMES: u64 = 1024;
@@ -76,7 +77,7 @@ impl Rebuildable {
                 let entry: Entry = transaction.get(&entry)?.ok_or(Errno(libc::ENOENT))?;
                 let owner = inode::load_directory(transaction, entry.ino)?.uid;
                 require(may_act_as(owner), libc::EPERM)?;
-                make_room_for(transaction, &key)?;
+                make_room_for(transaction, &key, owner.into())?;
                 transaction.put(key.clone(), &u64::from(owner));
                 inode::touch_root(transaction)
             })
@@ -180,21 +181,24 @@ fn is_within_mark(transaction: &mut Transaction<'_>, mut directory: Ino) -> Resu
     Ok(false)
 }
 
-/// If the volume has all the marks that it may, drops those whose parent has been removed.
-fn make_room_for(transaction: &mut Transaction<'_>, new: &Key) -> Result<()> {
-    let marks = transaction.scan(&RebuildableMark::all(), MARKS_MAX)?;
-    if marks.len() < MARKS_MAX || marks.iter().any(|(key, _)| key == new) {
+/// If `owner` has all the marks that they may, drops those whose parent has been removed.
+fn make_room_for(transaction: &mut Transaction<'_>, new: &Key, owner: u64) -> Result<()> {
+    let (marks, owner) = (transaction.scan(&RebuildableMark::all(), MARKS_MAX)?, owner.encode());
+    let has_room = |marks: &[(Key, Bytes)]| {
+        MARKS.admits(marks.len(), || marks.iter().filter(|(_, it)| *it == owner).count())
+    };
+    if has_room(&marks) || marks.iter().any(|(key, _)| key == new) {
         return Ok(());
     }
-    let mut has_room = false;
-    for (key, _) in marks {
+    let mut kept = Vec::new();
+    for (key, value) in marks {
         let parent = RebuildableMark::from_key(&key).map_or(Ino(0), |mark| mark.parent);
-        if transaction.get::<Attributes>(&Key::first_of(parent))?.is_none_or(|it| it.links == 0) {
-            transaction.delete(key);
-            has_room = true;
+        match transaction.get::<Attributes>(&Key::first_of(parent))? {
+            Some(Attributes { links: 1.., .. }) => kept.push((key, value)),
+            _ => transaction.delete(key),
         }
     }
-    require(has_room, libc::ENOSPC)
+    require(has_room(&kept), libc::ENOSPC)
 }
 
 /// `None` if the entry's directory has been removed, or is too deep for a mark to count.

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
-use crate::parking::Parking;
+use crate::parking::{Parked, Parking};
 use crate::spilled::{MemoryShare, MemoryUse, Spilled, SpilledBytes, Upload};
 use crate::staged::Staged;
 use crate::{Errno, Result};
@@ -83,6 +83,11 @@ impl Spiller {
 
     pub(crate) fn park_in(&self, file: File) {
         self.parking.get_or_init(|| Parking::new(file));
+    }
+
+    /// Puts `content` on the cache's disk, if that can take it.
+    pub(crate) fn park(&self, content: &[u8]) -> Option<Parked> {
+        self.parking.get()?.park(content)
     }
 
     /// Spills `file` if it holds too much. The caller has its turn.
@@ -265,7 +270,9 @@ impl Spiller {
         let spares_memory = file.staged.lock().uploads.len() >= PACKS_KEPT_IN_MEMORY
             || self.usage.bytes.load(Ordering::Relaxed) > TOTAL_MEMORY_HIGH / 2;
         let is_stuck = self.uploads.available_permits() == 0 && file.staged.lock().is_out_of_touch;
-        let parking = self.parking.get().filter(|_| is_stuck);
+        // Any number of writes may have been admitted before there was no more room.
+        let is_overfull = self.usage.waiting_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX;
+        let parking = self.parking.get().filter(|_| is_stuck || is_overfull);
         let (store, reader) = (self.store.clone(), self.context.mount.reader().clone());
         let (host, usage) = (self.context.host.clone(), self.usage.clone());
         let (turns, failing_since) = (self.uploads.clone(), self.failing_since.clone());

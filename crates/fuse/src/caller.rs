@@ -12,7 +12,7 @@
 
 use rustix::thread::CapabilitySet;
 use tarn_format::Attributes;
-use tarn_fs::{BatchTag, Batches};
+use tarn_fs::{BatchTag, Batches, CallerId, User};
 use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::id_maps::{self, IdMaps, Mappable};
@@ -71,6 +71,11 @@ impl Caller {
             own_calls.node_of(thread).map_or(Origin::Program, Origin::Own)
         };
         Self { thread, user, group, origin, mappable }
+    }
+
+    /// Whose shares of the mount's limits it uses.
+    pub(crate) fn payer(self) -> User {
+        User { id: self.user, container_owner: |CallerId(thread)| Thread(thread).namespace_owner() }
     }
 
     /// How it sees the volume's ids, unless that is as they are.

@@ -241,7 +241,7 @@ impl<'a> Exchange<'a> {
         let overdue = dispatcher.queues.overdue_for_page_of(heading);
         let hurry = (!overdue.is_empty()).then(|| Box::pin(hurry_for(overdue, heading.thread)));
         let work = OptionFuture::from(hurry).then(|_| work);
-        let work = CallerId(heading.thread.0).run(party.run(work));
+        let work = CallerId(heading.thread.0).run(self.caller.payer().run(party.run(work)));
         let mut work = Box::pin(match began {
             Some(began) => began.run(work).left_future(),
             None => work.right_future(),

@@ -5,6 +5,7 @@
 //! but never calls `tokio::spawn`, reads a system clock or iterates over a `HashMap`. Nor does it
 //! use tokio's `watch`, or a `select!` that is not `biased`: both wake in a random order.
 
+mod allowances;
 pub mod blocking;
 mod moment;
 mod network;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 
+pub use allowances::Allowances;
 pub use moment::Moment;
 pub use network::{Channel, DialError, Link, Network, Outlet, Secret, machine_of};
 pub use task::Task;

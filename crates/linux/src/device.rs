@@ -8,12 +8,12 @@
 
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
     fsconfig_set_string, fsmount, fsopen,
@@ -29,6 +29,10 @@ const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// How many threads may work on one kind of [`Errand`] at once.
 const THREADS_MAX: usize = 512;
+
+/// Each thread closes its copies of these, and so has room for its errand even if the daemon has no descriptor free.
+static SPARES: LazyLock<Vec<OwnedFd>> =
+    LazyLock::new(|| (0..4).flat_map(|_| eventfd(0, EventfdFlags::CLOEXEC)).collect());
 
 /// What a thread is started for. Callers decide how many are needed and for how long, so each kind
 /// has a limit. The limits are separate, since a thread of one kind may wait for one of another.
@@ -110,6 +114,7 @@ pub(crate) struct Errands<const N: usize> {
 
 impl<const N: usize> Errands<N> {
     pub(crate) fn new(devices: [RawFd; N]) -> Self {
+        LazyLock::force(&SPARES);
         Self { devices, places: std::array::from_fn(|_| Arc::new(Semaphore::new(THREADS_MAX))) }
     }
 
@@ -133,6 +138,8 @@ impl<const N: usize> Errands<N> {
         let job = Arc::new(Mutex::new(Some(move || {
             // SAFETY: it closes nothing, and only gives this thread a table of descriptors of its own.
             unsafe { close_apart(u32::MAX) };
+            // SAFETY: nothing uses them.
+            SPARES.iter().for_each(|spare| unsafe { close_apart(spare.as_raw_fd() as u32) });
             work(Copies(devices)).map(|outcome| end.send(outcome));
             drop(place);
         })));

@@ -14,6 +14,7 @@ use linux_raw_sys::general::{
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use zerocopy::IntoBytes;
 
+use crate::descriptors::look;
 use crate::mount_table::MountEntry;
 use crate::threads::Thread;
 
@@ -36,12 +37,16 @@ pub(crate) fn feature(protocol_minor: u32) -> io::Result<u64> {
 /// The filesystem ids of `thread`. Unlike `/proc`, this takes no hold on its memory, whose release could wait for us.
 pub fn user_and_group(thread: Thread) -> Option<(u32, u32)> {
     let flags = PidfdFlags::from_bits_retain(libc::PIDFD_THREAD);
-    let handle = pidfd_open(Pid::from_raw(thread.0 as i32)?, flags).ok()?;
-    // SAFETY: it consists of integers.
-    let mut info: libc::pidfd_info = unsafe { std::mem::zeroed() };
-    // SAFETY: the number says how large `info` is, and the kernel keeps within that.
-    let result = unsafe { libc::ioctl(handle.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info) };
-    (result == 0).then_some((info.fsuid, info.fsgid))
+    let pid = Pid::from_raw(thread.0 as i32)?;
+    look(|| {
+        let handle = pidfd_open(pid, flags)?;
+        // SAFETY: it consists of integers.
+        let mut info: libc::pidfd_info = unsafe { std::mem::zeroed() };
+        // SAFETY: the number says how large `info` is, and the kernel keeps within that.
+        let result =
+            unsafe { libc::ioctl(handle.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info) };
+        Ok((result == 0).then_some((info.fsuid, info.fsgid)))
+    })?
 }
 
 /// A connection that allows id-mapped mounts, by its device number.
@@ -84,12 +89,13 @@ impl Mappable {
 
     fn all_maps_of(self, thread: Thread) -> Option<Vec<IdMaps>> {
         let path = thread.is_visible().then(|| format!("/proc/{}/ns/mnt", thread.0))?;
-        let (file, mut namespace) = (File::open(path).ok()?, 0u64);
-        // SAFETY: it writes one such number.
-        if unsafe { libc::ioctl(file.as_raw_fd(), libc::NS_GET_MNTNS_ID, &raw mut namespace) } != 0
-        {
-            return None;
-        }
+        let namespace = look(|| {
+            let (file, mut namespace) = (File::open(&path)?, 0u64);
+            // SAFETY: it writes one such number.
+            let result =
+                unsafe { libc::ioctl(file.as_raw_fd(), libc::NS_GET_MNTNS_ID, &raw mut namespace) };
+            Ok((result == 0).then_some(namespace))
+        })??;
         let mut mounts = vec![0; MOUNTS_MAX];
         let count = ask(__NR_listmount, namespace, LSMT_ROOT as u64, 0, &mut mounts).ok()?;
         let (mut words, mut found) = (vec![0; DESCRIPTION_WORDS], Vec::new());

@@ -6,6 +6,7 @@
 //! | [`channel`], [`request`], [`readers`], [`scope`] | Taking the kernel's requests to a [`readers::Server`], and sending its replies. |
 //! | [`missing_requests`] | Which requests the kernel has withdrawn, because their callers were killed. |
 //! | [`threads`] | What `/proc` shows of whoever made a request. |
+//! | [`descriptors`] | Looking there even when no descriptor is free. |
 //! | [`mappers`] | Which processes may have a writable mapping on another daemon's mount. |
 //! | [`notifier`], [`own_calls`] | Acting on the kernel: by notifications, and by system calls on our own mount. |
 //! | [`device`] | Threads for those actions, which may get stuck inside the kernel. |
@@ -16,6 +17,7 @@
 pub mod bequest;
 pub mod channel;
 pub mod dentry;
+pub mod descriptors;
 pub mod device;
 pub mod id_maps;
 mod intake;

@@ -11,7 +11,6 @@ mod tripwire;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
-use std::os::fd::RawFd;
 use std::os::unix::fs::DirEntryExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -31,6 +30,7 @@ pub use self::shares::Shares;
 pub use self::status::{Program, Status};
 pub use self::system_calls::SystemCall;
 pub use self::tripwire::Tripwire;
+use crate::descriptors::{list, look};
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -46,7 +46,7 @@ const INOTIFY_INSTANCES_MAX: usize = 128;
 
 /// A `/proc` that was mounted for another pid namespace would show other threads under our ids.
 static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let status = look(|| fs::read_to_string("/proc/self/status")).unwrap_or_default();
     field(&status, "NSpid:").is_some_and(|ids| ids == process::id().to_string())
 });
 
@@ -82,8 +82,7 @@ impl Thread {
 
     /// The same, each with a number that tells it from an earlier process that had its id.
     pub fn births() -> impl Iterator<Item = (Self, u64)> {
-        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        entries.filter_map(|it| Some((Self(it.file_name().to_str()?.parse().ok()?), it.ino())))
+        numbered_entries("/proc").into_iter().flatten().map(|(id, ino)| (Self(id), ino))
     }
 
     /// Whether it could be any thread. All callers outside our pid namespace have the id 0, and may only read.
@@ -236,9 +235,21 @@ impl Thread {
     /// A link to its working directory, its root and each file that it has open.
     pub(crate) fn open_places(self) -> impl Iterator<Item = PathBuf> {
         let directories = ["cwd", "root"].into_iter().filter_map(move |name| self.path_of(name));
-        let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
-        let files = entries.into_iter().flatten().flatten().map(|entry| entry.path());
-        directories.map(PathBuf::from).chain(files)
+        let numbers = self.descriptors().into_iter().flatten();
+        let files = numbers.filter_map(move |number| self.path_of(&format!("fd/{number}")));
+        directories.chain(files).map(PathBuf::from)
+    }
+
+    /// The numbers of its descriptors.
+    fn descriptors(self) -> Option<impl Iterator<Item = u32>> {
+        Some(numbered_entries(&self.path_of("fd")?)?.into_iter().map(|(number, _)| number))
+    }
+
+    /// Those whose links begin with `kind`.
+    fn descriptors_of(self, kind: &'static str) -> impl Iterator<Item = u32> {
+        self.descriptors().into_iter().flatten().filter(move |number| {
+            matches!(self.link_of(*number), Some(Ok(link)) if link.to_string_lossy().starts_with(kind))
+        })
     }
 
     /// Whether we may look at its descriptors, which takes the same right as a look at its working directory.
@@ -269,32 +280,27 @@ impl Thread {
         field(&self.read("limits")?, "Max file size")?.split(' ').next()?.parse().ok()
     }
 
-    /// The `fdinfo` of each of its process's inotify instances, which has a line for every watch.
-    pub fn inotify_tables(self) -> impl Iterator<Item = BufReader<File>> {
+    /// The lines of the `fdinfo` of each of its process's inotify instances, which has one for every watch.
+    pub fn inotify_tables(self) -> impl Iterator<Item = impl Iterator<Item = String>> {
         let thread = self.or_survivor();
-        let entries = thread.path_of("fd").and_then(|path| fs::read_dir(path).ok());
         let mut seen = Vec::new();
-        entries.into_iter().flatten().flatten().filter_map(move |entry| {
-            fs::read_link(entry.path()).ok().filter(|it| it.as_os_str() == "anon_inode:inotify")?;
-            let number = entry.file_name().to_str()?.parse().ok()?;
+        thread.descriptors_of("anon_inode:inotify").filter_map(move |number| {
             if seen.iter().any(|other| thread.are_duplicates(number, *other)) {
                 return None;
             }
             if seen.len() < INOTIFY_INSTANCES_MAX {
                 seen.push(number);
             }
-            File::open(thread.path_of(&format!("fdinfo/{number}"))?).ok().map(BufReader::new)
+            thread.lines(&format!("fdinfo/{number}"))
         })
     }
 
     /// Whether descriptors have been sent to one of its sockets, and not yet received.
     pub fn is_being_sent_descriptors(self) -> bool {
         let thread = self.or_survivor();
-        let entries = thread.path_of("fd").and_then(|path| fs::read_dir(path).ok());
-        entries.into_iter().flatten().flatten().any(|entry| {
-            let info = || thread.read(&format!("fdinfo/{}", entry.file_name().to_str()?));
-            fs::read_link(entry.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:"))
-                && info().is_some_and(|info| field(&info, "scm_fds:").is_some_and(|it| it != "0"))
+        thread.descriptors_of("socket:").any(|number| {
+            let info = thread.read(&format!("fdinfo/{number}"));
+            info.is_some_and(|info| field(&info, "scm_fds:").is_some_and(|it| it != "0"))
         })
     }
 
@@ -303,13 +309,12 @@ impl Thread {
         if self.state() != Some('Z') {
             return self;
         }
-        let entries = fs::read_dir(format!("/proc/{}/task", self.0)).into_iter().flatten();
-        let ids = entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        ids.map(Self).find(|thread| *thread != self).unwrap_or(self)
+        let entries = numbered_entries(&format!("/proc/{}/task", self.0)).into_iter().flatten();
+        entries.map(|(id, _)| Self(id)).find(|thread| *thread != self).unwrap_or(self)
     }
 
     /// Whether two of its descriptors are known to share one open file.
-    fn are_duplicates(self, one: RawFd, other: RawFd) -> bool {
+    fn are_duplicates(self, one: u32, other: u32) -> bool {
         const KCMP_FILE: libc::c_int = 0;
         let [one, other] = [one, other].map(libc::c_long::from);
         // SAFETY: it takes only numbers.
@@ -318,7 +323,7 @@ impl Thread {
 
     /// A path to wherever it sees `mount`, which may be in another namespace.
     pub fn mount_points(self, mount: &MountEntry) -> Vec<PathBuf> {
-        let table = self.path_of("mountinfo").and_then(|path| fs::read(path).ok());
+        let table = self.path_of("mountinfo").and_then(|path| look(|| fs::read(&path)));
         let Some((root, table)) = self.path_of("root").zip(table) else { return Vec::new() };
         let below_root = |directory| OsString::from_iter([(&root).into(), directory]).into();
         mount.directories_in(&table).into_iter().map(below_root).collect()
@@ -326,9 +331,7 @@ impl Thread {
 
     /// Its `mountinfo`, unless that has `bytes_max` or more.
     pub fn mount_table(self, bytes_max: u64) -> Option<Vec<u8>> {
-        let (file, mut table) = (fs::File::open(self.path_of("mountinfo")?).ok()?, Vec::new());
-        let length = file.take(bytes_max).read_to_end(&mut table).ok()?;
-        ((length as u64) < bytes_max).then_some(table)
+        self.read_start("mountinfo", bytes_max).filter(|table| (table.len() as u64) < bytes_max)
     }
 
     /// Its capabilities, which count within its own user namespace.
@@ -361,26 +364,32 @@ impl Thread {
 
     /// The start of each line of its `maps`. A program can make those as many and as long as it likes.
     pub fn mappings(self) -> Option<impl Iterator<Item = String>> {
-        let mut maps = BufReader::new(File::open(self.path_of("maps")?).ok()?);
-        Some(iter::from_fn(move || {
-            let mut line = Vec::new();
-            maps.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line).ok()?;
-            if *line.last()? != b'\n' {
-                maps.skip_until(b'\n').ok()?;
-            }
-            Some(String::from_utf8_lossy(&line).into_owned())
-        }))
+        self.lines("maps")
+    }
+
+    /// The start of each line of one of its files.
+    fn lines(self, name: &str) -> Option<impl Iterator<Item = String> + use<>> {
+        let path = self.path_of(name)?;
+        list(move || {
+            let mut file = BufReader::new(File::open(&path)?);
+            Ok(iter::from_fn(move || {
+                let mut line = Vec::new();
+                file.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line).ok()?;
+                if *line.last()? != b'\n' {
+                    file.skip_until(b'\n').ok()?;
+                }
+                Some(String::from_utf8_lossy(&line).into_owned())
+            }))
+        })
     }
 
     /// The first lines of a descriptor's `fdinfo`. There are none unless it is a file with a path,
     /// since those of an epoll instance, say, cost as much as its program likes.
     pub fn descriptor_info(self, descriptor: u32) -> Option<String> {
-        let mut info = String::new();
-        if !self.link_of(descriptor)?.is_ok_and(|link| link.is_relative()) {
-            let file = File::open(self.path_of(&format!("fdinfo/{descriptor}"))?).ok()?;
-            file.take(LINE_BYTES_MAX).read_to_string(&mut info).ok()?;
+        if self.link_of(descriptor)?.is_ok_and(|link| link.is_relative()) {
+            return Some(String::new());
         }
-        Some(info)
+        String::from_utf8(self.read_start(&format!("fdinfo/{descriptor}"), LINE_BYTES_MAX)?).ok()
     }
 
     /// The same for all its descriptors, if the daemon may inspect them.
@@ -388,9 +397,7 @@ impl Thread {
         let thread = self.or_survivor();
         // Root may list them even if it may not read them. This link is guarded as they are.
         fs::read_link(thread.path_of("root")?).ok()?;
-        let entries = fs::read_dir(thread.path_of("fd")?).ok()?.flatten();
-        let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        Some(numbers.filter_map(move |number| thread.descriptor_info(number)))
+        Some(thread.descriptors()?.filter_map(move |number| thread.descriptor_info(number)))
     }
 
     /// Whether its process has a descriptor through which it could write to an inode with the number `ino`.
@@ -411,11 +418,17 @@ impl Thread {
 
     /// One of its files in `/proc`.
     pub fn read(self, name: &str) -> Option<String> {
-        let (file, mut bytes) = (File::open(self.path_of(name)?).ok()?, Vec::with_capacity(4096));
-        // These files claim to be empty. `fs::read` would ask, and then take several small reads.
-        file.take(u64::MAX).read_to_end(&mut bytes).ok()?;
         // A thread's name may be any bytes.
-        Some(String::from_utf8_lossy(&bytes).into_owned())
+        Some(String::from_utf8_lossy(&self.read_start(name, u64::MAX)?).into_owned())
+    }
+
+    fn read_start(self, name: &str, bytes_max: u64) -> Option<Vec<u8>> {
+        let path = self.path_of(name)?;
+        look(|| {
+            // These files claim to be empty. `fs::read` would ask, and then take several small reads.
+            let mut bytes = Vec::with_capacity(bytes_max.min(4096) as usize);
+            File::open(&path)?.take(bytes_max).read_to_end(&mut bytes).map(|_| bytes)
+        })
     }
 
     /// A number that no later thread with its id has: that of its inode in `/proc`. It also changes if
@@ -441,16 +454,27 @@ impl OwnThread {
     /// Whether it is in a deep sleep, as for a lock or a locked page, and not waiting for a reply.
     /// One that cannot be seen counts as held up, or the wait would never end.
     pub fn is_held_up(&self) -> bool {
-        let status = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("status")).ok());
+        let status = self.read("status");
         status.is_none_or(|it| field(&it, "State:").is_some_and(|state| state.starts_with('D')))
     }
 
     /// The same, unless it is seen to be outside the system call `number`, as for a page fault on its way there.
     pub(crate) fn is_held_up_in(&self, number: libc::c_long) -> bool {
-        let line = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("syscall")).ok());
+        let line = self.read("syscall");
         line.is_none_or(|line| SystemCall::parse(&line).is_some_and(|call| call.number == number))
             && self.is_held_up()
     }
+
+    fn read(&self, name: &str) -> Option<String> {
+        let path = self.0.as_ref()?.join(name);
+        look(|| fs::read_to_string(&path))
+    }
+}
+
+/// The names in `directory` that are numbers, each with that of its inode.
+fn numbered_entries(directory: &str) -> Option<Vec<(u32, u64)>> {
+    let numbered = |it: fs::DirEntry| Some((it.file_name().to_str()?.parse().ok()?, it.ino()));
+    look(|| Ok(fs::read_dir(directory)?.flatten().filter_map(numbered).collect()))
 }
 
 /// The value on the line of a thread's `status` that begins with `name`.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{panic, process, thread};
 
 use futures::future::join_all;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::block_in_place;
 
@@ -38,6 +39,9 @@ pub(crate) fn on_few_cores<T>(work: impl Future<Output = T>) -> T {
 /// The runtime is never shut down. The threads that read the kernel's requests poll them until the
 /// process ends, and a timer panics if it is polled after its runtime has gone.
 pub(crate) fn until_exit<T>(count: u8, work: impl Future<Output = T>) -> T {
+    // A steward needs three descriptors for each mount.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let runtime =
         start(Builder::new_multi_thread().worker_threads(count.into()).thread_keep_alive(RELIEF));
     ManuallyDrop::new(runtime).block_on(work)

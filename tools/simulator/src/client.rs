@@ -293,9 +293,11 @@ impl Client {
         let filesystem = &self.filesystem;
         match edit {
             Edit::Write(at, data) => {
-                filesystem.writes.write(handle, Position::At(at), data.0).await?
+                filesystem.writes.write(handle, Position::At(at), data.0.into()).await?
             }
-            Edit::Append(data) => filesystem.writes.write(handle, Position::End, data.0).await?,
+            Edit::Append(data) => {
+                filesystem.writes.write(handle, Position::End, data.0.into()).await?
+            }
             Edit::Punch(at, length) => filesystem.writes.punch_hole(handle, at, length).await?,
             Edit::Truncate(size) => filesystem.writes.truncate(handle, size).await?,
         }

@@ -80,9 +80,10 @@ impl Batches {
         {
             let maker = maker.map(|(user, process)| BatchMaker { user, process });
             let (directory, tag, outer) = (Handle(number), tag.map(BatchTag), outer.map(BatchTag));
+            let _slot = Some(self.shares.inherit(maker.map(|it| it.user)));
             batches.insert(
                 directory,
-                Batch { spell, maker, tag, outer, has_lost_writes, ..Batch::default() },
+                Batch { spell, maker, tag, outer, has_lost_writes, _slot, ..Batch::default() },
             );
             let gate = gate.filter(|(run, _)| commands.contains_key(&Id::from(*run)));
             let gate = gate.map(|(run, spell)| (Handle(run), spell));

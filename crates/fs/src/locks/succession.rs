@@ -43,6 +43,7 @@ impl FileLocks {
         let holding = self.context.inspect(find).await?.map(|(life, exclusive)| Holding {
             life,
             exclusive,
+            payer: None,
             _stake: self.context.mount.inherit_stake(life, Some(ino)),
         });
         self.held.note((ino, owner), holding);

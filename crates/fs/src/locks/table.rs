@@ -5,7 +5,8 @@ use tarn_format::{FileLock, Ino, Key, LockFamily, Part, WriterId};
 
 use crate::Result;
 use crate::errno::require;
-use crate::limits::{LOCKS_MAX, QUEUED_WAITERS_MAX};
+use crate::held_locks::Held;
+use crate::limits::{LOCKS, QUEUED_WAITERS_MAX};
 
 /// A stretch of a file that somebody wants to lock or unlock.
 #[derive(Clone, Copy, Debug)]
@@ -73,11 +74,30 @@ impl Locks {
         transaction.put(Key::new(ino, Part::Locks), &all);
     }
 
-    /// Applies `change`. ENOLCK if that adds to the locks and leaves too many.
-    pub(super) fn within_limit(&mut self, change: fn(&mut Self)) -> Result<()> {
+    /// Applies `change`. ENOLCK if that adds to the locks on `ino`, and its user may have no more.
+    ///
+    /// A stored lock names no user, so each has a share on every mount.
+    pub(super) fn within_limit(
+        &mut self,
+        here: &Held,
+        ino: Ino,
+        change: fn(&mut Self),
+    ) -> Result<()> {
         let before = self.held.len();
         change(self);
-        require(self.held.len() <= LOCKS_MAX.max(before), libc::ENOLCK)
+        let own = || {
+            let mut owners = here.owners_of(ino, self.payer());
+            owners.insert(self.owner());
+            let ours = self.held.iter().filter(|lock| lock.writer == self.requested.writer);
+            ours.filter(|lock| owners.contains(&lock.owner)).count()
+        };
+        let total = self.held.len();
+        require(total <= before || LOCKS.admits(total - 1, || own() - 1), libc::ENOLCK)
+    }
+
+    /// Whom the owner's locks count against, once the change has been made.
+    pub(super) fn payer(&self) -> Option<u32> {
+        LOCKS.payer(self.held.len())
     }
 
     pub(super) fn owner(&self) -> u64 {

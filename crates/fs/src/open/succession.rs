@@ -36,6 +36,7 @@ struct HandleRecord {
     #[n(6)] losses: HandleLosses,
     #[n(7)] read_unsaved: Option<(u64, Option<u64>)>,
     #[n(8)] has_written: Option<bool>,
+    #[n(9)] payer: Option<u32>,
 }
 
 /// The handles that a predecessor had.
@@ -78,6 +79,7 @@ impl OpenHandle {
             read_unsaved,
             losses,
             spell,
+            slot,
             // These are recorded as `life` and `is_writable`.
             resumed: _,
             stake: _,
@@ -92,9 +94,8 @@ impl OpenHandle {
             // They only save time.
             stream: _,
             whole_in: _,
-            // They are taken afresh.
+            // It is taken afresh.
             _in_use: _,
-            _slot: _,
         } = self;
         let (life, losses) = (self.life(), losses.lock());
         file.estate.put(Section::Handle, handle.0, || HandleRecord {
@@ -107,6 +108,7 @@ impl OpenHandle {
             losses: losses.clone(),
             read_unsaved: *read_unsaved.lock(),
             has_written: Some(wrote_in.load(Relaxed) != 0),
+            payer: slot.payer,
         });
     }
 }
@@ -168,10 +170,11 @@ impl OpenFiles {
                 mut losses,
                 read_unsaved,
                 has_written,
+                payer,
             } = record;
             let stake = |life| is_writable.then(|| mount.inherit_stake(life, None));
             let opening = Opening {
-                slot: self.take_slot_anyway(),
+                slot: self.slots.inherit(payer),
                 inode: (ino, is_directory),
                 seen: Seen::default(),
                 opener: spell.map_or(Party::Outsider(None), Party::Member),

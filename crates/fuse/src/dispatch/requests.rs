@@ -192,7 +192,7 @@ impl Exchange<'_> {
                 let write = Write {
                     caller,
                     offset,
-                    data: Bytes::copy_from_slice(request.take_bytes(size)?),
+                    data: adapter.cache.filesystem.writes.receive(request.take_bytes(size)?),
                     is_from_mapping: write_flags & FUSE_WRITE_CACHE != 0,
                     is_copied: false,
                     drops_privileges: write_flags & FUSE_WRITE_KILL_SUIDGID != 0,

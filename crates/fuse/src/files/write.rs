@@ -12,11 +12,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustix::param::page_size;
 use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
-use tarn_fs::{Began, Errno, Filesystem, Handle, Position, Result, Timing};
+use tarn_fs::{Began, Errno, Filesystem, Handle, Payload, Position, Result, Timing};
 use tarn_linux::notifier::Notifier;
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Nodes, Receipt};
@@ -38,7 +37,7 @@ use crate::write_calls::Proof;
 pub(crate) struct Write {
     pub(crate) caller: Caller,
     pub(crate) offset: u64,
-    pub(crate) data: Bytes,
+    pub(crate) data: Payload,
     /// The bytes are dirty pages of a shared mapping, and so belong to no `write()` call.
     pub(crate) is_from_mapping: bool,
     /// The bytes are part of a `copy_file_range`, which cannot append.
@@ -86,8 +85,9 @@ impl Writes {
         if write.is_from_mapping {
             self.nodes.note_stores(file.ino);
             let Write { offset, data, .. } = write;
-            let length = data.len() as u32;
-            let write_back = Box::pin(self.write_back((handle, &file), offset, data));
+            let (length, data) = (data.len() as u32, data.into_bytes());
+            let write_back =
+                Box::pin(async { self.write_back((handle, &file), offset, data?).await });
             let end = offset + u64::from(length);
             if let Err(errno) = self.cache.holding_pages(file.ino, end, write_back).await {
                 // The kernel drops the stores either way, and would tell whoever next reads or closes the file.

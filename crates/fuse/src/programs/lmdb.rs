@@ -50,8 +50,10 @@ impl Lmdb {
         // Stores that change no byte leave no trace, as when the last user made no transaction.
         if filesystem.locks.ends_exclusive_lock(ino, request) && self.is_lock_file(handle).await? {
             // If this fails, as on a full volume, the stores may still do.
-            let _ =
-                filesystem.writes.write(handle, Position::At(0), Bytes::from_static(&MAGIC)).await;
+            let _ = filesystem
+                .writes
+                .write(handle, Position::At(0), Bytes::from_static(&MAGIC).into())
+                .await;
         }
         Ok(())
     }

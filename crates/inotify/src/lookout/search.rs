@@ -1,7 +1,6 @@
 //! Reading the watches of one user's processes from `/proc`.
 
 use std::collections::{HashMap, HashSet};
-use std::io::BufRead;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -224,7 +223,7 @@ pub(crate) fn watches_of(
     process: Thread,
     device: &str,
 ) -> impl Iterator<Item = ((Ino, NodeId), u32)> {
-    let lines = process.inotify_tables().flat_map(|table| table.lines().map_while(Result::ok));
+    let lines = process.inotify_tables().flatten();
     lines.filter(move |line| line.contains(device)).filter_map(|line| parse(&line))
 }
 

@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use zerocopy::IntoBytes;
 
 use super::{LOOK_INTERVAL, SystemCall, Thread, field};
+use crate::descriptors::look;
 
 /// How often to look at a thread that has sent its request, and not yet gone to sleep.
 const LOOKS_MAX: usize = 2_000;
@@ -173,9 +174,15 @@ impl Thread {
 
     /// Reads `count` 64-bit words of its process's memory.
     pub fn read_words(self, address: u64, count: usize) -> Option<Vec<u64>> {
-        let mut bytes = vec![0; count * size_of::<u64>()];
-        File::open(self.path_of("mem")?).ok()?.read_exact_at(&mut bytes, address).ok()?;
-        Some(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
+        self.words_in("mem", address, count)
+    }
+
+    fn words_in(self, name: &str, offset: u64, count: usize) -> Option<Vec<u64>> {
+        let path = self.path_of(name)?;
+        look(|| {
+            let mut words = vec![0_u64; count];
+            File::open(&path)?.read_exact_at(words.as_mut_bytes(), offset).map(|()| words)
+        })
     }
 
     /// The addresses of each of `buffers`.
@@ -226,15 +233,11 @@ impl Thread {
 
     /// Whether every entry that `pagemap` has for `parts` is seen to pass `test`.
     fn are_all_pages(self, parts: &[Range<u64>], test: fn(u64) -> bool) -> bool {
-        let Some(Ok(table)) = self.path_of("pagemap").map(File::open) else { return false };
         let size = rustix::param::page_size() as u64;
         parts.iter().all(|part| {
             let pages = part.start / size..part.end.div_ceil(size);
-            let mut entries = vec![0_u64; (pages.end - pages.start) as usize];
-            table
-                .read_exact_at(entries.as_mut_bytes(), pages.start * size_of::<u64>() as u64)
-                .is_ok()
-                && entries.into_iter().all(test)
+            let (offset, count) = (pages.start * size_of::<u64>() as u64, pages.count());
+            self.words_in("pagemap", offset, count).is_some_and(|it| it.into_iter().all(test))
         })
     }
 

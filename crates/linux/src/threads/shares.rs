@@ -1,21 +1,17 @@
 //! Each user's share of a kind of thread, so that none can take them all.
 
-use std::collections::BTreeMap;
 use std::fs::File;
-use std::iter::successors;
+use std::io;
 use std::os::fd::{AsRawFd, FromRawFd};
-use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tarn_host::Allowances;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Thread;
+use crate::descriptors;
 
 /// There is a share for each `Holder`, which is usually a user. The callers that cannot be seen have one between them.
-pub struct Shares<Holder = Option<u32>> {
-    size: usize,
-    holders: Mutex<BTreeMap<Holder, Weak<Semaphore>>>,
-}
+pub struct Shares<Holder = Option<u32>>(Allowances<Holder>);
 
 impl Shares {
     /// Waits for a place in the share of `thread`'s user.
@@ -32,27 +28,17 @@ impl Shares {
 impl<Holder: Ord> Shares<Holder> {
     /// Shares of `size` places each.
     pub const fn of(size: usize) -> Self {
-        Self { size, holders: Mutex::new(BTreeMap::new()) }
+        Self(Allowances::of(size))
     }
 
     /// Waits for a place in `holder`'s share.
     pub async fn take_for(&self, holder: Holder) -> OwnedSemaphorePermit {
-        self.share_of(holder).acquire_owned().await.expect("a share is never closed")
+        self.0.get(holder).acquire_owned().await.expect("a share is never closed")
     }
 
     /// The same, if there is one now.
     pub(crate) fn try_take_for(&self, holder: Holder) -> Option<OwnedSemaphorePermit> {
-        self.share_of(holder).try_acquire_owned().ok()
-    }
-
-    fn share_of(&self, holder: Holder) -> Arc<Semaphore> {
-        let mut holders = self.holders.lock();
-        holders.get(&holder).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let share = Arc::new(Semaphore::new(self.size));
-            holders.retain(|_, share| share.strong_count() > 0);
-            holders.insert(holder, Arc::downgrade(&share));
-            share
-        })
+        self.0.get(holder).try_acquire_owned().ok()
     }
 }
 
@@ -64,18 +50,25 @@ impl Thread {
         if self.is_between_programs() || self.shares_user_namespace()? {
             return None;
         }
-        let parent = |namespace: &File| {
-            // SAFETY: it takes no argument, and gives a new descriptor.
-            unsafe {
-                let parent = libc::ioctl(namespace.as_raw_fd(), libc::NS_GET_PARENT);
-                (parent >= 0).then(|| File::from_raw_fd(parent))
-            }
+        let path = self.path_of("ns/user")?;
+        descriptors::look(|| outermost_owner(File::open(&path)?)).filter(|owner| *owner != 0)
+    }
+}
+
+fn outermost_owner(mut namespace: File) -> io::Result<u32> {
+    let mut owner = 0_u32;
+    loop {
+        // SAFETY: it takes no argument.
+        let parent = unsafe { libc::ioctl(namespace.as_raw_fd(), libc::NS_GET_PARENT) };
+        if parent < 0 {
+            // The daemon's own namespace shows no parent.
+            let error = io::Error::last_os_error();
+            return if descriptors::is_shortage(&error) { Err(error) } else { Ok(owner) };
+        }
+        // SAFETY: it writes one user id, and `parent` is a new descriptor.
+        namespace = unsafe {
+            libc::ioctl(namespace.as_raw_fd(), libc::NS_GET_OWNER_UID, &raw mut owner);
+            File::from_raw_fd(parent)
         };
-        // The last of these is the daemon's own.
-        let lineage = Vec::from_iter(successors(File::open(self.path_of("ns/user")?).ok(), parent));
-        let (outermost, mut owner) = (lineage.iter().nth_back(1)?, 0_u32);
-        // SAFETY: it writes one user id, and leaves it alone if it fails.
-        unsafe { libc::ioctl(outermost.as_raw_fd(), libc::NS_GET_OWNER_UID, &raw mut owner) };
-        (owner != 0).then_some(owner)
     }
 }

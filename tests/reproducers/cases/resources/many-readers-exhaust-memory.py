@@ -1,13 +1,4 @@
-"""An ordinary user's small program makes the daemon take 2 GB, by reading 1 MiB from each of 9,000 threads while the store hiccups.
-
-Kind: crash-or-hang
-Needs: one ordinary fault (the store pauses for 3 s; with no pause the daemon reached 520 to 950 MiB)
-Promise: 114, a daemon stays under 1 GiB whatever a user does.
-Cause: only read. Every READ is begun at once. In `Reads::assemble` (fs/src/read.rs) each keeps up to CHUNKS_HELD_MAX decoded
-    chunks while it waits for its last. `Fetcher::claim` (chunks/src/fetcher.rs) bounds only guesses, and late answers queue too.
-Fix: have a read take its share of a bounded allowance before it fetches anything. Writes lack such a bound as well.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A daemon stays under 1 GiB while 9,000 threads each read 1 MiB, and the store pauses."""
 import os
 import subprocess
 import threading

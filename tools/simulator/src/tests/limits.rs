@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tarn_format::{Head, Ino, Kind};
-use tarn_fs::{Author, Errno, OpenMode, Trusted, XattrMode};
+use tarn_fs::{Author, Errno, OpenMode, Trusted, User, XattrMode};
 use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
@@ -150,6 +150,31 @@ fn a_mount_has_only_so_many_handles() {
         outcome = client.process.run(open_all).await.flatten();
     });
     assert_eq!(outcome, Some((1 << 19, Errno(libc::ENFILE))));
+}
+
+#[test]
+fn a_user_who_has_all_the_handles_that_they_may_leaves_some_to_another() {
+    let mut counts = None;
+    simulate(&Plan::calm(), 0, async |world| {
+        let client = mount(world).await;
+        let filesystem = client.filesystem.clone();
+        let open_all = async move {
+            let mut counts = [0; 2];
+            for (id, count) in (1..).zip(&mut counts) {
+                let user = User { id, container_owner: |_| None };
+                while user
+                    .run(filesystem.handles.open(Ino::ROOT, OpenMode::default()))
+                    .await
+                    .is_ok()
+                {
+                    *count += 1;
+                }
+            }
+            counts
+        };
+        counts = client.process.run(open_all).await;
+    });
+    assert_eq!(counts, Some([524_288, 104_858]));
 }
 
 /// A successor must read a lane's every slot before anybody is served.

@@ -76,7 +76,7 @@ impl Writes {
                     Write {
                         caller,
                         offset: to + done,
-                        data,
+                        data: data.into(),
                         is_from_mapping: false,
                         is_copied: true,
                         drops_privileges,

@@ -22,7 +22,7 @@ impl Writes {
     ) -> Result<u32> {
         let (piece, thread) = (meaning.piece, first.caller.thread);
         let open_flags = first.open_flags & !libc::O_DSYNC;
-        let template = Write { data: Bytes::new(), open_flags, ..first };
+        let template = Write { data: Bytes::new().into(), open_flags, ..first };
         let length = self.write_piece((handle, file), first, meaning).await?;
         let (mut end, mut is_whole) = (piece.bytes().end, !piece.may_have_sequel());
         while let Some(data) = file.write_calls.fetch_sequel().await {

@@ -1,0 +1,13 @@
+# Many readers exhausted a daemon's memory
+
+**Found by** a tester of limits.
+
+**How it showed.** An ordinary user's small program makes the daemon take 2 GB, by reading 1 MiB from each of 9,000 threads while the store hiccups.
+
+**Cause.** Every read began at once, and kept its decoded chunks until it had its last.
+
+**Fix.** A read takes room for its bytes and its chunks before it fetches any (`fs/src/read/room.rs`). A mount has 384 MiB of that, of which one user may have 256.
+
+**Cost.** One user has at most 85 to 128 reads of 1 MiB under way, or about 250 small ones of large files. The rest wait, even if their bytes are cached.
+
+**Test.** `many-readers-exhaust-memory`, and `waiting-reads-keep-little-in-memory`.
