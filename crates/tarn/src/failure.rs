@@ -225,7 +225,7 @@ impl From<VolumeError> for Failure {
             VolumeError::Probe(_) => {
                 "Tarn needs atomic If-None-Match and If-Match. Check that the endpoint supports both."
             }
-            VolumeError::Read(_) | VolumeError::Upkeep(_) | VolumeError::PartlyRestored(..) => return Self::new(error),
+            VolumeError::Read(_) | VolumeError::Upkeep(_) | VolumeError::PartlyRestored(..) | VolumeError::PartlyRekeyed(_) => return Self::new(error),
         })
     }
 }

@@ -62,6 +62,9 @@ pub enum VolumeError {
     /// A restore has failed, and could not take back what it had put in place.
     #[error("{0}. Some names may have been restored, and what they held is at {1}-NUMBER")]
     PartlyRestored(Box<Self>, PathBuf),
+    /// A rekey has failed after it had changed the volume's own head.
+    #[error("the volume has its new key, but its snapshots need this command again: {0}")]
+    PartlyRekeyed(Box<Self>),
     /// Its dead mounts' lanes could not be taken over.
     #[error(transparent)]
     Mount(#[from] MountError),

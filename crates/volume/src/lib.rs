@@ -35,6 +35,7 @@ mod retire;
 mod rollback;
 mod scratch;
 mod sizes;
+mod snapshot_directories;
 mod snapshot_name;
 mod snapshots;
 mod source;

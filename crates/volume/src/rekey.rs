@@ -1,12 +1,12 @@
 //! Giving a paused volume another server-side encryption for what it writes from now on.
 
-use tarn_format::{Encryption, Head, HeadError};
+use tarn_format::{Encryption, Head};
 use tarn_store::{Store, Version};
 
 use crate::VolumeError;
 use crate::abandonment::check_gone;
 use crate::head::read_head;
-use crate::snapshots::every_snapshot;
+use crate::snapshot_directories::every_snapshot;
 
 /// Has the head of a volume that is not mounted name `encryption`, and then those of its snapshots. No other object is rewritten.
 pub async fn rekey(store: Store, encryption: Encryption) -> Result<(), VolumeError> {
@@ -15,12 +15,18 @@ pub async fn rekey(store: Store, encryption: Encryption) -> Result<(), VolumeErr
     // A mount that has a steward does not read the head, and would go on with the old key.
     check_gone(&store, &stored, &old.members).await?;
     rename_key(&store, &stored.version, old, &encryption).await?;
-    // These include deleted ones that live on for their forks.
-    for (snapshot, _) in every_snapshot(&store).await? {
+    rekey_snapshots(&store, &encryption)
+        .await
+        .map_err(|error| VolumeError::PartlyRekeyed(error.into()))
+}
+
+/// These include deleted ones that live on for their forks. Nothing is written under one whose head is damaged.
+async fn rekey_snapshots(store: &Store, encryption: &Encryption) -> Result<(), VolumeError> {
+    for (snapshot, _) in every_snapshot(store).await? {
         let Some(stored) = read_head(&snapshot).await? else { continue };
         match Head::decode_in_any_phase(&stored.bytes) {
-            Err(HeadError::StandIn(_)) => {}
-            head => rename_key(&snapshot, &stored.version, head?, &encryption).await?,
+            Err(error) if !error.needs_another_build() => {}
+            head => rename_key(&snapshot, &stored.version, head?, encryption).await?,
         }
     }
     Ok(())

@@ -24,7 +24,7 @@ use crate::abandonment::is_abandoned;
 use crate::deletion::{after, delete_log, empty_log, list_doomed};
 use crate::head::read_head;
 use crate::pins::holder_of;
-use crate::snapshots::sweep_deleted_snapshots;
+use crate::snapshot_directories::sweep_deleted_snapshots;
 use crate::{Destroyed, VolumeError};
 
 const CACHE_BYTES: u64 = 64 << 20;

@@ -9,11 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
-use tarn_format::{ForkId, Head, HeadError, Phase, Stage, StandIn, WriterId};
+use tarn_format::{ForkId, Head, HeadError, Phase, WriterId};
 use tarn_host::Network;
 use tarn_store::{Object, Store, StoreError, Version};
 
-use crate::deletion::list_doomed;
 use crate::first_contact::read_first;
 use crate::fork::{Claim, Source, new_id};
 use crate::head::{read_head, swap};
@@ -113,7 +112,7 @@ pub async fn list_snapshots(store: &Store) -> Result<Vec<ListedSnapshot>, Volume
     }
     let describe = |name| async move {
         let named = Named::read(store, &name).await?.filter(Named::is_in_use);
-        let Some(Named { head, .. }) = named else { return Ok(None) };
+        let Some(Named { head, age, .. }) = named else { return Ok(None) };
         let state = match head.as_ref().map(|head| Head::decode(&head.bytes)) {
             None => SnapshotState::Damaged,
             Some(Ok(_)) => SnapshotState::Complete,
@@ -122,47 +121,10 @@ pub async fn list_snapshots(store: &Store) -> Result<Vec<ListedSnapshot>, Volume
             }
             Some(Err(_)) => SnapshotState::Unfinished,
         };
-        Ok(Some(ListedSnapshot { name, age: head.and_then(|head| head.age), state }))
+        Ok(Some(ListedSnapshot { name, age, state }))
     };
     let found: Vec<_> = stream::iter(names).map(describe).buffered(READS_MAX).try_collect().await?;
     Ok(found.into_iter().flatten().collect())
-}
-
-/// The ways to all that have ever been snapshots of the volume, or of one of its snapshots, and whether each has more than a head.
-pub(crate) async fn every_snapshot(store: &Store) -> Result<Vec<(Store, bool)>, VolumeError> {
-    let is_level = |names: &[&str]| matches!(names, ["snapshot", id] if id.len() == 16 && u64::from_str_radix(id, 16).is_ok());
-    let mut listing = store.list("snapshot", None).await?;
-    listing.sort_by(|one, other| one.key.cmp(&other.key));
-    let directories =
-        listing.iter().filter_map(|it| it.key.strip_suffix(Head::KEY)?.strip_suffix('/'));
-    let has_more = |directory: &str| {
-        let prefix = format!("{directory}/");
-        let first = listing.partition_point(|it| it.key < prefix);
-        listing.get(first + 1).is_some_and(|second| second.key.starts_with(&prefix))
-    };
-    directories
-        .filter(|directory| Vec::from_iter(directory.split('/')).chunks(2).all(is_level))
-        .map(|directory| {
-            Ok((store.relative(&format!("{}/{directory}", store.url()?))?, has_more(directory)))
-        })
-        .collect()
-}
-
-/// Deletes what commands that were taking snapshots have stored after those were deleted.
-pub(crate) async fn sweep_deleted_snapshots(store: &Store) -> Result<(), VolumeError> {
-    let filled = every_snapshot(store).await?.into_iter().filter(|(_, has_more)| *has_more);
-    let filled = stream::iter(Vec::from_iter(filled.map(|(snapshot, _)| Ok(snapshot))));
-    filled.try_for_each_concurrent(READS_MAX, sweep_if_deleted).await
-}
-
-/// A snapshot's URL is never used again, so this may come as late as it likes.
-async fn sweep_if_deleted(snapshot: Store) -> Result<(), VolumeError> {
-    let head = read_head(&snapshot).await?.map(|stored| Head::decode(&stored.bytes));
-    if let Some(Err(HeadError::StandIn(StandIn { stage: Stage::Destroyed, .. }))) = head {
-        let remains = list_doomed(&snapshot).await?.into_iter().map(|listed| listed.key);
-        snapshot.delete(&Vec::from_iter(remains)).await?;
-    }
-    Ok(())
 }
 
 fn snapshot_with_id(store: &Store, id: ForkId) -> Result<Store, VolumeError> {
@@ -172,6 +134,8 @@ fn snapshot_with_id(store: &Store, id: ForkId) -> Result<Store, VolumeError> {
 /// A name, and the fork that it points at.
 struct Named {
     version: Version,
+    /// The name's own, since a rekey or a detach rewrites the head.
+    age: Option<Duration>,
     store: Store,
     head: Option<Object>,
     is_damaged: bool,
@@ -197,7 +161,13 @@ impl Named {
             }
         }
         let is_damaged = head.is_none() && stored.bytes != NOBODY;
-        Ok(Some(Self { version: stored.version, is_damaged, head, store: snapshot }))
+        Ok(Some(Self {
+            version: stored.version,
+            age: stored.age,
+            is_damaged,
+            head,
+            store: snapshot,
+        }))
     }
 
     fn is_in_use(&self) -> bool {
