@@ -223,8 +223,23 @@ impl Batches {
         if let Some(tag) = batch.tag.take_if(|_| batch.spell.is_none()) {
             self.change_gated(|gated| _ = gated.remove(&tag));
             self.record(directory, batch);
+            let outer = batch.outer;
+            self.unnest(&mut batches, tag, outer);
         }
-        Ok(batch.unreleased.iter().copied().collect())
+        Ok(batches[&directory].unreleased.iter().copied().collect())
+    }
+
+    /// Puts the batches that were inside one that has `ended` into its `outer` one.
+    fn unnest(
+        &self,
+        batches: &mut BTreeMap<Handle, Batch>,
+        ended: BatchTag,
+        outer: Option<BatchTag>,
+    ) {
+        for (directory, inner) in batches.iter_mut().filter(|(_, it)| it.outer == Some(ended)) {
+            inner.outer = outer;
+            self.record(*directory, inner);
+        }
     }
 
     /// Waits until all that an ended batch wrote is durable. EIO if any of it may have been lost.
@@ -262,7 +277,8 @@ impl Batches {
     pub(crate) fn note_release(&self, handle: Handle, has_lost_writes: bool) {
         let mut batches = self.running.lock();
         let ended = batches.remove(&handle).inspect(|batch| self.record_end(handle, batch));
-        if let Some(Batch { tag: Some(ended), .. }) = ended {
+        if let Some(Batch { tag: Some(ended), outer, .. }) = ended {
+            self.unnest(&mut batches, ended, outer);
             self.change_gated(|gated| {
                 gated.retain(|tag, (run, _)| *tag != ended && *run != handle)
             });

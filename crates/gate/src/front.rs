@@ -13,6 +13,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::wait::waitpid;
 use nix::unistd::{ForkResult, Pid, fork, getpid, getsid};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::process::{WaitOptions, wait};
 
 use crate::inherited::{Inherited, Lent};
@@ -36,6 +37,9 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
     members::check_numbering()?;
     let (mut terminal, slave) = Terminal::open()?.unzip();
     let inherited = Inherited::survey(&plan, terminal.as_ref())?;
+    // The keeper has several descriptors for each that is inherited, and two for each of the members' connections.
+    let files = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     let owner = plan.account.as_ref().map(|account| account.user.uid);
     let stand_ins = inherited.stand_ins(slave.as_ref(), owner)?;
     // Programs reach a container's log through /proc/1/fd.
@@ -68,7 +72,7 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
             });
             let screen = terminal.map(Terminal::into_channel);
             keeper::keep(
-                Launch { plan, inherited, stand_ins, blocked, session, screen },
+                Launch { plan, inherited, stand_ins, files, blocked, session, screen },
                 barrier,
                 keepers_link,
             )
@@ -100,6 +104,7 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
     front.terminal.iter_mut().for_each(Terminal::give_back);
     if let Stage::Starting = front.stage {
         blocked.restore()?;
+        setrlimit(Resource::Nofile, files).map_err(io::Error::from)?;
     }
     // The raw terminal has kept the key from a script that runs us, which would carry on.
     if let (Ok(status), Some(signal)) = (&outcome, front.typed_signal)
@@ -185,7 +190,8 @@ impl Front {
             }
             Report::Stopped { signal } => self.stop(signal.try_into().unwrap_or(SIGSTOP)),
             Report::Ended => {
-                (self.stage, self.lent) = (Stage::Ended(Instant::now()), Lent::default())
+                self.stage = Stage::Ended(Instant::now());
+                self.lent.close();
             }
             Report::Delivering => match (self.stage, self.told_to_end) {
                 // A signal that comes long after the command's end is meant for this very wait.

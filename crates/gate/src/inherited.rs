@@ -135,6 +135,13 @@ impl StandIns {
     }
 }
 
+impl Lent {
+    /// Gives up the stand-ins, whose relays could not end otherwise.
+    pub(crate) fn close(&self) {
+        self.0.iter().for_each(|(number, _)| close(*number));
+    }
+}
+
 impl Drop for Lent {
     fn drop(&mut self) {
         self.0.iter().for_each(|(number, own)| _ = put(own, *number));

@@ -21,7 +21,7 @@ use crate::members;
 use crate::net::Network;
 use crate::parting::Detachable;
 use crate::plan::{Barrier, Failure};
-use crate::relay::{Relays, has_unfinished_streams};
+use crate::relay::Relays;
 
 /// Relays only copy, and every thread adds to the time that a run takes to start.
 const WORKERS: usize = 2;
@@ -129,7 +129,7 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
                 // The end of a container's first process kills the keeper.
                 None if has_rest && front.as_raw() == 1 => Err(Failure::Undelivered),
                 // So may the end of a script or a service, which would take a success for delivery.
-                None if has_rest && status == 0 && has_unfinished_streams() => {
+                None if status == 0 && keeper.network.holds_a_finished_stream() => {
                     Err(Failure::Undelivered)
                 }
                 None => Ok(status),
@@ -230,7 +230,9 @@ impl Keeper {
 
     /// Tells the front, again and again, that only the run's peers are being waited for.
     async fn report_delivery(self: Arc<Self>) {
-        self.relays.finish().await;
+        if !members::has_children() {
+            self.relays.finish().await;
+        }
         while let (Ok(()), ()) = tokio::join!(self.gate.pass(), sleep(REPORT_EVERY)) {
             let link = self.link.clone();
             _ = spawn_blocking(move || link.send(&Report::Delivering)).await;

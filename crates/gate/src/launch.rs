@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{Pid, getegid, geteuid, getpid, setsid, tcsetpgrp};
-use rustix::process::{Resource, Rlimit, getrlimit, ioctl_tiocsctty, setrlimit};
+use rustix::process::{Resource, Rlimit, ioctl_tiocsctty, setrlimit};
 
 use crate::gate::Gate;
 use crate::inherited::{Inherited, StandIns};
@@ -36,6 +36,8 @@ pub(crate) struct Launch {
     pub(crate) plan: Plan,
     pub(crate) inherited: Inherited,
     pub(crate) stand_ins: StandIns,
+    /// The caller's limit on descriptors.
+    pub(crate) files: Rlimit,
     pub(crate) blocked: Blocked,
     pub(crate) session: Option<Session>,
     /// The output of the session's terminal.
@@ -70,13 +72,10 @@ impl Launch {
         gate: &Gate,
         on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
     ) -> Result<Launched, Failure> {
-        let Self { plan, inherited, stand_ins, blocked, session, screen } = self;
+        let Self { plan, inherited, stand_ins, files, blocked, session, screen } = self;
         let Plan { mut command, account, exempt_sockets, .. } = plan;
         let user = account.as_ref().map(|account| account.user);
         members::become_keeper()?;
-        // The keeper has two sockets for each of all the members' connections.
-        let files = getrlimit(Resource::Nofile);
-        _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
         let options = NetworkOptions { exempt_sockets, user, on_refusal };
         let network = Network::start(gate.clone(), options).await.map_err(not_entered)?;
         let mut channels = stand_ins.install()?;

@@ -20,6 +20,7 @@ mod plan;
 mod relay;
 mod signals;
 mod terminal;
+mod user;
 mod witnesses;
 
 pub use front::run;

@@ -27,9 +27,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::thread::{CapabilitySet, capabilities};
-pub use sockets::User;
 
 use crate::gate::Gate;
+pub use crate::user::User;
 use calls::{Entrance, Supervisor};
 use census::Closings;
 use datagrams::Datagrams;
@@ -117,7 +117,7 @@ impl Network {
         );
     }
 
-    /// The same for the streams that members have finished by now, while others may go on.
+    /// The same for what members have sent by now, though they may go on.
     pub async fn flush(&self) {
         self.supervisor.sides.ending.after_command().await;
     }
@@ -125,6 +125,11 @@ impl Network {
     /// Whether either has left bytes for such a peer.
     pub fn has_stalled_peers(&self) -> bool {
         self.supervisor.sides.ending.has_stalled_peers()
+    }
+
+    /// Whether the keeper's death would cut short such a stream that a member has finished.
+    pub fn holds_a_finished_stream(&self) -> bool {
+        self.supervisor.sides.ending.holds_a_finished_stream()
     }
 
     /// Waits until those peers have taken the rest, or have gone.

@@ -8,7 +8,7 @@ use std::process::Command;
 use nix::unistd::{Gid, setgid, setgroups, setuid};
 use serde::{Deserialize, Serialize};
 
-use crate::net::User;
+use crate::user::User;
 
 /// What a run's output waits for. Each call may block, and every failure is final.
 pub trait Barrier: Send + Sync + 'static {

@@ -20,7 +20,7 @@ use crate::gate::Gate;
 use copy::{Flushes, Stop};
 pub(crate) use end::is_deserted;
 use end::{Blocking, End, deserted};
-pub(crate) use sockets::{has_unfinished_streams, relay};
+pub(crate) use sockets::relay;
 
 /// All that is held must still scroll past after an interrupt.
 const TERMINAL_AHEAD_BYTES: usize = 1 << 20;

@@ -57,8 +57,10 @@ impl Ioctls {
                 let maker = membership::maker(caller.thread, caller.user);
                 let (maker, batches) = (maker.ok_or(Errno(libc::ESRCH))?, &self.filesystem.batches);
                 let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
-                let BatchTag(tag) =
-                    batches.begin(handle, kind, maker, caller.batch_tag(batches))?;
+                let outer = caller
+                    .batch_tag(batches)
+                    .or_else(|| membership::batch_above(batches, caller.thread));
+                let BatchTag(tag) = batches.begin(handle, kind, maker, outer)?;
                 if kind == BatchKind::Run {
                     self.replay.eavesdroppers.note_run().await;
                 }

@@ -74,6 +74,12 @@ impl Census {
             == Some(&[SHUT_BOTH_WAYS])
     }
 
+    /// How much that socket has been given to send, and has not had confirmed.
+    pub(super) fn tcp_receivers_queue(&self, flow: Flow) -> usize {
+        let socket = self.look_up(libc::IPPROTO_TCP, flow.reversed()).ok().flatten();
+        socket.map_or(0, |socket| word(&socket, 60) as usize)
+    }
+
     /// The user and the inode of the socket that is waiting to be connected along `flow`.
     pub(super) fn dialler(&self, flow: Flow) -> io::Result<Option<(u32, u64)>> {
         let socket = self.look_up(libc::IPPROTO_TCP, flow)?.filter(|socket| socket[1] == SYN_SENT);

@@ -11,7 +11,8 @@ use rustix::process::{Gid, getegid, geteuid, getgroups};
 use rustix::thread::set_thread_groups;
 use socket2::Socket;
 
-use super::sockets::{User, local_address};
+use super::sockets::local_address;
+use crate::user::User;
 
 /// Far more connections than can be waiting to be dialled.
 const DIALLERS_MAX: usize = 1 << 16;
@@ -73,11 +74,12 @@ pub(super) fn as_peer_of<T>(
     let peer = getsockopt(socket, PeerCredentials)?;
     let peer = User { uid: peer.uid(), gid: peer.gid() };
     let (own, its) = (getgroups()?, peer_groups(socket)?);
-    // A keeper without root can pass only for its own user, and cannot change its groups.
-    if own == its || !geteuid().is_root() {
-        return Ok((peer, peer.make(make)?));
+    match (own != its).then(|| set_thread_groups(&its)) {
+        Some(Ok(())) => {}
+        Some(Err(error)) if peer.uid != geteuid().as_raw() => return Err(error.into()),
+        // A keeper that may not change its groups can still pass for its own user.
+        _ => return Ok((peer, peer.make(make)?)),
     }
-    set_thread_groups(&its)?;
     let made = peer.make(make);
     set_thread_groups(&own)?;
     Ok((peer, made?))

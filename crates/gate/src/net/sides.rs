@@ -13,9 +13,10 @@ use super::namespace::Namespace;
 use super::owners::{Owners, owner_of};
 use super::packets::Packets;
 use super::reservations::Reservations;
-use super::sockets::{Flow, SO_PASSRIGHTS, User, local_address, set_option};
+use super::sockets::{Flow, SO_PASSRIGHTS, local_address, set_option};
 use crate::gate::Gate;
 use crate::relay::{Ending, relay};
+use crate::user::User;
 
 /// A member's own probes get only as far as the keeper, which therefore probes every silent peer.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
@@ -82,6 +83,10 @@ impl Sides {
             (self.gate.clone(), self.census.clone(), self.ending.new_relay());
         let member = inside.peer_addr().ok().and_then(|address| address.as_socket());
         let inward = local_address(&inside).ok().zip(member).map(|(from, to)| Flow { from, to });
+        let queue = {
+            let census = census.clone();
+            move || inward.map_or(0, |flow| census.tcp_receivers_queue(flow))
+        };
         let has_left = move || inward.is_some_and(|flow| census.is_tcp_receiver_closing(flow));
         // A relay cannot carry a descriptor, so its sender gets an error, if the kernel can give one.
         for socket in [&inside, &outside]
@@ -89,11 +94,12 @@ impl Sides {
             .filter(|it| it.domain().is_ok_and(|it| it == Domain::UNIX))
         {
             _ = set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0);
+            _ = set_option(socket, libc::SOL_SOCKET, libc::SO_PASSCRED, 1);
         }
         async move {
             inside.set_nonblocking(true)?;
             outside.set_nonblocking(true)?;
-            relay(&gate, [inside.into(), outside.into()], has_left, users, duty).await
+            relay(&gate, [inside.into(), outside.into()], has_left, queue, users, duty).await
         }
     }
 }

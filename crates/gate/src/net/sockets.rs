@@ -5,35 +5,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 
 use rustix::io::Errno;
-use rustix::process::{Gid, Uid, getegid, geteuid};
-use rustix::thread::{set_thread_res_gid, set_thread_res_uid};
 use socket2::Socket;
 use tokio::io::unix::AsyncFd;
 
 /// Since Linux 6.16.
 pub(super) const SO_PASSRIGHTS: i32 = 83;
-
-/// Whom the command runs as.
-#[derive(Clone, Copy, Debug)]
-pub struct User {
-    /// Its user id.
-    pub uid: u32,
-    /// Its group id.
-    pub gid: u32,
-}
-
-impl User {
-    /// Makes sockets that firewalls and peers take for this user's, and not for the keeper's.
-    pub(super) fn make<T>(self, make: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let (uid, gid) = (geteuid(), getegid());
-        let made = set_thread_res_gid(None, Gid::from_raw(self.gid), None)
-            .and_then(|()| set_thread_res_uid(None, Uid::from_raw(self.uid), None))
-            .map(|()| make());
-        set_thread_res_uid(None, uid, None)?;
-        set_thread_res_gid(None, gid, None)?;
-        made?
-    }
-}
 
 /// For work that changes its thread for good.
 pub(super) fn on_a_spare_thread<T: Send>(

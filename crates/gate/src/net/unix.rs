@@ -17,7 +17,8 @@ use super::census::Census;
 use super::namespace::cookie;
 use super::owners::as_peer_of;
 use super::sides::Sides;
-use super::sockets::{SO_PASSRIGHTS, User, set_option};
+use super::sockets::{SO_PASSRIGHTS, set_option};
+use crate::user::User;
 
 /// The C library tries these by itself, and does without them. Holding them would stall it in an outage.
 const PROBED: [&str; 7] = [

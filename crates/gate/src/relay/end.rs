@@ -2,11 +2,12 @@
 //!
 //! An inherited descriptor shares its flags with the caller's, so none of those is made non-blocking.
 
+mod credentials;
 mod last_byte;
 mod pages;
 mod splice;
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
@@ -15,17 +16,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_domain;
-use rustix::net::{
-    AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, UCred,
-};
-use rustix::process::{Gid, Uid, getpid};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags};
 use rustix::termios::{OutputModes, tcgetattr};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use self::last_byte::LastByte;
 use self::pages::Sluice;
-use crate::net::User;
+use crate::user::User;
 
 /// More than a pipe or a terminal holds, so that one read empties it.
 pub(super) const PIECE_BYTES: usize = 128 << 10;
@@ -39,6 +37,7 @@ pub(super) struct Chunk {
     is_urgent: bool,
     /// The offsets at which one write must end, and the next begin.
     cuts: Vec<usize>,
+    sender: Option<User>,
 }
 
 pub(super) trait Sink: Sync {
@@ -52,9 +51,10 @@ pub(super) struct End {
     /// The kernel reports a reset once. If a write has had it, a read sees a clean end.
     was_reset: AtomicBool,
     sent_bytes: AtomicUsize,
+    read_bytes: AtomicUsize,
     last_byte: Option<LastByte>,
-    /// Whom `SO_PASSCRED` shows as the sender of what is written, if not the keeper.
-    sender: Option<UCred>,
+    /// Whom `SO_PASSCRED` shows as the sender of a chunk that names none, if not the keeper.
+    sender: Option<User>,
     /// Whether the other end has been closed, even if its last bytes have yet to arrive.
     pub(super) has_left: Box<dyn Fn() -> bool + Send + Sync>,
 }
@@ -80,36 +80,24 @@ impl End {
     }
 
     fn new(descriptor: OwnedFd, medium: Medium) -> io::Result<Self> {
-        let ((was_reset, sent_bytes), has_left) = (Default::default(), Box::new(|| false));
+        let ((was_reset, sent_bytes, read_bytes), has_left) =
+            (Default::default(), Box::new(|| false));
         Ok(Self {
             descriptor: register(descriptor)?,
             medium,
             was_reset,
             sent_bytes,
+            read_bytes,
             last_byte: None,
             sender: None,
             has_left,
         })
     }
 
-    pub(super) fn speak_for(&mut self, User { uid, gid }: User) {
-        self.sender =
-            Some(UCred { pid: getpid(), uid: Uid::from_raw(uid), gid: Gid::from_raw(gid) });
-    }
-
     /// Whether the other end will write no more.
     pub(super) fn is_finished(&self) -> bool {
         // In this order, since a closed socket can no longer be found once its last bytes have arrived.
         (self.has_left)() || is_flagged(self, PollFlags::RDHUP)
-    }
-
-    fn send(&self, bytes: &[u8], flags: SendFlags) -> Result<usize, Errno> {
-        let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
-        let mut control = SendAncillaryBuffer::new(&mut room);
-        if let Some(sender) = self.sender {
-            control.push(SendAncillaryMessage::ScmCredentials(sender));
-        }
-        rustix::net::sendmsg(self, &[IoSlice::new(bytes)], &mut control, flags)
     }
 
     pub(super) fn is_unix(&self) -> bool {
@@ -122,20 +110,33 @@ impl End {
     }
 
     pub(super) fn read_now(&self) -> io::Result<Chunk> {
-        match &self.last_byte {
+        let chunk = match &self.last_byte {
             Some(last_byte) => last_byte.read(self),
             None => self.read_with(RecvFlags::DONTWAIT),
-        }
+        };
+        chunk.inspect(|chunk| _ = self.read_bytes.fetch_add(chunk.bytes.len(), Relaxed))
+    }
+
+    /// How much has been read, or is there to be.
+    pub(super) fn arrived_bytes(&self) -> usize {
+        let kept = self.last_byte.as_ref().map_or(0, LastByte::count);
+        self.count(libc::FIONREAD as _) + self.read_bytes.load(Relaxed) - kept
+    }
+
+    pub(super) fn confirmed_bytes(&self) -> usize {
+        self.sent_bytes.load(Relaxed).saturating_sub(self.unconfirmed())
     }
 
     fn read_with(&self, flags: RecvFlags) -> io::Result<Chunk> {
         let (mut buffer, mut is_urgent) = ([MaybeUninit::uninit(); PIECE_BYTES], false);
+        let mut sender = None;
         let (bytes, _) = match &self.medium {
             Medium::Pages(sluice) => return sluice.read(self.as_fd()),
             Medium::Bytes => rustix::io::read(self, &mut buffer[..])?,
             Medium::Tcp | Medium::Unix => {
                 // A read stops before an urgent byte, but one that found nothing could begin with it.
                 rustix::net::recv(self, &mut [0], RecvFlags::DONTWAIT | RecvFlags::PEEK)?;
+                sender = self.sender.and_then(|_| self.next_sender());
                 is_urgent = self.is_at_urgent_byte();
                 let room = &mut buffer[..if is_urgent { 1 } else { PIECE_BYTES }];
                 rustix::net::recv(self, room, flags)?.0
@@ -144,7 +145,7 @@ impl End {
         if bytes.is_empty() && self.was_reset.load(Relaxed) {
             return Err(Errno::CONNRESET.into());
         }
-        Ok(Chunk { bytes: bytes.to_vec(), is_urgent, cuts: Vec::new() })
+        Ok(Chunk { bytes: bytes.to_vec(), is_urgent, cuts: Vec::new(), sender })
     }
 
     fn is_at_urgent_byte(&self) -> bool {
@@ -210,7 +211,8 @@ impl Sink for End {
         let flags = if chunk.is_urgent { QUIETLY | SendFlags::OOB } else { QUIETLY };
         let mut rest = &chunk.bytes[..];
         while !rest.is_empty() {
-            let send = |_: &_| self.note_reset(self.send(rest, flags));
+            let send =
+                |_: &_| self.note_reset(self.send_as(chunk.sender.or(self.sender), rest, flags));
             let sent = self.descriptor.async_io(Interest::WRITABLE, send).await?;
             self.sent_bytes.fetch_add(sent, Relaxed);
             rest = &rest[sent..];

@@ -13,10 +13,12 @@ pub(crate) struct Ending {
     relays: TaskTracker,
     /// The connections that the command may have used, and whose relays have yet to begin.
     coming: TaskTracker,
-    /// The relays that may hold the rest of a stream which a member had finished when the command ended.
+    /// The relays that may hold what members had sent when the command ended.
     owing: TaskTracker,
     /// Those that are no longer waited for, since their peers do not read.
     stalled: TaskTracker,
+    /// Those among them whose members have finished a stream, of which the kernel lacks a part.
+    pub(super) holding: TaskTracker,
 }
 
 /// One relay's part in that.
@@ -38,7 +40,7 @@ impl Ending {
         Duty { ending: self.clone(), place: place.into(), debt: debt.into() }
     }
 
-    /// Waits until the kernel has each stream that was finished by now, or its peer has stalled.
+    /// Waits until all that has been sent by now would outlive the keeper, or its peer has stalled.
     pub(crate) async fn after_command(&self) {
         self.command_ended.cancel();
         outlast(&self.coming).await;
@@ -53,6 +55,10 @@ impl Ending {
 
     pub(crate) fn has_stalled_peers(&self) -> bool {
         !self.stalled.is_empty()
+    }
+
+    pub(crate) fn holds_a_finished_stream(&self) -> bool {
+        !self.holding.is_empty()
     }
 
     pub(crate) async fn outlast_stalled_peers(&self) {

@@ -4,7 +4,6 @@ use std::future::pending;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::pin::pin;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use nix::sys::socket::setsockopt;
@@ -16,13 +15,12 @@ use rustix::net::sockopt::{
 use rustix::net::{Shutdown, shutdown};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 
 use super::copy::{self, Flushes, Stop};
 use super::end::{End, deserted, is_deserted};
 use super::ending::{Duty, Ending};
 use crate::gate::Gate;
-use crate::net::User;
+use crate::user::User;
 
 /// A piece waits for at most two barriers, so at 30 ms each this allows over 250 MB a second.
 pub(super) const AHEAD_BYTES: usize = 16 << 20;
@@ -41,16 +39,9 @@ const END_OF_FILE: usize = 1;
 /// With this, closing a socket resets it.
 const RESETS: Option<Duration> = Some(Duration::ZERO);
 
-/// The keeper's outward streams that the kernel does not have in whole.
-static UNFINISHED: LazyLock<TaskTracker> = LazyLock::new(TaskTracker::new);
-
-/// Whether the keeper's death would cut a connection short.
-pub(crate) fn has_unfinished_streams() -> bool {
-    !UNFINISHED.is_empty()
-}
-
 /// Joins two connected stream sockets until both directions have ended. Bytes, an end of file and
-/// a reset go inward at once, and outward after passing the gate. `has_left` says whether the member has closed its end.
+/// a reset go inward at once, and outward after passing the gate. `has_left` says whether the member has closed its end,
+/// and `members_queue` how much that has yet to hand over.
 ///
 /// Once no member is left, it no longer waits for a peer that never closes. If the peer does not read
 /// either, it says so to its `duty`, and carries on. A Unix socket's `users` are the member's and the peer's.
@@ -58,10 +49,11 @@ pub(crate) async fn relay(
     gate: &Gate,
     [inside, outside]: [OwnedFd; 2],
     has_left: impl Fn() -> bool + Send + Sync + 'static,
+    members_queue: impl Fn() -> usize,
     users: Option<[User; 2]>,
     duty: Duty,
 ) -> io::Result<()> {
-    let Ending { command_ended, no_members, .. } = &*duty.ending;
+    let Ending { command_ended, no_members, holding, .. } = &*duty.ending;
     let (mut inside, mut outside) = (End::socket(inside)?, End::socket(outside)?);
     inside.has_left = Box::new(has_left);
     if let Some([member, peer]) = users {
@@ -112,7 +104,11 @@ pub(crate) async fn relay(
         no_members.run_until_cancelled(command_ended.cancelled()).await;
         // A program that is left behind may go on writing for ever.
         if !inside.is_finished() {
-            duty.discharge();
+            tokio::select! {
+                () = no_members.cancelled() => {}
+                () = caught_up(inside, outside, members_queue) => duty.discharge(),
+                () = stalled(outside, END_PATIENCE) => return duty.note_stall(),
+            }
             no_members.cancelled().await;
         }
         stalled(outside, END_PATIENCE).await;
@@ -120,10 +116,13 @@ pub(crate) async fn relay(
         if setsockopt(outside, SndBufForce, &REST_BYTES_MAX).is_ok() && gate.pass().await.is_ok() {
             written.run_until_cancelled(stalled(outside, END_PATIENCE)).await;
         }
+        let _holding = (!written.is_cancelled()).then(|| holding.token());
+        duty.note_stall();
+        written.cancelled().await;
     };
     tokio::select! {
         outcome = &mut joined => return outcome,
-        () = stall => duty.note_stall(),
+        () = stall => {}
     }
     joined.await
 }
@@ -159,7 +158,6 @@ async fn copy_both_ways(
     no_members: impl Future<Output = ()>,
     on_written: impl FnOnce(),
 ) -> Stop {
-    let unfinished = UNFINISHED.token();
     let is_inherited = flushes.is_some();
     let mut outward = pin!(async {
         let mut flushes = flushes;
@@ -180,7 +178,6 @@ async fn copy_both_ways(
         if let Stop::Ended = stop {
             _ = set_socket_linger(outside, None);
         }
-        drop(unfinished);
         on_written();
         stop
     });
@@ -223,6 +220,19 @@ async fn copy_both_ways(
             Stop::Unwritable(_) => discard_during(outside, outward).await,
             Stop::Reset | Stop::Shut => stop,
         },
+    }
+}
+
+/// Resolves once the peer's kernel has all that members have written by now, which a reset would then not discard.
+async fn caught_up(inside: &End, outside: &End, members_queue: impl Fn() -> usize) {
+    let (since, mut written) = (Instant::now(), usize::MAX);
+    loop {
+        // In this order no byte is missed, and one that is counted twice is not next time.
+        written = written.min(members_queue() + inside.arrived_bytes());
+        if outside.confirmed_bytes() >= written {
+            return;
+        }
+        pause(since).await;
     }
 }
 

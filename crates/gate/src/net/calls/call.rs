@@ -19,7 +19,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use rustix::thread::{CapabilitySet, capabilities};
 use socket2::Socket;
 
-use crate::net::User;
+use crate::user::User;
 
 const SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP: u64 = 1;
 /// The kernel does not tell the keeper when a signal comes for a caller, so it looks this often.

@@ -21,6 +21,10 @@ pub(super) struct LastByte {
 }
 
 impl LastByte {
+    pub(super) fn count(&self) -> usize {
+        self.is_kept.load(Relaxed).into()
+    }
+
     pub(super) fn read(&self, end: &End) -> io::Result<Chunk> {
         if self.is_kept.load(Relaxed) {
             let has_ended =
