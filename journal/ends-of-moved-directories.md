@@ -47,6 +47,6 @@ Only a lie would make the kernel send the RENAME with its flags: that the source
   `d_alloc_parallel` lets no other be made. Its reply can show another node, or one that may fail to move, or one that is in that parent already under another name.
   The case shows a second name too: to raise `MOVED_TO` for a move that the kernel has followed already, the replay has the node step aside (`rename_again`). `leave_true_name` does likewise.
   The only rule that ends all three is that a node waits in limbo, and never in a watched parent. Its way back can then fail, so valid paths and `..` would give `ESTALE` beside any rename, wherever an editor watches the tree. Not built.
-- A watch that the daemon has not found yet can be sent the long name. So can a later one, if a node has kept that name because another inode has its own.
+- A watch that the daemon has not found yet can be sent the long name. (The replay's own made-up name [now waits for a search](bugs/new-watch-hears-a-made-up-name.md).) So can a later one, if a node has kept that name because another inode has its own.
 - `left-behind-program-is-refused-a-free-lock` stays. `fuse_dir_operations` has no `flock`, so the daemon hears of no lock, and must choose beforehand which node may be locked.
 - Without tracing, an `fstat` can still be turned back beside a call that takes the lock before any lookup, such as a create.
