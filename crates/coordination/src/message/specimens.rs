@@ -97,13 +97,20 @@ pub(super) fn greetings() -> Vec<Greeting> {
         resumption: Some(Resumption { slot: 299, carried: vec![BATCH], outbox: Vec::new() }),
         levels: LEVELS,
         doubted,
+        memoirs: None,
         unsaved: None,
     };
+    let taken = Taken { keys: vec![Key::everything()], is_spared: true };
+    let memoir = Memoir { has_recovered: true, taken: [(WRITER, taken)].into() };
     vec![
         Greeting::Join(Box::new(join(None))),
         Greeting::Join(Box::new(join(Some(BATCH)))),
         Greeting::Join(Box::new(Join {
             unsaved: Some((register, vec![(INO, VERSIONS)])),
+            ..join(None)
+        })),
+        Greeting::Join(Box::new(Join {
+            memoirs: Some([(Epoch(16), memoir)].into()),
             ..join(None)
         })),
         Greeting::Summons { writer: WRITER, steward: whereabouts() },

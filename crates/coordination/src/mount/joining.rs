@@ -110,6 +110,7 @@ impl Shared {
             heartbeat,
             resumption,
             levels: Levels::SPOKEN,
+            memoirs: Some(state.memoirs.lock().clone()).filter(|it| !it.is_empty()),
             doubted: state.doubt.map(|doubt| doubt.last_returned),
             read_leases_left: state
                 .read_leases_end
@@ -128,6 +129,7 @@ impl Shared {
     ) {
         tracing::info!(epoch = %welcome.epoch, writer = %welcome.writer, "joined the volume");
         state.epoch = welcome.epoch;
+        state.memoirs.lock().retain(|epoch, _| *epoch >= welcome.epoch);
         // A steward that is still in office has had its offers stored. Otherwise no fsync may say that they were.
         let dropped = std::mem::take(&mut state.dropped);
         if state.read_lease_max.is_none_or(|(epoch, _)| epoch != welcome.epoch) {

@@ -26,6 +26,7 @@ use super::writer::{Life, Writer};
 use crate::MountError;
 use crate::keeper::Deputy;
 use crate::message::{Roster, ToSteward};
+use crate::steward::Memoirs;
 use crate::timing::drift_over;
 
 /// Where a mount is in falling asleep and waking (see `dormancy.rs`).
@@ -85,6 +86,7 @@ pub(super) struct State {
     pub(super) first_new_writer: Option<WriterId>,
     /// Set by the steward that this mount last started.
     pub(super) deputy: Deputy,
+    pub(super) memoirs: Memoirs,
     /// What this mount keeps as a deputy itself.
     pub(super) kept: Kept,
     pub(super) bursts: Bursts,
@@ -198,6 +200,7 @@ impl State {
             roster: Roster::default(),
             first_new_writer: None,
             deputy: Deputy::default(),
+            memoirs: Memoirs::default(),
             kept: Kept::default(),
             bursts: Bursts::default(),
             dead: BTreeSet::new(),

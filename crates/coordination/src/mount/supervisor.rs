@@ -253,7 +253,8 @@ impl Supervisor {
             let inherited = shared.with_state(|state| state.first_new_writer);
             claim.first_new_writer = claim.first_new_writer.or(inherited);
         }
-        let term = Term { claim, current, sent, shares_lane, deputy };
+        let memoirs = shared.state.read().memoirs.clone();
+        let term = Term { claim, current, sent, shares_lane, deputy, memoirs };
         let steward =
             StewardHandle::start(shared.setup.clone(), shared.reader.clone(), term, ended);
         self.early

@@ -18,7 +18,7 @@ use crate::unsaved::Notice;
 const TAIL_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 4 * 3;
 
 impl Steward {
-    pub(super) fn handle_applicant(&mut self, applicant: Applicant) -> Result<(), End> {
+    pub(super) fn handle_applicant(&mut self, mut applicant: Applicant) -> Result<(), End> {
         if applicant.join.epoch > self.renewal.head().epoch {
             return Err(End::Deposed);
         }
@@ -35,6 +35,9 @@ impl Steward {
         }
         if !admits(self.level, &applicant) {
             return Ok(());
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.memoirs.extend(applicant.join.memoirs.take().unwrap_or_default());
         }
         // A newcomer has only just seen the last steward's head, which the others may have watched for a while.
         if let Some((_, left)) = read_leases_left.filter(|it| it.0 == self.replaced_revision) {

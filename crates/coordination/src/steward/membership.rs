@@ -7,6 +7,7 @@ use tarn_host::Moment;
 
 use super::peer::{Peer, Standing};
 use super::recovery::Recovery;
+use super::vacated::changes_quota;
 use super::{End, Steward};
 use crate::election::Succession;
 use crate::message::ToMount;
@@ -49,9 +50,15 @@ impl Steward {
     /// after all that its writer had seen.
     fn advance_recovery(&mut self) -> Result<(), End> {
         let is_complete = self.peers.iter().all(|peer| peer.accounted_for);
-        if let Some(Recovery { mut durable, offers, .. }) = self.recovery.take_if(|_| is_complete) {
+        if let Some(Recovery { mut durable, offers, memoirs, .. }) =
+            self.recovery.take_if(|_| is_complete)
+        {
             tracing::debug!(batches = durable.len(), "every lane is accounted for");
             durable.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
+            // The last steward may not have heard of that.
+            if !changes_quota(&durable) {
+                self.read_memoirs(&memoirs);
+            }
             self.ledger.publish(durable)?;
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
             if self.renewal.head().log.is_some() {

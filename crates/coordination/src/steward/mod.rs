@@ -16,7 +16,7 @@
 //!
 //! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, [`selection`] decides who hears of it, and
 //! [`authority`] and [`retirement`] keep and end its term. [`membership`] moves each writer through
-//! [`admission`], [`eviction`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`].
+//! [`admission`], [`eviction`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`] and [`memoirs`].
 //! The members decide how far the volume's [`level`] can rise.
 
 mod admission;
@@ -34,6 +34,7 @@ mod ledger;
 mod level;
 mod long_read_leases;
 mod membership;
+mod memoirs;
 mod offers;
 mod omissions;
 mod outgoing;
@@ -75,6 +76,7 @@ use self::holders::Holders;
 use self::job::{Action, Actions};
 pub(crate) use self::job::{Applicant, Event};
 use self::ledger::{Gap, Ledger};
+pub(crate) use self::memoirs::Memoirs;
 use self::offers::Offers;
 use self::peer::{Demand, Peer, Standing};
 use self::peers::Peers;
@@ -107,6 +109,7 @@ pub(crate) struct Term {
     /// Whether the last steward was running a shared lane.
     pub(crate) shares_lane: bool,
     pub(crate) deputy: Deputy,
+    pub(crate) memoirs: Memoirs,
 }
 
 /// What the steward must know of its machine.
@@ -178,6 +181,7 @@ struct Steward {
     registrar: Registrar,
 
     table: LeaseTable,
+    memoirs: Memoirs,
     ledger: Ledger,
     offers: Offers,
     deputy: Deputy,
@@ -194,7 +198,7 @@ struct Steward {
 impl Steward {
     fn new(facts: Facts, term: Term, luck: u64) -> Self {
         let Facts { now, is_cut_off_from_log, is_log_swamped, commit_tempo } = facts;
-        let Term { current, sent, claim, shares_lane, deputy } = term;
+        let Term { current, sent, claim, shares_lane, deputy, memoirs } = term;
         let mut steward = Self {
             now,
             is_cut_off_from_log,
@@ -229,6 +233,7 @@ impl Steward {
             ledger: Ledger::default(),
             offers: Offers::default(),
             deputy,
+            memoirs,
             copy_links: Vec::new(),
             appointments: 0,
             rounds: Rounds::default(),

@@ -5,12 +5,14 @@
 //! sealed, no exclusive lease is granted and no round ends until the old steward's read leases have
 //! run out. Shared leases are granted meanwhile.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tarn_format::{DurableBatch, LooseBatch, WriterId};
+use tarn_format::{DurableBatch, Epoch, LooseBatch, WriterId};
 use tarn_host::Moment;
 
 use crate::election::Claim;
+use crate::message::Memoir;
 use crate::timing;
 
 /// The batches that a recovery has found so far.
@@ -31,12 +33,13 @@ pub(super) struct Recovery {
     pub(super) durable: Vec<DurableBatch>,
     /// What each join brought. Some of it may turn out to be durable, and older than the rest.
     pub(super) offers: Vec<(Option<WriterId>, Vec<LooseBatch>)>,
+    pub(super) memoirs: BTreeMap<Epoch, Memoir>,
 }
 
 impl Recovery {
     pub(super) fn new(now: Moment, claim: Claim, first_newcomer: WriterId) -> Self {
         let Claim { silent_since, is_first_successor, relieved, .. } = claim;
-        let (durable, offers) = Default::default();
+        let (durable, offers, memoirs) = Default::default();
         Self {
             began: now,
             first_newcomer,
@@ -47,6 +50,7 @@ impl Recovery {
             has_been_in_doubt: false,
             durable,
             offers,
+            memoirs,
         }
     }
 

@@ -6,11 +6,12 @@
 //!
 //! A batch that it carries may have been lost with a maker that is still away. That is *salvaged* on the same condition.
 
-use tarn_format::{BatchId, DurableBatch, LooseBatch, QuotaKey, WriterId};
+use tarn_format::{BatchId, DurableBatch, LooseBatch, WriterId};
 
 use super::Steward;
 use super::peer::Peer;
 use super::peers::Peers;
+use super::vacated::changes_quota;
 use crate::lease::is_leased;
 use crate::message::{Join, Refusal, Resumption};
 
@@ -71,11 +72,8 @@ impl Steward {
         may_salvage.then_some(lost)
     }
 
-    /// Every change reads the quota, with no lease. One that was made without a quota would be missing from its count.
     pub(super) fn note_unleased_changes(&mut self, published: &[DurableBatch]) {
-        let mut changes = published.iter().flat_map(|durable| &durable.batch.changes);
-        let limits = QuotaKey::Limits.key();
-        if !self.table.vacated.is_empty() && changes.any(|(key, _)| *key == limits) {
+        if !self.table.vacated.is_empty() && changes_quota(published) {
             self.table.vacated.clear();
         }
     }

@@ -58,9 +58,7 @@ impl Steward {
         let is_unbroken = testimony.epoch.0 + 1 == head.epoch.0;
         for (writer, taken) in testimony.taken.into_iter().filter(|_| is_unbroken) {
             let Some(peer) = self.peers.get(writer) else { continue };
-            let mut vacated = Vacated::of_everything();
-            taken.iter().filter(|it| !it.is_empty()).for_each(|it| vacated.note_grant(it));
-            self.table.vacated.insert(peer.record.seat, vacated);
+            self.table.vacated.insert(peer.record.seat, Vacated::of_everything_but(&taken));
         }
         // This steward does not dial the writers that it has found suspended, unless they are in its way.
         for peer in self.peers.iter_mut().filter(|peer| peer.standing == Standing::Suspended) {

@@ -65,8 +65,14 @@ impl Rig {
         };
         adjust(&mut head, &mut claim);
         let current = Versioned { head, version: Version(String::new()) };
-        let term =
-            Term { current, sent: BEGAN, claim, shares_lane: false, deputy: Deputy::default() };
+        let term = Term {
+            current,
+            sent: BEGAN,
+            claim,
+            shares_lane: false,
+            deputy: Deputy::default(),
+            memoirs: Memoirs::default(),
+        };
         let (links, silent, answers, sealed_at) = Default::default();
         let steward = Steward::new(facts(BEGAN), term, 0);
         let mut rig = Self {
@@ -117,6 +123,7 @@ impl Rig {
             read_leases_left: None,
             levels: self.levels,
             doubted: None,
+            memoirs: None,
             unsaved: None,
         };
         let (ours, theirs) = Link::pair();

@@ -5,7 +5,7 @@
 //! So grants do not grow into those leases, and each one that is needed there is noted.
 
 use rangemap::RangeSet;
-use tarn_format::{Key, KeyRange};
+use tarn_format::{DurableBatch, Key, KeyRange, QuotaKey};
 
 use crate::lease::{Claim, intersection};
 
@@ -26,6 +26,13 @@ impl Vacated {
     /// For a writer that may have held anything.
     pub(super) fn of_everything() -> Self {
         Self::new(vec![Key::everything()], true)
+    }
+
+    /// The same, if an earlier steward has granted `taken`.
+    pub(super) fn of_everything_but(taken: &[KeyRange]) -> Self {
+        let mut vacated = Self::of_everything();
+        taken.iter().filter(|it| !it.is_empty()).for_each(|it| vacated.note_grant(it));
+        vacated
     }
 
     pub(super) fn confine(&self, claim: &mut Claim) {
@@ -51,6 +58,13 @@ impl Vacated {
     pub(super) fn taken(&self) -> Vec<KeyRange> {
         self.taken.iter().cloned().collect()
     }
+}
+
+/// Whether `batches` end every such record. Every change reads the quota, with no lease, and one that was made without a
+/// quota would be missing from its count.
+pub(super) fn changes_quota(batches: &[DurableBatch]) -> bool {
+    let limits = QuotaKey::Limits.key();
+    batches.iter().flat_map(|durable| &durable.batch.changes).any(|(key, _)| *key == limits)
 }
 
 #[cfg(test)]

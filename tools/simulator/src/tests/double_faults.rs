@@ -14,7 +14,7 @@ use crate::dice::Dice;
 use crate::history::{Call, Data, Edit, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
-use crate::run::{audit, simulate};
+use crate::run::{OVERTAKEN, audit, simulate};
 use crate::world::World;
 use crate::{Activity, Fault, Plan, Strike, Target, chronicle, run, workload};
 
@@ -117,29 +117,41 @@ fn a_mount_that_carried_a_void_batch_lapses() {
     }
 }
 
-/// Nobody uses the keys, but the steward that knew so has died or handed over.
+/// The steward that knows whether the keys have been used dies, or hands over.
 #[test]
 fn a_lost_burst_does_not_come_back_without_an_unbroken_record_of_grants() {
-    for is_killed in [false, true] {
+    for (is_killed, used_in, refusal) in [
+        (true, 0, Some("no steward can tell")),
+        (false, 0, None),
+        (false, 1, Some(OVERTAKEN)),
+        (false, 2, Some(OVERTAKEN)),
+    ] {
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let [steward, victim, other] = &mounts(world, 3).await[..] else { unreachable!() };
             let bait = make_file(victim, "bait").await;
             make_file(victim, "old").await;
             world.lose_rename(victim).await;
+            let meddle = async |term| {
+                if term == used_in {
+                    other.call(Call::Lookup(root("old"))).await.unwrap();
+                }
+            };
             other.call(Call::SetMode(bait, 0o600)).await.unwrap();
+            meddle(1).await;
             if is_killed {
                 world.crash(steward)
             } else {
                 world.send_away(steward).await
             }
             other.call(Call::SetMode(bait, 0o640)).await.unwrap();
+            meddle(2).await;
             world.reconnect(victim);
-            assert_eq!(workload::sync(victim).await, Err(EIO));
+            assert_eq!(workload::sync(victim).await.err(), refusal.map(|_| EIO));
             world.living().iter().for_each(|node| world.kill(node));
             audit(world).await;
         });
         assert_sound(&outcome);
-        assert!(outcome.lines_of(2, "no steward can tell") > 0);
+        assert!(refusal.is_none_or(|why| outcome.lines_of(2, why) > 0));
     }
 }
 
