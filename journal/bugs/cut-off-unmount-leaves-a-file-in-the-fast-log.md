@@ -8,6 +8,6 @@
 
 **Fix.** A mount remembers each id that it has given up without a goodbye, also before the unmount. `leave` succeeds only once the head shows that each such lane has ended, and that the index holds it and its last durable batch (`coordination/src/mount/fast_log.rs`).
 
-**Cost.** With a fast log, such an unmount reads the head for up to 10 s, and then fails. The last mount of a volume reads it once more.
+**Cost.** With a fast log, such an unmount reads the head until its 60 s are up, and then fails. At first it gave up after 10 s, and so failed in one seed of 2,200, in which the only other mount had no store for 28 s. The last mount of a volume reads it once more.
 
 **Test.** `cut-off-unmount-leaves-a-file-in-the-fast-log`.

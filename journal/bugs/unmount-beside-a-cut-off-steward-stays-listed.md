@@ -6,7 +6,7 @@
 
 **Cause.** The leaving mount became the steward, and its only successor could not take over. So it left as if it had crashed, and `leave` counted that as a goodbye.
 
-**Fix.** A goodbye from a mount's own steward is [checked against the head](cut-off-unmount-leaves-a-file-in-the-fast-log.md). The unmount fails unless another mount seals its lane within 10 s.
+**Fix.** A goodbye from a mount's own steward is [checked against the head](cut-off-unmount-leaves-a-file-in-the-fast-log.md). The unmount fails unless another mount seals its lane within its 60 s.
 
 **Cost.** That unmount now fails, and says that the volume needs its log until another mount or `tarn gc` has sealed it.
 

@@ -147,8 +147,11 @@ impl Mount {
             }
         });
         let has_left = async {
-            self.await_goodbye(deadline).await
-                && timeout(LEAVE_DEADLINE, self.shared.outlast_abandoned_lanes()).await.is_ok()
+            let has_left = self.await_goodbye(deadline).await;
+            if has_left {
+                self.shared.outlast_abandoned_lanes().await;
+            }
+            has_left
         };
         if timeout(CLOSE_DEADLINE, has_left).await != Ok(true) {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
