@@ -181,11 +181,7 @@ pub(crate) async fn swap(
             sleep(pause).await;
         }
         let (left_at, condition) = (host.now(), Condition::Unchanged(expected.clone()));
-        store
-            .direct()
-            .put(Head::KEY, body.clone(), condition)
-            .await
-            .map(|version| (version, left_at))
+        (store.direct().put(Head::KEY, body.clone(), condition).await, left_at)
     };
     let (mut writes, mut looks) = (Copies::default(), Copies::default());
     // Some stores keep the losers of a race waiting for seconds, and a read tells them sooner.
@@ -215,15 +211,18 @@ pub(crate) async fn swap(
         }
         let (landed, sent) = tokio::select! {
             biased;
-            written = writes.first_finished() => match written {
-                Ok(won) => won,
+            (written, left_at) = writes.first_finished() => match written {
+                Ok(version) => (version, left_at),
                 Err(RequestError::Refused(why)) => return Swap::Refused(why),
                 Err(RequestError::Throttled) => {
                     let age = host.now() - sent;
                     match precedence {
                         // Retries slow down as time passes, or a store that throttles everybody
-                        // would be flooded.
-                        Precedence::First => writes.send(sent + age, write(setup.jittered(age / 16))),
+                        // would be flooded. A slow refusal has been a pause already.
+                        Precedence::First => {
+                            let pause = setup.jittered(age / 16).saturating_sub(host.now() - left_at);
+                            writes.send(sent + age, write(pause));
+                        }
                         // A newcomer gives up, but only while no earlier copy can have landed.
                         Precedence::Last if age < RESEND_AFTER => return Swap::Lost(None),
                         Precedence::Last => {}
