@@ -17,3 +17,6 @@ a descriptor that was opened with `O_PATH`, so every change would wait for every
 **What is left.** Times, link counts, `O_PATH` descriptors and stalled mounts stay as cached, which `statx(2)` allows. To announce times too would start a round for every `touch` of a shared file.
 
 **Test.** `statx-dont-sync-is-stale`.
+
+**Since then.** Every change of a regular file's links, times or extended attributes is announced too (`statx-dont-sync-shows-an-old-link-count`). So after such a change of a file that other mounts may know, the mount's next close waits for a round, which was not measured.
+Directories' times and links, `O_PATH` descriptors and stalled mounts still stay as cached, as do the size and times that a commit gives a file which is open only for writing.

@@ -99,8 +99,10 @@ impl Inodes {
                 transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
             }
             inode::store(transaction, ino, &new);
-            if (new.uid, new.gid, new.mode) != (old.uid, old.gid, old.mode) {
-                transaction.change_protection(ino, new.kind);
+            if new.kind == Kind::File
+                || (new.uid, new.gid, new.mode) != (old.uid, old.gid, old.mode)
+            {
+                transaction.announce_attributes(ino, new.kind);
             }
             Ok(new)
         };

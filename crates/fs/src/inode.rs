@@ -31,6 +31,19 @@ pub(crate) fn store(transaction: &mut Transaction<'_>, ino: Ino, attributes: &At
     transaction.put(Key::first_of(ino), attributes);
 }
 
+/// The same for a change other than a commit. Other mounts that have the file open pass it on to their kernels, which
+/// answer `statx` with `AT_STATX_DONT_SYNC` by themselves.
+pub(crate) fn store_and_announce(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    attributes: &Attributes,
+) {
+    store(transaction, ino, attributes);
+    if attributes.kind == Kind::File {
+        transaction.announce_attributes(ino, Kind::File);
+    }
+}
+
 /// Writes the root's attributes as they are, for a change that their lease stands for.
 pub(crate) fn touch_root(transaction: &mut Transaction<'_>) -> Result<()> {
     let root = load(transaction, Ino::ROOT)?;
@@ -97,7 +110,7 @@ pub(crate) fn drop_link(transaction: &mut Transaction<'_>, entry: Entry, now: Ti
         transaction.note_freed(INODE_BYTES + attributes.allocated);
     }
     attributes.changed = now;
-    store(transaction, entry.ino, &attributes);
+    store_and_announce(transaction, entry.ino, &attributes);
     usage::tally(transaction, Usage::of(&attributes) - usage)
 }
 

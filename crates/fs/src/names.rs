@@ -215,7 +215,7 @@ impl Names {
                 attributes.links = attributes.links.checked_add(1).ok_or(Errno(libc::EMLINK))?;
                 transaction.undo_on_failure();
                 attributes.changed = now;
-                inode::store(transaction, ino, &attributes);
+                inode::store_and_announce(transaction, ino, &attributes);
                 inode::set_entry(
                     transaction,
                     &key,

@@ -125,7 +125,7 @@ impl Xattrs {
                 require_room(transaction, &key, value)?;
             }
             attributes.changed = now;
-            inode::store(transaction, ino, &attributes);
+            inode::store_and_announce(transaction, ino, &attributes);
             transaction.put_bytes(key.clone(), value.clone().filter(|_| !is_cleared));
             Ok(())
         };

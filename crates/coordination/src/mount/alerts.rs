@@ -13,7 +13,7 @@
 //!
 //! The kernel also checks `fchmod` and the like by the owner that it has cached, so a change of
 //! owner waits in the same way. Only an inode that no other mount can ever have opened is exempt.
-//! A new mode travels as a new owner does, but only a later close or sync waits for it.
+//! A new mode, a file's smaller size and its other attributes travel as a new owner does, but only a later close or sync waits for them.
 //!
 //! No close waits for a silent mount beyond its read lease. So a mount keeps a read lease while its
 //! kernel has pages of an open file, and takes them away before that lease runs out. For a mount that

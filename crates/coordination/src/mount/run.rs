@@ -384,12 +384,11 @@ impl Shared {
         effects.changed_file.inspect(|ino| session.holdings.make_private(*ino));
         writer.inodes_created += effects.inodes_created;
         writer.changed_files.extend(effects.changed_file);
-        writer.given_away.extend(effects.given_away);
+        writer.given_away.extend(&effects.given_away);
         writer.has_news_for_all |= effects.has_news_for_all;
         writer.outbox.append(state.now, record);
         if state.estate.is_kept() {
-            let (files, given_away) =
-                (Vec::from_iter(effects.changed_file), Vec::from_iter(effects.given_away));
+            let (files, given_away) = (Vec::from_iter(effects.changed_file), effects.given_away);
             let news = News { files, given_away, is_for_all: effects.has_news_for_all };
             let estate = state.estate.clone();
             let _whole = estate.together();

@@ -70,7 +70,7 @@ pub(super) struct Effects {
     pub(super) is_reversible: bool,
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
-    pub(super) given_away: Option<Ino>,
+    pub(super) given_away: Vec<Ino>,
     pub(super) has_news_for_all: bool,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
     pub(super) last_scan: Option<ShortScan>,
@@ -241,10 +241,12 @@ impl Transaction<'_> {
         self.holdings.is_private(file)
     }
 
-    /// Notes that this changes the owner, the group or the mode of `ino`, of which other mounts are alerted.
-    pub fn change_protection(&mut self, ino: Ino, kind: Kind) {
-        self.effects.given_away = Some(ino).filter(|_| !self.holdings.is_unshared(ino));
-        self.effects.has_news_for_all = self.effects.given_away.is_some() && kind != Kind::File;
+    /// Has other mounts give their kernels the attributes with which this leaves `ino`.
+    pub fn announce_attributes(&mut self, ino: Ino, kind: Kind) {
+        if !self.holdings.is_unshared(ino) {
+            self.effects.given_away.push(ino);
+            self.effects.has_news_for_all |= kind != Kind::File;
+        }
     }
 
     /// Has this change taken back if its call runs out of time before anybody can have acted on it. It may make one

@@ -81,7 +81,7 @@ pub(super) fn write_record(
     }
     if attributes.size < committed.size {
         // A kernel that only appends heeds no news of bytes, but applies `RLIMIT_FSIZE` at the end that it knows.
-        transaction.change_protection(ino, attributes.kind);
+        transaction.announce_attributes(ino, attributes.kind);
     }
     attributes.allocated = committed.allocated.saturating_sub(cleared) + added;
     attributes.version = baseline::next_version(committed.version, staged.cut.is_some(), random);

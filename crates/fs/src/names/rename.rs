@@ -243,7 +243,7 @@ fn relocate(transaction: &mut Transaction<'_>, entry: Entry, parent: Ino, now: T
     }
     attributes.parent = parent;
     attributes.changed = now;
-    inode::store(transaction, entry.ino, &attributes);
+    inode::store_and_announce(transaction, entry.ino, &attributes);
     Ok(())
 }
 

@@ -1,7 +1,4 @@
-"""statx with AT_STATX_DONT_SYNC on an open file shows its old count of links, after another mount has synced a new link.
-
-Cause: the kernel answers from its own copy, to which only the size, the mode and the owner are pushed (`statx-dont-sync-is-stale`).
-"""
+"""statx with AT_STATX_DONT_SYNC on an open file shows a link that another mount has made and synced."""
 import ctypes
 import os
 import struct
