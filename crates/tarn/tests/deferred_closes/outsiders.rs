@@ -9,7 +9,7 @@ use tarn_testbed::{Mount, Testbed, succeed};
 use crate::{Rig, TARN, begin_run, member};
 
 const PRELUDE: &str = r#"
-import ctypes, fcntl, mmap, os, sys, time
+import ctypes, fcntl, mmap, os, subprocess, sys, tempfile, time
 def until(condition):
     while not condition(): pass
 def works(call, *arguments):
@@ -24,6 +24,23 @@ def mapped():
     return mmap.mmap(os.open("signs/file", os.O_RDONLY), 0, prot=mmap.PROT_READ)
 def file():
     return os.open("signs/file", os.O_RDWR)
+def narrow_reader(opening):
+    """A 32-bit program that has got `fd` by these statements, and ends once it has read from that."""
+    source = """
+    static long call(long number, long a, long b, long c) {
+        __asm__ volatile("int $0x80" : "+a"(number) : "b"(a), "c"(b), "d"(c) : "memory");
+        return number;
+    }
+    enum { EXIT = 1, READ = 3, WRITE = 4, OPEN = 5, INOTIFY_INIT = 291, ADD_WATCH = 292 };
+    static char bytes[4096];
+    void _start(void) { long fd; %s; call(WRITE, 1, (long)bytes, 1); call(EXIT, call(READ, fd, (long)bytes, 4096) <= 0, 0, 0); }
+    """ % opening
+    with tempfile.TemporaryDirectory() as top:
+        flags = "-m32 -nostdlib -static -fno-pie -fno-stack-protector -xc -".split()
+        subprocess.run(["cc", *flags, "-o", top + "/reader"], input=source, text=True, check=True, cwd=top)
+        reader = subprocess.Popen([top + "/reader"], stdout=subprocess.PIPE)
+    assert reader.stdout.read(1)
+    return reader
 "#;
 
 /// Python for the two sides. Each first gets ready. Then the member closes a file and tells, and the outsider listens.
@@ -195,6 +212,21 @@ fn by_a_fifo() {
         listen: "os.read(fifo, 1)",
     }
     .check(HERE);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn by_a_fifo_or_a_watch_of_a_32_bit_program() {
+    let listen = "assert reader.wait() == 0";
+    Channel {
+        member_prepares: "fifo = os.open('signs/fifo', os.O_RDWR)",
+        tell: "os.write(fifo, b'1')",
+        outsider_prepares: r#"reader = narrow_reader('fd = call(OPEN, (long)"signs/fifo", 2, 0)')"#,
+        listen,
+    }
+    .check(HERE);
+    let outsider_prepares = r#"reader = narrow_reader('call(ADD_WATCH, fd = call(INOTIFY_INIT, 0, 0, 0), (long)"work", 8)')"#;
+    Channel { outsider_prepares, listen, ..Channel::default() }.check(HERE);
 }
 
 #[test]
