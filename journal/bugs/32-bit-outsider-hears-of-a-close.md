@@ -2,7 +2,7 @@
 
 **Found by** the developer who listed [the daemon's guesses](../guesses-about-programs.md), by reading.
 
-**How it showed.** It was not seen before the fix. A 32-bit program outside a run could learn of a close that was not yet durable, through a FIFO or a new watch.
+**How it showed.** A 32-bit program outside a run heard of a close through a FIFO, and a crash just then lost that file. By reading, a new watch could do the same.
 
 **Cause.** Its `open` and `inotify_add_watch` have other numbers, so the daemon took them for calls that do neither.
 
