@@ -1,6 +1,6 @@
 # What becomes of a change whose call runs out of time?
 
-**A create, a link or a lock is taken back by a second change, made as the call fails.**
+**It is taken back by a second change, made as the call fails. If it cannot be, the call waits.**
 
 ## The problem
 
@@ -17,8 +17,14 @@ No program removes a lock file that it has failed to create, or gives up a lock 
 | Remove the name once the mount is in touch | Not built. Another program may have opened the file by then, and would lose what it writes. |
 | Take it back at once | Chosen. Other calls on this mount wait for the keys of a change in flight, and other mounts need its leases. So nobody has acted on it. |
 
+## Changes that cannot be taken back
+
+A removal, a rename that replaces something and a truncation free data. A checkpoint can hold the first change without the second, and a compaction could then reclaim what the second puts back.
+We read that in the code, and did not build their reversal. Nor can any change be taken back once its mount has given its leases away, or has been suspended.
+
+These calls [wait until their outcome is known](bugs/failed-change-takes-effect.md), though we had rejected that for creates. Only a call that an outage catches in its first second or two gets so far. The wait ends if the program is killed or the daemon is stopped.
+
 ## What is left
 
-- If the mount has given those leases back, or has been suspended, others may have acted on the change, and a name stays. An owner's first lock on a file is then unlocked, but a change to locks that it already had stands.
-- If the keeper has the first change and the mount lapses without storing the second, the name stays, as after a crash. `tarn rejoin` lists it.
-- Removals, renames and changes of attributes or bytes are not taken back.
+- If the keeper has the first change and the mount lapses without hearing so, the call fails and the change stays, as after a crash. We have no case for that.
+- A close or an fsync that fails may still commit, as on a disk.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `failed-descriptor-bars-its-files-rename-for-good`.
+
+**Changed test.** `a_descriptor_that_has_lost_writes_fails_for_good_and_the_others_notice_nothing` required the rename to fail after an fsync had reported the loss, which was this bug. It now requires that before the fsync.

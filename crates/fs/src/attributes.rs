@@ -99,6 +99,7 @@ impl Inodes {
                 transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
             }
             inode::store(transaction, ino, &new);
+            transaction.await_outcome();
             if new.kind == Kind::File
                 || (new.uid, new.gid, new.mode) != (old.uid, old.gid, old.mode)
             {
@@ -123,6 +124,9 @@ impl Inodes {
         let change = |transaction: &mut Transaction<'_>, now, collected: &mut Collected| {
             let old = inode::load(transaction, ino)?;
             let changed = (store(transaction, now)?, self.context.stat_in(transaction, ino)?);
+            if changes.size.is_none() {
+                transaction.undo_on_failure();
+            }
             if old.kind == Kind::File && changes.grants(&old) {
                 self.commits.require_grantable(transaction, ino)?;
                 self.commits.collect_in(transaction, ino, collected)?;
@@ -210,7 +214,15 @@ impl Inodes {
                 self.writes.drop_privileges(handle, cleared_mode & !(libc::S_ISGID as u16))?;
                 open.is_tentative.store(true, Ordering::Relaxed);
                 self.writes.truncate(handle, size).await?;
-                let committed = self.commits.commit(handle).await;
+                let _turn = open.file.turn.lock().await;
+                let step = |transaction: &mut Transaction<'_>, _| {
+                    transaction.await_outcome();
+                    Ok(())
+                };
+                let committed = match open.has_staged() {
+                    true => Box::pin(self.commits.commit_with(&open.file, &step)).await,
+                    false => Ok(()),
+                };
                 // Otherwise another mount's commit has overtaken it, and it comes after that.
                 if open.is_tentative.load(Ordering::Relaxed) {
                     return committed;

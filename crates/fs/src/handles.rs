@@ -225,9 +225,21 @@ impl Handles {
     }
 
     /// Waits until this mount's changes are stored, unless closes of `ino` are deferred. It waits for no
-    /// other mount, so the caller may hold a directory's lock.
+    /// other mount, so the caller may hold a directory's lock. It is for a call that has taken effect, and so outlasts an outage.
     pub async fn store_as_close_would(&self, ino: Ino) -> Result<()> {
-        self.unless_deferred(ino, async { Ok(self.context.mount.store_changes().await?) }).await
+        let mount = &self.context.mount;
+        let storing = async {
+            let life = mount.life();
+            let mut stored = mount.store_changes().await;
+            while stored.is_err()
+                && mount.is_out_of_reach()
+                && mount.outlast_outage_for_caller().await
+            {
+                stored = mount.store_changes().await.and(mount.check_life(life));
+            }
+            Ok(stored?)
+        };
+        self.unless_deferred(ino, storing).await
     }
 
     /// Waits until the inode would survive a crash, as this mount has shown it and where it has.

@@ -355,6 +355,11 @@ impl Filesystem {
         }
     }
 
+    /// See [`Mount::abandon_calls_at`].
+    pub fn abandon_calls_at(&self, abandonment: tarn_coordination::Abandonment) {
+        self.context.mount.abandon_calls_at(abandonment);
+    }
+
     /// What the volume held at its last checkpoint.
     pub fn totals(&self) -> Totals {
         self.context.mount.totals()

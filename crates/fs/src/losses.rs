@@ -10,6 +10,7 @@
 //! - a rename or a link of the file, and a rename of a directory above it, until any fsync has reported the loss or
 //!   the file has been written afresh. If pages were refused, they also fail for as long as a close would;
 //! - the next `syncfs`, and [one through each descriptor](hearing) that was open by then;
+//! - the end of an exclusive lock that was held on the file meanwhile;
 //! - the batch that answers for such a handle.
 
 pub(crate) mod hearing;

@@ -265,6 +265,7 @@ impl Names {
             check(entry.kind)?;
             inode::drop_link(transaction, entry, now)?;
             inode::set_entry(transaction, &key, Some(entry), None, now)?;
+            transaction.await_outcome();
             Ok((entry.ino, self.removed_file(transaction, entry)?))
         });
         let (ino, removed) = removed.await?;

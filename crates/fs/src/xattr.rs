@@ -124,6 +124,7 @@ impl Xattrs {
             if let Some(value) = &value {
                 require_room(transaction, &key, value)?;
             }
+            transaction.await_outcome();
             attributes.changed = now;
             inode::store_and_announce(transaction, ino, &attributes);
             transaction.put_bytes(key.clone(), value.clone().filter(|_| !is_cleared));
@@ -131,6 +132,7 @@ impl Xattrs {
         };
         let store_alone = |transaction: &mut Transaction<'_>, now| {
             store(transaction, now)?;
+            transaction.undo_on_failure();
             if is_grant { self.commits.require_grantable(transaction, ino) } else { Ok(()) }
         };
         // The kernel removes capabilities by itself, before a write and so perhaps in the middle of a rewrite.

@@ -75,8 +75,7 @@ impl Names {
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.note_unlinked(check.caller.thread, &mut unlinking);
-        self.store_change_of(lock_file).await;
-        Ok(())
+        self.store_change_of(lock_file).await
     }
 
     /// If the directory is a lock, `hand_over` commits the file that it guards, and returns that file.
@@ -96,7 +95,7 @@ impl Names {
         self.retire_if_alive(doomed).await;
         self.nodes.note_removed(&dentry);
         // An earlier wait would store the lock without its removal.
-        self.store_change_of(guarded).await;
+        self.store_change_of(guarded).await?;
         Ok(self.cache.mirror.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 
@@ -160,7 +159,7 @@ impl Names {
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
-        self.store_change_of(lock_file).await;
+        self.store_change_of(lock_file).await?;
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cache.mirror.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }
@@ -191,10 +190,8 @@ impl Names {
     }
 
     /// Waits until the change of a name of `inode` is stored.
-    async fn store_change_of(&self, inode: Option<Ino>) {
-        if let Some(ino) = inode {
-            // The name has gone whatever becomes of this, so the call must not fail.
-            let _ = Box::pin(self.filesystem.handles.store_as_close_would(ino)).await;
-        }
+    async fn store_change_of(&self, inode: Option<Ino>) -> Result<()> {
+        let Some(ino) = inode else { return Ok(()) };
+        Box::pin(self.filesystem.handles.store_as_close_would(ino)).await
     }
 }

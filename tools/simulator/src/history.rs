@@ -19,6 +19,9 @@ pub(crate) type ProcessId = usize;
 /// A directory, and a name in it.
 pub(crate) type Name = (Ino, String);
 
+/// Stands for the mode that an inode had before its last change of mode.
+pub(crate) const EARLIER_MODE: u16 = u16::MAX;
+
 /// A request, with the inodes that it names already looked up.
 #[derive(Clone, Debug)]
 pub(crate) enum Call {

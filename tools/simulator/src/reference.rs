@@ -9,7 +9,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, RenameMode, Result};
 
 use self::file::File;
-use crate::history::{Answer, Call, Name, ProcessId};
+use crate::history::{Answer, Call, EARLIER_MODE, Name, ProcessId};
 
 /// The mode of everything that is made, the root included.
 pub(crate) const MODE: u16 = 0o755;
@@ -24,6 +24,7 @@ pub(crate) struct Reference {
 struct Inode {
     kind: Kind,
     mode: u16,
+    earlier_mode: u16,
     file: File,
 }
 
@@ -42,7 +43,7 @@ impl Occasion {
 
 impl Inode {
     fn new(kind: Kind) -> Self {
-        Self { kind, mode: MODE, file: File::default() }
+        Self { kind, mode: MODE, earlier_mode: MODE, file: File::default() }
     }
 }
 
@@ -117,7 +118,11 @@ impl Reference {
                     _ => self.names.remove(from),
                 };
             }
-            Call::SetMode(ino, mode) => self.inodes.get_mut(ino).expect("checked").mode = *mode,
+            Call::SetMode(ino, mode) => {
+                let inode = self.inodes.get_mut(ino).expect("checked");
+                let mode = if *mode == EARLIER_MODE { inode.earlier_mode } else { *mode };
+                inode.earlier_mode = std::mem::replace(&mut inode.mode, mode);
+            }
             Call::Commit(ino, edits) => {
                 self.inodes.get_mut(ino).expect("checked").file.commit(edits, occasion);
             }

@@ -58,7 +58,12 @@ impl State {
             return None;
         }
         let writer = self.writer.as_mut()?;
-        let flight = Flight { batch, ticket: writer.outbox.last_own_ticket, began: self.now };
+        let flight = Flight {
+            batch,
+            ticket: writer.outbox.last_own_ticket,
+            began: self.now,
+            is_awaited: false,
+        };
         if writer.outbox.closed().next_back().is_some_and(|last| last.bytes > OFFER_BYTES_MAX)
             && !Party::current().is_member()
         {

@@ -33,6 +33,8 @@ pub(super) struct Flight {
     pub(super) batch: BatchId,
     pub(super) ticket: u64,
     pub(super) began: Moment,
+    /// Whether its call must not fail while it is undecided.
+    pub(super) is_awaited: bool,
 }
 
 impl InFlight {

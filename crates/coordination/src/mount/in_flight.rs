@@ -99,16 +99,29 @@ impl Shared {
             return outcome;
         }
         let _waiting = self.waiting();
-        self.wait(check).await.unwrap_or_else(|error| {
-            self.with_state(|state| {
-                if state.is_decided(flight) {
-                    return landing.end(state);
-                } else if self.take_back(state, flight).is_some() {
-                    landing.value = None;
-                }
-                Err(error)
-            })
-        })
+        let error = match self.wait(&mut check).await {
+            Ok(outcome) => return outcome,
+            Err(error) => error,
+        };
+        let mut is_taken_back = false;
+        let mut outcome = self.with_state(|state| {
+            let outcome = check(state);
+            is_taken_back = outcome.is_none() && self.take_back(state, flight).is_some();
+            outcome
+        });
+        if is_taken_back {
+            landing.value = None;
+        } else if outcome.is_none() && flight.is_awaited {
+            tracing::warn!(
+                "a call waits beyond its deadline, since its change may yet take effect"
+            );
+            let decided = |state: &mut State| {
+                let is_hopeless = self.setup.store.is_superseded() || state.is_turned_away();
+                check(state).or((is_hopeless || !state.may_go_on()).then_some(Err(error)))
+            };
+            outcome = self.unless_abandoned(self.until(decided)).await;
+        }
+        outcome.unwrap_or(Err(error))
     }
 
     /// Undoes the change of `flight` and ends that, if it still can.
@@ -168,7 +181,7 @@ impl State {
 
 impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
     fn end(&mut self, state: &mut State) -> Result<Option<U>, Unavailable> {
-        let Flight { batch, ticket, began } = self.flight;
+        let Flight { batch, ticket, began, .. } = self.flight;
         let value = self.value.take().expect("a call ends once");
         let writer = state.writer.as_mut().filter(|writer| writer.id == batch.writer);
         let writer = writer.ok_or(Unavailable::Lapsed)?;

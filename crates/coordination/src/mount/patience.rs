@@ -14,6 +14,8 @@ use tarn_host::Moment;
 use tarn_store::StoreError;
 use tokio::time::timeout;
 
+use super::bursts::CallerId;
+use super::in_use::Abandonment;
 use super::shared::{Mount, Shared};
 use super::state::State;
 use crate::Unavailable;
@@ -95,6 +97,16 @@ impl Mount {
         self.shared.until(|state| (!state.is_out_of_reach()).then_some(())).await;
     }
 
+    /// The same for a program's call that has taken effect, and so must not fail. Returns false if it is abandoned first.
+    pub async fn outlast_outage_for_caller(&self) -> bool {
+        self.shared.unless_abandoned(self.outlast_outage()).await.is_some()
+    }
+
+    /// Says when a call stops waiting beyond its deadline. Without this, none does so. Call it at most once.
+    pub fn abandon_calls_at(&self, abandonment: Abandonment) {
+        let _ = self.shared.in_use.abandonment.set(abandonment);
+    }
+
     /// Waits for a read from the store. A slow one may take any time, but not during an outage.
     pub async fn await_fetch<F: Future>(
         &self,
@@ -111,6 +123,18 @@ impl Shared {
         work: Pin<&mut F>,
     ) -> Result<F::Output, Unavailable> {
         self.await_while_hopeful(work, |_| false).await
+    }
+
+    /// Waits for `work` for as long as the running call's program does. The call then has a fresh deadline.
+    pub(super) async fn unless_abandoned<F: Future>(&self, work: F) -> Option<F::Output> {
+        let abandoned = self.in_use.abandonment.get()?(CallerId::current()?.0);
+        let outcome = tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = abandoned => return None,
+        };
+        Began::At(self.setup.host.now()).make_current();
+        Some(outcome)
     }
 
     pub(super) async fn await_fetch<F: Future>(

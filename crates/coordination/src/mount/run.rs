@@ -73,7 +73,7 @@ impl Mount {
     /// Runs `operation` atomically with respect to every mount. It may be run several times, with
     /// the state locked; only the last run counts. If it changes anything, it returns once that has a second copy.
     /// If it runs out of time or is dropped while it waits for one, the change takes effect all the same,
-    /// unless it is [undone](Transaction::undo_on_failure).
+    /// unless it is [undone](Transaction::undo_on_failure) or [awaited](Transaction::await_outcome).
     pub async fn transact<T, E: From<Unavailable>>(
         &self,
         operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
@@ -398,7 +398,8 @@ impl Shared {
         let flight = if is_lone {
             None
         } else {
-            state.copy_change(batch, subject, effects.leases, reversal)
+            let flight = state.copy_change(batch, subject, effects.leases, reversal);
+            flight.map(|flight| Flight { is_awaited: effects.is_awaited, ..flight })
         };
         let outbox = &mut state.writer.as_mut()?.outbox;
         if flight.is_none() {

@@ -68,6 +68,7 @@ pub(super) struct Effects {
     pub(super) record: Record,
     pub(super) ends_tenure: bool,
     pub(super) is_reversible: bool,
+    pub(super) is_awaited: bool,
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
     pub(super) given_away: Vec<Ino>,
@@ -249,10 +250,16 @@ impl Transaction<'_> {
         }
     }
 
-    /// Has this change taken back if its call runs out of time before anybody can have acted on it. It may make one
-    /// inode, and must neither free one nor change a file's bytes.
+    /// Has this change taken back if its call runs out of time before anybody can have acted on it. Otherwise the call
+    /// [waits](Self::await_outcome). It may make one inode, and must neither free one nor change a file's bytes.
     pub fn undo_on_failure(&mut self) {
         self.effects.is_reversible = true;
+        self.await_outcome();
+    }
+
+    /// Has a program's call wait, beyond its deadline, until it is known whether this change stands.
+    pub fn await_outcome(&mut self) {
+        self.effects.is_awaited = true;
     }
 
     /// Tells upkeep that about `bytes` of stored data have become useless.

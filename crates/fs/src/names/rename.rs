@@ -218,6 +218,11 @@ fn rename(
     let origin = Place::load(transaction, from, Some(source))?;
     caller.rename(&origin, &Place::load(transaction, to, target)?, mode)?;
     relocate(transaction, source, to.ino(), now)?;
+    match target.is_some() && mode != RenameMode::Exchange {
+        // A compaction could reclaim what is replaced before it was put back.
+        true => transaction.await_outcome(),
+        false => transaction.undo_on_failure(),
+    }
     let mut left_behind = None;
     match target {
         Some(target) if mode == RenameMode::Exchange => {

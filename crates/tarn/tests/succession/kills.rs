@@ -18,9 +18,10 @@ fn a_descriptor_that_has_lost_writes_fails_for_good_and_the_others_notice_nothin
             lost, saved = new('draft'), new('other')
             os.write(lost, b'unsaved'); os.write(saved, b'one '); os.fsync(saved)
             pause()
+            fails(os.rename, 'draft', 'target')
             for _ in range(2):
                 fails(os.write, lost, b'more'); fails(os.pread, lost, 10, 0); fails(os.fsync, lost)
-            fails(os.rename, 'draft', 'target'); fails(os.close, lost)
+            fails(os.close, lost)
             os.write(saved, b'two'); os.close(saved)",
         );
         Change::Kill.strike(here);

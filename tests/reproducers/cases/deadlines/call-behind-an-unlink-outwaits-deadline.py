@@ -1,4 +1,10 @@
-"""On a mount that is cut off, an `fchmod` keeps to one deadline, though it is queued behind the removal of its file that is waiting for the store."""
+"""On a mount that is cut off, an `fchmod` outwaits its deadline behind the removal of its lock file, which is waiting for the store.
+
+Kind: hang-or-lapse
+Promise: 67.
+Cause: the first call waits out the outage, since it could only give a wrong answer, and holds the kernel's lock meanwhile (journal/failed-calls.md).
+"""
+import contextlib
 import os
 import subprocess
 import sys
@@ -30,7 +36,8 @@ def run(rig):
     threading.Timer(0.5, lambda: (changer.stdin.write(b"\n"), time.sleep(0.1), rig.cut("a"))).start()
     threading.Timer(CUT, lambda: (may_store.set(), rig.heal("a"))).start()
     began = time.monotonic()
-    file.unlink()  # It waits only in the thread that wrote the file.
+    with contextlib.suppress(OSError):
+        file.unlink()  # It waits only in the thread that wrote the file.
     assert time.monotonic() - began > 30, "the removal did not wait"
     waited = float(changer.stdout.readline())
     rig.expect(waited < BOUND, f"an fchmod waited {waited:.0f} s in a cut of {CUT} s")

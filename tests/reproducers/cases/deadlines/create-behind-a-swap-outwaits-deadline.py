@@ -1,4 +1,8 @@
-"""On a mount that is cut off, a create fails after about 40 s, even if it has spent them behind a rename that was waiting for its second copy.
+"""On a mount that is cut off, a create outwaits its deadline behind a rename that replaces a name, and is waiting for its second copy.
+
+Kind: hang-or-lapse
+Promise: 67.
+Cause: the first call waits out the outage, since it could only give a wrong answer, and holds the kernel's lock meanwhile (journal/failed-calls.md).
 """
 import contextlib
 import os

@@ -9,7 +9,7 @@ use tarn_format::{BatchId, Ino, Kind, WriterId};
 use tarn_fs::{Errno, Result};
 
 use super::{CURRENT, Chronicle};
-use crate::history::{Answer, Call, Fact, ProcessId, Returned};
+use crate::history::{Answer, Call, EARLIER_MODE, Fact, ProcessId, Returned};
 
 #[derive(Default)]
 pub(super) struct Flights {
@@ -90,6 +90,8 @@ impl Chronicle {
         let call = match call.clone() {
             Call::Make(name, Kind::Directory) => Call::RemoveDirectory(name),
             Call::Make(name, _) | Call::Link(_, name) => Call::Unlink(name),
+            Call::Rename(from, to, mode) => Call::Rename(to, from, mode),
+            Call::SetMode(ino, _) => Call::SetMode(ino, EARLIER_MODE),
             // A lock counts only once its call has returned.
             _ => return,
         };

@@ -5,15 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use tarn_format::{Ino, Kind};
 use tarn_fs::RenameMode;
 
-use crate::history::{Answer, Call, Event, Fact, ProcessId, Returned};
+use crate::history::{Answer, Call, Event, Fact, Name, ProcessId, Returned};
 
 /// The other processes that had uncommitted writes to the file of `call` at some time during it. It is the last of `history`.
 /// A directory's rename is taken to concern every file.
 pub(super) fn debtors(history: &[Event], call: &Returned) -> BTreeSet<ProcessId> {
-    let (own, earlier) = history.split_last().expect("the call is there");
+    let own = history.last().expect("the call is there");
     let (mut names, mut directories, mut unsaved) =
-        (BTreeMap::new(), BTreeSet::<Ino>::new(), BTreeSet::new());
-    for Event { process, fact, .. } in earlier {
+        (BTreeMap::<&Name, &Ino>::new(), BTreeSet::<Ino>::new(), BTreeSet::new());
+    let moving = match &call.call {
+        Call::Rename(from, to, RenameMode::Exchange) => vec![from, to],
+        Call::Rename(from, ..) => vec![from],
+        _ => Vec::new(),
+    };
+    // A name may pass from one file to another while the call waits.
+    let mut named = BTreeSet::new();
+    for (position, Event { process, fact, .. }) in history.iter().enumerate() {
+        if position >= call.began.0 {
+            named.extend(moving.iter().filter_map(|name| names.get(name).copied()));
+        }
         let Fact::Returned(Returned { call: other, answer: Ok(answer), ended, .. }) = fact else {
             continue;
         };
@@ -37,10 +47,7 @@ pub(super) fn debtors(history: &[Event], call: &Returned) -> BTreeSet<ProcessId>
         }
     }
     let files: Vec<&Ino> = match &call.call {
-        Call::Rename(from, to, mode) => {
-            let exchanged = names.get(to).filter(|_| *mode == RenameMode::Exchange);
-            names.get(from).into_iter().chain(exchanged).copied().collect()
-        }
+        Call::Rename(..) => named.into_iter().collect(),
         Call::Link(ino, _) | Call::SetMode(ino, _) if !directories.contains(ino) => vec![ino],
         Call::Sync(cover) if !directories.contains(&cover.ino) => vec![&cover.ino],
         _ => Vec::new(),
