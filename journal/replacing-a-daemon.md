@@ -55,7 +55,7 @@ A join's number shows its generation, and the first link of a new generation no 
 - inotify's replay goes on from the recorded position in the feed. Events just before it may be repeated, and if a checkpoint has passed that position, watched directories get only `IN_ATTRIB`.
 - The heir does not know which of the last daemon's replies the kernel has yet to act on. It allows them 100 ms.
 - A lookup that was in flight may be counted twice, which keeps its node until the unmount.
-- Twins are recorded up to 32 MiB. Beyond that, a kill fails the descriptors of the mappings that are left out.
+- Twins are recorded up to 32 MiB. Beyond that, a kill fails the descriptors of the mappings that are left out, [unless their pages are clean](bugs/restart-fails-a-large-mapping-that-lost-nothing.md).
 - A `seekdir` to before a listing's last page counts names from the start again.
 - A kill of the daemon and its sentinel together ends the mount, as it did.
 

@@ -120,6 +120,7 @@ impl Mount {
         let nodes = Linux::nodes(notifier, is_named_after_database, estate);
         let cache =
             KernelCache::new(filesystem, nodes, notifier.clone(), own_calls, sentinel, twin_room);
+        cache.spare_clean_mappings().await;
         let mappable = options.allows_id_maps.then(|| Mappable::of(entry));
         let adapter = Adapter::new(Arc::new(cache), mappable);
         let mut inherited = adapter.inherit()?;

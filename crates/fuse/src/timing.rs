@@ -50,6 +50,8 @@ pub(crate) const SHRINKING_PATIENCE: Duration = Duration::from_millis(2);
 pub(crate) const SHRINKING_PATIENCE_MAX: Duration = Duration::from_millis(600);
 /// How long a page that could be stored to waits for the `write` call that has just changed it.
 pub(crate) const CALL_PATIENCE: Duration = Duration::from_millis(20);
+/// How long an heir waits for pages to be dropped, before it takes some to be dirty.
+pub(crate) const CLEAN_DROP_PATIENCE: Duration = Duration::from_secs(1);
 /// While no room for twins comes free, one READ in so long is answered nonetheless.
 pub(crate) const ROOM_PATIENCE: Duration = Duration::from_millis(100);
 /// How often it asks again for pages that are being withheld.

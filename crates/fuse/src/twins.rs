@@ -14,12 +14,13 @@ mod scratch;
 mod succession;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
 use rustix::param::page_size;
 use tarn_estate::{Entry, Estate};
 use tarn_format::Ino;
@@ -48,6 +49,8 @@ pub(crate) struct TwinRoom {
     pub(crate) being_dropped: watch::Sender<Option<(Ino, Range<u64>)>>,
     pub(crate) estate: Estate,
     records_all: AtomicBool,
+    /// The files that an heir has found to need no twins. Before Linux 6.16, copies of their pages may still have been on their way.
+    pub(crate) spared: Mutex<BTreeSet<Ino>>,
 }
 
 /// A file's twins.
@@ -174,8 +177,11 @@ impl Twins {
         let (mut before, mut has_lost_any) = (Vec::with_capacity(bytes.len()), false);
         for ((start, page), is_stored) in pages(start, bytes).zip(is_stored.chunks_mut(page_size()))
         {
-            let Some(twin) = self.twins.get(&start) else { continue };
-            let Some(old) = twin.kept.bytes() else {
+            let twin = self.twins.get(&start);
+            if twin.is_none() && !self.room.spared.lock().contains(&self.ino) {
+                continue;
+            }
+            let Some((twin, old)) = twin.and_then(|it| Some((it, it.kept.bytes()?))) else {
                 is_stored.fill(false);
                 has_lost_any = true;
                 continue;

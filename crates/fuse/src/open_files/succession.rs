@@ -169,7 +169,12 @@ impl OpenFiles {
             }
         }
         let missing = self.estate().take::<()>(Section::MissingTwins)?;
-        Ok(missing.into_keys().map(|Id(ino, _)| Ino(ino)).collect())
+        let spared = self.twin_room.spared.lock();
+        Ok(missing
+            .into_keys()
+            .map(|Id(ino, _)| Ino(ino))
+            .filter(|it| !spared.contains(it))
+            .collect())
     }
 
     /// Takes over what is in no file's record. Call this once they have been reopened.

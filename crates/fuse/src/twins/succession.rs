@@ -6,6 +6,7 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use rustix::param::page_size;
 use tarn_estate::{Id, Section};
+use tarn_format::Ino;
 
 use super::{Cohort, Kept, Twin, TwinRoom, Twins};
 
@@ -21,6 +22,17 @@ pub(crate) struct TwinRecord {
 }
 
 impl TwinRoom {
+    /// The files of which a predecessor has not recorded all.
+    pub(crate) fn unrecorded(&self) -> impl Iterator<Item = Ino> {
+        self.estate.peek_ids(Section::MissingTwins).into_iter().map(|Id(ino, _)| Ino(ino))
+    }
+
+    /// Notes that the kernel no longer has the pages of such a file.
+    pub(crate) fn note_needless(&self, ino: Ino) {
+        self.spared.lock().insert(ino);
+        self.estate.remove(Section::MissingTwins, ino.0);
+    }
+
     /// Whether there are more than are usually recorded.
     pub(crate) fn are_too_many_to_record(&self) -> bool {
         self.count.load(Relaxed) > RECORDED_BYTES_MAX / page_size()
