@@ -8,6 +8,8 @@
 
 **Fix.** Room is made 4 MiB at a time, and a READ waits for it unless it holds a page of that block (`fuse/src/files/read/room.rs`). The drop can still wait for it through a third request, such as a truncation. So one READ of the whole mount goes ahead every 0.1 s.
 
+At first a block included the pages between its twins. On a loaded machine the smaller case then failed in 5 runs of 5, we suppose because READs filled those gaps faster than room was made. While memory is short, a block now ends at its first gap.
+
 **Cost.** Such a program waits for its pages to be written back.
 
 **What is left.** If no block can be dropped for as long as those READs take to fill another 128 MiB, a page is still refused. That is 100 s with the usual read-ahead.

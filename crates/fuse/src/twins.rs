@@ -125,6 +125,12 @@ impl Twins {
         self.twins.range(offset..).find(|(_, twin)| twin.cohort <= cohort).map(|(start, _)| *start)
     }
 
+    /// Where the first of `pages` that has no twin begins, or else their end.
+    pub(crate) fn end_of_run(&self, pages: Range<u64>) -> u64 {
+        let mut starts = pages.clone().step_by(page_size());
+        starts.find(|start| !self.twins.contains_key(start)).unwrap_or(pages.end)
+    }
+
     /// Notes that the kernel has dropped `pages` since `cohort` ended.
     pub(crate) fn forget(&mut self, cohort: Cohort, pages: Range<u64>) {
         let forgotten = self.twins.extract_if(pages, |_, twin| twin.cohort <= cohort).count();
