@@ -10,14 +10,16 @@ use std::{io, ptr, slice};
 use foldhash::HashMap;
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
+use rustix::process::{Resource, getrlimit};
 
 use crate::section::Id;
 
 /// A whole number of pages on every architecture.
 const HEADER_BYTES: usize = 64 << 10;
 /// Only the pages that are in use take memory.
-const HALF_BYTES: usize = 2 << 30;
-const FILE_BYTES: usize = HEADER_BYTES + 2 * HALF_BYTES;
+const FILE_BYTES_MAX: u64 = HEADER_BYTES as u64 + (4 << 30);
+/// The log takes at most one in so many bytes of a limited address space.
+const SHARE_OF_ADDRESSES: u64 = 8;
 /// How far a small log grows between compactions.
 const SLACK_BYTES: usize = 128 << 10;
 /// The length of the value, which is 0 for a removal, the section, and the id.
@@ -28,6 +30,7 @@ pub(crate) type Key = (u8, Id);
 pub(crate) struct Log {
     pub(crate) file: File,
     memory: *mut u8,
+    half_bytes: usize,
     /// Zero once an entry has not fitted, which makes the log useless.
     end: usize,
     compacted_bytes: usize,
@@ -39,7 +42,9 @@ unsafe impl Send for Log {}
 impl Log {
     pub(crate) fn new() -> io::Result<Self> {
         let file = File::from(memfd_create("estate", MemfdFlags::CLOEXEC)?);
-        file.set_len(FILE_BYTES as u64)?;
+        let addresses = getrlimit(Resource::As).current.map(|limit| limit / SHARE_OF_ADDRESSES);
+        let limits = addresses.into_iter().chain(getrlimit(Resource::Fsize).current);
+        file.set_len(limits.fold(FILE_BYTES_MAX, u64::min))?;
         let mut log = Self::map(file)?;
         log.end = HEADER_BYTES;
         log.publish();
@@ -48,20 +53,24 @@ impl Log {
 
     /// Carries on with the log in `file`, whose last writer has ended.
     pub(crate) fn open(file: File) -> io::Result<Self> {
-        let is_as_long = file.metadata()?.len() == FILE_BYTES as u64;
-        let log = is_as_long.then(|| Self::map(file)).transpose()?;
-        let log = log.filter(|log| (HEADER_BYTES..FILE_BYTES).contains(&log.end));
+        let log =
+            Some(Self::map(file)?).filter(|log| (HEADER_BYTES..log.bytes()).contains(&log.end));
         log.ok_or_else(|| io::Error::other("the last daemon's state was not kept whole"))
     }
 
     fn map(file: File) -> io::Result<Self> {
+        let room = (file.metadata()?.len() as usize).saturating_sub(HEADER_BYTES);
+        let half_bytes = room / 2 / HEADER_BYTES * HEADER_BYTES;
+        if half_bytes <= SLACK_BYTES {
+            return Err(io::Error::other("`ulimit -f` leaves no room for the daemon's state"));
+        }
+        let bytes = HEADER_BYTES + 2 * half_bytes;
         let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: it makes a new mapping, of a file that has this length.
-        let memory =
-            unsafe { mmap(ptr::null_mut(), FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
-        let mut log = Self { file, memory: memory.cast(), end: 0, compacted_bytes: 0 };
+        // SAFETY: it makes a new mapping, of a file that has at least this length.
+        let memory = unsafe { mmap(ptr::null_mut(), bytes, access, MapFlags::SHARED, &file, 0)? };
+        let mut log = Self { file, memory: memory.cast(), half_bytes, end: 0, compacted_bytes: 0 };
         // SAFETY: it changes no byte.
-        unsafe { madvise(memory, FILE_BYTES, Advice::LinuxDontDump)? };
+        unsafe { madvise(memory, bytes, Advice::LinuxDontDump)? };
         log.end = log.published_end().load(Ordering::Acquire) as usize;
         Ok(log)
     }
@@ -77,7 +86,8 @@ impl Log {
         }
         let used = self.used_bytes();
         // The last byte stays free, so that the end is always within its half.
-        let room = &mut self.halves().0[used..HALF_BYTES - 1];
+        let last = self.half_bytes - 1;
+        let room = &mut self.halves().0[used..last];
         self.end = write_entry(room, key, write).map_or(0, |length| self.end + length);
         if !self.is_whole() {
             tracing::error!("this daemon has too much state to be replaced");
@@ -108,25 +118,30 @@ impl Log {
             };
             length += write_entry(&mut other[length..], key, copy).expect("it fitted before");
         }
-        let other_start = 2 * HEADER_BYTES + HALF_BYTES - start;
+        let other_start = 2 * HEADER_BYTES + self.half_bytes - start;
         (self.end, self.compacted_bytes) = (other_start + length, length);
         self.publish();
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         // If it fails, the memory is merely used again later.
-        let _ = fallocate(&self.file, punch, start as u64, HALF_BYTES as u64);
+        let _ = fallocate(&self.file, punch, start as u64, self.half_bytes as u64);
+    }
+
+    fn bytes(&self) -> usize {
+        HEADER_BYTES + 2 * self.half_bytes
     }
 
     fn used_bytes(&self) -> usize {
-        (self.end - HEADER_BYTES) % HALF_BYTES
+        (self.end - HEADER_BYTES) % self.half_bytes
     }
 
     /// The half that has the log, and the other.
     fn halves(&mut self) -> (&mut [u8], &mut [u8]) {
         // SAFETY: all of it is mapped, and no other process uses it while this one runs.
-        let both =
-            unsafe { slice::from_raw_parts_mut(self.memory.add(HEADER_BYTES), 2 * HALF_BYTES) };
-        let (first, second) = both.split_at_mut(HALF_BYTES);
-        if self.end < HEADER_BYTES + HALF_BYTES { (first, second) } else { (second, first) }
+        let both = unsafe {
+            slice::from_raw_parts_mut(self.memory.add(HEADER_BYTES), 2 * self.half_bytes)
+        };
+        let (first, second) = both.split_at_mut(self.half_bytes);
+        if self.end < HEADER_BYTES + self.half_bytes { (first, second) } else { (second, first) }
     }
 
     fn published_end(&self) -> &AtomicU64 {
@@ -138,7 +153,7 @@ impl Log {
 impl Drop for Log {
     fn drop(&mut self) {
         // SAFETY: nothing borrows from the mapping any more.
-        let _ = unsafe { munmap(self.memory.cast(), FILE_BYTES) };
+        let _ = unsafe { munmap(self.memory.cast(), self.bytes()) };
     }
 }
 
