@@ -342,3 +342,18 @@ impl State {
 fn stopped() -> ReadError {
     ReadError::Store(StoreError::Unavailable("the reader has stopped".to_owned()))
 }
+
+// What becomes of each field under an heir. All are named, so that a new one cannot be forgotten.
+const _: fn(Fetcher) = |it| {
+    let Fetcher {
+        // They hold only copies of stored bytes, which never change.
+        disk: _,
+        state: _,
+        // They are made afresh.
+        tasks: _,
+        sources: _,
+        flights_max: _,
+        memory_bytes: _,
+        counters: _,
+    } = it;
+};

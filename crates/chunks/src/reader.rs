@@ -393,3 +393,23 @@ impl Shared {
         check(stretch.extract(&spans, place)).map_err(|why| ReadError::Damaged(place.object, why))
     }
 }
+
+// What becomes of each field under an heir. All are named, so that a new one cannot be forgotten.
+const _: fn(Shared) = |it| {
+    let Shared {
+        // They are made afresh.
+        host: _,
+        volume: _,
+        fetcher: _,
+        waits: _,
+        tasks: _,
+        // They only save time.
+        decoded: _,
+        peeks: _,
+        read_ahead: _,
+        recorder: _,
+        collector: _,
+        guide: _,
+        hint_on_its_way: _,
+    } = it;
+};

@@ -334,3 +334,20 @@ impl Backend for S3Backend {
         self.signed(delete).await.map_err(|error| self.classify(error))
     }
 }
+
+// What becomes of each field under an heir. All are named, so that a new one cannot be forgotten.
+const _: fn(S3Backend) = |it| {
+    let S3Backend {
+        // They are made afresh, from the same URL and environment, and from the profile as it is by then.
+        client: _,
+        builder: _,
+        credentials: _,
+        config: _,
+        endpoint: _,
+        bucket: _,
+        prefix: _,
+        // They are found out again.
+        writer: _,
+        has_order: _,
+    } = it;
+};

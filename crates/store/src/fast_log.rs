@@ -228,3 +228,17 @@ impl Backend for HeadWatcher {
         self.backend.delete(keys).await
     }
 }
+
+// What becomes of each field under an heir. All are named, so that a new one cannot be forgotten.
+const _: fn(LogState) = |it| {
+    let LogState {
+        // Its first head gives them. If the log has been moved, that head's secret differs and the heir does not start.
+        named: _,
+        is_superseded: _,
+        // It is about a request of this process.
+        last_head_sent: _,
+        // The environment gives them again.
+        connect: _,
+        bucket: _,
+    } = it;
+};

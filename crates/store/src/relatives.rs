@@ -233,3 +233,17 @@ impl Backend for Router {
         self.own.delete(&Vec::from_iter(keys.iter().map(stored))).await
     }
 }
+
+// What becomes of each field under an heir. All are named, so that a new one cannot be forgotten.
+const _: fn(Relatives) = |it| {
+    let Relatives {
+        // The heir is told its volume's URL, and which head a snapshot's mount has.
+        reach: _,
+        fixed_head: _,
+        // Its first head gives them. If that is another volume's, or rolled back, its secret differs and the heir does not start.
+        lineage: _,
+        detached: _,
+        redirected: _,
+        is_replaced: _,
+    } = it;
+};

@@ -392,3 +392,16 @@ impl Store {
         self.relatives.cache_scopes(volume)
     }
 }
+
+// What becomes of each field under an heir. All are named, so that a new one cannot be forgotten.
+const _: fn(Store) = |it| {
+    let Store {
+        // Its measurements only save time. The segments whose PUTs may yet land are in the mount's record.
+        main: _,
+        // They have tables of their own.
+        log: _,
+        relatives: _,
+        // The environment and the head give them again.
+        ciphers: _,
+    } = it;
+};
