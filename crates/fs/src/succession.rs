@@ -66,6 +66,11 @@ impl Succession {
         Ok(self.context.mount.clear_fast_log().await?)
     }
 
+    /// Fails if the volume has been replaced, rolled back or given another log, so that no heir would start.
+    pub async fn require_same_volume(&self) -> Result<(), MountError> {
+        self.context.mount.require_same_volume().await
+    }
+
     /// Records all that an heir needs, in an estate that may only just have begun to be kept.
     pub fn bequeath(&self) {
         self.context.mount.bequeath();

@@ -193,6 +193,7 @@ impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
         if std::mem::take(&mut writer.in_flight.is_awaited) {
             self.shared.progress.notify_waiters();
         }
+        state.record_writer();
         state.bursts.excuse_keeper(began, state.now);
         Ok(Some((self.finish)(value)))
     }

@@ -150,6 +150,11 @@ impl Shared {
         );
         let estate = state.estate.clone();
         let resumption = estate.together();
+        let inherited = std::mem::take(&mut writer.inherited_through);
+        if !writer.is_suspended {
+            // Programs can see those changes from now on.
+            writer.outbox.promised = writer.outbox.promised.max(inherited);
+        }
         let is_whole = !writer.is_suspended || writer.resume(&welcome);
         state.record_writer();
         state.record_standing();

@@ -408,6 +408,9 @@ impl Shared {
         if outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
             self.dispatch(state);
         }
+        if flight.is_none() {
+            state.record_writer();
+        }
         flight
     }
 

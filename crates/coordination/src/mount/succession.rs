@@ -20,9 +20,11 @@ use super::own_lane::{Contents, OwnLane};
 use super::shared::{Mount, Shared};
 use super::state::{EarlierLoss, State};
 use super::writer::{Life, Writer};
+use crate::MountError;
+use crate::head::{self, Precedence};
 use crate::message::{GENERATION_SHIFT, Stored};
 use crate::news::News;
-use crate::timing::{HEARTBEAT, LEASE};
+use crate::timing::{GRACE, HEARTBEAT, LEASE};
 
 /// How often a lapse may end.
 #[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
@@ -66,6 +68,8 @@ struct WriterRecord {
     #[n(7)] running_at: Duration,
     #[n(8)] changed_at: Option<Duration>,
     #[n(9)] answered_at: Duration,
+    /// Its last batch whose call may have returned.
+    #[n(10)] promised: Option<u64>,
 }
 
 pub(super) fn is_heir(estate: &Estate) -> bool {
@@ -116,6 +120,15 @@ impl Mount {
             news.into_iter()
                 .for_each(|(first, news)| writer.record_news(&state.estate, first, news));
         });
+    }
+
+    /// Fails if an heir would find another volume than this mount's.
+    pub async fn require_same_volume(&self) -> Result<(), MountError> {
+        let is_same = match head::read(&self.shared.setup, Precedence::Last, GRACE).await {
+            Ok((current, _)) => current.head.secret == self.shared.state.read().secret,
+            Err(_) => !self.shared.setup.store.is_superseded(),
+        };
+        is_same.then_some(()).ok_or(MountError::Overslept)
     }
 
     /// How many processes have been this mount before this one.
@@ -206,9 +219,9 @@ impl Shared {
             is_suspended: record.promised_by_suspension.is_some(),
             ..Writer::new(record.open_id.writer, record.seat)
         };
-        // No call is left to run a void change again, so each one stands unless a steward has been told otherwise.
+        writer.inherited_through = record.open_id.sequence - 1;
         writer.outbox.promised =
-            record.promised_by_suspension.unwrap_or(record.open_id.sequence - 1);
+            record.promised_by_suspension.or(record.promised).unwrap_or(writer.inherited_through);
         for (id @ Id(ticket, _), loose) in batches {
             writer.outbox.inherit(now, ticket, loose).entry = estate.adopt(Section::Batch, id);
         }
@@ -284,6 +297,7 @@ impl State {
             stamp: self.view.stamp,
             settled_slot: writer.lane.settled_slot(),
             promised_by_suspension: writer.is_suspended.then_some(writer.promised_by_suspension),
+            promised: Some(writer.outbox.promised),
             first_new_writer: self.first_new_writer,
             running_at: self.now.0,
             changed_at: self.changed_at.map(|at| at.0),

@@ -39,6 +39,8 @@ pub(super) struct Writer {
     pub(super) recorded_news: VecDeque<(u64, Entry)>,
     /// The last batch whose call had returned when it was last suspended. Every join must say the same of that.
     pub(super) promised_by_suspension: u64,
+    /// A predecessor's last batch, until the heir's first welcome. A suspension can still void those whose calls had not returned.
+    pub(super) inherited_through: u64,
     /// Whether the mount knows that its lane is sealed, and has yet to be welcomed back.
     pub(super) is_suspended: bool,
     /// How often it has been suspended.
@@ -67,6 +69,7 @@ impl Writer {
             unannounced: VecDeque::new(),
             recorded_news: VecDeque::new(),
             promised_by_suspension: 0,
+            inherited_through: 0,
             is_suspended: false,
             suspensions: 0,
         }

@@ -34,6 +34,7 @@ impl Testator {
     pub async fn drain(&self) -> io::Result<Drained> {
         self.deposit()?;
         let cache = &self.dispatcher.adapter.cache;
+        cache.filesystem.succession.require_same_volume().await.map_err(io::Error::other)?;
         if cache.files.twin_room.are_too_many_to_record() {
             timeout(DRAIN_PATIENCE, cache.shed_twins()).await?;
         }
