@@ -6,6 +6,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
 source scripts/releases.sh
+source scripts/require.sh
 
 parts=("$@")
 ((${#parts[@]})) || parts=(open large hostile model mirror simulation random stores policy container kubernetes boot releases conformance)
@@ -16,6 +17,7 @@ for part in "${parts[@]}"; do
     case $part in
     open) # The reproducers that are expected to fail, of which none may break, and the long ones.
         cargo build --locked --release
+        require /usr/lib/postgresql:postgresql
         require_releases
         isolate 90m tests/reproducers/run --only listed target/release/tarn
         ;;

@@ -66,6 +66,12 @@ pub enum Section {
     DeclinedPolls = 28,
     /// A name that inotify watches have been told of, by its directory and a number. That is 0 for the directory itself.
     Told = 29,
+    /// What its owner has given up and is still locked, by the inode and the owner.
+    GivenUp = 30,
+    /// Who has closed a handle that has lost writes, by the inode and the handle.
+    Losers = 31,
+    /// The last lookups of a thread that found a file, by that thread.
+    Sighting = 32,
 }
 
 /// Which entry of a [`Section`] is meant.

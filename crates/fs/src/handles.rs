@@ -1,5 +1,7 @@
 //! The life of a handle: open, the waiting half of close, fsync and release.
 
+mod lost;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

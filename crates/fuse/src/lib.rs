@@ -42,6 +42,7 @@ mod ioctls;
 mod kernel_attributes;
 mod kernel_cache;
 mod locks;
+mod losers;
 mod marks;
 mod membership;
 mod mount;

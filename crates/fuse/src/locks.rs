@@ -1,5 +1,6 @@
 //! `flock` and `fcntl` locks.
 
+mod given_up;
 mod waits;
 
 use std::ops::Range;
@@ -7,11 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
+use tarn_estate::Unreadable;
 use tarn_format::{FileLock, Ino, LockFamily};
 use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result, StagedWrites};
 use tarn_linux::threads::Thread;
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use self::given_up::GivenUp;
 pub(crate) use self::waits::LockWaits;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::lock_owners::{
@@ -39,6 +43,7 @@ pub(crate) struct Locks {
     lmdb: Lmdb,
     lock_owners: LockOwners,
     lock_waits: LockWaits,
+    pub(crate) given_up: GivenUp,
 }
 
 impl Locks {
@@ -51,6 +56,7 @@ impl Locks {
             lmdb: Lmdb::new(cache),
             lock_owners: LockOwners::default(),
             lock_waits: LockWaits::default(),
+            given_up: GivenUp::new(cache.filesystem.succession.estate().clone()),
         }
     }
 
@@ -96,7 +102,30 @@ impl Locks {
 
     /// Has what a failed `request` has locked unlocked, once the mount is in touch. No program does that.
     fn give_back(self: &Arc<Self>, file: &Arc<OpenFile>, request: LockRequest) {
-        file.note_unfinished(tokio::spawn(self.clone().unlock_after_outage(file.clone(), request)));
+        file.note_unfinished(self.unlock_later(file, request));
+    }
+
+    fn unlock_later(
+        self: &Arc<Self>,
+        file: &Arc<OpenFile>,
+        request: LockRequest,
+    ) -> JoinHandle<Result<()>> {
+        let owner = self.lock_owners.of(file.ino, request);
+        self.given_up.add(file.ino, name_of(request), || owner.unclaimed(stretch_of(request)));
+        tokio::spawn(self.clone().unlock_after_outage(file.clone(), request))
+    }
+
+    /// Call it once every file has been [inherited](Self::inherit).
+    pub(crate) fn finish_inherited_unlocks(self: &Arc<Self>) -> Result<(), Unreadable> {
+        for (ino, name, stretch) in self.given_up.inherit()? {
+            let request = unlocking(name.0, family_of(name), stretch.clone());
+            self.lock_owners.note_unlock(ino, request);
+            match self.files.find(|file| file.ino == ino) {
+                Some(file) => self.give_back(&file, request),
+                None => self.given_up.remove(ino, name, stretch),
+            }
+        }
+        Ok(())
     }
 
     /// A lock that stands in the way of `request`.
@@ -182,7 +211,7 @@ impl Locks {
     pub(crate) async fn unlock_at_release(self: &Arc<Self>, file: &Arc<OpenFile>, handle: Handle) {
         let owners = file.lock_owners.lock().clone();
         for ((name, is_whole), owner) in owners {
-            let family = if is_whole { LockFamily::Whole } else { LockFamily::Range };
+            let family = family_of((name, is_whole));
             let mut releases = owner.releases.lock().await;
             *releases += 1;
             for stretch in owner.release(handle) {
@@ -253,6 +282,7 @@ impl Locks {
             let releases = owner.releases.lock().await;
             if *releases == releases_before {
                 owner.note_lock(stretch_of(request), handle);
+                self.given_up.remove(file.ino, name_of(request), stretch_of(request));
                 return Ok(());
             }
             // The release of an earlier handle with this name may have taken the new lock with it.
@@ -348,16 +378,7 @@ impl Locks {
         if !self.filesystem.locks.holds_lock(file.ino, owner) {
             return Ok(());
         }
-        let request = LockRequest {
-            owner,
-            pid: 0,
-            family,
-            exclusive: false,
-            excludes_other_mounts: false,
-            first: stretch.start,
-            last: stretch.end - 1,
-        };
-        self.unlock(file, request, proof).await
+        self.unlock(file, unlocking(owner, family, stretch), proof).await
     }
 
     /// An unlock that a program has asked for must not fail for an outage. Some programs would go on as
@@ -374,7 +395,7 @@ impl Locks {
             return outcome;
         }
         // A task of its own is not part of the call, whose time has run out.
-        let mut unlock = tokio::spawn(self.clone().unlock_after_outage(file.clone(), request));
+        let mut unlock = self.unlock_later(file, request);
         tokio::select! {
             outcome = &mut unlock => outcome.unwrap_or(Err(Errno(libc::EIO))),
             () = thread.killed() => {
@@ -417,6 +438,7 @@ impl Locks {
                     Some(unlocked) => outcome = outcome.and(unlocked),
                     None => continue 'outage,
                 }
+                self.given_up.remove(file.ino, name_of(request), stretch);
             }
             return outcome;
         }
@@ -509,6 +531,23 @@ impl Locks {
             && self.filesystem.locks.holds_lock(file.ino, request.owner)
             && !self.sqlite.needs_no_write_back(file, request);
         if is_needed { self.cache.write_back(file.ino).await } else { Ok(()) }
+    }
+}
+
+fn family_of((_, is_whole): OwnerName) -> LockFamily {
+    if is_whole { LockFamily::Whole } else { LockFamily::Range }
+}
+
+fn unlocking(owner: u64, family: LockFamily, stretch: Range<u64>) -> LockRequest {
+    let (first, last) = (stretch.start, stretch.end - 1);
+    LockRequest {
+        owner,
+        pid: 0,
+        family,
+        exclusive: false,
+        excludes_other_mounts: false,
+        first,
+        last,
     }
 }
 

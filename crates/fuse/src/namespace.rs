@@ -70,7 +70,7 @@ impl Namespace {
             nodes: cache.nodes.clone(),
             notifier: cache.notifier.clone(),
             own_calls: cache.own_calls.clone(),
-            sightings: Sightings::new(),
+            sightings: Sightings::new(cache.filesystem.succession.estate().clone()),
             moves: Moves::default(),
             waiters: Shares::of(32),
             guard_permits: GuardPermits::default(),

@@ -1,6 +1,7 @@
 //! What `/proc` shows of the threads that make requests.
 
 mod buffers;
+mod family;
 mod looks;
 mod rings;
 mod shares;
@@ -25,6 +26,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
 pub use self::buffers::{Buffers, Mapping, Reading};
+pub use self::family::Family;
 pub use self::looks::Looks;
 pub use self::shares::Shares;
 pub use self::status::{Program, Status};

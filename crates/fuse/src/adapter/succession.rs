@@ -56,12 +56,13 @@ impl Adapter {
             openings,
             replay,
             reads,
-            // Their owners and flags are in the files' records, and the kernel sends their waits again.
-            locks: _,
+            locks,
+            losers,
+            // Their flags are in the files' records, and the kernel sends their waits again.
             sqlite: _,
             ioctls: _,
-            // Its moves are in the nodes' records, and a drain waits for its guards.
-            namespace: _,
+            // It records its sightings. Its moves are in the nodes' records, and a drain waits for its guards.
+            namespace,
             // They are about staged writes.
             logs: _,
             writes: _,
@@ -79,6 +80,9 @@ impl Adapter {
         nodes.bequeath();
         replay.bequeath();
         files.bequeath();
+        namespace.sightings.bequeath();
+        locks.given_up.bequeath();
+        losers.bequeath();
         reads.calls.bequeath();
         listings.bequeath().await;
         for opening in openings {
@@ -100,12 +104,16 @@ impl Adapter {
         })?;
         self.cache.files.inherit()?;
         self.reads.calls.inherit()?;
+        self.losers.inherit()?;
+        self.namespace.sightings.inherit()?;
         self.listings.inherit(&self.namespace)?;
         let openings = estate.take::<u64>(Section::Opening)?;
         openings.iter().for_each(|(Id(handle, _), id)| _ = self.openings.insert(*handle, *id));
         let (given, abandoned) =
             handles.into_iter().partition(|it| self.openings.contains_key(&it.0));
-        Ok(Inherited { openings, failures: self.find_failures(given)?, abandoned })
+        let failures = self.find_failures(given)?;
+        self.locks.finish_inherited_unlocks()?;
+        Ok(Inherited { openings, failures, abandoned })
     }
 
     fn reopen(&self, handle: Handle, record: FileRecord) {

@@ -65,7 +65,8 @@ impl Exchange<'_> {
             FUSE_GETATTR => {
                 let fuse_getattr_in { getattr_flags, fh, .. } = request.take()?;
                 let handle = (getattr_flags & FUSE_GETATTR_FH != 0).then_some(Handle(fh));
-                self.answer(Operation::Stat, adapter.attributes.stat(caller, node, handle))
+                let stat = move || adapter.attributes.stat(caller, node, handle);
+                self.answer(Operation::Stat, adapter.losers.guard(caller, (file, handle), stat))
             }
             FUSE_SETATTR => {
                 let set: fuse_setattr_in = request.take()?;
@@ -180,7 +181,9 @@ impl Exchange<'_> {
                     adapter.sqlite.note_start_read(Handle(fh), size);
                 }
                 let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
-                self.answer_for_open_file(Operation::Read, adapter.reads.read(handle, thread, read))
+                let read = move || adapter.reads.read(handle, thread, read);
+                let work = adapter.losers.guard(self.caller, (file, Some(handle)), read);
+                self.answer_for_open_file(Operation::Read, work)
             }
             FUSE_WRITE => {
                 let fuse_write_in { fh, offset, size, write_flags, lock_owner, flags, .. } =
@@ -216,11 +219,15 @@ impl Exchange<'_> {
                 let (source, target) = ((Handle(fh_in), off_in), (Handle(fh_out), off_out));
                 let work =
                     adapter.writes.copy(caller, source, target, len.try_into().unwrap_or(u32::MAX));
+                let work = adapter.losers.admit(caller, (file, Some(source.0))).and_then(|()| work);
                 self.answer_for_open_file(Operation::Write, work.map_ok(Reply::of_written))
             }
             FUSE_LSEEK => {
                 let fuse_lseek_in { fh, offset, whence, .. } = request.take()?;
-                let work = adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE);
+                let seek = move || {
+                    adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE)
+                };
+                let work = adapter.losers.guard(caller, (file, Some(Handle(fh))), seek);
                 self.answer_for_open_file(Operation::Read, work.map_ok(|offset| Reply::of(&offset)))
             }
             FUSE_POLL => {
@@ -231,7 +238,12 @@ impl Exchange<'_> {
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
-                let close = adapter.close(Handle(fh), caller, lock_owner);
+                let close = adapter.close(Handle(fh), caller, lock_owner).or_else(
+                    move |errno| async move {
+                        Box::pin(adapter.losers.note_failed_close(Handle(fh), thread)).await;
+                        Err(errno)
+                    },
+                );
                 self.answer_for_open_file(Operation::Close, close)
             }
             FUSE_FSYNC => {

@@ -96,7 +96,9 @@ impl Writes {
             return Ok(length);
         }
         self.nodes.accept(file.ino, Receipt::Lock(file.ino.into()));
-        file.holders.lock().note_bytes(write.caller.thread);
+        if file.holders.lock().note_bytes(write.caller.thread) {
+            self.files.record(handle, &file);
+        }
         let meaning = self.meaning_of((handle, &file), &write).await;
         let (thread, offset) = (write.caller.thread, write.offset);
         let true_offset = match meaning.position {

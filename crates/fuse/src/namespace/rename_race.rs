@@ -15,6 +15,7 @@ mod trails;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use tarn_estate::{Estate, Unreadable};
 use tarn_format::Ino;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
@@ -44,8 +45,16 @@ pub(crate) struct Sightings {
 }
 
 impl Sightings {
-    pub(crate) fn new() -> Self {
-        Self { decoys: AtomicU64::new(u64::MAX), trails: Trails::new() }
+    pub(crate) fn new(estate: Estate) -> Self {
+        Self { decoys: AtomicU64::new(u64::MAX), trails: Trails::new(estate) }
+    }
+
+    pub(crate) fn bequeath(&self) {
+        self.trails.bequeath();
+    }
+
+    pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
+        self.trails.inherit()
     }
 
     /// The other name under which `thread` may be holding what it has just found at `dentry`.

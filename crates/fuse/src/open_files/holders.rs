@@ -59,8 +59,14 @@ impl Holders {
         self.writing_user = user;
     }
 
-    pub(crate) fn note_bytes(&mut self, thread: Thread) {
-        self.last_writer = Some(thread);
+    /// Returns whether an heir would have to be told of that writer: the first after the opener.
+    pub(crate) fn note_bytes(&mut self, thread: Thread) -> bool {
+        let earlier = self.last_writer.replace(thread);
+        Some(thread) != self.opener && earlier.or(self.opener) == self.opener
+    }
+
+    pub(crate) fn last_writer(&self) -> Option<Thread> {
+        self.last_writer
     }
 
     /// Whether no other thread has written bytes since `thread` did. Stores to a mapping name none.

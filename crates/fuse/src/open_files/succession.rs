@@ -31,6 +31,8 @@ pub(crate) struct FileRecord {
     #[n(11)] is_polled_by_ring: Option<bool>,
     /// The thread whose `open` may have yet to empty the file.
     #[n(12)] opening: Option<u32>,
+    /// A thread that has written through it.
+    #[n(13)] writer: Option<u32>,
 }
 
 impl FileRecord {
@@ -69,7 +71,7 @@ impl OpenFiles {
             created_by: _,
             write_calls: _,
             bypass: _,
-            // Those calls have failed, and their locks then last until the handle's release.
+            // What they have yet to unlock has a record of its own.
             unfinished_unlocks: _,
             // An heir starts them from the value that trusts least.
             has_read_start: _,
@@ -77,9 +79,9 @@ impl OpenFiles {
             open_since: _,
             opened_after: _,
         } = file;
-        let (opener, user) = {
+        let (opener, user, writer) = {
             let holders = holders.lock();
-            (holders.opener(), holders.user())
+            (holders.opener(), holders.user(), holders.last_writer())
         };
         let opening = opened_by.filter(|thread| self.being_opened(*ino, *thread) == Some(handle));
         let (Access { reads, writes, is_direct }, owners) = (*access, lock_owners.lock());
@@ -96,6 +98,7 @@ impl OpenFiles {
             has_read_header: has_read_header.load(Relaxed),
             is_locked_as_database: is_locked_as_database.load(Relaxed),
             is_polled_by_ring: Some(is_polled_by_ring.load(Relaxed)),
+            writer: writer.map(|Thread(id)| id),
             opening: opening.map(|Thread(id)| id),
         });
     }
@@ -145,7 +148,8 @@ impl OpenFiles {
     ) -> (Arc<OpenFile>, Vec<OwnerName>) {
         let FileRecord { ino, reads, writes, is_direct, opener, user, .. } = record;
         let access = Access { reads, writes, is_direct };
-        let holders = Holders::new(opener.map(Thread), user, false);
+        let mut holders = Holders::new(opener.map(Thread), user, false);
+        record.writer.inspect(|id| _ = holders.note_bytes(Thread(*id)));
         let file = Arc::new(OpenFile {
             has_read_header: record.has_read_header.into(),
             is_locked_as_database: record.is_locked_as_database.into(),

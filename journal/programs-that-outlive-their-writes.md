@@ -1,0 +1,26 @@
+# Programs that outlive their writes
+
+On a disk, whatever loses unsynced writes also ends the programs that made them. With `--restart` or `--rejoin` they go on.
+PostgreSQL then [counted 1,130 of 10,000 committed rows](bugs/restart-makes-postgres-drop-committed-rows.md), and a vacuum lost the rest.
+Failing the descriptor that had written was not enough: its other processes have their own, and open more.
+
+Only the last of these options was built. The others were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| Fail a seek through the failed descriptor. | A new session opens the file again. It is done too. |
+| Refuse opens for writing while such a descriptor is open. | The writer can exit, and nobody hears of that close. |
+| Refuse them until an fsync has reported the loss. | PostgreSQL opens a file for writing in order to sync it, so it would never recover. |
+| Fail everybody's reads until then. | SQLite reads its log in order to recover, and syncs nothing first. A program that starts after the loss is entitled to the state of a crash. |
+| Fail the reads of every program that was running at the loss. | A program that ships a log would get `EIO` for good, for writes that it never made. |
+| **Fail the reads, seeks and `stat`s of the program that wrote.** | Chosen. |
+
+A program is here one `exec` and all that has been forked from it, since those may share its memory or have a copy. The kernel's flag `PF_FORKNOEXEC` shows that, to any user.
+It has been told once any fsync of the file has failed, or the writer's own `close`. The close must count, or a long-lived program could not open its SQLite database again.
+
+What this does not reach:
+
+- Processes that share memory or messages across separate `exec`s. Their next fsync fails, as before.
+- A process whose ancestors have died, which is taken for a program of its own.
+- `stat`, if the daemon cannot inspect the call, since an open asks in the same way. Nor does it reach the preloaded library's `stat`, but a run fails as a whole.
+- A mapping of pages that another program has read in since.
