@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use crossbeam_queue::SegQueue;
 use fuse_abi::linux::fuse_out_header;
@@ -18,6 +18,7 @@ pub struct Channel<Reply> {
     pub(crate) device: File,
     intake: Intake,
     shutter: Shutter,
+    keeps_buffers_resident: AtomicBool,
     /// The answers to requests that had to wait. A reader thread sends them, because the kernel can
     /// block the thread that sends a reply, and the runtime's few threads must stay free to renew
     /// the mount's leases.
@@ -43,7 +44,15 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
         let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
         let (intake, shutter, late_answers, changes_under_way) = Default::default();
         let late_count = eventfd(0, flags)?;
-        Ok(Self { device, intake, shutter, late_answers, changes_under_way, late_count })
+        Ok(Self {
+            device,
+            intake,
+            shutter,
+            keeps_buffers_resident: false.into(),
+            late_answers,
+            changes_under_way,
+            late_count,
+        })
     }
 
     /// The descriptor through which requests are read.
@@ -104,8 +113,20 @@ impl<Reply: AsRef<[u8]>> Channel<Reply> {
         self.late_answers.pop()
     }
 
+    /// From now on a kill fails no request that is just being read. The kernel gives up on one, with EIO, if it meets a
+    /// page of the buffer that is not in memory, and does not send it again.
+    pub fn keep_buffers_resident(&self) {
+        self.keeps_buffers_resident.store(true, SeqCst);
+    }
+
     /// Reads a request into the spare room of `buffer`, which is empty.
     pub(crate) fn read(&self, buffer: &mut Vec<u8>) -> rustix::io::Result<usize> {
+        if self.keeps_buffers_resident.load(SeqCst) {
+            for page in buffer.spare_capacity_mut().chunks_mut(rustix::param::page_size()) {
+                page[0].write(0);
+                page[page.len() - 1].write(0);
+            }
+        }
         self.shutter.pass(|| self.intake.read(&self.device, buffer))
     }
 

@@ -20,6 +20,7 @@ use crate::caller::{Caller, Origin};
 use crate::files::{Read, Write};
 use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN};
 use crate::locks::Locking;
+use crate::write_calls::is_short_piece;
 
 impl Exchange<'_> {
     /// Returns the reply, if there is one to send now.
@@ -189,6 +190,14 @@ impl Exchange<'_> {
                 let fuse_write_in { fh, offset, size, write_flags, lock_owner, flags, .. } =
                     request.take()?;
                 adapter.note_handle_used(Handle(fh));
+                // Such a call is saved whole, and its program would write again what follows a piece that failed.
+                let is_synchronous = flags as i32 & libc::O_DSYNC != 0;
+                if is_synchronous
+                    && !is_short_piece(size as usize, 1)
+                    && adapter.cache.filesystem.succession.estate().is_kept()
+                {
+                    self.scope.get().channel.keep_buffers_resident();
+                }
                 if write_flags & FUSE_WRITE_LOCKOWNER != 0 {
                     adapter.note_writer(Handle(fh), lock_owner, caller.user);
                 }
