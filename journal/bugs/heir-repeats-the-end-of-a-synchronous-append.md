@@ -11,3 +11,6 @@
 **Cost.** While no heir can serve, such a piece waits with no deadline.
 
 **Test.** `heir-repeats-the-end-of-a-synchronous-append`.
+
+**A second window.** On four crowded cores the case still failed in 7 of 8 runs. The kernel fails a request with `EIO`, and does not send it again, if its reader is killed while a page of the buffer has yet to be faulted in. That was inferred, and not traced.
+Once a mount with an estate has seen a large synchronous write, its readers touch their whole buffers before each read. That costs such a mount 1 MiB for each reader, and 512 stores for each request.

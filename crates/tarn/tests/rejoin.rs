@@ -78,6 +78,8 @@ fn a_descriptor_that_has_read_what_a_lapse_takes_back_reads_no_more() {
         writer.write_all_at(b"lost", 5)?;
         read(&late).map(|length| assert_eq!(length, 9))
     });
+    assert_eio(read(&early));
+    assert_eio(close(writer.try_clone().unwrap()));
     assert_eio(read(&late));
     assert_eq!(read(&early).unwrap(), 5);
 }
@@ -90,7 +92,8 @@ fn without_the_flag_a_lapse_is_for_good() {
     fs::write(zombie.join("file"), [b's'; 4096]).unwrap();
     let old = open_to_write(&zombie, "file").unwrap();
     lapse(&testbed, &steward, &zombie, || old.write_all_at(&[b'l'; 4096], 0));
-    assert!(fs::read(zombie.join("file")).unwrap() == [b's'; 4096], "the lost write shows");
+    assert!(zombie.run("cat file").as_bytes() == [b's'; 4096], "the lost write shows");
+    assert_eio(fs::read(zombie.join("file")));
     drop(old);
     assert_eio(fs::write(zombie.join("new"), "new"));
 }
@@ -168,7 +171,8 @@ fn new_descriptors_work_and_old_ones_only_if_they_have_lost_nothing() {
 
         fs::write(zombie.join(round), round).unwrap();
         assert_eq!(fs::read_to_string(steward.join(round)).unwrap(), round);
-        assert!(fs::read(zombie.join("dirty")).unwrap() == saved, "the lost write shows");
+        assert!(zombie.run("cat dirty").as_bytes() == saved, "the lost write shows");
+        assert_eio(fs::read(zombie.join("dirty")));
         for old in [&dirty, &reader, &directory] {
             assert_eio(old.sync_all());
             assert_eio(old.sync_all());
