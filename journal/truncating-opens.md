@@ -16,7 +16,7 @@ It sends nothing to say that it has granted the open. Testers lost data to refus
 | Other handles' calls wait for the releases ahead of them. | [A write](bugs/refused-open-empties-a-busy-log.md) can come before the RELEASE is queued. |
 | Keep the feature, and stage the truncation at the handle's first use. This was only reasoned about. | `fuse_open` cuts the kernel's pages off by itself, [with their stores](bugs/refused-open-drops-stores-to-a-mapping.md). |
 
-All of those are deleted.
+All of those were deleted. That was wrong for the commit of earlier writes, which also [kept their handles from publishing the rewrite](bugs/earlier-writers-close-publishes-a-rewrite-empty.md). It is back, but only for an open that has been granted.
 
 ## The choice
 

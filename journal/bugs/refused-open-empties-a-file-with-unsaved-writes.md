@@ -15,4 +15,4 @@
 **Tests.** `refused-open-empties-a-file-with-unsaved-writes` and `fsync-overtakes-a-refused-opens-release`.
 
 **Since then.** This fix has been deleted, and what it left is mended: nothing is emptied [until the kernel has granted the open](../truncating-opens.md).
-The model of `like-ext4` had been made to demand the commit before such an open. It is again as it was before that, with the same seeds and calls.
+Only the commit before a granted open [stays](earlier-writers-close-publishes-a-rewrite-empty.md).

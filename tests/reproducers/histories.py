@@ -88,6 +88,11 @@ class File:
         if mount == self.writer:
             self.versions, self.has_appends = self.versions[-1:], False
 
+    def note_truncating_open(self, mount):
+        """It first commits its mount's earlier changes, unless those have cut saved bytes off or emptied the file."""
+        if mount not in self.restless and all(len(it) >= max(1, len(self.versions[0])) for it in self.versions[1:]):
+            self.note_commit(mount)
+
     def note_change(self, mount):
         if mount != self.writer:
             self.note_commit(self.writer)
@@ -178,6 +183,7 @@ class History:
                 case "rewrite":
                     open_file.others.append(os.open(root / file.name, os.O_WRONLY | os.O_TRUNC))
                     if root == self.disk:
+                        file.note_truncating_open(mount)
                         file.note_change(mount)
                     written = os.write(open_file.others[-1], data)
                 case "store":

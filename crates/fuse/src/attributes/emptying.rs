@@ -26,6 +26,7 @@ impl InodeAttributes {
         let is_unattended = closing.may_open_directly(self.cache.looks(), thread).await;
         let lost = set_id::drop_known_bits(&self.cache, caller, file.ino, drops_privileges).await?;
         let turn = file.write_calls.while_locked().await;
+        self.filesystem.commits.commit_before_emptying(file.ino).await?;
         // The file could not be filled again.
         if self.cache.is_stopping() {
             return Err(Errno(libc::ENOTCONN));

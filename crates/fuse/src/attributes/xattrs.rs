@@ -83,6 +83,14 @@ impl Xattrs {
         name: Vec<u8>,
     ) -> Result<()> {
         let (ino, name) = (self.nodes.ino(node), supported(&name)?);
+        let thread = check.caller.thread;
+        // The kernel asks for this just before an open's truncation, whose commit takes them.
+        if name == CAPABILITIES
+            && self.cache.files.being_opened(ino, thread).is_some()
+            && thread.waiting_call().await.is_some_and(|call| call.opens_file())
+        {
+            return Ok(());
+        }
         if name != CAPABILITIES {
             self.cache.end_write_call(ino).await;
             self.cache.write_back_unless_emptied(ino).await?;

@@ -176,6 +176,7 @@ impl Handles {
         let lost =
             set_id::drop_known_bits(&self.cache, open.caller, ino, open.drop_privileges).await?;
         let turn = write_calls.between_calls(proof).await;
+        Box::pin(self.filesystem.commits.commit_before_emptying(ino)).await?;
         // The open is going to fail, and must not leave the file emptied.
         if self.cache.is_stopping() {
             return Err(Errno(libc::ENOTCONN));
