@@ -1,0 +1,13 @@
+# A copying reader's unlock publishes half a rewrite (open)
+
+**Found by** a tester of the fixes to mappings and truncation.
+
+**How it showed.** A reader copied a file by `sendfile` under a shared lock, and its unlock committed half of a rewrite, though nobody had mapped anything.
+
+**Cause.** The file had pages and a handle that could be mapped, which counts as [a rewrite through a mapping](readers-unlock-publishes-half-a-rewrite.md).
+
+**Fix.** None has been built. The pages could be written back first, so that only true stores count.
+
+**Cost.** Not known.
+
+**Test.** `copying-readers-unlock-publishes-half-a-rewrite`, which is expected to fail.
