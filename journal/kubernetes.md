@@ -58,6 +58,6 @@ The differences are noise. The daemon is the same program, and pays for the driv
 - **All pods of a node shared one cache.** The agent keeps users apart because a volume's id can be forged, but the driver calls as root. This was found by reading. A cache for each key would never be removed,
   so each mount now has its own, which goes at unpublishing. The price is that pods of one template each fetch it.
 - A repeated publishing of a snapshot gave `ALREADY_EXISTS`, since it is read-only without being asked. A secret with a trailing newline looked like an outage. Both are mended.
-- Unpublishing unmounts whatever is at the path, whichever volume is named. We left that, since a kubelet never names another.
+- Unpublishing unmounted whatever was at the path, whichever volume was named. That was [mended later](bugs/agent-loses-a-mount-of-a-time.md).
 
 That trial did not reach id maps, the manifests, or interrupted calls.
