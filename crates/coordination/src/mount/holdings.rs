@@ -216,10 +216,16 @@ impl Holdings {
         }
     }
 
-    /// Small, idle leases to give back once there are many, so that neither this table nor the
+    /// Idle leases to give back once there are many, so that neither this table nor the
     /// steward's grows without bound.
-    pub(super) fn clutter(&mut self, now: Moment) -> Vec<KeyRange> {
+    pub(super) fn clutter(
+        &mut self,
+        now: Moment,
+        may_go: &dyn Fn(&KeyRange) -> bool,
+    ) -> Vec<KeyRange> {
         const STRETCHES_MAX: usize = 1024;
+        /// Beyond this many, those that span inodes go too. Each file that another mount replaces can leave one.
+        const WIDE_STRETCHES_MAX: usize = 8192;
         if self.held.len() <= STRETCHES_MAX {
             return Vec::new();
         }
@@ -227,12 +233,18 @@ impl Holdings {
         let sets = || self.recent.iter().flat_map(|used| [&used.read, &used.written]);
         let is_idle =
             |stretch: &KeyRange| sets().all(|keys| keys.range(stretch.clone()).next().is_none());
-        let scraps = self
-            .held
-            .iter()
-            .map(|(stretch, _)| stretch)
-            .filter(|stretch| stretch.start.ino() == stretch.end.ino());
-        scraps.filter(|stretch| is_idle(stretch)).take(STRETCHES_MAX / 2).cloned().collect()
+        let idle = |is_scrap| {
+            let stretches = self.held.iter().map(|(stretch, _)| stretch);
+            stretches.filter(move |it| {
+                (it.start.ino() == it.end.ino()) == is_scrap && is_idle(it) && may_go(it)
+            })
+        };
+        let excess = self.held.len().saturating_sub(WIDE_STRETCHES_MAX);
+        idle(true)
+            .take(STRETCHES_MAX / 2)
+            .chain(idle(false).take(excess.min(WIDE_STRETCHES_MAX / 2)))
+            .cloned()
+            .collect()
     }
 
     /// Carries on after a time without a steward, as if that had not passed. Otherwise every key
@@ -276,5 +288,22 @@ mod tests {
         };
         assert_eq!(given_up_from(used(), at(13_500)), key(0));
         assert_eq!(given_up_from(used().resumed(at(13_400)), at(13_500)), key(5).successor());
+    }
+
+    #[test]
+    fn idle_leases_that_span_inodes_do_not_pile_up() {
+        let (now, key) = (Moment::default(), |ino| Key::first_of(Ino(ino)));
+        let mut holdings = Holdings::default();
+        for ino in 0..20_000 {
+            holdings.add(Lease { range: key(3 * ino)..key(3 * ino + 2), mode: Mode::Shared });
+        }
+        holdings.note_use(now, key(0), Mode::Shared);
+        for _ in 0..5 {
+            for range in holdings.clutter(now, &|range| !range.contains(&key(3))) {
+                holdings.give_up(&Surrender { range, keep_shared: false });
+            }
+        }
+        assert_eq!(holdings.leases().count(), 8192);
+        assert!([0, 3].into_iter().all(|ino| holdings.covers(&key(ino).alone(), Mode::Shared)));
     }
 }
