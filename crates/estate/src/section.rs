@@ -72,6 +72,8 @@ pub enum Section {
     Losers = 31,
     /// The last lookups of a thread that found a file, by that thread.
     Sighting = 32,
+    /// Whether a file that has lost writes has been written afresh, by its inode.
+    Loss = 40,
 }
 
 /// Which entry of a [`Section`] is meant.

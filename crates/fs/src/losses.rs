@@ -15,13 +15,14 @@
 
 pub(crate) mod hearing;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tarn_estate::{Estate, Section, Unreadable};
+use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
 
 use self::hearing::{Hearing, Listener, News};
@@ -58,8 +59,12 @@ struct Ledger {
     unreported: RangeSet<u64>,
     /// Those of them that have since been written afresh.
     rewritten: RangeSet<u64>,
-    /// All of `unreported`, in few enough ranges to be recorded for an heir at every change.
+    /// All of `unreported`, in few enough ranges to be recorded at every change. An heir of f13bc70f reads only this.
     outline: RangeSet<u64>,
+    /// The files whose own entries in the estate are out of date.
+    unrecorded: BTreeSet<u64>,
+    /// `unreported` has come from an outline, which can take in too many inodes to give each an entry.
+    is_vague: bool,
     hearing: Hearing,
 }
 
@@ -84,6 +89,8 @@ struct LossesRecord {
     #[n(1)] total: u64,
     #[n(2)] rewritten: Option<Vec<Range<u64>>>,
     #[n(3)] news: Option<News>,
+    /// Whether each file has an entry of its own. If not, any such entries are out of date.
+    #[n(4)] is_itemised: Option<bool>,
 }
 
 impl Loss {
@@ -96,13 +103,28 @@ impl Loss {
 }
 
 impl Losses {
+    pub(crate) fn bequeath(&self, estate: &Estate) {
+        if let ledger @ Ledger { is_vague: false, .. } = &mut *self.ledger.lock() {
+            ledger.unrecorded.extend(ledger.unreported.iter().cloned().flatten());
+        }
+        self.record(estate);
+    }
+
     pub(crate) fn record(&self, estate: &Estate) {
-        let ledger = self.ledger.lock();
+        let mut ledger = self.ledger.lock();
+        let _whole = estate.together();
+        for ino in std::mem::take(&mut ledger.unrecorded) {
+            match ledger.unreported.contains(&ino) {
+                true => estate.put(Section::Loss, ino, || ledger.rewritten.contains(&ino)),
+                false => estate.remove(Section::Loss, ino),
+            }
+        }
         estate.put(Section::Losses, (), || LossesRecord {
             unreported: ledger.outline.iter().cloned().collect(),
             total: self.total(),
             rewritten: Some(ledger.rewritten.iter().take(LOST_RANGES_MAX).cloned().collect()),
             news: Some(ledger.hearing.news),
+            is_itemised: Some(!ledger.is_vague),
         });
     }
 
@@ -110,9 +132,20 @@ impl Losses {
         let Some(record) = estate.take_one::<LossesRecord>(Section::Losses)? else { return Ok(()) };
         let outline = RangeSet::from_iter(record.unreported);
         let news = record.news.or((record.total > 0).then_some(News::Unheard));
+        let files = estate.take::<bool>(Section::Loss)?;
+        let (is_vague, inode) = (record.is_itemised != Some(true), |id: &Id| alone(Ino(id.0)));
+        let (unreported, rewritten) = match is_vague {
+            true => (outline.clone(), record.rewritten.into_iter().flatten().collect()),
+            false => {
+                let rewritten = files.keys().filter(|id| files[id]);
+                (files.keys().map(inode).collect(), rewritten.map(inode).collect())
+            }
+        };
         *self.ledger.lock() = Ledger {
-            unreported: outline.clone(),
-            rewritten: record.rewritten.into_iter().flatten().collect(),
+            is_vague: is_vague && !outline.is_empty(),
+            unrecorded: files.keys().map(|id| id.0).collect(),
+            unreported,
+            rewritten,
             outline,
             hearing: Hearing::of(news.unwrap_or_default()),
         };
@@ -129,6 +162,7 @@ impl Losses {
     pub(crate) fn enter(&self, ino: Ino) {
         let mut ledger = self.ledger.lock();
         ledger.unreported.insert(alone(ino));
+        ledger.unrecorded.insert(ino.0);
         ledger.rewritten.remove(alone(ino));
         ledger.outline.insert(alone(ino));
         bound(&mut ledger.outline);
@@ -139,6 +173,7 @@ impl Losses {
     pub(crate) fn note_rewritten(&self, ino: Ino) -> bool {
         let mut ledger = self.ledger.lock();
         let has_any = ledger.unreported.contains(&ino.0);
+        ledger.unrecorded.extend(has_any.then_some(ino.0));
         ledger.rewritten.extend(has_any.then(|| alone(ino)));
         has_any
     }
@@ -187,9 +222,11 @@ impl Losses {
             let Ledger { unreported, rewritten, outline, .. } = &mut *ledger;
             [unreported, rewritten, outline].into_iter().for_each(|it| it.remove(alone(ino)));
             bound(&mut ledger.outline);
+            ledger.unrecorded.insert(ino.0);
         }
         if ledger.unreported.is_empty() {
             ledger.outline.clear();
+            ledger.is_vague = false;
         }
         has_any
     }

@@ -115,7 +115,7 @@ impl OpenHandle {
 
 impl OpenFiles {
     pub(crate) fn bequeath(&self) {
-        self.losses.record(&self.estate);
+        self.losses.bequeath(&self.estate);
         for file in self.files() {
             let OpenFile {
                 ino,
