@@ -79,7 +79,7 @@ type Unlock = Sender<()>;
 /// The kernel's lock on a file, which every `write()` holds from its first piece to its last.
 pub struct FileLock {
     unlock: Unlock,
-    call: Receiver<()>,
+    call: Receiver<bool>,
 }
 
 impl OwnCalls {
@@ -130,14 +130,25 @@ impl OwnCalls {
         caller: Thread,
         user: Option<u32>,
     ) -> Option<FileLock> {
-        let this = self.clone();
-        let (locked, has_lock) = oneshot::channel();
-        let place = self.lock_shares.take_for(user).await;
-        let make = move |inode: BorrowedFd<'_>| (this.touch(inode), place).0;
-        let call = self
-            .start(Errand::Lock, Target::FileToLock(node), Some(caller), Some(locked), make)
-            .await;
-        Some(FileLock { unlock: has_lock.await.ok()?, call })
+        let (place, target) =
+            (Arc::new(self.lock_shares.take_for(user).await), Target::FileToLock(node));
+        for patience in patiences() {
+            let ((locked, has_lock), kept) = (oneshot::channel(), place.clone());
+            let this = self.clone();
+            let make = move |inode: BorrowedFd<'_>| (this.touch(inode).map(|()| true), kept).0;
+            let start = self.start(Errand::Lock, target.clone(), Some(caller), Some(locked), make);
+            if let Ok(call) = timeout(patience, start).await {
+                return Some(FileLock { unlock: has_lock.await.ok()?, call });
+            }
+            let (locked, has_lock) = oneshot::channel();
+            let call =
+                self.attempt(target.clone(), Some(caller), Some(locked), place.clone()).await;
+            if let Ok(unlock) = has_lock.await {
+                return Some(FileLock { unlock, call });
+            }
+            call.await.ok().filter(|has_ended| !has_ended)?;
+        }
+        None
     }
 
     /// Makes the kernel send a SETATTR, since it never discards the attributes in the reply to one.
@@ -179,8 +190,7 @@ impl OwnCalls {
         owner: Option<u32>,
     ) -> Option<()> {
         let turn = Arc::new(self.imposing_turns.take_for(target.node()).await);
-        // Attempts on a stalled caller's inodes grow rarer, and so leave room for the others.
-        for patience in (0..).map(|round| THREAD_PATIENCE * (1 << u32::min(round, DOUBLINGS_MAX))) {
+        for patience in patiences() {
             let start = async {
                 let (place, turn) =
                     (self.imposing_shares.take_for((errand, owner)).await, turn.clone());
@@ -192,7 +202,7 @@ impl OwnCalls {
                 return call.await.ok();
             }
             if errand == Errand::Precaution
-                || self.try_imposing(target.clone(), caller, turn.clone()).await
+                || self.attempt(target.clone(), caller, None, turn.clone()).await.await == Ok(true)
             {
                 break;
             }
@@ -200,26 +210,29 @@ impl OwnCalls {
         Some(())
     }
 
-    /// The same, but returns false if the lock is not to be had soon.
-    async fn try_imposing(
+    /// Starts such a call, which gives false if the lock is not to be had soon.
+    async fn attempt(
         self: &Arc<Self>,
         target: Target,
         caller: Option<Thread>,
+        mut locked: Option<Sender<Unlock>>,
         turn: Arc<OwnedSemaphorePermit>,
-    ) -> bool {
+    ) -> Receiver<bool> {
         let node = target.node();
         let this = self.clone();
         let make = move |inode: BorrowedFd<'_>| {
             let (mut process, _turn) = (None, turn);
             let enrol = || {
-                _ = this.running.insert(*process.insert(Thread::current()), Call::on(node, None))
+                _ = this
+                    .running
+                    .insert(*process.insert(Thread::current()), Call::on(node, locked.take()))
             };
             // SAFETY: it makes one system call.
             let has_ended = unsafe { attempt(enrol, || _ = touch(inode)) };
             this.running.remove(&process?);
             Some(has_ended)
         };
-        self.start(Errand::Attempt, target, caller, None, make).await.await == Ok(true)
+        self.start(Errand::Attempt, target, caller, None, make).await
     }
 
     /// Makes the kernel ask for the attributes, and returns whether it kept the reply. Either way,
@@ -387,6 +400,11 @@ impl FileLock {
         drop(self.unlock);
         let _ = self.call.await;
     }
+}
+
+/// How long a call waits for a thread before each attempt. Those on a stalled caller's inodes grow rarer, and so leave room for the others.
+fn patiences() -> impl Iterator<Item = Duration> {
+    (0..).map(|round| THREAD_PATIENCE * (1 << u32::min(round, DOUBLINGS_MAX)))
 }
 
 /// A `chown` that changes nothing and needs no permission, but for which the kernel locks the file
