@@ -1,6 +1,7 @@
 //! Bounds the number of files that have pages, so that the sentinel can take them all away before the read lease ends.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -13,7 +14,7 @@ use crate::kernel_cache::KernelCache;
 
 const FILES_MAX: usize = 8192;
 /// How many are left once room has been made.
-const FILES_KEPT: usize = FILES_MAX - FILES_MAX / 8;
+const FILES_KEPT: usize = FILES_MAX - FILES_MAX / 16;
 
 pub(super) struct PagedFiles {
     cache: Arc<KernelCache>,
@@ -45,7 +46,8 @@ impl PagedFiles {
         let _ = timeout(REVOCATION_TIME, tokio::spawn(evict)).await;
     }
 
-    /// Returns the files that must give way, with their numbers: those that have been closed, and then the oldest.
+    /// Returns the files that must give way, with their numbers: those that have been closed, and then any.
+    /// The oldest would be just those that a program which goes round its files needs next.
     fn add(&self, ino: Ino) -> Option<Vec<(bool, u64, Ino)>> {
         let KernelCache { sentinel, nodes, .. } = &*self.cache;
         let Table { numbers, issued } = &mut *self.table.lock();
@@ -55,7 +57,8 @@ impl PagedFiles {
         let evicted = (numbers.len() == FILES_MAX).then(|| {
             let rank = |(ino, number): (&Ino, &u64)| (nodes.is_open_to_read(*ino), *number, *ino);
             let mut files = Vec::from_iter(numbers.iter().map(rank));
-            files.sort_unstable();
+            let lot = RandomState::new();
+            files.sort_by_cached_key(|(is_open, number, _)| (*is_open, lot.hash_one(number)));
             files.truncate(FILES_MAX - FILES_KEPT);
             files.iter().for_each(|(.., ino)| _ = numbers.remove(ino));
             files
