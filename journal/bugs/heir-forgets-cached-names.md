@@ -8,8 +8,10 @@
 - Before Linux 6.18, a removed file that was only cached keeps its space until the kernel evicts it (`held-file-is-reclaimed-on-an-older-kernel`).
 - A watch that is on its way through a socket misses events (`inotify-watch-in-a-socket-misses-events`).
 
-**Cause.** It was read. `Links::shown_as`, `Links::cached_as` and `Lookout::adrift` are not in the estate.
+**Cause.** `Links::shown_as` and `Links::cached_as` were not in the estate. Nor is `Lookout::adrift`, which was only read to be the third's cause.
 
-**Fix.** None has been tried.
+**Fix.** The first two are in each node's record. **The third is open**, and no fix has been tried.
 
-**Test.** Those cases, with `--upgrades`, once they are taken off `undone-by-upgrades.txt`.
+**Cost.** About twenty bytes for each node in the estate, and its names before Linux 6.18.
+
+**Test.** Those cases, with `--upgrades`. The third is on `undone-by-upgrades.txt`.

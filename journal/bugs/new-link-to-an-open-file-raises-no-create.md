@@ -6,7 +6,7 @@
 
 **Cause.** The replay must not contradict a name that the kernel has. It knew only whether the kernel had the file, by any name.
 
-**Fix.** Each node has a Bloom filter of the names under which it has been shown, or to which this mount has moved it. A false positive gives `MODIFY`, as before. So does any file that an heir has taken over, and one that has been used under dozens of names.
+**Fix.** Each node has a Bloom filter of the names under which it has been shown, or to which this mount has moved it. A false positive gives `MODIFY`, as before. So does any file that an heir has taken over from f13bc70f, and one that has been used under dozens of names.
 
 **Cost.** Eight bytes for each node.
 

@@ -100,7 +100,27 @@ impl Replay {
 
     /// Records what the watches have been told, in an estate that has just begun to be kept.
     pub fn bequeath(&self) {
-        self.told.lock().bequeath();
+        let Self {
+            told,
+            // An heir looks at every process instead.
+            eavesdroppers: _,
+            callers: _,
+            // They are about calls of the replaying thread, which an heir fails.
+            thread: _,
+            scene: _,
+            phantoms_made: _,
+            writing: _,
+            renaming_in: _,
+            // It is lost.
+            untold_moves: _,
+            // They are other parts of the daemon.
+            filesystem: _,
+            nodes: _,
+            notifier: _,
+            own_calls: _,
+            hook: _,
+        } = self;
+        told.lock().bequeath();
     }
 
     /// Whether `thread` is the replaying thread.

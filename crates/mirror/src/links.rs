@@ -2,17 +2,21 @@
 
 use std::any::Any;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tarn_format::Time;
-use tarn_linux::dentry::Dentry;
+use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 
 use crate::order::ReplyMark;
 
 /// A file that is cached under more is only kept for longer.
 const NAMES_MAX: usize = 8;
+
+/// Another build may hash names differently.
+static HASH_SAMPLE: LazyLock<u64> =
+    LazyLock::new(|| filter_bits(&Dentry { directory: NodeId::ROOT, name: b"sample".into() }));
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -61,6 +65,17 @@ impl Links {
 
     pub(crate) fn may_be_shown_as(&self, dentry: &Dentry) -> bool {
         filter_bits(dentry) & !self.shown_as == 0
+    }
+
+    /// The filter, as an heir gets it.
+    pub(crate) fn filter(&self) -> [u64; 2] {
+        [self.shown_as, *HASH_SAMPLE]
+    }
+
+    /// Without one that this build can read, the kernel may have any name.
+    pub(crate) fn inherit_filter(&mut self, filter: Option<[u64; 2]>) {
+        let filter = filter.filter(|[_, sample]| *sample == *HASH_SAMPLE);
+        self.shown_as = filter.map_or(u64::MAX, |[bits, _]| bits);
     }
 
     pub(crate) fn cache_as(&mut self, dentry: &Dentry) {

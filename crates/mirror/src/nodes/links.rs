@@ -31,7 +31,7 @@ impl Nodes {
 
     /// Whether the kernel may have `file` at `dentry`.
     pub fn may_have_at(&self, file: Ino, dentry: &Dentry) -> bool {
-        self.with(file, |node| node.is_inherited || node.links.may_be_shown_as(dentry))
+        self.with(file, |node| node.links.may_be_shown_as(dentry))
     }
 
     /// Notes that the kernel has moved a name of `ino` to `dentry`.

@@ -39,6 +39,7 @@ pub(super) struct Outline {
     /// Whether it is mapped, how it has been written, and how many of its handles have been closed.
     #[n(13)] open: Option<(bool, Writes, usize)>,
     #[n(14)] closed_by: Option<u32>,
+    #[n(15)] shown_as: Option<[u64; 2]>,
 }
 
 #[derive(Encode, Decode)]
@@ -48,6 +49,7 @@ struct NodeRecord {
     #[n(1)] closed: Vec<u64>,
     #[n(2)] dentry: Option<(u64, ByteVec)>,
     #[n(3)] last_name: Option<(u64, ByteVec)>,
+    #[n(4)] cached_as: Option<Vec<(u64, ByteVec)>>,
 }
 
 /// The main nodes that are not their directories' first.
@@ -84,8 +86,8 @@ impl Outline {
             open,
             closed_by,
             place,
-            // Its charge is worked out afresh, and the rest lasts for a call or describes cached names.
-            links: _,
+            // Its charge is worked out afresh, and all but its names lasts for a call.
+            links,
             // The cached names expire before an heir answers.
             family: _,
             is_inherited: _,
@@ -105,6 +107,7 @@ impl Outline {
             is_layer: place.is_layer,
             sole_directory: place.shown_in.flatten().map(|NodeId(id)| id),
             open: open.as_ref().map(|open| (open.is_mapped, open.writes, open.closed.len())),
+            shown_as: Some(links.filter()),
             closed_by: closed_by.map(|Thread(id)| id),
         }
     }
@@ -118,6 +121,7 @@ impl Nodes {
             outline: Outline::of(node),
             closed: node.open.iter().flat_map(|open| &open.closed).map(|it| it.0).collect(),
             dentry: node.place.dentry.as_deref().map(name),
+            cached_as: Some(node.links.cached_as.iter().map(name).collect()),
             last_name: node.place.last_name.as_deref().map(name),
         });
     }
@@ -178,7 +182,10 @@ impl Nodes {
         Some(estate.peek::<NodeRecord>(Section::Node, node.0)?.dentry?.1.into())
     }
 
-    fn restore(&self, NodeRecord { outline, closed, dentry, last_name }: NodeRecord) -> Node {
+    fn restore(
+        &self,
+        NodeRecord { outline, closed, dentry, last_name, cached_as }: NodeRecord,
+    ) -> Node {
         let Outline { ino, kind, lookups, copy, open, .. } = outline;
         let mut node = Node { ino, kind, lookups, is_inherited: true, ..Node::default() };
         node.copy = copy.map(Into::into).unwrap_or_default();
@@ -191,6 +198,8 @@ impl Nodes {
         let name = |(directory, name): (u64, ByteVec)| {
             Box::new(Dentry { directory: NodeId(directory), name: name.into() })
         };
+        node.links.inherit_filter(outline.shown_as);
+        node.links.cached_as = cached_as.into_iter().flatten().map(|it| *name(it)).collect();
         let place = &mut node.place;
         (place.dentry, place.last_name) = (dentry.map(name), last_name.map(name));
         place.position.parent = NodeId(outline.parent);
