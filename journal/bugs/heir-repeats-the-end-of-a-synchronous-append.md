@@ -13,4 +13,4 @@
 **Test.** `heir-repeats-the-end-of-a-synchronous-append`.
 
 **A second window.** On four crowded cores the case still failed in 7 of 8 runs. The kernel fails a request with `EIO`, and does not send it again, if its reader is killed while a page of the buffer has yet to be faulted in. That was inferred, and not traced.
-Once a mount with an estate has seen a large synchronous write, its readers touch their whole buffers before each read. That costs such a mount 1 MiB for each reader, and 512 stores for each request.
+Once a mount with an estate has seen a large synchronous write, its readers touch their whole buffers before each read. The case then held in 21 of 21 runs on the same cores. That costs such a mount 1 MiB for each reader, and 512 stores for each request.

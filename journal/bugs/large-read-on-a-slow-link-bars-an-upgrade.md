@@ -6,8 +6,8 @@
 
 **Cause.** Since `read-across-an-upgrade-mixes-two-commits`, a drain waited for whole calls, within a pause of 450 ms.
 
-**Fix.** After eight attempts a drain leaves such calls to the heir. If the file has had a commit since the call began, the heir reads the earlier pieces again, into the caller's buffers, as a daemon does when a compaction has taken a layout's bytes. So it does after a kill. A drain still waits for a call whose file no longer reaches as far as it has got.
+**Fix.** After eight attempts a drain leaves such calls to the heir. At first that read the earlier pieces again if the file had changed, as it still does after a kill. That [cut a call short](upgrade-cuts-a-slow-read-short.md), so it now gets the layout.
 
-**Cost.** If the file shrinks below that point during the pause itself, the call returns the start of the commit that it began with, as a short count. Leaving the whole layout to the heir would end that, and was not tried.
+**Cost.** None.
 
 **Test.** `large-read-on-a-slow-link-bars-an-upgrade` and `slow-read-across-an-upgrade-shows-one-commit`.

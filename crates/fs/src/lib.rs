@@ -90,7 +90,7 @@ pub use outsiders::Outsiders;
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
-pub use read::{Excerpt, Layout, Reads};
+pub use read::{Excerpt, Layout, LayoutRecord, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;

@@ -26,7 +26,7 @@ use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
 
 use self::layout::LAYOUTS_BYTES_MAX;
-pub use self::layout::Layout;
+pub use self::layout::{Layout, LayoutRecord};
 use self::room::{CHUNKS_HELD_MAX, Room};
 use crate::context::Context;
 use crate::errno::require;

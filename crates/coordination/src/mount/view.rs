@@ -35,6 +35,11 @@ const SMALL_COMMIT_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Generation(u64);
 
+impl Generation {
+    /// Stands for any of an earlier daemon's.
+    pub const INHERITED: Self = Self(u64::MAX);
+}
+
 pub(super) struct View {
     pub(super) index: Index,
     pub(super) totals: Totals,

@@ -3,6 +3,8 @@
 //! Chunks never change. So whoever has noted where each byte is can go on reading that version of the
 //! file, whatever is committed meanwhile.
 
+mod succession;
+
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use tarn_coordination::{ChunkSource, Transaction};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::yield_now;
 
+pub use self::succession::LayoutRecord;
 use super::{Excerpt, Fill, Plan, Reads};
 use crate::extents::Located;
 use crate::limits::{COST_MAX, FRAGMENTS_PER_PAGE};

@@ -21,7 +21,7 @@ use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 use tokio::time::{sleep, timeout};
 
-use self::calls::{Earlier, ReadCall, ReadCalls, bytes_asked, may_have_sequel};
+use self::calls::{CallRecord, Earlier, ReadCall, ReadCalls, bytes_asked, may_have_sequel};
 use self::foreign_buffers::ForeignBuffers;
 use self::mapped_buffers::{MappedBuffers, Store};
 use self::paged_files::PagedFiles;
@@ -252,12 +252,18 @@ impl Reads {
             (Some(bytes), _) if bytes.start == piece.start && bytes.end > piece.end => {
                 self.calls.forget_ended();
                 let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
-                ReadCall { bytes, layout, needs_layout: false }
+                ReadCall { bytes, layout, is_left: false }
             }
             (Some(bytes), Some(Earlier::Own(call)))
                 if bytes.start < piece.start && bytes == call.bytes =>
             {
                 call
+            }
+            (
+                Some(asked),
+                Some(Earlier::Inherited(CallRecord { bytes, layout: Some(layout), .. })),
+            ) if bytes.start < piece.start && bytes == asked => {
+                ReadCall { bytes, layout: layout.into(), is_left: false }
             }
             (Some(bytes), Some(Earlier::Inherited(call)))
                 if bytes.start < piece.start && bytes == call.bytes =>
@@ -269,7 +275,7 @@ impl Reads {
                     false if layout.covers(&bytes) => Layout::default(),
                     false => return Err(Errno(libc::EIO)),
                 };
-                ReadCall { bytes, layout, needs_layout: false }
+                ReadCall { bytes, layout, is_left: false }
             }
             _ => return Ok(excerpt.bytes),
         };
@@ -280,7 +286,6 @@ impl Reads {
         };
         let Some(bytes) = bytes else { return Ok(excerpt.bytes) };
         if bytes.len() == length && piece.end < call.bytes.end {
-            call.needs_layout = excerpt.bytes.len() < length;
             self.calls.keep(caller, call);
         }
         Ok(bytes)

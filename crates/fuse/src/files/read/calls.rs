@@ -4,7 +4,8 @@
 //! fall between two. So the file's layout is kept from a call's first piece to its last. Only the calling
 //! thread shows which those are, and a new call must not be given an old layout.
 //!
-//! An heir gets only the layout's version, and [starts over](super::starting_over) if the file has had a commit since.
+//! An upgrade waits for such a call, or leaves its layout to the heir. After a kill, that has only the layout's version,
+//! and [starts over](super::starting_over) if the file has had a commit since.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -15,7 +16,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
-use tarn_fs::Layout;
+use tarn_fs::{Layout, LayoutRecord};
 use tarn_linux::threads::{Buffers, Looks, Thread};
 use tokio::time::Instant;
 
@@ -46,8 +47,8 @@ struct Table {
 pub(crate) struct ReadCall {
     pub(crate) bytes: Range<u64>,
     pub(crate) layout: Layout,
-    /// Whether the file no longer reaches as far as the call has got, so that it cannot start over.
-    pub(crate) needs_layout: bool,
+    /// Whether a drain has wanted its layout recorded.
+    pub(crate) is_left: bool,
 }
 
 /// The call that a thread's last piece has left unfinished.
@@ -62,6 +63,13 @@ pub(crate) enum Earlier {
 pub(crate) struct CallRecord {
     #[n(0)] pub(crate) bytes: Range<u64>,
     #[n(1)] pub(crate) version: Option<u64>,
+    #[n(2)] pub(crate) layout: Option<LayoutRecord>,
+}
+
+impl Table {
+    fn has_recorded_layout(&self, thread: Thread) -> bool {
+        self.recorded.get(&thread).is_some_and(|it| it.layout.is_some())
+    }
 }
 
 impl ReadCalls {
@@ -91,7 +99,10 @@ impl ReadCalls {
     /// Whether a drain waits for this piece, as one of several.
     pub(crate) fn is_awaited(&self, thread: Thread, offset: u64, length: u32) -> bool {
         match self.are_left_to_heir.load(SeqCst) {
-            true => self.table.lock().calls.get(&thread).is_some_and(|(call, _)| call.needs_layout),
+            true => {
+                let table = self.table.lock();
+                table.calls.contains_key(&thread) && !table.has_recorded_layout(thread)
+            }
             false => may_have_sequel(length as usize) || self.is_continued_by(thread, offset),
         }
     }
@@ -103,8 +114,11 @@ impl ReadCalls {
         own.or_else(|| table.inherited.remove(&thread).map(Earlier::Inherited))
     }
 
-    pub(crate) fn keep(&self, thread: Thread, call: ReadCall) {
-        let record = CallRecord { bytes: call.bytes.clone(), version: call.layout.version() };
+    pub(crate) fn keep(&self, thread: Thread, mut call: ReadCall) {
+        call.is_left |= self.are_left_to_heir.load(SeqCst);
+        let layout = call.is_left.then(|| call.layout.to_record()).flatten();
+        let record =
+            CallRecord { bytes: call.bytes.clone(), version: call.layout.version(), layout };
         let mut table = self.table.lock();
         self.estate.put(Section::ReadCall, u64::from(thread.0), || &record);
         table.recorded.insert(thread, record);
@@ -119,11 +133,10 @@ impl ReadCalls {
     }
 
     pub(crate) fn await_any_sequel(&self) -> bool {
-        let is_awaited = |(call, since): &(ReadCall, Instant)| {
-            since.elapsed() < SEQUEL_PATIENCE
-                && (call.needs_layout || !self.are_left_to_heir.load(SeqCst))
-        };
-        self.table.lock().calls.values().any(is_awaited)
+        let (table, are_left) = (self.table.lock(), self.are_left_to_heir.load(SeqCst));
+        table.calls.iter().any(|(thread, (_, since))| {
+            since.elapsed() < SEQUEL_PATIENCE && !(are_left && table.has_recorded_layout(*thread))
+        })
     }
 
     /// Frees the layouts of calls whose threads were killed.
