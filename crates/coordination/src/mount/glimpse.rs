@@ -26,6 +26,7 @@ impl Mount {
                     writer: state.writer.as_ref().unwrap_or_else(nobody),
                     roster: &state.roster,
                     in_use: &self.shared.in_use,
+                    recalled: &[],
                     has_leases: false,
                     may_write: false,
                     may_be_slowed: false,

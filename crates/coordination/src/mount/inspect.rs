@@ -62,6 +62,7 @@ impl Shared {
             writer,
             roster: &state.roster,
             in_use: &self.in_use,
+            recalled: &[],
             has_leases: true,
             may_write: false,
             may_be_slowed: false,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
+use tarn_format::Ino;
 use tarn_host::Moment;
 use tarn_index::{Index, Miss};
 use tokio::sync::oneshot;
@@ -18,6 +19,7 @@ use super::reversal::Reversal;
 use super::session::Request;
 use super::shared::{Mount, Shared};
 use super::state::{Look, State};
+use super::tokens::Right;
 use super::transaction::{Effects, Transaction};
 use super::view::Generation;
 use crate::Unavailable;
@@ -69,6 +71,28 @@ pub(super) struct Pin<'a> {
     request: u64,
 }
 
+/// What an operation has been granted.
+#[derive(Default)]
+struct Gains<'a> {
+    pins: Vec<Pin<'a>>,
+    /// The files whose write tokens every other mount has given up for it. They may have taken them again.
+    recalled: Vec<Ino>,
+}
+
+impl Gains<'_> {
+    /// Notes the last grant. The attempt cannot be left to, since it may stop early, or go by keys that are out of date.
+    fn note_grant(&mut self, state: &State) {
+        let last = self.pins.last().zip(state.session.as_ref());
+        let request = last.and_then(|(pin, session)| session.requests.get(&pin.request));
+        for claim in request.iter().filter(|it| it.granted.is_none()).flat_map(|it| &it.claims) {
+            let ino = claim.needed.start.ino();
+            if claim.mode == Mode::Exclusive && claim.needed == Right::Change.key(ino).alone() {
+                self.recalled.push(ino);
+            }
+        }
+    }
+}
+
 impl Mount {
     /// Runs `operation` atomically with respect to every mount. It may be run several times, with
     /// the state locked; only the last run counts. If it changes anything, it returns once that has a second copy.
@@ -117,24 +141,25 @@ impl Shared {
         mut finish: impl FnMut(T) -> U,
     ) -> Result<U, E> {
         let shared = self;
-        let (mut waiting, mut pins, mut blocks) = (None, Vec::new(), Vec::new());
+        let (mut waiting, mut gains, mut blocks) = (None, Gains::default(), Vec::new());
         let (mut first_look, mut turns) = (None, 0);
         let mut may_be_slowed = true;
         loop {
             let (look, outcome) = shared.with_state(|state| {
                 let look = *first_look.get_or_insert(state.next_look());
+                gains.note_grant(state);
                 let outcome = shared.attempt(
                     state,
                     is_ready(state),
                     may_be_slowed,
                     look,
-                    &pins,
+                    &gains,
                     &mut operation,
                 );
                 if outcome.is_err() {
                     // The more turns an operation has lost, the longer its pins last, so it wins
                     // any deadlock between pins.
-                    state.shorten(&pins, PIN * (1 << turns.min(3)));
+                    state.shorten(&gains.pins, PIN * (1 << turns.min(3)));
                 }
                 let outcome = outcome.map(|(result, flight)| match (result, flight) {
                     (Ok(value), Some(flight)) => Ran::InFlight(value, flight),
@@ -147,14 +172,14 @@ impl Shared {
                 Ok(Ran::Finished(result)) => return result,
                 Ok(Ran::InFlight(value, flight)) => {
                     let landing = Box::pin(self.land(flight, value, &mut finish));
-                    pins.clear();
+                    gains.pins.clear();
                     match landing.await? {
                         Some(finished) => return Ok(finished),
                         None => continue,
                     }
                 }
                 Ok(Ran::Carrying(result)) => {
-                    pins.clear();
+                    gains.pins.clear();
                     match self.await_carried().await? {
                         true => return result.map(finish),
                         false => continue,
@@ -167,8 +192,8 @@ impl Shared {
                 lack,
                 Lack::Blocks(..) | Lack::Call(_) | Lack::Grant { continues: true, .. }
             ) {
-                turns += u32::from(!pins.is_empty());
-                pins.clear();
+                turns += u32::from(!gains.pins.is_empty());
+                gains.pins.clear();
             }
             match lack {
                 Lack::ReadLease => shared.wait_for_steward(look, is_ready).await?,
@@ -212,7 +237,7 @@ impl Shared {
                     }
                 }
                 Lack::Grant { request, mut granted, .. } => {
-                    pins.push(Pin { shared, request });
+                    gains.pins.push(Pin { shared, request });
                     let grant = async {
                         while timeout(COMPLAINT, &mut granted).await.is_err() {
                             tracing::warn!(
@@ -265,7 +290,7 @@ impl Shared {
         is_ready: bool,
         may_be_slowed: bool,
         look: Look,
-        pins: &[Pin<'_>],
+        gains: &Gains<'_>,
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(Result<T, E>, Option<Flight>), Lack> {
         let fail = |error: Unavailable| Ok((Err(error.into()), None));
@@ -290,6 +315,7 @@ impl Shared {
             writer,
             roster: &state.roster,
             in_use: &self.in_use,
+            recalled: &gains.recalled,
             has_leases: self.setup.may_store,
             may_write,
             // That goes through many commits in turn, whose bytes programs have already written.
@@ -315,7 +341,7 @@ impl Shared {
         } else if effects.lacks_lease && state.unstored() > 0 {
             Err(Lack::Unstored(state.unstored()))
         } else if effects.lacks_lease {
-            Err(state.ask_for(effects.leases, pins))
+            Err(state.ask_for(effects.leases, &gains.pins))
         } else if effects.awaits_call {
             let ended = writer.in_flight.ended;
             state.writer.iter_mut().for_each(|writer| writer.in_flight.is_awaited = true);

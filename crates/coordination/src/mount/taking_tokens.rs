@@ -83,7 +83,7 @@ impl Transaction<'_> {
     pub fn recall_tokens(&mut self, ino: Ino, recalled: &mut Vec<Ino>) -> Result<(), Incomplete> {
         if recalled.contains(&ino) {
             return Ok(());
-        } else if !self.may_have_other_writers(ino) {
+        } else if self.recalled.contains(&ino) || !self.may_have_other_writers(ino) {
             recalled.push(ino);
             return Ok(());
         }

@@ -45,6 +45,8 @@ pub struct Transaction<'a> {
     pub(super) writer: &'a Writer,
     pub(super) roster: &'a Roster,
     pub(super) in_use: &'a Registry,
+    /// The files whose write tokens have been recalled for this operation.
+    pub(super) recalled: &'a [Ino],
     pub(super) has_leases: bool,
     pub(super) may_write: bool,
     /// Whether it has yet to wait for a backlog of chunks, which it does at most once.
