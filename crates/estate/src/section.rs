@@ -74,6 +74,8 @@ pub enum Section {
     Sighting = 32,
     /// Whether a file that has lost writes has been written afresh, by its inode.
     Loss = 40,
+    /// Which versions of a file lack writes that are staged or lost, by its inode.
+    Lacking = 45,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -297,6 +297,7 @@ impl Handles {
     pub async fn sync(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
         if let Err(errno) = self.commits.commit_file(&open.file).await {
+            Box::pin(self.lose_doomed(&open)).await;
             // If the writes have been thrown away, this is the fsync that says so. Another may never
             // arrive, since the kernel sends none after a page that we refuse.
             if !self.context.open.has_staged(open.file.ino) {
@@ -317,6 +318,19 @@ impl Handles {
         self.context.mount.check_life(open.life())?;
         self.context.update_losses();
         self.context.open.report_loss(&open)
+    }
+
+    /// Discards what a lapse before the opening of `open` has left staged, which would bar its file until its writer closes it.
+    async fn lose_doomed(&self, open: &OpenHandle) {
+        let is_doomed =
+            || open.file.life() < open.life() && self.context.open.has_staged(open.file.ino);
+        if is_doomed() {
+            let _turn = open.file.turn.lock().await;
+            self.context.update_losses();
+            if is_doomed() {
+                self.commits.lose(&open.file);
+            }
+        }
     }
 
     /// Waits until all that has been committed is durable. If it is, nobody is asked, since a machine's `sync` comes to every mount.

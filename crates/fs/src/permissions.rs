@@ -4,7 +4,7 @@
 //! against the values that the transaction itself has read still holds when the change is made.
 
 use tarn_coordination::Transaction;
-use tarn_format::{Entry, Ino, Key, Part};
+use tarn_format::{Attributes, Entry, Ino, Key, Part};
 
 use crate::{AttributeChanges, NewNode, RenameMode, Result, Stat, inode};
 
@@ -31,8 +31,8 @@ pub trait Permissions: Sync {
     /// Fails unless the extended attribute `name` may be set, or removed.
     fn change_xattr(&self, inode: &Stat, name: &[u8], is_removal: bool) -> Result<()>;
 
-    /// Whether the caller is this user.
-    fn is_user(&self, uid: u32) -> bool;
+    /// Whether the caller owns `inode`, or may open it if it is a file, or search it if it is a directory.
+    fn has_access(&self, inode: &Attributes) -> bool;
 }
 
 /// A name in a directory.
@@ -65,7 +65,7 @@ impl<'a> Place<'a> {
 pub struct Trusted;
 
 impl Permissions for Trusted {
-    fn is_user(&self, _: u32) -> bool {
+    fn has_access(&self, _: &Attributes) -> bool {
         true
     }
 

@@ -29,7 +29,7 @@ use tarn_mirror::{Nodes, Protection};
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use self::set_id::bits_lost;
-use crate::caller::Caller;
+use crate::caller::{Caller, READ, SEARCH, WRITE};
 
 /// The check of one request. Drop it before the reply lets the kernel check another call on the same nodes.
 pub(crate) struct Check<'a> {
@@ -117,8 +117,10 @@ impl<'a> Check<'a> {
 }
 
 impl Permissions for Check<'_> {
-    fn is_user(&self, uid: u32) -> bool {
-        self.caller.user == uid
+    fn has_access(&self, inode: &Attributes) -> bool {
+        let may = |access| self.caller.may_access(inode, access);
+        self.caller.is_user(inode.uid)
+            || if inode.kind == Kind::Directory { may(SEARCH) } else { may(READ) || may(WRITE) }
     }
 
     fn make(&self, directory: &Stat, node: &NewNode) -> Result<u16> {

@@ -42,7 +42,8 @@ impl Mount {
     }
 
     /// Returns once the [holders](Registration::holders) of `ino` have committed their writes, or those are known
-    /// to be lost. One that is suspended is passed over, unless the call `outwaits_stalls`.
+    /// to be lost. One that is suspended, or cannot commit, is passed over unless the call `outwaits_stalls`.
+    /// Fails if the caller is killed.
     pub async fn have_saved(&self, ino: Ino, outwaits_stalls: bool) -> Result<(), Unavailable> {
         let holders = self.registration().holders(ino);
         if holders.is_empty() {
@@ -50,7 +51,12 @@ impl Mount {
         }
         let _waiting = self.shared.waiting();
         let answers = holders.into_iter().map(|holder| self.ask(holder, ino, outwaits_stalls));
-        self.shared.await_patiently(pin!(try_join_all(answers))).await?.map(drop)
+        let answers = pin!(try_join_all(answers));
+        tokio::select! {
+            biased;
+            () = self.shared.caller_killed() => Err(Unavailable::Unreachable),
+            answers = self.shared.await_patiently(answers) => answers?.map(drop),
+        }
     }
 
     /// The question is repeated, since either link may break, and a holder that is away is sent nothing.
@@ -75,7 +81,7 @@ impl Mount {
             let question = Notice::Save(Question { asker, holder, ino, number });
             shared.with_state(|state| state.send(&ToSteward::Unsaved(question)));
             match timeout(HICCUP, &mut answer).await {
-                Ok(Ok(true)) => return Ok(()),
+                Ok(Ok(is_saved)) if is_saved || !outwaits_stalls => return Ok(()),
                 Ok(_) => {
                     tracing::warn!("another mount cannot save its writes to inode {ino}");
                     return Err(Unavailable::Unreachable);

@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_estate::{Id, Section};
-use tarn_format::{BatchId, DurableBatch, Ino, Levels, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Levels, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::deputy::Kept;
@@ -20,7 +19,6 @@ use super::view::View;
 use super::writer::Writer;
 use crate::lease::{Mode, is_leased};
 use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Welcome};
-use crate::unsaved::Versions;
 
 /// A mount joins only once it has no more than this that is not durable, since all of it may have
 /// to go in one message.
@@ -90,10 +88,6 @@ impl Shared {
         let kept = if brings_kept { state.kept.in_order() } else { Vec::new() };
         let heartbeat = self.liveness.lock().heartbeat(state.now);
         let registration = &self.in_use.registration;
-        // Whoever waits for a predecessor's writes must hear of their loss as that wait ends.
-        for Id(ino, _) in state.estate.peek_ids(Section::Unsaved) {
-            registration.note_loss(Ino(ino), Versions::default());
-        }
         let join = Join {
             unsaved: Some(registration.for_join(state.writer_id().or(reserved))),
             writer: state.writer_id().or(reserved),

@@ -60,6 +60,7 @@ impl Mount {
             setup.cache.clone(),
         );
         let (signals, inbox) = mpsc::unbounded_channel();
+        let in_use = Registry::new(estate.clone());
         let mut state = State::new(reader.clone(), head, host.now(), estate);
         state.missing = will::missing_here(&*setup.network, head);
         let shared = Arc::new(Shared {
@@ -72,7 +73,7 @@ impl Mount {
             kept: Notify::new(),
             quicken: Notify::new(),
             signals,
-            in_use: Registry::default(),
+            in_use,
             nameless: Default::default(),
             executor: Default::default(),
             // Names start at random, because a copy of the volume has the same writer ids, and a

@@ -131,10 +131,18 @@ impl Shared {
         let outcome = tokio::select! {
             biased;
             outcome = work => outcome,
-            () = abandoned => return None,
+            _ = abandoned => return None,
         };
         Began::At(self.setup.host.now()).make_current();
         Some(outcome)
+    }
+
+    /// Returns if the running call's program is seen to be killed.
+    pub(super) async fn caller_killed(&self) {
+        match self.in_use.abandonment.get().zip(CallerId::current()) {
+            Some((abandonment, CallerId(thread))) if abandonment(thread).await => {}
+            _ => std::future::pending().await,
+        }
     }
 
     pub(super) async fn await_fetch<F: Future>(

@@ -1,8 +1,11 @@
 //! A mount's own entries in the [register of unsaved writes](crate::unsaved), and its copy of the others'.
 
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use tarn_estate::Estate;
 use tarn_format::{Ino, WriterId};
 
 use crate::message::{Sender, ToSteward, WeakSender};
@@ -25,9 +28,14 @@ struct Table {
     /// Its losses that another mount has ended, until they are taken.
     ended_elsewhere: Vec<Ino>,
     copy: Register,
+    estate: Estate,
 }
 
 impl Registration {
+    pub(super) fn new(estate: Estate) -> Self {
+        Self(Mutex::new(Table { estate, ..Table::default() }))
+    }
+
     /// Notes that writes have been staged, which these `versions` lack.
     pub fn note_staged(&self, ino: Ino, versions: Versions, has_token: bool) {
         self.change(ino, |arrears| {
@@ -63,6 +71,9 @@ impl Registration {
         if let Some((writer, _)) = table.link.as_ref().filter(|_| new != old) {
             table.tell(Notice::Arrears(*writer, ino, new));
         }
+        if new.staged != old.staged {
+            table.record(ino);
+        }
         new != old
     }
 
@@ -71,7 +82,24 @@ impl Registration {
         let mut table = self.0.lock();
         table.ended_elsewhere.retain(|it| *it != ino);
         if table.losses.insert(ino, versions) != Some(versions) {
+            table.record(ino);
             table.tell(Notice::Loss(ino, Some(versions)));
+        }
+    }
+
+    /// Notes a commit that has not written `ino` afresh, so that the `new` versions lack whatever the `old` one had lost.
+    pub fn carry_loss(&self, ino: Ino, old: u64, new: Versions) {
+        let table = &mut *self.0.lock();
+        let known = [table.losses.get_mut(&ino), table.copy.losses.get_mut(&ino)];
+        let mut is_news = false;
+        for versions in known.into_iter().flatten().filter(|it| it.include(old)) {
+            if !versions.include(new.version) {
+                (*versions, is_news) = (new, true);
+            }
+        }
+        if is_news {
+            table.record(ino);
+            table.tell(Notice::Loss(ino, Some(new)));
         }
     }
 
@@ -80,6 +108,7 @@ impl Registration {
         let mut table = self.0.lock();
         if table.losses.remove(&ino).or(table.copy.losses.remove(&ino)).is_some() {
             table.ended.insert(ino);
+            table.record(ino);
             table.tell(Notice::Loss(ino, None));
         }
     }
@@ -119,6 +148,9 @@ impl Registration {
             _ => {}
         }
         table.copy.take_in(notice);
+        if let Notice::Loss(ino, _) = notice {
+            table.record(ino);
+        }
     }
 
     /// What a join as `writer` brings: all that this mount knows, and its own losses.
@@ -143,7 +175,8 @@ impl Registration {
     /// Tells the steward what has changed since the join. It sends its register next.
     pub(super) fn note_welcome(&self, writer: WriterId, sender: &Sender) {
         let table = &mut *self.0.lock();
-        (table.link, table.copy) = (Some((writer, sender.downgrade())), Register::default());
+        table.link = Some((writer, sender.downgrade()));
+        std::mem::take(&mut table.copy).losses.into_keys().for_each(|ino| table.record(ino));
         table.joined_with.extend(table.arrears.keys());
         for ino in std::mem::take(&mut table.joined_with) {
             let arrears = table.arrears.get(&ino).copied().unwrap_or_default();

@@ -103,6 +103,7 @@ pub(super) async fn record_attempt<T>(
 impl Mount {
     /// Records all that an heir needs, in an estate that may only just have begun to be kept.
     pub fn bequeath(&self) {
+        self.registration().bequeath();
         self.shared.with_state(|state| {
             state.record_standing();
             state.record_followed();
@@ -163,6 +164,7 @@ impl Shared {
         let Some(standing) = state.estate.take_one::<Standing>(Section::Standing)? else {
             return Ok(());
         };
+        self.in_use.registration.inherit()?;
         let (spells, revivals, lost_changes);
         Standing {
             generation: state.generation,

@@ -59,7 +59,7 @@ impl Steward {
             if !changes_quota(&durable) {
                 self.read_memoirs(&memoirs);
             }
-            self.ledger.publish(durable)?;
+            self.registrar.note_published(&self.ledger.publish(durable)?);
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
             if self.renewal.head().log.is_some() {
                 // Nobody knows how old this tail is, and one short term may follow another.

@@ -1,6 +1,8 @@
 //! Keeping the [register of unsaved writes](crate::unsaved), and telling each mount what it must know of it.
 
-use tarn_format::{Ino, WriterId};
+use std::collections::BTreeMap;
+
+use tarn_format::{Attributes, DurableBatch, Ino, Part, Value, WriterId};
 
 use super::peer::Standing;
 use super::peers::Peers;
@@ -8,17 +10,21 @@ use crate::message::ToMount;
 use crate::unsaved::{Arrears, Notice, Question, Register, Versions};
 
 #[derive(Default)]
-pub(super) struct Registrar(Register);
+pub(super) struct Registrar {
+    register: Register,
+    /// The staged writes that their writer's durable batches show to be committed, though it has not said so.
+    committed: BTreeMap<(WriterId, Ino), Versions>,
+}
 
 impl Registrar {
     /// `copy_links` lead to the mounts that must know the steward's own arrears, in case it stalls.
     pub(super) fn hear(&mut self, notice: Notice, peers: &mut Peers, copy_links: &[u64]) {
         match notice {
             Notice::Arrears(writer, ino, arrears) => {
-                if arrears.needs_asking || self.0.get(writer, ino).needs_asking {
+                if arrears.needs_asking || self.register.get(writer, ino).needs_asking {
                     return self.expose_file(writer, ino, arrears, peers);
                 }
-                self.0.take_in(notice);
+                self.register.take_in(notice);
                 if peers.is_host(writer) {
                     (peers.iter_mut())
                         .filter(|peer| copy_links.iter().any(|link| peer.is_on_link(*link)))
@@ -51,17 +57,20 @@ impl Registrar {
             }
         }
         for (ino, versions) in brought.losses.into_iter().filter(|_| is_beginning) {
-            self.0.take_in(Notice::Loss(ino, Some(versions)));
+            self.register.take_in(Notice::Loss(ino, Some(versions)));
         }
     }
 
     pub(super) fn welcome(&self, writer: WriterId, peers: &mut Peers) {
         let mut tell = |notice| peers[writer].send(&ToMount::Unsaved(notice));
-        for (holder, files) in &self.0.arrears {
+        for (holder, files) in &self.register.arrears {
             let exposed = files.iter().filter(|(_, arrears)| arrears.needs_asking);
             exposed.for_each(|(ino, arrears)| tell(Notice::Arrears(*holder, *ino, *arrears)));
         }
-        self.0.losses.iter().for_each(|(ino, versions)| tell(Notice::Loss(*ino, Some(*versions))));
+        self.register
+            .losses
+            .iter()
+            .for_each(|(ino, versions)| tell(Notice::Loss(*ino, Some(*versions))));
     }
 
     /// Tells every mount of the arrears of a `writer` that is about to lose its tokens.
@@ -71,9 +80,29 @@ impl Registrar {
         }
     }
 
+    /// Looks for commits of which word may never come. Batches of earlier rounds end with the version that the entry names.
+    pub(super) fn note_published(&mut self, published: &[DurableBatch]) {
+        for DurableBatch { batch, .. } in published {
+            let Some(files) = self.register.arrears.get(&batch.id.writer) else { continue };
+            for (key, value) in &batch.changes {
+                if matches!(key.part(), Some(Part::Attributes))
+                    && let Some(staged) = files.get(&key.ino()).and_then(|it| it.staged)
+                    && let Some(Ok(attributes)) = value.as_deref().map(Attributes::decode)
+                {
+                    match attributes.version == staged.version {
+                        true => self.committed.remove(&(batch.id.writer, key.ino())),
+                        false => self.committed.insert((batch.id.writer, key.ino()), staged),
+                    };
+                }
+            }
+        }
+    }
+
     /// Strikes off the writers that cannot come back.
     pub(super) fn advance(&mut self, peers: &mut Peers) {
-        for writer in Vec::from_iter(self.0.arrears.keys().copied()) {
+        self.committed
+            .retain(|&(writer, ino), it| self.register.get(writer, ino).staged == Some(*it));
+        for writer in Vec::from_iter(self.register.arrears.keys().copied()) {
             match peers.get(writer) {
                 Some(peer) if peer.standing == Standing::Ended => {
                     self.strike_off(writer, peer.is_sealed() && !peer.is_dead, peers)
@@ -87,27 +116,32 @@ impl Registrar {
     /// The programs of a writer that `has_lapsed` live on, and others may act on their word. A crash ends them, as on a disk.
     pub(super) fn strike_off(&mut self, writer: WriterId, has_lapsed: bool, peers: &mut Peers) {
         for (ino, arrears) in self.arrears_of(writer) {
-            if let Some(Versions { version, .. }) = arrears.staged.filter(|_| has_lapsed) {
-                // Any later version may be their commit, of which word never came.
-                self.announce(Notice::Loss(ino, Some(Versions { version, mask: !0 })), peers);
+            let lacking = match self.committed.get(&(writer, ino)) {
+                Some(&staged) if arrears.staged == Some(staged) => {
+                    Some(Versions { mask: !0, ..staged })
+                }
+                _ => arrears.staged,
+            };
+            if has_lapsed && lacking.is_some() {
+                self.announce(Notice::Loss(ino, lacking), peers);
             }
             self.expose_file(writer, ino, Arrears::default(), peers);
         }
     }
 
     fn arrears_of(&self, writer: WriterId) -> Vec<(Ino, Arrears)> {
-        self.0.arrears.get(&writer).cloned().into_iter().flatten().collect()
+        self.register.arrears.get(&writer).cloned().into_iter().flatten().collect()
     }
 
     fn expose_file(&mut self, writer: WriterId, ino: Ino, arrears: Arrears, peers: &mut Peers) {
         let arrears = Arrears { needs_asking: true, ..arrears };
-        if self.0.get(writer, ino) != arrears {
+        if self.register.get(writer, ino) != arrears {
             self.announce(Notice::Arrears(writer, ino, arrears), peers);
         }
     }
 
     pub(super) fn announce(&mut self, notice: Notice, peers: &mut Peers) {
-        self.0.take_in(notice);
+        self.register.take_in(notice);
         peers.broadcast(&ToMount::Unsaved(notice));
     }
 }

@@ -124,7 +124,7 @@ impl Names {
         Ok(true)
     }
 
-    /// Only the caller's own files count. It may be unable to see, sync or remove another user's.
+    /// Only the files that the caller could sync count. Another user could otherwise bar the rename for good.
     async fn require_complete_beneath(
         &self,
         caller: &dyn Permissions,
@@ -140,13 +140,18 @@ impl Names {
                     // A lapse may have taken the inode itself.
                     let file = transaction.get::<Attributes>(&Key::first_of(ino))?;
                     let counts = |it: &Attributes| {
-                        it.kind == Kind::File && it.links > 0 && caller.is_user(it.uid)
+                        it.kind == Kind::File && it.links > 0 && caller.has_access(it)
                     };
                     let Some(file) = file.filter(counts) else { continue };
                     let verdict = (self.context.open.require_complete(ino))
                         .and_then(|()| self.commits.require_none_lost(ino, file.version));
                     let Err(errno) = verdict else { continue };
-                    require(!is_within(transaction, file.parent, &search.directories)?, errno.0)?;
+                    let way = way_down(transaction, &search.directories, file.parent)?;
+                    match way.map(|way| way.iter().all(|it| caller.has_access(it))) {
+                        Some(true) => return Err(errno),
+                        Some(false) => continue,
+                        None => {}
+                    }
                     elsewhere.push(((file.links == 1).then_some(file.parent), ino, errno));
                 }
                 Ok(elsewhere)
@@ -186,19 +191,21 @@ impl Names {
     }
 }
 
-/// Whether `directory` is one of `directories`, or beneath one.
-fn is_within(
+/// The directories that lead from one of `directories` down to `directory`, if that is one of them or beneath one.
+fn way_down(
     transaction: &mut Transaction<'_>,
-    mut directory: Ino,
     directories: &[Ino],
-) -> Result<bool> {
+    mut directory: Ino,
+) -> Result<Option<Vec<Attributes>>> {
+    let mut way = Vec::new();
     // A view that lacks leases can hold a loop. That attempt is thrown away.
     let mut visited = BTreeSet::from([Ino(0), Ino::ROOT]);
     while visited.insert(directory) && !directories.contains(&directory) {
         let attributes = transaction.get::<Attributes>(&Key::first_of(directory))?;
-        directory = attributes.filter(|it| it.links > 0).map_or(Ino::ROOT, |it| it.parent);
+        directory = attributes.as_ref().filter(|it| it.links > 0).map_or(Ino::ROOT, |it| it.parent);
+        way.extend(attributes);
     }
-    Ok(directories.contains(&directory))
+    Ok(directories.contains(&directory).then_some(way))
 }
 
 fn rename(
