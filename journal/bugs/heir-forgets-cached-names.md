@@ -14,4 +14,4 @@
 
 **Cost.** About twenty bytes for each node in the estate, and its names before Linux 6.18.
 
-**Test.** Those cases, with `--upgrades`. The third is on `undone-by-upgrades.txt`.
+**Test.** Those cases, with `--upgrades`. The third is on `undone-by-upgrades.txt`, and has [a case of its own](watch-in-a-socket-misses-events-across-an-upgrade.md).
