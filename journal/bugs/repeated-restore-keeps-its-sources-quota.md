@@ -6,8 +6,8 @@
 
 **Cause.** A fork gets its quota in a second step, and the repeat accepted any that was large enough.
 
-**Fix.** The repeat sets the chosen quota on any fork that has another, unless its files would not fit. A fork of `URL@TIME` is now known for the same request too. Giving a fork its quota before it is complete was not tried: the quota is a key of the index, which a fork inherits unread.
+**Fix.** The repeat sets the chosen quota on a fork that has a smaller one, or still its source's, unless its files would not fit. A fork of `URL@TIME` is now known for the same request too. Giving a fork its quota before it is complete was not tried: the quota is a key of the index, which a fork inherits unread.
 
-**Cost.** A clone that is asked for again with a smaller size shrinks. Kubernetes never asks for that.
+**Cost.** None. A first version resized any fork, and a reviewer saw that it would shrink one that had been expanded. If the source's quota changes between the two calls, the fork still keeps the old one.
 
 **Test.** `repeated-restore-keeps-its-sources-quota`.

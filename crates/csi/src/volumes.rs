@@ -4,7 +4,7 @@ use serde::Deserialize;
 use tarn_s3::PrefixUrl;
 use tonic::{Code, Status};
 
-use crate::calls::{Variables, missing};
+use crate::calls::{Variables, missing, unless};
 use crate::command::Tarn;
 use crate::names;
 use crate::proto::volume_content_source::Type as Source;
@@ -115,7 +115,9 @@ impl Order {
         let found = space(tarn, url, None)?;
         let (quota, size) = (found.bytes_limit, self.sizes.chosen());
         // The call that made the fork may have ended while it still had its parent's quota.
-        if parent.is_some() && size.is_some() {
+        if let Some(source) = self.parent.as_deref().filter(|_| size.is_some())
+            && (quota <= size || may_have_inherited(tarn, source, quota)?)
+        {
             Space { bytes_limit: size, ..found }.limit_if_enough()?;
             return if quota == size { Ok(quota) } else { self.size_fork(tarn) };
         }
@@ -154,6 +156,12 @@ impl Space {
             space => Ok(space.bytes_limit),
         }
     }
+}
+
+/// If not, the fork has been expanded since it was made.
+fn may_have_inherited(tarn: &Tarn, source: &str, quota: Option<u64>) -> Result<bool, Status> {
+    let source = unless(Code::NotFound, space(tarn, source, None))?;
+    Ok(source.is_some_and(|source| source.bytes_limit == quota))
 }
 
 /// Raises the quota if it is too low, and gives the volume's size. One with no quota is large enough already.

@@ -101,10 +101,15 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 
 /// Joins the volume as one more mount, so it is safe beside any others.
 async fn visit(args: &Args) -> Result<Limits, Failure> {
-    let volume = Volume::at(&args.url)?;
-    // A steward would convert the volume, which merely looking at it must not do.
     let is_change = args.bytes.is_some() || args.inodes.is_some() || args.requests.is_some();
-    let may_store = is_change || volume.head().await?.level != Level::POSITIONAL;
+    let volume =
+        if is_change { Volume::at(&args.url)? } else { Volume::or_snapshot_at(&args.url).await? };
+    if volume.is_snapshot {
+        volume.store.fix_head();
+    }
+    // A steward would convert the volume, which merely looking at it must not do.
+    let may_store =
+        is_change || !volume.is_snapshot && volume.head().await?.level != Level::POSITIONAL;
     let setup = Setup { may_store, ..volume.setup(&args.network, None).await? };
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
     let outcome = update(&filesystem, args).await;

@@ -133,6 +133,11 @@ fn a_clone_of_a_time_is_repeated_and_another_volumes_mount_is_left_alone() {
     let point = format!("{VOLUME}@{}", jiff::Timestamp::now());
     let clone = || driver.create(clone_of(snapshot(&point), "then", MIB)).unwrap().volume_id;
     assert_eq!(clone(), clone());
+    driver.expand(&clone(), 8 * MIB).unwrap();
+    assert_eq!(
+        driver.create(clone_of(snapshot(&point), "then", MIB)).unwrap().capacity_bytes,
+        8 * MIB
+    );
     driver.unpublish(&clone(), "a").unwrap();
     assert_eq!(fs::read_to_string(driver.path("a/file")).unwrap(), "text");
 }
