@@ -14,7 +14,8 @@ pub(crate) struct Holding {
     /// The user whom its locks count against. An heir knows that only once the owner locks again.
     pub(crate) payer: Option<u32>,
     /// The file's count of losses when these locks were taken.
-    pub(crate) losses: u64,
+    /// An heir does not know.
+    pub(crate) losses: Option<u64>,
     pub(crate) _stake: Stake,
 }
 

@@ -199,7 +199,7 @@ impl FileLocks {
         };
         if self.ends_exclusive_lock(ino, request) {
             self.context.mount.store_changes().await?;
-            let losses = self.held.lock().get(&(ino, request.owner)).map(|it| it.losses);
+            let losses = self.held.lock().get(&(ino, request.owner)).and_then(|it| it.losses);
             if losses != Some(self.context.open.losses.count(ino)) {
                 // The next holder will find the work incomplete.
                 return committed.and_then(|()| self.context.open.require_complete(ino));
@@ -330,10 +330,10 @@ impl FileLocks {
         )?;
         let _stake = transaction.confirm_with_lock(ino)?;
         let exclusive = locks.exclusive_locks_of_owner();
-        let is_extended = |it: &&Holding| (1..exclusive.len()).contains(&it.exclusive.len());
+        let is_unbroken = |it: &&Holding| !it.exclusive.is_empty() && !exclusive.is_empty();
         let earlier =
-            self.held.lock().get(&(ino, locks.owner())).filter(is_extended).map(|it| it.losses);
-        let losses = earlier.unwrap_or_else(|| self.context.open.losses.count(ino));
+            self.held.lock().get(&(ino, locks.owner())).filter(is_unbroken).map(|it| it.losses);
+        let losses = earlier.unwrap_or_else(|| Some(self.context.open.losses.count(ino)));
         Ok(locks.owner_holds_any().then_some(Holding {
             life,
             exclusive,

@@ -44,7 +44,7 @@ impl FileLocks {
             life,
             exclusive,
             payer: None,
-            losses: 0,
+            losses: None,
             _stake: self.context.mount.inherit_stake(life, Some(ino)),
         });
         self.held.note((ino, owner), holding);
