@@ -39,7 +39,7 @@ even if the other choice has a bug of its own.
 | Case | Verdict | Evidence |
 | --- | --- | --- |
 | `killed-batch-of-unequal-aio-appends-is-torn` | **Does not stand.** | The ring of completions [tells which call a piece is of](bugs/killed-first-of-unequal-aio-appends-is-torn.md). |
-| `killed-untraced-write-is-torn` | **Impossible.** | `fuse_direct_io` keeps a call's length in a local count, and its loop ends alike when that is used up and when a piece fails. Take a call of 128 MiB that is killed after four, and a call of 4 MiB that returns, whose program is killed in the first piece of its next. Both send the same requests and withdraw one, and the first must go while the second must stay. `syscall`, `mem`, `stack` and `io` in `/proc` all need the right to trace. So the daemon cannot tell that it is in this case, and could refuse only by giving every large write a short count. ext4 was left with 4 MiB too. |
+| `killed-untraced-write-is-torn` | **Open.** | A second reader did not accept what follows as a proof. Taskstats and perf may show the call's length without the right to trace, and `IN_MODIFY` shows whether a call has returned. The argument was: `fuse_direct_io` keeps a call's length in a local count, and its loop ends alike when that is used up and when a piece fails. Take a call of 128 MiB that is killed after four, and a call of 4 MiB that returns, whose program is killed in the first piece of its next. Both send the same requests and withdraw one, and the first must go while the second must stay. `syscall`, `mem`, `stack` and `io` in `/proc` all need the right to trace. So the daemon cannot tell that it is in this case, and could refuse only by giving every large write a short count. ext4 was left with 4 MiB too. |
 | `killed-write-beside-more-stores-than-a-savepoint-holds` | **Does not stand.** | ext4 tears it too, but the bound was Tarn's own, and [has gone](bugs/store-over-a-killed-write-is-saved-in-part.md). |
 | `read-across-a-compaction-mixes-two-commits` | **Does not stand.** | On ext4 too, one read began with `old` and ended with `new`. But Tarn can tell, and now [starts over](bugs/read-across-a-compaction-mixes-two-commits.md). |
 | `small-io-uring-read-mixes-two-commits` | **As on a disk.** | Beside a loop of overwrites, the 37th read on ext4 gave 36 old bytes and 164 new ones. The second request looks like a new call. |

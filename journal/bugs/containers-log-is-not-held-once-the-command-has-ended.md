@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** REGRESSION for descriptor 1 (tarn-s2 holds): after the command's end, a line for /proc/1/fd/1 passes unheld and tells of a close that a crash loses.
+**How it showed.** After the command's end, a line for /proc/1/fd/1 passes unheld and tells of a close that a crash loses.
 
 **Cause.** [A fix](first-processes-output-is-lost-or-not-held.md) gave the front its true outputs back at that end.
 

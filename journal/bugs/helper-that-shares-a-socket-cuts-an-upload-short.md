@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** A container's run exits with 0 while the server gets 3% of an upload, if a left-behind helper has inherited the socket (tarn-s2 shows it too).
+**How it showed.** A container's run exits with 0 while the server gets 3% of an upload, if a left-behind helper has inherited the socket.
 
 **Cause.** [The first fix](program-left-behind-cuts-a-finished-upload-short.md) waited only for streams that had been finished.
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** A member that connects to a Unix server and then drops root is still root to SO_PASSCRED (tarn-s2 shows it too).
+**How it showed.** A member that connects to a Unix server and then drops root is still root to SO_PASSCRED.
 
 **Cause.** [The first fix](unix-socket-through-a-run-speaks-as-root.md) took the ids once, but the kernel stamps each write.
 

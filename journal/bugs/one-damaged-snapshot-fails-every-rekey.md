@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** REGRESSION (tarn-s2 holds): one damaged snapshot makes tarn rekey fail and call the volume's sound head damaged, though it has changed the key.
+**How it showed.** One damaged snapshot makes tarn rekey fail and call the volume's sound head damaged, though it has changed the key.
 
 **Cause.** [A fix](snapshot-writes-with-the-key-from-before-a-rekey.md) returned a snapshot's error as the volume's.
 

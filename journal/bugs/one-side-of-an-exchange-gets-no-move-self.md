@@ -6,7 +6,7 @@
 
 **Cause.** A cycle of renames has no order in which each target is free, so one is replayed as a removal and a creation.
 
-**Fix.** Such a file is told by itself. Such a directory is renamed into limbo in place of the removal, and comes back as it is next used. Its parent hears a `MOVED_FROM` with no partner, and then the `CREATE`.
+**Fix.** Such a file is told by itself. For a directory it is still open: renaming that into limbo raised the event, but [broke its paths](exchange-puts-a-watched-directory-outside-its-bind-mount.md), and was undone.
 Replaying a real exchange was rejected. A batch does not tell it from three renames, and its events read as a move there and back.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** REGRESSION (tarn-s2 holds): after tarn rekey, every snapshot is listed as taken just now.
+**How it showed.** After tarn rekey, every snapshot is listed as taken just now.
 
 **Cause.** [A fix](snapshot-writes-with-the-key-from-before-a-rekey.md) had it rewrite the heads, whose age stood for that time.
 

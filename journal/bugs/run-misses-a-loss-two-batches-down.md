@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** A run or batch exits with 0 over an inner batch's lost write, if a batch between them is of another mount or has ended (tarn-s2 shows it too).
+**How it showed.** A run or batch exits with 0 over an inner batch's lost write, if a batch between them is of another mount or has ended.
 
 **Cause.** [The first fix](run-misses-a-loss-in-its-inner-batch.md) followed tags, and so stopped at either.
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** REGRESSION (tarn-s2 holds): under the usual soft limit, a run that inherits 250 pipes is refused with Too many open files.
+**How it showed.** Under the usual soft limit, a run that inherits 250 pipes is refused with Too many open files.
 
 **Cause.** [A fix](first-processes-output-is-lost-or-not-held.md) made the stand-ins before the limit had been raised.
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** REGRESSION (tarn-s2 holds): a run of a root that may not set groups (only the four documented capabilities, or unshare -r) resets every Unix peer whose supplementary groups differ.
+**How it showed.** A run of a root that may not set groups (only the four documented capabilities, or unshare -r) resets every Unix peer whose supplementary groups differ.
 
 **Cause.** [A fix](outsider-gets-the-keepers-groups.md) took any root for one that may call `setgroups`.
 

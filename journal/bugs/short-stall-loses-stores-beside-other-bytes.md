@@ -9,9 +9,9 @@
 **A first attempt.** Commit b1c6123c had the baseline note which bytes only pad the stores, and dropped those after a conflict. This case held. But it took 946 MiB in `scattered-stores-fill-memory` until 391554cc bounded it,
 and it [saved wrong bytes](short-stall-commits-a-store-as-wrong-bytes.md), so it was undone.
 
-**Fix.** The baseline keeps the committed bytes beneath each staged page. After a conflict, the bytes in which the page differs from those are laid over the new commit's, unless that has changed one of them too (`fs/src/commit/conflict.rs`).
-The pages stay whole, so there are no fragments, and no list of stores that a later write-back could miss. The commit is then prepared again.
+**A second attempt.** Commit 8dfd6f0e kept the committed bytes beneath each staged page, up to 16 MiB. After a conflict it laid the bytes that differed over the new commit's, unless that had changed their values too.
+This case held, but it [blended a store with a synced write](short-stall-blends-a-store-with-a-synced-write.md), and was undone too.
 
-**Cost.** Up to 16 MiB of memory for a mount. Pages beyond that, those that a `write` has changed too, and those of a file with staged appends still fail with `EIO`.
+**Still open.** A third could keep the old extents beside the old bytes, and merge only where those have not changed.
 
-**Tests.** `short-stall-commits-a-store-as-wrong-bytes`, `staged-pages-take-in-another-mounts-bytes` and `short-stall-loses-stores-beside-other-bytes`.
+**Tests.** `short-stall-loses-stores-beside-other-bytes` and `staged-pages-take-in-another-mounts-bytes` are expected to fail.

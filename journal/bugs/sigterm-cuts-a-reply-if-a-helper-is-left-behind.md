@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to commands and runs.
 
-**How it showed.** REGRESSION (tarn-s2 holds): after SIGTERM, a run that leaves a helper behind resets a peer that is still reading its finished upload, and exits with 125.
+**How it showed.** After SIGTERM, a run that leaves a helper behind resets a peer that is still reading its finished upload, and exits with 125.
 
 **Cause.** After [a fix](program-left-behind-cuts-a-finished-upload-short.md) the status waited for peers, but the front heard of that only once the helper had closed its output.
 

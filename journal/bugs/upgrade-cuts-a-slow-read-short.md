@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes to mappings and truncation.
 
-**How it showed.** REGRESSION (tarn-s2 holds, by refusing the upgrade): a slow read returns 9-43 of 100 MB and then end of file, if the file is rewritten smaller just after tarn upgrade has returned.
+**How it showed.** A slow read returns 9-43 of 100 MB and then end of file, if the file is rewritten smaller just after tarn upgrade has returned.
 
 **Cause.** The fix of `large-read-on-a-slow-link-bars-an-upgrade` had the heir start such a call over, which it cannot if the file no longer reaches so far.
 

@@ -49,9 +49,6 @@ const WAITING_BYTES_MAX: usize = 192 << 20;
 const TOTAL_MEMORY_CROWDED: usize = 60 << 20;
 const CROWDED_WAITING_BYTES_MAX: usize = 8 << 20;
 
-/// How many of the bytes beneath mappings' staged pages are remembered.
-const ORIGINAL_BYTES_MAX: usize = 16 << 20;
-
 /// How long an upload that has failed waits before it is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const OUTAGE_STEP: Duration = Duration::from_millis(100);
@@ -61,7 +58,6 @@ pub(crate) struct Spiller {
     context: Arc<Context>,
     store: Store,
     uploads: Arc<Semaphore>,
-    pub(crate) room_for_originals: Arc<Semaphore>,
     usage: Arc<MemoryUse>,
     /// When the first upload was sent that has failed since one last ended.
     failing_since: Arc<Mutex<Option<Moment>>>,
@@ -74,7 +70,6 @@ impl Spiller {
             context,
             store,
             uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
-            room_for_originals: Arc::new(Semaphore::new(ORIGINAL_BYTES_MAX)),
             usage: Arc::default(),
             failing_since: Arc::default(),
             parking: OnceLock::new(),

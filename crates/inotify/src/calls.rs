@@ -24,14 +24,10 @@ use tarn_fs::{EntryChange, EntryEvent, EntryTable, Link};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::{NAME_BYTES, node_of, open_by_number};
 use tarn_linux::threads::Thread;
-use tarn_mirror::{LIMBO, Nodes};
 use tokio::time::Instant;
 
 use crate::lookout::Watches;
 use crate::replay::{Replay, Role};
-
-/// No path with so long a name fits `getcwd`, so glibc finds the true one by way of `..`.
-const LIMBO_NAME_BYTES: usize = libc::PATH_MAX as usize - 1;
 
 /// While this exists, its thread is the replaying thread.
 pub(crate) struct Calls<'a> {
@@ -132,9 +128,6 @@ impl<'a> Calls<'a> {
         let mut untold =
             if is_directory && is_dead { self.watches.of(entry.ino).to_vec() } else { Vec::new() };
         for spot in self.spots(link) {
-            if is_directory && self.move_out(&spot, entry.ino).is_some() {
-                continue;
-            }
             let real = untold.iter().copied().find(|it| self.replay.nodes.is_at(*it, &spot.dentry));
             let role =
                 real.map_or_else(|| Role::Phantom(self.replay.phantom(is_directory)), Role::Former);
@@ -144,23 +137,6 @@ impl<'a> Calls<'a> {
             }
         }
         untold.into_iter().for_each(|node| self.remove_directory(node));
-    }
-
-    /// Raises `MOVED_FROM` and `MOVE_SELF` for a watched directory that leaves `spot` before its new name is free, as in an
-    /// exchange. It waits in limbo until it is next used.
-    fn move_out(&self, spot: &Spot, ino: Ino) -> Option<()> {
-        let node = self.replay.nodes.directory_at(&spot.dentry);
-        let node =
-            node.filter(|it| self.watches.of(ino).contains(it) && self.table.has_name(ino))?;
-        let entrance = Spot { directory: self.root.clone(), dentry: Nodes::limbo_dentry() };
-        let limbo =
-            self.staged(&[(&entrance, Role::Limbo)], || entrance.open(OFlags::PATH)).ok()?;
-        let dentry =
-            Dentry { directory: LIMBO, name: format!("{:0LIMBO_NAME_BYTES$}", node.0).into() };
-        self.move_between(spot, Role::Former(node), &Spot { directory: Rc::new(limbo), dentry })
-            .ok()?;
-        self.replay.untold_moves.lock().remove(&node);
-        Some(())
     }
 
     /// A lookup has the kernel drop a name even while it is in use, as by a descriptor with `O_PATH`, whose close we never see.

@@ -2,18 +2,10 @@
 //!
 //! Another mount commits its stores as whole pages, so the rest of each page moves to a new chunk and keeps its value.
 //! Stores to that rest destroy nothing, which only the values can show (journal/stores-in-an-outage.md).
-//!
-//! This mount stages whole pages too. Their old bytes are kept, so that the rest can be brought up to date.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
-use std::sync::Arc;
-
-use bytes::Bytes;
-use tokio::sync::OwnedSemaphorePermit;
-
-use super::Baseline;
 
 const BLOCK_BYTES: u64 = 64 << 10;
 
@@ -28,46 +20,6 @@ pub(crate) struct Stretch {
     pub(super) digest: u64,
     /// A hash of the bytes that the mapping showed there before the stores.
     values: u64,
-    /// Present if it is of whole pages.
-    pub(crate) original: Option<Original>,
-}
-
-/// The committed bytes over which stores were laid, and the room that they take.
-#[derive(Clone)]
-pub(crate) struct Original {
-    bytes: Bytes,
-    pub(crate) room: Arc<OwnedSemaphorePermit>,
-}
-
-impl Original {
-    /// The `committed` bytes, with the stores that the `staged` ones have. `None` if both have changed some byte.
-    pub(crate) fn merge(&self, staged: &[u8], committed: &[u8]) -> Option<Vec<u8>> {
-        let pick = |((old, ours), theirs): ((&u8, &u8), &u8)| match (ours == old, theirs == old) {
-            (true, _) => Some(*theirs),
-            (_, true) => Some(*ours),
-            _ => None,
-        };
-        let merged: Vec<u8> =
-            self.bytes.iter().zip(staged).zip(committed).map(pick).collect::<Option<_>>()?;
-        (merged.len() == self.bytes.len()).then_some(merged)
-    }
-}
-
-impl Baseline {
-    /// Notes that all of the stretch at `range`, if there is one, is staged as `bytes` with stores laid over it.
-    pub(crate) fn note_original(
-        &mut self,
-        range: &Range<u64>,
-        bytes: &[u8],
-        room: Arc<OwnedSemaphorePermit>,
-    ) {
-        if let Some(stretch) =
-            self.overstored.0.get_mut(&range.start).filter(|it| it.range == *range)
-        {
-            (stretch.values, stretch.original) =
-                (hash(bytes), Some(Original { bytes: Bytes::copy_from_slice(bytes), room }));
-        }
-    }
 }
 
 impl Stretch {
@@ -84,7 +36,7 @@ impl Stretch {
 
 impl Overstored {
     pub(super) fn insert(&mut self, range: Range<u64>, digest: u64, bytes: &[u8]) {
-        self.0.insert(range.start, Stretch { range, digest, values: hash(bytes), original: None });
+        self.0.insert(range.start, Stretch { range, digest, values: hash(bytes) });
     }
 
     /// Forgets each stretch that has bytes in `range`.

@@ -14,7 +14,7 @@ const READS_MAX: usize = 32;
 
 impl Commits {
     /// Gives the staged changes up, unless all that has happened beneath them is that bytes which stores replace
-    /// have moved, or that the rest of their pages has changed. Their pieces may then be new ones. After an error they are still staged. The caller has the file's turn.
+    /// have moved. After an error they are still staged. The caller has the file's turn.
     pub(crate) async fn settle_conflict(&self, file: &OpenFile) -> Result<()> {
         if Box::pin(self.refit(file)).await? {
             return Ok(());
@@ -37,9 +37,9 @@ impl Commits {
 
     /// Returns whether the changes fit, once the baseline has followed the bytes that have kept their values.
     async fn refit(&self, file: &OpenFile) -> Result<bool> {
+        let stretches = file.staged.lock().baseline.as_ref().map(Baseline::overstored);
+        let Some(stretches) = stretches.filter(|it| !it.is_empty()) else { return Ok(false) };
         loop {
-            let stretches = file.staged.lock().baseline.as_ref().map(Baseline::overstored);
-            let Some(stretches) = stretches.filter(|it| !it.is_empty()) else { return Ok(false) };
             // Without it, a mount that keeps storing could move them faster than they are read.
             self.retake_token(file).await?;
             let blocks = stretches.chunk_by(|one, next| one.block() == next.block());
@@ -57,32 +57,17 @@ impl Commits {
         }
     }
 
-    /// Has the baseline follow those of one block's `stretches` whose stores still replace the same values.
+    /// Has the baseline follow those of one block's `stretches` that have kept their values.
     async fn follow(&self, file: &OpenFile, stretches: &[Stretch]) -> Result<()> {
         let span = stretches[0].range.start..stretches[stretches.len() - 1].range.end;
         let (extents, bytes) = self.reads.read_committed(file.ino, &span).await?;
+        let Some(baseline) = &mut file.staged.lock().baseline else { return Ok(()) };
         let index = |offset: u64| (offset - span.start) as usize;
         for stretch @ Stretch { range, .. } in stretches {
-            let bytes = &bytes[index(range.start)..index(range.end)];
-            if stretch.had(bytes) || self.lay_over(file, stretch, bytes).await? {
-                file.staged.lock().baseline.iter_mut().for_each(|it| it.follow(range, &extents));
+            if stretch.had(&bytes[index(range.start)..index(range.end)]) {
+                baseline.follow(range, &extents);
             }
         }
         Ok(())
-    }
-
-    /// Lays the stores in a `stretch` of whole pages over the bytes that are now `committed` there, unless they meet a change.
-    async fn lay_over(&self, file: &OpenFile, stretch: &Stretch, committed: &[u8]) -> Result<bool> {
-        let writer = self.context.open.handles_of(file.ino).into_iter().find(|it| it.has_staged());
-        let Some((original, writer)) = stretch.original.as_ref().zip(writer) else {
-            return Ok(false);
-        };
-        let ours = self.reads.read_as_known(&writer, stretch.range.clone()).await?.bytes;
-        let Some(merged) = original.merge(&ours, committed) else { return Ok(false) };
-        let staged = &mut *file.staged.lock();
-        let Some(baseline) = &mut staged.baseline else { return Ok(false) };
-        baseline.note_original(&stretch.range, committed, original.room.clone());
-        staged.positioned.write(stretch.range.start, &merged);
-        Ok(true)
     }
 }

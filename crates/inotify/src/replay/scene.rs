@@ -17,7 +17,6 @@ use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
-use tarn_mirror::LIMBO;
 use tokio::time::Instant;
 
 use super::Replay;
@@ -59,7 +58,6 @@ pub(crate) enum Role {
     Borrowed(NodeId),
     /// Absent, since this directory has just been borrowed from here.
     Lent(NodeId),
-    Limbo,
 }
 
 impl Phantom {
@@ -148,7 +146,6 @@ impl Replay {
         let role = self.role_of(&dentry);
         self.scene.lock().looked_up.extend(role.map(|_| dentry.clone()));
         let node = match (role, held) {
-            (Some(Role::Limbo), _) => return self.look_up_limbo(thread).await.map_err(|_| REFUSED),
             (Some(Role::Former(node)), _) if self.is_elsewhere(node, &dentry) => {
                 return Err(REFUSED);
             }
@@ -192,13 +189,6 @@ impl Replay {
             false => self.hook.look_up_node(thread, node).await,
         }
         .map_err(|_| REFUSED)
-    }
-
-    async fn look_up_limbo(&self, thread: Thread) -> Result<Shown> {
-        let mark = self.nodes.mark();
-        self.nodes.introduce_limbo(&self.filesystem.inodes.stat(Ino::ROOT).await?, mark);
-        let _pinned = self.nodes.withhold(LIMBO);
-        self.hook.look_up_node(thread, LIMBO).await
     }
 
     /// Whether showing `node` at `dentry` would make the kernel move a directory.
