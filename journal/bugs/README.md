@@ -7,12 +7,12 @@ Each file says who found the bug. For those from before 0c457dc2, that was worke
 
 ## Still open
 
-These entries have the causes and exact conditions of [the known issues](../../docs/known-issues.md).
+These entries have the causes and exact conditions of [the known issues](../../docs/known-issues.md). Any other has its case's name.
 
 | Subject | Entries |
 | --- | --- |
-| Lost work | [`syncfs`](../syncfs.md), [direct reads into mappings](read-into-mapping-lost.md), [stores over a killed write](stores-over-lost-writes-are-saved-in-part.md), [short writes](spoilt-buffer-takes-a-write-back.md) |
-| Wrong answers | [read-only mounts](read-only-mount-misses-a-lone-writers-change.md), [zeros from `sendfile`](chmod-zeros-the-last-page.md), [switched appends](switched-append-shows-the-wrong-record.md), [`getcwd`](../ends-of-moved-directories.md), [SQLite's error](sqlite-calls-an-intact-database-corrupt.md), [git's hook](../fsmonitor.md#what-we-built), [quotas](stalled-rewrites-take-a-volume-over-its-quota.md), [`EINTR` in a run](../run-network.md#can-calls-that-never-wait-go-unstopped), [two that were not traced](../hunt-through-the-fixes.md) |
+| Lost work | [`syncfs`](../syncfs.md), [direct reads into mappings](read-into-mapping-lost.md), [writes that other mounts miss](../register-of-unsaved-writes.md), [programs that outlive their writes](../programs-that-outlive-their-writes.md) |
+| Wrong answers | [read-only mounts](read-only-mount-misses-a-lone-writers-change.md), [zeros from `sendfile`](chmod-zeros-the-last-page.md), [switched appends](switched-append-shows-the-wrong-record.md), [`getcwd`](../ends-of-moved-directories.md), [SQLite's error](sqlite-calls-an-intact-database-corrupt.md), [git's hook](../fsmonitor.md#what-we-built), [`EINTR` in a run](../run-network.md#can-calls-that-never-wait-go-unstopped), [two that were not traced](../hunt-through-the-fixes.md) |
 | Waits after a fault | [three rare stalls in the simulator](five-seeds-in-32000.md), [a hang, a failed read and two lapses](four-seeds-in-99000.md) |
 | Unmounting | [rival commands](rival-umounts-remove-the-mount-beneath.md), [plain `umount`](plain-umount-race-removes-the-mount-beneath.md), [a frozen command](resumed-umount-removes-a-later-mount.md) |
 | A daemon that may not trace | [synchronous writes](large-synchronous-write-is-short.md), [writes at the end](unseen-writes-at-the-end-fail.md), [AIO](sendfile-fails-the-next-unseen-append.md), [moved directories](unseen-rename-in-a-moved-directory-stalls.md), [changed files](unproved-reply-stalls-the-locks-next-holder.md), a hostile user's [delays](stalled-callers-take-the-threads.md) and [errors](stalled-writes-of-many-ids-fail-calls-on-open-files.md) |
