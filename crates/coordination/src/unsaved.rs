@@ -32,6 +32,8 @@ pub(crate) struct Arrears {
     #[n(1)] pub(crate) is_mapped: bool,
     /// Whether no recall would have them saved. Only then is every mount told.
     #[n(2)] pub(crate) needs_asking: bool,
+    /// If a mapping has been writable, the versions that may lack its stores.
+    #[n(3)] pub(crate) stored: Option<Versions>,
 }
 
 #[derive(Clone, Debug, Default, Encode, Decode)]

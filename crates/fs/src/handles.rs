@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tarn_coordination::{Party, Right, Unavailable};
+use tarn_coordination::{CallerId, Party, Right, Unavailable};
 use tarn_format::{Ino, Key, Part};
 
+use crate::baseline::until_truncated;
 use crate::batches::Batches;
 use crate::commit::Commits;
 use crate::context::Context;
@@ -161,6 +162,30 @@ impl Handles {
     pub fn note_page_fill(&self, ino: Ino) {
         if let Some(file) = self.context.open.file(ino) {
             file.page_fills.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Tells the other mounts if the pages of that fill can be stored to. `maps_read_only` is asked about the
+    /// thread that opened the one handle through which they could be.
+    pub async fn register_mapping<F: Future<Output = bool>>(
+        &self,
+        ino: Ino,
+        maps_read_only: impl FnOnce(CallerId) -> F,
+    ) {
+        let mappable = || {
+            let handles = self.context.open.handles_of(ino).into_iter();
+            Vec::from_iter(handles.filter(|it| it.may_have_stored()).map(|it| it.opened_by))
+        };
+        let is_writable = match mappable()[..] {
+            [] => return,
+            [Some(opener)] if !self.context.mount.registration().may_have_stores(ino) => {
+                !maps_read_only(opener).await
+            }
+            _ => true,
+        };
+        if let Some(file) = self.context.open.file(ino).filter(|_| !mappable().is_empty()) {
+            let versions = until_truncated(file.seen.lock().version);
+            self.context.mount.register_mapping(ino, versions, is_writable).await;
         }
     }
 

@@ -69,7 +69,7 @@ pub use tarn_coordination::{
     Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_estate::Estate;
-use tarn_format::{Ino, Totals};
+use tarn_format::Totals;
 use tarn_host::Task;
 
 pub use attributes::Inodes;
@@ -346,13 +346,6 @@ impl Filesystem {
     /// From now on, `write_back` fetches the stores that another mount wants saved. Call it at most once.
     pub fn fetch_stores_with(&self, write_back: WriteBack) {
         let _ = self.handovers.write_back.set(write_back);
-    }
-
-    /// Call this before the kernel is given pages of `ino`, and after [`Handles::note_page_fill`].
-    pub async fn register_mapping(&self, ino: Ino) {
-        if self.context.open.handles_of(ino).iter().any(|open| open.may_have_stored()) {
-            self.context.mount.register_mapping(ino).await;
-        }
     }
 
     /// See [`Mount::abandon_calls_at`].

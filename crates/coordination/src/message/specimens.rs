@@ -25,7 +25,12 @@ const HEARTBEAT: Heartbeat = Heartbeat {
 
 pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };
 const VERSIONS: Versions = Versions { version: 7, mask: 3 };
-const ARREARS: Arrears = Arrears { staged: Some(VERSIONS), is_mapped: false, needs_asking: true };
+const ARREARS: Arrears = Arrears {
+    staged: Some(VERSIONS),
+    is_mapped: false,
+    needs_asking: true,
+    stored: Some(VERSIONS),
+};
 const QUESTION: Question = Question { asker: WRITER, holder: WriterId(4), ino: INO, number: 5 };
 
 fn keys(ino: u64) -> KeyRange {

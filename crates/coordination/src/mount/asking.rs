@@ -16,7 +16,7 @@ use crate::Unavailable;
 use crate::lease::Mode;
 use crate::message::ToSteward;
 use crate::timing::{HICCUP, READ_LEASE};
-use crate::unsaved::{Notice, Question};
+use crate::unsaved::{Notice, Question, Versions};
 
 impl Mount {
     /// Where this mount enters what it has not saved.
@@ -29,9 +29,12 @@ impl Mount {
         let _ = self.shared.in_use.save.set(save);
     }
 
-    /// Enters that the kernel is about to get pages of `ino` to which programs can store.
-    pub async fn register_mapping(&self, ino: Ino) {
-        if self.registration().note_mapped(ino, true) {
+    /// Enters that the kernel is about to get pages of `ino` to which programs can store, at least after an `mprotect`.
+    pub async fn register_mapping(&self, ino: Ino, versions: Versions, is_writable: bool) {
+        let had_stores = self.registration().may_have_stores(ino);
+        let is_news = self.registration().note_mapped(ino, true);
+        self.registration().note_stores(ino, versions, is_writable);
+        if is_news || is_writable && !had_stores {
             // Whoever next looks at the file then needs a grant, which follows the news.
             let lease = self.transact(|transaction| {
                 transaction.need(Key::first_of(ino).alone(), Mode::Exclusive);
@@ -73,7 +76,8 @@ impl Mount {
         loop {
             // With a read lease, the copy of the register is whole.
             let is_due = self.transact(|transaction| {
-                let is_awaited = outwaits_stalls || transaction.is_live(holder);
+                let is_awaited = outwaits_stalls && self.registration().has_writes(holder, ino)
+                    || transaction.is_live(holder);
                 let is_due = is_awaited && self.registration().holders(ino).contains(&holder);
                 Ok::<_, Unavailable>(is_due.then(|| transaction.writer()))
             });

@@ -116,12 +116,13 @@ impl Registrar {
     /// The programs of a writer that `has_lapsed` live on, and others may act on their word. A crash ends them, as on a disk.
     pub(super) fn strike_off(&mut self, writer: WriterId, has_lapsed: bool, peers: &mut Peers) {
         for (ino, arrears) in self.arrears_of(writer) {
-            let lacking = match self.committed.get(&(writer, ino)) {
+            let staged = match self.committed.get(&(writer, ino)) {
                 Some(&staged) if arrears.staged == Some(staged) => {
                     Some(Versions { mask: !0, ..staged })
                 }
                 _ => arrears.staged,
             };
+            let lacking = arrears.stored.or(staged);
             if has_lapsed && lacking.is_some() {
                 self.announce(Notice::Loss(ino, lacking), peers);
             }
