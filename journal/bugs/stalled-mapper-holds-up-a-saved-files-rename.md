@@ -6,8 +6,6 @@
 
 **Cause.** Any fill of a page beside a descriptor that could be mapped for writing counted as a store.
 
-**Fix.** The daemon looks at the mappings of the process that faults. If it has the only such descriptor and they are read-only, its mount is asked while it answers, but is not waited for.
+**Still open.** Commit ed0cdb3d looked at the mappings of the process that faults, and did not wait for those that were read-only. This case held, but [stores after an `mprotect` were lost](stores-after-an-mprotect-are-published-as-zeros.md), so that was undone.
 
-**Cost.** A read of `/proc/PID/maps` at each such fill. Stores after an `mprotect` are [not waited for either](stores-after-an-mprotect-are-published-as-zeros.md).
-
-**Test.** `stalled-mapper-holds-up-a-saved-files-rename`.
+**Test.** `stalled-mapper-holds-up-a-saved-files-rename`, which is expected to fail.

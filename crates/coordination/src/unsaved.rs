@@ -32,7 +32,7 @@ pub(crate) struct Arrears {
     #[n(1)] pub(crate) is_mapped: bool,
     /// Whether no recall would have them saved. Only then is every mount told.
     #[n(2)] pub(crate) needs_asking: bool,
-    /// If a mapping has been writable, the versions that may lack its stores.
+    /// If it is mapped, the versions that may lack its stores.
     #[n(3)] pub(crate) stored: Option<Versions>,
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tarn_coordination::{CallerId, Party, Right, Unavailable};
+use tarn_coordination::{Party, Right, Unavailable};
 use tarn_format::{Ino, Key, Part};
 
 use crate::baseline::until_truncated;
@@ -165,27 +165,12 @@ impl Handles {
         }
     }
 
-    /// Tells the other mounts if the pages of that fill can be stored to. `maps_read_only` is asked about the
-    /// thread that opened the one handle through which they could be.
-    pub async fn register_mapping<F: Future<Output = bool>>(
-        &self,
-        ino: Ino,
-        maps_read_only: impl FnOnce(CallerId) -> F,
-    ) {
-        let mappable = || {
-            let handles = self.context.open.handles_of(ino).into_iter();
-            Vec::from_iter(handles.filter(|it| it.may_have_stored()).map(|it| it.opened_by))
-        };
-        let is_writable = match mappable()[..] {
-            [] => return,
-            [Some(opener)] if !self.context.mount.registration().may_have_stores(ino) => {
-                !maps_read_only(opener).await
-            }
-            _ => true,
-        };
-        if let Some(file) = self.context.open.file(ino).filter(|_| !mappable().is_empty()) {
+    /// Tells the other mounts if the pages of that fill can be stored to.
+    pub async fn register_mapping(&self, ino: Ino) {
+        let is_mappable = self.context.open.handles_of(ino).iter().any(|it| it.may_have_stored());
+        if let Some(file) = self.context.open.file(ino).filter(|_| is_mappable) {
             let versions = until_truncated(file.seen.lock().version);
-            self.context.mount.register_mapping(ino, versions, is_writable).await;
+            self.context.mount.register_mapping(ino, versions).await;
         }
     }
 

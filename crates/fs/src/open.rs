@@ -99,7 +99,7 @@ pub(crate) struct OpenHandle {
     /// The spell of the run whose member has opened it.
     spell: Option<Spell>,
     /// The thread that has opened it, if that was under this daemon.
-    pub(crate) opened_by: Option<CallerId>,
+    opened_by: Option<CallerId>,
     /// Present if it is open for writing.
     stake: Option<Stake>,
     _in_use: InUse,

@@ -30,11 +30,10 @@ impl Mount {
     }
 
     /// Enters that the kernel is about to get pages of `ino` to which programs can store, at least after an `mprotect`.
-    pub async fn register_mapping(&self, ino: Ino, versions: Versions, is_writable: bool) {
-        let had_stores = self.registration().may_have_stores(ino);
+    pub async fn register_mapping(&self, ino: Ino, versions: Versions) {
         let is_news = self.registration().note_mapped(ino, true);
-        self.registration().note_stores(ino, versions, is_writable);
-        if is_news || is_writable && !had_stores {
+        self.registration().note_stores(ino, versions);
+        if is_news {
             // Whoever next looks at the file then needs a grant, which follows the news.
             let lease = self.transact(|transaction| {
                 transaction.need(Key::first_of(ino).alone(), Mode::Exclusive);
@@ -76,8 +75,7 @@ impl Mount {
         loop {
             // With a read lease, the copy of the register is whole.
             let is_due = self.transact(|transaction| {
-                let is_awaited = outwaits_stalls && self.registration().has_writes(holder, ino)
-                    || transaction.is_live(holder);
+                let is_awaited = outwaits_stalls || transaction.is_live(holder);
                 let is_due = is_awaited && self.registration().holders(ino).contains(&holder);
                 Ok::<_, Unavailable>(is_due.then(|| transaction.writer()))
             });

@@ -63,17 +63,9 @@ impl Registration {
         })
     }
 
-    /// Notes that these `versions` lack what is stored to `ino` from now on, if a mapping `is_writable` or has been.
-    pub(super) fn note_stores(&self, ino: Ino, versions: Versions, is_writable: bool) {
-        self.change(ino, |arrears| {
-            let may_store = arrears.is_mapped && is_writable || arrears.stored.is_some();
-            arrears.stored = may_store.then_some(versions);
-        });
-    }
-
-    /// Whether a mapping of `ino` has been writable.
-    pub fn may_have_stores(&self, ino: Ino) -> bool {
-        self.0.lock().arrears.get(&ino).is_some_and(|it| it.stored.is_some())
+    /// Notes that these `versions` lack what is stored to `ino` from now on, if it is mapped.
+    pub(super) fn note_stores(&self, ino: Ino, versions: Versions) {
+        self.change(ino, |arrears| arrears.stored = arrears.is_mapped.then_some(versions));
     }
 
     fn change(&self, ino: Ino, change: impl FnOnce(&mut Arrears)) -> bool {
@@ -103,7 +95,7 @@ impl Registration {
 
     /// Notes a commit that has not written `ino` afresh, so that the `new` versions lack whatever the `old` one had lost.
     pub fn carry_loss(&self, ino: Ino, old: u64, new: Versions) {
-        self.note_stores(ino, new, false);
+        self.note_stores(ino, new);
         let table = &mut *self.0.lock();
         let known = [table.losses.get_mut(&ino), table.copy.losses.get_mut(&ino)];
         let mut is_news = false;
@@ -150,12 +142,6 @@ impl Registration {
         let Table { link, copy, .. } = &*self.0.lock();
         let others = copy.arrears.keys().filter(|it| link.as_ref().is_none_or(|own| own.0 != **it));
         others.copied().filter(|writer| copy.get(*writer, ino).needs_asking).collect()
-    }
-
-    /// Whether `holder` has more of `ino` than a mapping that was seen to be read-only.
-    pub(super) fn has_writes(&self, holder: WriterId, ino: Ino) -> bool {
-        let arrears = self.0.lock().copy.get(holder, ino);
-        arrears.staged.or(arrears.stored).is_some()
     }
 
     pub(super) fn hear(&self, notice: Notice) {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::{Began, CallerId, Errno, Excerpt, Filesystem, Handle, Layout, Result};
+use tarn_fs::{Began, Errno, Excerpt, Filesystem, Handle, Layout, Result};
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::{OwnCalls, Target};
 use tarn_linux::threads::Thread;
@@ -140,7 +140,7 @@ impl Reads {
             if !access.executes() {
                 self.paged_files.admit(ino).await;
             }
-            let bytes = self.fill_pages(handle, thread, ino, read).await?;
+            let bytes = self.fill_pages(handle, ino, read).await?;
             if self.buffers.may_be_buffer(ino) {
                 self.foreign_buffers.announce(thread, ino);
             }
@@ -161,20 +161,12 @@ impl Reads {
         self.cache.holding_pages(ino, offset + u64::from(length), Box::pin(fill)).await
     }
 
-    async fn fill_pages(
-        &self,
-        handle: Handle,
-        thread: Thread,
-        ino: Ino,
-        read: Read,
-    ) -> Result<Bytes> {
+    async fn fill_pages(&self, handle: Handle, ino: Ino, read: Read) -> Result<Bytes> {
         let Read { offset, length, .. } = read;
         self.room.admit(ino, read.bytes()).await;
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
-        let maps_read_only =
-            |CallerId(opener)| self.buffers.are_read_only(thread, Thread(opener), ino);
-        self.filesystem.handles.register_mapping(ino, maps_read_only).await;
+        self.filesystem.handles.register_mapping(ino).await;
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let (mut has_size_risen, mut has_awaited_call) = (false, false);

@@ -1,9 +1,4 @@
-"""A program reads a file through a read-only mapping, makes that writable and stores to it. Its mount stalls, and another mount's rename replaces a saved file with zeros.
-
-Kind: lost-data
-Promise: 20.
-Cause: see journal/bugs/stores-after-an-mprotect-are-published-as-zeros.md.
-"""
+"""Another mount's rename waits for a stalled mount's stores, even if their mapping was read-only until an `mprotect`."""
 import contextlib
 import subprocess
 import time

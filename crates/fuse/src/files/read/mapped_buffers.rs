@@ -91,18 +91,6 @@ impl MappedBuffers {
         self.cache.looks().at(reader, look).await.unwrap_or_default()
     }
 
-    /// Whether `faulter` is seen to be of `opener`'s process, and that to have only read-only shared mappings of `ino`.
-    pub(super) async fn are_read_only(&self, faulter: Thread, opener: Thread, ino: Ino) -> bool {
-        let cache = self.cache.clone();
-        let look = move || {
-            let (mut mappings, device) = (faulter.shared_mappings()?, cache.own_calls.device());
-            mappings.retain(|it| it.device == device && it.ino == ino.0);
-            let is_read_only = !mappings.is_empty() && mappings.iter().all(|it| !it.is_writable);
-            Some(is_read_only && opener.belongs_to(faulter.leader()?))
-        };
-        self.cache.looks().at(faulter, look).await == Some(true)
-    }
-
     /// SQLite reads nothing into its shared memory, and would pay for a look at every read of its database.
     pub(super) fn may_be_buffer(&self, ino: Ino) -> bool {
         let nodes = &self.cache.nodes;
