@@ -86,15 +86,21 @@ impl Names {
 
     /// Whether `directory`'s times and link count are sure to show every change of its names that has
     /// returned. They take no lease, but they travel in the same batches as the names.
-    pub async fn is_caught_up(&self, directory: Ino) -> Result<bool> {
+    pub fn is_caught_up(&self, directory: Ino) -> bool {
         let names = Key::family(directory, Part::Entry(b""));
-        self.context.inspect(|transaction| Ok(transaction.has_lease_on(&names))).await
+        self.context.mount.has_lease_on(&names)
     }
 
     /// Makes them show every such change so far, at the price of the lease that a listing takes.
     pub async fn catch_up(&self, directory: Ino) -> Result<()> {
         let names = Key::family(directory, Part::Entry(b""));
         self.context.inspect(|transaction| Ok(transaction.scan(&names, 0).map(drop)?)).await
+    }
+
+    /// Rises whenever the mount may have forgotten what it had caught up with. So a `stat` counts only if this has
+    /// stood still since before [`Self::is_caught_up`] or [`Self::catch_up`].
+    pub fn setbacks(&self) -> u64 {
+        self.context.mount.view_resets()
     }
 
     /// Up to `limit` names after `after`, in byte order, without "." and "..". Fewer means the end.

@@ -85,7 +85,10 @@ impl InodeAttributes {
             copy.take_created(thread)
         });
         let prelude = self.namespace.sightings.note_stat(thread, node);
-        if self.nodes.is_directory(node) || node == NodeId::ROOT {
+        let is_directory = self.nodes.is_directory(node) || node == NodeId::ROOT;
+        let count_setbacks = || is_directory.then(|| self.filesystem.names.setbacks());
+        let mut setbacks = count_setbacks();
+        if is_directory {
             self.catch_up_with_names(thread, node).await?;
         } else {
             self.files.end_opening(self.nodes.ino(node), thread);
@@ -94,10 +97,15 @@ impl InodeAttributes {
         let has_lock = mirror.has_paged_writer(ino)
             && (seeks
                 || Box::pin(thread.waiting_call()).await.is_some_and(|it| it.checks_under_lock()));
-        let stat = match has_lock {
+        let mut stat = match has_lock {
             true => Box::pin(mirror.under_lock(ino, mirror.catch_up(node, Some(thread)))).await,
             false => mirror.catch_up(node, Some(thread)).await,
         };
+        while stat.is_ok() && setbacks != count_setbacks() {
+            setbacks = count_setbacks();
+            self.catch_up_with_names(thread, node).await?;
+            stat = Box::pin(mirror.catch_up(node, Some(thread))).await;
+        }
         self.replay.note_caller(thread, node);
         self.replay.outlast_renaming(node).await;
         if let (Err(_), Some(created)) = (&stat, created) {
@@ -128,7 +136,7 @@ impl InodeAttributes {
     /// every path brings, which ask in the same way, if they can be told apart.
     async fn catch_up_with_names(&self, thread: Thread, directory: NodeId) -> Result<()> {
         let (names, ino) = (&self.filesystem.names, self.nodes.ino(directory));
-        if names.is_caught_up(ino).await? || Box::pin(thread.is_checking_permissions()).await {
+        if names.is_caught_up(ino) || Box::pin(thread.is_checking_permissions()).await {
             return Ok(());
         }
         let _holding = self.notifier.holding(directory);

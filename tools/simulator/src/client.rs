@@ -347,14 +347,22 @@ impl Client {
                 }
                 Ok(Answer::Inode(stat.ino))
             }
+            // As in the adapter, a program's `stat` of a directory takes the lease that brings its times.
             Call::Stat(ino) => {
-                let mut stat = filesystem.inodes.stat(*ino).await?;
-                // As in the adapter, a program's `stat` of a directory takes the lease that brings its times.
-                if stat.attributes.kind == Kind::Directory {
-                    filesystem.names.catch_up(*ino).await?;
-                    stat = filesystem.inodes.stat(*ino).await?;
+                let mut is_directory = *ino == Ino::ROOT || self.is_directory(*ino);
+                loop {
+                    let setbacks = filesystem.names.setbacks();
+                    if is_directory && !filesystem.names.is_caught_up(*ino) {
+                        filesystem.names.catch_up(*ino).await?;
+                    }
+                    let stat = filesystem.inodes.stat(*ino).await?;
+                    if stat.attributes.kind != Kind::Directory
+                        || is_directory && setbacks == filesystem.names.setbacks()
+                    {
+                        break Ok(self.show(&stat, true));
+                    }
+                    is_directory = true;
                 }
-                Ok(self.show(&stat, true))
             }
             Call::List(directory) => {
                 let listing =

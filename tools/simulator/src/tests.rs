@@ -1,5 +1,6 @@
 //! Tests that script each call themselves.
 
+mod blame;
 mod commands;
 mod commits;
 mod copies;

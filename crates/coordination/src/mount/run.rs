@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
-use tarn_format::Ino;
+use tarn_format::{Ino, KeyRange};
 use tarn_host::Moment;
 use tarn_index::{Index, Miss};
 use tokio::sync::oneshot;
@@ -119,6 +119,18 @@ impl Mount {
     /// Whether the read lease has run out, so that nothing may stay cached.
     pub fn is_between_read_leases(&self) -> bool {
         self.shared.setup.may_store && self.read_lease_left().is_zero()
+    }
+
+    /// How often the view has started again, as it does at a join. Keys that take no lease may then have gone back.
+    pub fn view_resets(&self) -> u64 {
+        self.shared.state.read().view.resets
+    }
+
+    /// Whether the present link has a lease on `range`. It waits for nothing, so the lease may have been forfeited.
+    /// The view then starts again before the next transaction.
+    pub fn has_lease_on(&self, range: &KeyRange) -> bool {
+        let state = self.shared.state.read();
+        state.session.as_ref().is_some_and(|it| it.holdings.covers(range, Mode::Shared))
     }
 
     /// Decides whether a read that failed is worth trying again from the start. It is if the

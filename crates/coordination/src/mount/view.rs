@@ -44,6 +44,8 @@ pub(super) struct View {
     pub(super) index: Index,
     pub(super) totals: Totals,
     pub(super) generation: Generation,
+    /// How often it has started again.
+    pub(super) resets: u64,
     /// A newer index, which is being warmed so that no operation has to wait for it.
     pub(super) next: Option<NextIndex>,
     overlay: BTreeMap<Key, (Option<Bytes>, BatchId)>,
@@ -83,6 +85,7 @@ impl View {
             index,
             totals,
             generation,
+            resets: 0,
             next: None,
             overlay,
             weights: BTreeMap::new(),
@@ -108,6 +111,7 @@ impl View {
         let replica = self.replica.take();
         *self = Self {
             replica,
+            resets: self.resets + 1,
             stamp: self.stamp,
             remains: std::mem::take(&mut self.remains),
             applied: sequences(watermarks),

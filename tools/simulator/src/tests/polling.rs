@@ -165,3 +165,44 @@ fn a_read_only_mount_waits_for_stalled_writers_that_have_sent_it_no_copy() {
         assert_sound(&outcome);
     }
 }
+
+/// The steward comes back knowing less than the lanes have shown, in the middle of some `stat`.
+#[test]
+fn a_directorys_time_does_not_go_back_as_polling_ends() {
+    for seed in 0..8 {
+        let mut times = Vec::new();
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let (steward, writer) = (mount(world).await, mount(world).await);
+            let reader = world.add_node(Role::ReadOnlyMount, None);
+            let reader = world.mount(&reader).await.unwrap().unwrap();
+            for client in [&steward, &writer, &reader] {
+                chronicle::record(client.process.id, Fact::Harmed);
+            }
+            make_file(&writer, "first").await;
+            sleep(Duration::from_millis(300)).await;
+            world.switch.cut(Cut { process: writer.process.id, kind: CutKind::Both });
+            make_file(&writer, "second").await;
+            writer.process.pause();
+            steward.process.pause();
+            sleep(Duration::from_secs(3)).await;
+            let stat = async || reader.call(Call::Stat(Ino::ROOT)).await.unwrap();
+            let polled = stat().await;
+            let stats = join_all((0..200).map(async |step| {
+                sleep(Duration::from_millis(5 * step)).await;
+                stat().await
+            }));
+            let comeback = async {
+                sleep(Duration::from_millis(500)).await;
+                steward.process.resume();
+            };
+            times = join(stats, comeback).await.0;
+            times.insert(0, polled);
+            writer.process.resume();
+            sleep(Duration::from_secs(10)).await;
+        });
+        times.dedup();
+        assert_eq!(times.len(), 1, "seed {seed}: {times:?}");
+        assert!(outcome.mentions("will read the lanes") > 0);
+        assert_sound(&outcome);
+    }
+}
