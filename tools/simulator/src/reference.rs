@@ -63,6 +63,10 @@ impl Reference {
         self.inodes.get(&ino).is_some_and(|inode| inode.kind == Kind::Directory)
     }
 
+    pub(crate) fn mode(&self, ino: Ino) -> u16 {
+        self.inodes.get(&ino).map_or(MODE, |inode| inode.mode)
+    }
+
     pub(crate) fn contains(&self, ino: Ino) -> bool {
         self.inodes.contains_key(&ino)
     }
@@ -157,9 +161,10 @@ impl Reference {
         }
     }
 
-    fn is_within(&self, directory: Ino, subtree: Ino) -> bool {
-        let parent = self.names.iter().find(|(_, ino)| **ino == directory);
-        directory == subtree || parent.is_some_and(|(name, _)| self.is_within(name.0, subtree))
+    /// Whether `ino` is `subtree`, or has any name beneath it.
+    pub(crate) fn is_within(&self, ino: Ino, subtree: Ino) -> bool {
+        let mut names = self.names.iter().filter(|(_, named)| **named == ino);
+        ino == subtree || names.any(|(name, _)| self.is_within(name.0, subtree))
     }
 
     fn require_vacant(&self, name: &Name) -> Result<()> {

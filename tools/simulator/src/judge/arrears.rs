@@ -2,57 +2,81 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tarn_format::{Ino, Kind};
-use tarn_fs::RenameMode;
+use tarn_format::Ino;
+use tarn_fs::{RenameMode, Timing};
 
-use crate::history::{Answer, Call, Event, Fact, Name, ProcessId, Returned};
+use crate::chronicle::Chronicle;
+use crate::history::{Answer, Call, Event, Fact, ProcessId, Returned};
+use crate::reference::{Occasion, Reference};
 
-/// The other processes that had uncommitted writes to the file of `call` at some time during it. It is the last of `history`.
-/// A directory's rename is taken to concern every file.
-pub(super) fn debtors(history: &[Event], call: &Returned) -> BTreeSet<ProcessId> {
-    let own = history.last().expect("the call is there");
-    let (mut names, mut directories, mut unsaved) =
-        (BTreeMap::<&Name, &Ino>::new(), BTreeSet::<Ino>::new(), BTreeSet::new());
-    let moving = match &call.call {
-        Call::Rename(from, to, RenameMode::Exchange) => vec![from, to],
-        Call::Rename(from, ..) => vec![from],
-        _ => Vec::new(),
-    };
-    // A name may pass from one file to another while the call waits.
-    let mut named = BTreeSet::new();
-    for (position, Event { process, fact, .. }) in history.iter().enumerate() {
-        if position >= call.began.0 {
-            named.extend(moving.iter().filter_map(|name| names.get(name).copied()));
+/// A mount's writes to one file, which are neither committed nor reported as lost.
+pub(super) struct Debt {
+    pub(super) debtor: ProcessId,
+    ino: Ino,
+    pub(super) is_lost: bool,
+}
+
+/// What other mounts owed to the files of `call`, which is at `position`, at some time during it.
+pub(super) fn debts(chronicle: &Chronicle, position: usize, call: &Returned) -> Vec<Debt> {
+    let history = &chronicle.history[..position];
+    let mut debts = outstanding(history, call);
+    debts.retain(|debt| debt.debtor != chronicle.history[position].process);
+    // Names and modes may change while the call waits.
+    let (mut tree, mut concerned) = (Reference::new(), BTreeSet::new());
+    for (at, event) in chronicle.history[..=position].iter().enumerate() {
+        if at >= call.began.0 {
+            let files = debts.iter().map(|debt| debt.ino);
+            concerned.extend(files.filter(|file| concerns(&call.call, *file, &tree)));
         }
-        let Fact::Returned(Returned { call: other, answer: Ok(answer), ended, .. }) = fact else {
-            continue;
-        };
-        match (other, answer) {
-            (Call::Make(name, _) | Call::Lookup(name), Answer::Inode(ino))
-            | (Call::Link(ino, name), _) => {
-                directories.extend(matches!(other, Call::Make(_, Kind::Directory)).then_some(ino));
-                names.insert(name, ino);
-            }
-            (Call::Rename(from, to, mode), _) => {
-                let replaced = names.get(from).copied().and_then(|ino| names.insert(to, ino));
-                names.extend(
-                    replaced.filter(|_| *mode == RenameMode::Exchange).map(|it| (from, it)),
-                );
-            }
-            (Call::Stage(ino, _), _) => _ = unsaved.insert((*process, ino)),
-            (Call::Commit(ino, _), _) if ended.is_some_and(|ended| ended.0 < call.began.0) => {
-                unsaved.remove(&(*process, ino));
+        if let Fact::Returned(change) = &event.fact
+            && change.batch.is_some_and(|batch| chronicle.survives(batch))
+        {
+            let new = if let Ok(Answer::Inode(ino)) = change.answer { ino } else { Ino::ROOT };
+            tree.apply(&change.call, new, Occasion::of(event.process, at));
+        }
+    }
+    debts.retain(|debt| concerned.contains(&debt.ino));
+    debts
+}
+
+/// The debts in `history` that had not ended when `call` began.
+fn outstanding(history: &[Event], call: &Returned) -> Vec<Debt> {
+    let mut debts = BTreeMap::<ProcessId, BTreeMap<Ino, Debt>>::new();
+    for Event { at, process, fact } in history {
+        let own = debts.entry(*process).or_default();
+        match fact {
+            Fact::Killed if *at + Timing::LEASE < call.began.1 => own.clear(),
+            Fact::Killed | Fact::Lapsed => own.values_mut().for_each(|debt| debt.is_lost = true),
+            Fact::Returned(other) => {
+                let is_over = other.has_ended_by(call.began.0);
+                match (&other.call, &other.answer) {
+                    (&Call::Stage(ino, _), Ok(_)) => {
+                        own.entry(ino).or_insert(Debt { debtor: *process, ino, is_lost: false });
+                    }
+                    (Call::Refuse(ino, _), _) => {
+                        own.entry(*ino).and_modify(|debt| debt.is_lost = true);
+                    }
+                    (Call::Commit(ino, _), Ok(_)) if is_over => _ = own.remove(ino),
+                    (Call::Sync(cover), Err(_)) if is_over => {
+                        own.retain(|it, debt| *it != cover.ino || !debt.is_lost);
+                    }
+                    _ => {}
+                }
             }
             _ => {}
         }
     }
-    let files: Vec<&Ino> = match &call.call {
-        Call::Rename(..) => named.into_iter().collect(),
-        Call::Link(ino, _) | Call::SetMode(ino, _) if !directories.contains(ino) => vec![ino],
-        Call::Sync(cover) if !directories.contains(&cover.ino) => vec![&cover.ino],
-        _ => Vec::new(),
-    };
-    let is_concerned = |ino| files.iter().any(|it| *it == ino || directories.contains(*it));
-    unsaved.retain(|(process, ino)| *process != own.process && is_concerned(*ino));
-    unsaved.into_iter().map(|(process, _)| process).collect()
+    debts.into_values().flat_map(BTreeMap::into_values).collect()
+}
+
+/// Whether `call` would publish or confirm the bytes of `file`, if it were made in `tree`.
+fn concerns(call: &Call, file: Ino, tree: &Reference) -> bool {
+    let moves = |name| tree.find(name).is_ok_and(|moved| tree.is_within(file, moved));
+    match call {
+        Call::Rename(from, to, mode) => moves(from) || (*mode == RenameMode::Exchange && moves(to)),
+        Call::Link(ino, _) => *ino == file,
+        Call::SetMode(ino, mode) => *ino == file && mode & !tree.mode(file) != 0,
+        Call::Sync(cover) => cover.ino == file,
+        _ => false,
+    }
 }

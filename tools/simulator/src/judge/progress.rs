@@ -1,12 +1,15 @@
 //! A mount that no fault was aimed at is not sealed, gives no errors, and waits only a bounded time.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tarn_fs::{Errno, Timing};
 
 use super::Verdict;
-use super::arrears::debtors;
+use super::arrears::debts;
 use crate::chronicle::Chronicle;
 use crate::history::{Answer, Call, Event, Fact, ProcessId};
 
@@ -88,8 +91,12 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                     _ => continue,
                 };
                 // It must not publish a file without a harmed mount's writes, so it waits for them, and fails if they are lost.
-                let debtors = debtors(&chronicle.history[..=position], returned);
-                if !debtors.is_disjoint(&excuses.harmed) && stall <= Timing::LEASE + STALL_MAX {
+                let needs_loss = returned.answer == Err(Errno(libc::EIO))
+                    && ended_at - returned.began.1 < Timing::LEASE;
+                let is_owed = debts(chronicle, position, returned).iter().any(|debt| {
+                    excuses.harmed.contains(&debt.debtor) && (debt.is_lost || !needs_loss)
+                });
+                if is_owed && stall <= Timing::LEASE + STALL_MAX {
                     continue;
                 }
                 return Err((position, why.into()));
