@@ -11,4 +11,28 @@ f13bc70f and 8ab68d5f ran alternately, three times each, on an idle virtual mach
 
 That is the price of a run that sets nothing for git. Each bug's entry says what else its fix may cost.
 
-The main job was tried in the same way, and gave no figures: a limit of 100 s ended every run of both builds before its report.
+## The main job, and a shared log
+
+f13bc70f and 83a3e1e9 ran in the same way, on Linux 6.18. Every answer was right. A first try gave no figures, since its limit of 100 s was too short.
+
+    tarn-bench resume --cold-only --resumes 1 --mounts 5 --target tarn,run --seed 61905
+
+| A cold round on 5 mounts, in seconds: median (range) | f13bc70f | 83a3e1e9 |
+| --- | --- | --- |
+| By default | 23.25 (22.83 to 23.81) | 23.69 (23.48 to 24.67) |
+| The daemons' processor time for that | 15.1 (15.1 to 16.5) | 16.6 (16.2 to 19.0) |
+| In a run | 4.71 (4.43 to 4.87) | 5.75 (5.64 to 6.17) |
+| The daemons' processor time for that | 8.46 (7.82 to 8.55) | 11.5 (11.1 to 13.3) |
+| Its unpacking | 0.674 (0.559 to 0.685) | 1.06 (1.05 to 1.14) |
+| Its `git status` | 0.391 (0.374 to 0.485) | 0.565 (0.557 to 0.574) |
+
+So a run takes 22% longer. Which fix costs what was not measured.
+
+25 mounts of the reproducers' rig then each appended 100 bytes to one log and synced it, again and again for 10 s.
+
+| Median (range) | f13bc70f | 83a3e1e9 |
+| --- | --- | --- |
+| Synced appends a second | 338 (335 to 341) | 310 (295 to 340) |
+| Their p99, in ms | 111 (108 to 114) | 115 (104 to 118) |
+
+The brief asks for 300 fsyncs a second, which one of those three runs missed. Its own load has not been timed on this code.
