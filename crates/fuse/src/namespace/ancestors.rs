@@ -16,6 +16,9 @@ use super::Namespace;
 use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
 
+/// Beyond this, asking what the caller is doing is quicker. Each step down a deep chain would otherwise cost a walk up it.
+const QUICK_STEPS_MAX: usize = 64;
+
 impl Namespace {
     /// Call this for each GETATTR of `directory` by a program, once that is in its true parent.
     pub(super) async fn confirm_ancestors(
@@ -48,7 +51,7 @@ impl Namespace {
         if self.nodes.is_rooted(directory, tenure) {
             return Some(());
         }
-        for node in self.nodes.lineage(directory) {
+        for node in self.nodes.lineage(directory).take(QUICK_STEPS_MAX) {
             if self.nodes.is_rooted(node, tenure) {
                 checked.into_iter().for_each(|node| self.nodes.note_rooted(node, tenure));
                 return Some(());
