@@ -12,4 +12,7 @@ A change of mode must grant something, and a renamed directory must have the fil
 **What it then showed.** One of 2,000 new seeds fails, and is not excused: `show 73001968`. A mount loses power with writes staged. A widening `chmod` that begins 32 s later gives `EIO`, and so do later ones, on a new mount too.
 The steward takes a vanished mount for a lapsed one, so its entries become losses. That agrees with [semantics](../../docs/semantics.md), where such a call fails until an fsync has, but not with the register's design, which drops a dead mount's entries. Which should give way is undecided.
 
+**A second reader** found it still looser than the manual. Two points are mended: the wait ends at 40 s and not 45, and any mount's failed fsync ends a loss.
+**These are open:** it lets a call wait that long for a killed writer, or for one that has recovered from its harm, and another mount's rewrite does not end a loss.
+
 **Test.** `tools/simulator/src/judge/progress/tests.rs`.

@@ -11,7 +11,7 @@ On 9335c3d8 it succeeded after 17 s. With a process that fails after 8 s it stil
 
 **Cost.** None.
 
-**Test.** `slow-failing-source-hides-the-machines-role`.
+**Test.** Its case demanded a fallback that [was a hole](failed-renewal-takes-the-containers-role.md), and gave way to `failing-source-takes-the-machines-role`.
 
 **Attacked.** With the machine's role alone, that role disabled, a missing profile, a process that fails at once, and profiles whose role cannot be assumed. Each ends as on 9335c3d8, and the last do not fall back on the machine's keys. No role was assumed successfully, for want of an STS.
 

@@ -58,7 +58,9 @@ fn outstanding(history: &[Event], call: &Returned) -> Vec<Debt> {
                     }
                     (Call::Commit(ino, _), Ok(_)) if is_over => _ = own.remove(ino),
                     (Call::Sync(cover), Err(_)) if is_over => {
-                        own.retain(|it, debt| *it != cover.ino || !debt.is_lost);
+                        for owed in debts.values_mut() {
+                            owed.retain(|it, debt| *it != cover.ino || !debt.is_lost);
+                        }
                     }
                     _ => {}
                 }

@@ -15,6 +15,8 @@ use crate::history::{Answer, Call, Event, Fact, ProcessId};
 
 /// The longest that a call may take after the last fault began or ended.
 const STALL_MAX: Duration = Duration::from_secs(15);
+/// The same for a call that waits for another mount's writes. It is the manual's bound for any call.
+const OWED_STALL_MAX: Duration = Duration::from_secs(40);
 /// Just short of when a mount gives up saying goodbye.
 const UNMOUNT_STALL_MAX: Duration = Duration::from_millis(9900);
 
@@ -96,7 +98,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 let is_owed = debts(chronicle, position, returned).iter().any(|debt| {
                     excuses.harmed.contains(&debt.debtor) && (debt.is_lost || !needs_loss)
                 });
-                if is_owed && stall <= Timing::LEASE + STALL_MAX {
+                if is_owed && stall <= OWED_STALL_MAX {
                     continue;
                 }
                 return Err((position, why.into()));

@@ -48,6 +48,7 @@ fn may_fail(fate: &[Fact], call: Call, seconds: [u64; 2]) -> bool {
 fn a_failure_takes_a_loss_or_a_wait_of_a_lease() {
     assert!(!may_fail(&[], SYNC, [0, 3]));
     assert!(may_fail(&[], SYNC, [0, 31]));
+    assert!(!may_fail(&[], SYNC, [0, 41]));
     let refusal = returned(Call::Refuse(FILE, Vec::new()), Ok(Answer::Done));
     for loss in [Fact::Killed, Fact::Lapsed, refusal] {
         assert!(may_fail(&[loss], SYNC, [0, 3]));
