@@ -6,6 +6,7 @@
 //! the volume was paused. `journal/fsmonitor.md` has the reasons.
 
 mod git_index;
+mod refusal;
 
 use std::env;
 use std::ffi::{OsStr, OsString};
@@ -31,8 +32,8 @@ const SUBMODULES: &[u8] = b".gitmodules";
 #[derive(clap::Args)]
 #[command(after_help = "\
 Git runs this itself, in a work tree that is on Tarn. Anywhere else it has git look at everything.
-Give it to `git status` alone. With any such hook, a git that changes files can overwrite an edit
-that is made while it works.
+Give it to `git status` alone. With any such hook, `git am` and a few other commands can overwrite
+an edit that is made while they work, so this one ends them before they begin.
 
 Example:
   git -c core.fsmonitor='tarn fsmonitor' status")]
@@ -40,14 +41,19 @@ Example:
 // trust it in every command. Turn it on for `git status` in a large repository. See `journal/fsmonitor.md`.
 pub(crate) struct Args {
     /// The version of git's interface, which must be 2
-    #[arg(value_parser = clap::value_parser!(u8).range(2..=2))]
     version: u8,
     /// The token that git's index holds
     #[arg(allow_hyphen_values = true)]
     token: OsString,
 }
 
-pub(crate) fn run(Args { token, .. }: Args) -> Result<(), Failure> {
+pub(crate) fn run(Args { version, token }: Args) -> Result<(), Failure> {
+    // Git trusts a hook that fails just as far, so this comes first.
+    if refusal::refuse_stepwise_git()? {
+        return Ok(());
+    } else if version != 2 {
+        return Err(Failure::new("the hook has only version 2 of git's interface"));
+    }
     let paths = changed_paths(token.as_bytes()).unwrap_or_else(|error| {
         tracing::info!("git must look at everything: {error}");
         vec![EVERYTHING.to_vec()]

@@ -1,11 +1,6 @@
-"""With `core.fsmonitor` set to Tarn's hook for all commands, `git am` overwrites another mount's synced save, and exits with 0.
+"""With `core.fsmonitor` set to Tarn's hook for all commands, `git am` must not overwrite another mount's synced save.
 
-Kind: lost-data
-Needs: that setting, which docs/operations.md now warns against. The control has only the alias that it advises
-Promise: 106.
-Cause: `git am` asks the hook once, and then skips `lstat`. From journal/bugs/git-am-in-a-run-overwrites-a-confirmed-save.md.
-Fix: none is known within the hook. It could warn whenever it finds itself in git's own settings.
-Seen: 3 of 3 runs; the control held in 1 of 1.
+It may be refused instead, if it says why and has changed nothing. The control has only the alias that the manual advises.
 """
 import os
 import subprocess
@@ -33,9 +28,12 @@ def run(rig):
     (rig.home / ".gitconfig").write_text(f"[alias]\nst = -c core.fsmonitor='{hook}' status\n")
     setting = ["user.name", "dev"] if os.environ.get("CONTROL") else ["core.fsmonitor", hook]
     subprocess.run(["sh", "-ec", SETUP, "-", *setting], input=history(), check=True, **how)
-    git = subprocess.Popen(["git", "am", "-q", ".git/patches"], **how)
+    git = subprocess.Popen(["git", "am", "-q", ".git/patches"], stderr=subprocess.PIPE, **how)
     while not (editor / "step3").exists():
-        assert git.poll() is None
+        if git.poll() is not None:
+            assert git.returncode and "core.fsmonitor" in git.stderr.read() and not os.environ.get("CONTROL")
+            rig.expect(sorted(os.listdir(editor)) == [".git", "notes"] and not (editor / ".git/rebase-apply").exists(), "git am was ended half-way")
+            break
         time.sleep(0.02)
     with open(editor / "notes", "w") as file:
         file.write("an hour's work, which was saved and synced")
