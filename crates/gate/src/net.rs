@@ -84,6 +84,7 @@ impl Network {
             datagrams: Datagrams::new(sides.clone()),
             unix: UnixSockets::new(sides.clone(), options.exempt_sockets, options.on_refusal),
             kept: Arc::new(KeptSockets::new(sides.clone())),
+            confinement: Default::default(),
             sides,
         });
         tokio::spawn(supervisor.kept.clone().watch());

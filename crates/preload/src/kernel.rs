@@ -47,6 +47,7 @@ pub(crate) mod number {
     pub(crate) const SECCOMP: usize = 317;
     pub(crate) const STATX: usize = 332;
     pub(super) const OPENAT2: usize = 437;
+    pub(crate) const LANDLOCK_RESTRICT_SELF: usize = 446;
     pub(crate) const STATMOUNT: usize = 457;
     pub(crate) const LISTMOUNT: usize = 458;
 }

@@ -4,7 +4,9 @@
 //! has the privilege to enter another namespace, can get round it.
 
 mod accept;
+mod binder;
 mod call;
+mod confinement;
 mod entrance;
 mod guise;
 mod policy;
@@ -28,7 +30,9 @@ use super::packets::ignore_other_machines;
 use super::sides::Sides;
 use super::sockets::{canonical, local_address, loopback_like};
 use super::unix::{UnixSockets, refuse_descriptors};
+pub(super) use binder::Binder;
 use call::{Address, Answer, Call, Calls};
+use confinement::{Confinement, Rules};
 pub(super) use entrance::Entrance;
 
 pub(super) struct Supervisor {
@@ -38,18 +42,19 @@ pub(super) struct Supervisor {
     pub(super) datagrams: Datagrams,
     pub(super) unix: UnixSockets,
     pub(super) kept: Arc<KeptSockets>,
+    pub(super) confinement: Confinement,
 }
 
 /// What is left to do for a call, and may take long.
 enum Work {
-    BindTcp(Socket, SocketAddr),
-    BindUdp(Socket, SocketAddr),
+    Bind(Kind, Socket, SocketAddr),
     Listen(Socket),
     ListenAtPath,
     Accept,
     Reach(Vec<PathBuf>),
     Signal,
     Ipc,
+    Confine,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,6 +107,7 @@ impl Supervisor {
                 let screened = self.is_open_to_outsiders(&socket)? && socket.is_listener()?;
                 Ok(screened.then_some(Work::Accept))
             }
+            libc::SYS_landlock_restrict_self => Ok(Some(Work::Confine)),
             number if policy::IPC_CALLS.contains(&number) => Ok(Some(Work::Ipc)),
             _ => Ok((!signals::is_for_own_process(call)).then_some(Work::Signal)),
         }
@@ -153,8 +159,7 @@ impl Supervisor {
         let socket = call.socket()?;
         let work = match self.kind(&socket)? {
             _ if socket.domain()? != Domain::for_address(address) => return Ok(None),
-            Kind::Tcp => Work::BindTcp(socket, address),
-            Kind::Udp => Work::BindUdp(socket, address),
+            kind @ (Kind::Tcp | Kind::Udp) => Work::Bind(kind, socket, address),
             Kind::Unix | Kind::Other => return Ok(None),
         };
         // The keeper binds for the member, so the kernel would judge the wrong one.
@@ -193,11 +198,12 @@ impl Supervisor {
     /// The keeper's copy of a socket is closed before the answer, so that the member's next `close` is the last.
     async fn finish(self: Arc<Self>, call: Call, work: Work) {
         let outcome = match work {
-            Work::BindTcp(socket, address) => {
-                self.inbound.bind(&socket, address).await.map(|()| Answer::Done)
+            Work::Bind(kind, socket, address) => {
+                self.bind_both_sides(&call, kind, socket, address).await.map(|()| Answer::Done)
             }
-            Work::BindUdp(socket, address) => {
-                self.datagrams.bind(&socket, address).await.map(|()| Answer::Done)
+            Work::Confine => {
+                self.confinement.note(&call);
+                Ok(Answer::GoAhead)
             }
             Work::Listen(socket) => self.inbound.listen(&socket).await.map(|()| Answer::Done),
             // An outsider's `connect` succeeds from then on, and that is how it waits for a server to be ready.
@@ -208,5 +214,27 @@ impl Supervisor {
             Work::Reach(paths) => reach::reach(&self, &call, paths).await,
         };
         call.answer(outcome);
+    }
+
+    /// A confined member's call has been answered by the end of this, and the kernel ignores a second answer.
+    async fn bind_both_sides(
+        &self,
+        call: &Call,
+        kind: Kind,
+        socket: Socket,
+        address: SocketAddr,
+    ) -> io::Result<()> {
+        let namespace = &self.sides.namespace;
+        if kind == Kind::Udp && address.ip().is_unspecified() {
+            ignore_other_machines(&socket, namespace)?;
+        }
+        let (binder, socket) = match self.confinement.may_have(call, Rules::Ports) {
+            true => Binder::caller(call, socket, address, namespace)?,
+            false => (Binder::KEEPER, socket),
+        };
+        match kind {
+            Kind::Udp => self.datagrams.bind(&socket, address, binder).await,
+            _ => self.inbound.bind(&socket, address, binder).await,
+        }
     }
 }

@@ -20,7 +20,8 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 
 use self::claim::Claim;
-use super::packets::{Packet, as_v6, ignore_other_machines};
+use super::calls::Binder;
+use super::packets::{Packet, as_v6};
 use super::sides::Sides;
 use super::sockets::{Flow, canonical, local_address, on_a_free_port, register, set_option};
 
@@ -64,17 +65,19 @@ impl Datagrams {
     }
 
     /// Binds a member's socket, and its twin to the same address.
-    pub(super) async fn bind(&self, member: &Socket, address: SocketAddr) -> io::Result<()> {
+    pub(super) async fn bind(
+        &self,
+        member: &Socket,
+        address: SocketAddr,
+        binder: Binder<'_>,
+    ) -> io::Result<()> {
         self.prune(Some(address.port())).await?;
-        if address.ip().is_unspecified() {
-            ignore_other_machines(member, &self.sides.namespace)?;
-        }
         let _closed = self.closing.lock().await;
         let both_families = address.is_ipv6() && !member.only_v6()?;
         let claim = |address| Claim { address, both_families, is_bound: true };
         let bind_inside = |address: SocketAddr| {
             let mut receivers = self.receivers.lock();
-            member.bind(&address.into())?;
+            binder.bind(member, address, |socket, address| socket.bind(&address.into()))?;
             receivers.entry(address.port()).or_default().insert(claim(address), None);
             io::Result::Ok(())
         };

@@ -13,6 +13,7 @@ use tokio::io::Interest;
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinHandle;
 
+use super::calls::Binder;
 use super::outbound::Outbound;
 use super::packets::KEEPERS;
 use super::sides::Sides;
@@ -34,7 +35,12 @@ impl Inbound {
     }
 
     /// Binds a member's socket, if the host would have.
-    pub(super) async fn bind(&self, member: &Socket, address: SocketAddr) -> io::Result<()> {
+    pub(super) async fn bind(
+        &self,
+        member: &Socket,
+        address: SocketAddr,
+        binder: Binder<'_>,
+    ) -> io::Result<()> {
         self.prune(Some(address.port())).await?;
         let twins = self.twins.lock().await;
         on_a_free_port(address.port(), || {
@@ -42,8 +48,9 @@ impl Inbound {
                 let is_ours = is_reserved || twins.contains_key(&address);
                 let twin = (!is_ours).then(|| self.reserve(member, address)).transpose()?;
                 let address = twin.as_ref().map_or(Ok(address), local_address)?;
-                self.outbound
-                    .make_way(address.port(), || bind_past_connections(member, address))?;
+                self.outbound.make_way(address.port(), || {
+                    binder.bind(member, address, bind_past_connections)
+                })?;
                 Ok(twin)
             })
         })
@@ -52,7 +59,7 @@ impl Inbound {
     /// Has a member's socket listen. Other members can connect at once, and outsiders before they can be told to.
     pub(super) async fn listen(&self, member: &Socket) -> io::Result<()> {
         if local_address(member)?.port() == 0 {
-            self.bind(member, local_address(member)?).await?;
+            self.bind(member, local_address(member)?, Binder::KEEPER).await?;
         }
         let address = local_address(member)?;
         self.prune(Some(address.port())).await?;

@@ -16,6 +16,7 @@ use socket2::{Domain, Socket, Type};
 use super::device;
 use super::netlink::{attribute, request};
 use super::sockets::{family, local_address, octets, on_a_spare_thread};
+use crate::user::User;
 
 /// The loopback device's index, in every namespace.
 pub(super) const LOOPBACK: u32 = 1;
@@ -106,6 +107,11 @@ impl Namespace {
     /// A new non-blocking socket inside.
     pub(super) fn socket(&self, domain: Domain, kind: Type, protocol: i32) -> io::Result<Socket> {
         self.resident.socket(domain, kind, protocol)
+    }
+
+    /// A new socket inside that belongs to `owner`.
+    pub(super) fn socket_of(&self, owner: User, domain: Domain, kind: Type) -> io::Result<Socket> {
+        self.resident.run(move || owner.make(|| Socket::new(domain, kind, None)))
     }
 
     /// A new non-blocking socket in the same namespace as a member's, which may be in a sandbox.

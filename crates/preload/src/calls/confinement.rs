@@ -5,10 +5,11 @@
 
 use core::ffi::{c_char, c_int};
 
+use super::errno::{despite_signals, result_of};
 use super::stat::answer_statx;
 use crate::environment::stop_preloading;
-use crate::kernel::heed_file_ids;
 use crate::kernel::number::*;
+use crate::kernel::{heed_file_ids, system_call};
 use crate::sandbox::retire;
 use crate::window;
 
@@ -39,11 +40,14 @@ stand_in!(prctl(option: usize, second: usize, third: usize, fourth: usize, fifth
 });
 stand_in!(syscall(number: usize, first: usize, second: usize, third: usize, fourth: usize, fifth: usize, sixth: usize) -> isize, {
     first: note(number, first),
-    // Node calls `statx` this way.
-    answer: (number == STATX)
-        .then(|| answer_statx(first as _, second as _, third as _, fourth as _, fifth as _))
-        .flatten()
-        .map(|result| result as isize),
+    answer: match number {
+        // Node calls it this way.
+        STATX => answer_statx(first as _, second as _, third as _, fourth as _, fifth as _),
+        // It is [supervised](super::supervised), and has no function of its own.
+        LANDLOCK_RESTRICT_SELF => Some(despite_signals(|| result_of(system_call!(number, first, second)), || true)),
+        _ => None,
+    }
+    .map(|result| result as isize),
     last: SETTING_CREDENTIALS.contains(&number).then(window::blank),
 });
 

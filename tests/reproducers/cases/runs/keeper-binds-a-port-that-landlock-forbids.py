@@ -1,13 +1,4 @@
-"""A program whose Landlock sandbox forbids binding TCP ports binds one all the same inside a run, and serves clients on the host.
-
-Kind: security
-Needs: plain use (a tool that confines its commands with Landlock, started in a run)
-Promise: docs/run.md, programs use TCP "as if they were on the host"; and 115. A run is no sandbox, but it must not open another's.
-Cause: the keeper makes the call itself (`Work::BindTcp` in gate/src/net/calls.rs), so a security module judges the keeper. Only
-    the right to low ports is checked for the member.
-Fix: reserve the port on the host, and then let the member's own call go ahead.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A program whose Landlock sandbox forbids binding TCP ports cannot bind one inside a run either."""
 import os
 import socket
 import subprocess

@@ -67,7 +67,8 @@ pub(super) const IPC_CALLS: [i64; 12] = [
 
 /// The number that a reported call has in a 64-bit program. One of [`IPC_CALLS`] stands for them all.
 pub(super) fn native_number(call: &seccomp_data) -> i64 {
-    if call.arch == ARCHITECTURE {
+    // Recent calls have one number everywhere.
+    if call.arch == ARCHITECTURE || i64::from(call.nr) == libc::SYS_landlock_restrict_self {
         return call.nr.into();
     }
     let signal = SIGNALS.iter().find(|(_, narrow, _)| *narrow == i64::from(call.nr));
@@ -106,6 +107,7 @@ pub(super) fn program() -> Program {
         libc::SYS_accept4,
         libc::SYS_sendmsg,
         libc::SYS_sendmmsg,
+        libc::SYS_landlock_restrict_self,
     ];
     let native = [
         load_word(offset_of!(seccomp_data, nr) as i32),
@@ -126,6 +128,7 @@ pub(super) fn program() -> Program {
         narrow::SOCKET_CALLS.iter().flat_map(|call| on(*call, &[refuse(libc::EACCES)])).collect(),
         on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
         narrow::IPC_CALLS.iter().flat_map(|call| on(*call, &[report()])).collect(),
+        on(libc::SYS_landlock_restrict_self, &[report()]),
         among_threads(narrow::TGKILL),
         SIGNALS.map(|(_, call, index)| signal(call, index)).concat(),
         allow(),

@@ -8,6 +8,7 @@ use std::time::Instant;
 use socket2::Type;
 
 use super::call::{Answer, Call, SIGNAL_POLL};
+use super::confinement::Rules;
 use super::{Supervisor, guise};
 use crate::net::unix::{Place, is_probed};
 
@@ -36,6 +37,9 @@ async fn connect(supervisor: &Supervisor, call: &Call, path: &Path) -> io::Resul
         return Err(unix.refuse(path));
     } else if member.peer_addr().is_ok() {
         return Err(rustix::io::Errno::ISCONN.into());
+    } else if supervisor.confinement.may_have(call, Rules::SocketPaths) {
+        // The keeper would dial, and cannot take on such rules.
+        return Err(unix.refuse(path));
     }
     let (blocks, limit) = (!member.nonblocking()?, member.write_timeout()?);
     drop(member);

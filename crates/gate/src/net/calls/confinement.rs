@@ -1,0 +1,102 @@
+//! Which members a security module may refuse what it allows the keeper. In any doubt, a member is one of them.
+//!
+//! The kernel shows nobody's Landlock rules. So a process that takes some on is marked first, by a hard limit which
+//! its descendants inherit as they do the rules, which it cannot raise again, and which Linux does not enforce.
+
+use std::fs;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use rustix::io::Errno;
+use rustix::process::{Gid, Pid, Resource, Rlimit, Uid, getrlimit, prlimit};
+use rustix::thread::{set_thread_res_gid, set_thread_res_uid};
+
+use super::call::Call;
+use crate::net::sockets::on_a_spare_thread;
+
+const LANDLOCK_RULE_PATH_BENEATH: u32 = 1;
+/// Since version 9 of Landlock.
+const LANDLOCK_ACCESS_FS_RESOLVE_UNIX: u64 = 1 << 16;
+
+/// What rules may govern. Each includes the one before, and its mark is this far below the keeper's own limit.
+#[derive(Clone, Copy)]
+pub(super) enum Rules {
+    Ports = 1,
+    SocketPaths = 2,
+}
+
+#[derive(Default)]
+pub(in crate::net) struct Confinement {
+    /// The widest [`Rules`] that any member has taken on. Until then a low limit is no mark.
+    taken: AtomicU64,
+    /// The same among members that could not be marked.
+    unmarked: AtomicU64,
+}
+
+impl Confinement {
+    /// Takes note of a `landlock_restrict_self` that is about to go ahead.
+    pub(super) fn note(&self, call: &Call) {
+        let rules = rules_of(call);
+        self.taken.fetch_max(rules as u64, SeqCst);
+        if lower_limit(call, mark_of(rules)).is_err() && call.ensure_waiting().is_ok() {
+            self.unmarked.fetch_max(rules as u64, SeqCst);
+        }
+    }
+
+    pub(super) fn may_have(&self, call: &Call, rules: Rules) -> bool {
+        let is_marked = || limits(call).is_none_or(|[_, hard]| hard <= mark_of(rules));
+        self.unmarked.load(SeqCst) >= rules as u64
+            || self.taken.load(SeqCst) >= rules as u64 && is_marked()
+            || has_own_label(call)
+    }
+}
+
+/// A ruleset rejects a right that it does not handle before it looks at the rule's file, which here is none.
+fn rules_of(call: &Call) -> Rules {
+    let tried = call.descriptor().map(|ruleset| {
+        let (kind, rule) =
+            (LANDLOCK_RULE_PATH_BENEATH, [LANDLOCK_ACCESS_FS_RESOLVE_UNIX, u64::MAX]);
+        // SAFETY: the kernel reads the first twelve bytes of `rule`.
+        let added = unsafe {
+            libc::syscall(libc::SYS_landlock_add_rule, ruleset.as_raw_fd(), kind, &rule, 0)
+        };
+        nix::Error::result(added)
+    });
+    match tried.map_err(|error| Errno::from_io_error(&error)) {
+        Ok(Err(nix::Error::EBADF)) => Rules::SocketPaths,
+        Ok(_) | Err(Some(Errno::BADF)) => Rules::Ports,
+        Err(_) => Rules::SocketPaths,
+    }
+}
+
+fn mark_of(rules: Rules) -> u64 {
+    getrlimit(Resource::Rss).maximum.unwrap_or(u64::MAX).saturating_sub(rules as u64)
+}
+
+fn lower_limit(call: &Call, mark: u64) -> io::Result<()> {
+    let [current, maximum] = limits(call).ok_or(Errno::SRCH)?.map(|it| Some(it.min(mark)));
+    let (user, caller) = (call.user()?, Pid::from_raw(call.thread()).ok_or(Errno::SRCH)?);
+    on_a_spare_thread(|| {
+        // With the caller's real ids it takes no CAP_SYS_RESOURCE, which containers lack.
+        _ = set_thread_res_gid(Gid::from_raw(user.gid), None, None)
+            .and_then(|()| set_thread_res_uid(Uid::from_raw(user.uid), None, None));
+        Ok(prlimit(Some(caller), Resource::Rss, Rlimit { current, maximum }).map(drop)?)
+    })
+}
+
+/// The soft one and the hard one.
+fn limits(call: &Call) -> Option<[u64; 2]> {
+    let all = fs::read_to_string(format!("/proc/{}/limits", call.thread())).ok()?;
+    let line = all.lines().find_map(|line| line.strip_prefix("Max resident set"))?;
+    let mut numbers = line.split_whitespace().map(|word| word.parse().unwrap_or(u64::MAX));
+    Some([numbers.next()?, numbers.next()?])
+}
+
+/// Whether AppArmor, SELinux or Smack holds it to another policy than the keeper.
+fn has_own_label(call: &Call) -> bool {
+    let label = |thread| fs::read_to_string(format!("/proc/{thread}/attr/current")).ok();
+    let Some(keepers) = label(std::process::id() as i32) else { return false };
+    let is_free = |label: &str| ["(unconfined)", "(complain)"].iter().any(|it| label.contains(it));
+    label(call.thread()).is_none_or(|its| its != keepers && !is_free(&its))
+}
