@@ -13,6 +13,7 @@ A change of mode must grant something, and a renamed directory must have the fil
 The steward takes a vanished mount for a lapsed one, so its entries become losses. That agrees with [semantics](../../docs/semantics.md), where such a call fails until an fsync has, but not with the register's design, which drops a dead mount's entries. Which should give way is undecided.
 
 **A second reader** found it still looser than the manual. Two points are mended: the wait ends at 40 s and not 45, and any mount's failed fsync ends a loss.
-**These are open:** it lets a call wait that long for a killed writer, or for one that has recovered from its harm, and another mount's rewrite does not end a loss.
+So are the other three. The history now says when each fault ends, and a wait is excused only while one keeps the writer out of reach. A kill that others can see loses nothing. Any mount's rewrite ends a loss.
+My first try let a rewrite end the wait too, and failed seed 83107512: there a vanished writer still had its lease, and might only have been stalled.
 
 **Test.** `tools/simulator/src/judge/progress/tests.rs`.

@@ -163,6 +163,8 @@ pub(crate) enum Fact {
     Killed,
     /// A fault is aimed at this mount, so its programs may see errors and long waits.
     Harmed,
+    /// One such fault no longer keeps others from hearing this mount, or from finding it dead.
+    Relieved,
     /// The store is refusing some mount's keys, which fails any collection that it is making.
     KeysRefused,
     /// A fault has begun or ended somewhere, which may hold everybody up for a while.

@@ -74,8 +74,12 @@ impl World {
         let process = node.process.id;
         tracing::info!("{fault:?} strikes process {process} for {duration:?}");
         chronicle::record(NOBODY, Fact::Disturbed);
-        if !matches!(fault, Fault::Leave | Fault::Reset | Fault::Cleanup) {
+        let harms = !matches!(fault, Fault::Leave | Fault::Reset | Fault::Cleanup);
+        if harms {
             chronicle::record(process, Fact::Harmed);
+        }
+        if fault == Fault::Kill {
+            chronicle::record(process, Fact::Relieved);
         }
         match fault {
             Fault::Kill | Fault::PowerLoss | Fault::Leave if node.process.is_dead() => {}
@@ -129,6 +133,9 @@ impl World {
                 }
             }
             Fault::StoreDown(_) | Fault::Flood => unreachable!("it has no victim"),
+        }
+        if harms && !matches!(fault, Fault::Kill | Fault::PowerLoss) {
+            chronicle::record(process, Fact::Relieved);
         }
         chronicle::record(NOBODY, Fact::Disturbed);
     }
@@ -235,14 +242,22 @@ struct Disaster<'a>(&'a World);
 
 impl<'a> Disaster<'a> {
     fn new(world: &'a World) -> Self {
-        world.disasters.fetch_add(1, Ordering::Relaxed);
-        world.living().iter().for_each(|node| chronicle::record(node.process.id, Fact::Harmed));
-        Self(world)
+        let disaster = Self(world);
+        if world.disasters.fetch_add(1, Ordering::Relaxed) == 0 {
+            disaster.record(&Fact::Harmed);
+        }
+        disaster
+    }
+
+    fn record(&self, fact: &Fact) {
+        self.0.living().iter().for_each(|node| chronicle::record(node.process.id, fact.clone()));
     }
 }
 
 impl Drop for Disaster<'_> {
     fn drop(&mut self) {
-        self.0.disasters.fetch_sub(1, Ordering::Relaxed);
+        if self.0.disasters.fetch_sub(1, Ordering::Relaxed) == 1 {
+            self.record(&Fact::Relieved);
+        }
     }
 }

@@ -93,8 +93,9 @@ impl<'a> Timeline<'a> {
                 FaultKind::Replacement => {
                     let is_struck = |it: &Operation| fault.touches(it.start, it.end);
                     // A loss that no fsync has reported fails the file's next one.
-                    fault.strikes(failed)
-                        && (is_struck(failed) || self.failure_before(failed).is_some_and(is_struck))
+                    let reports_loss = failed.action.is_fsync()
+                        && self.failure_before(failed).is_some_and(is_struck);
+                    fault.strikes(failed) && (is_struck(failed) || reports_loss)
                 }
                 // A file whose staged bytes were overwritten may fail. Nobody else writes the probe's.
                 FaultKind::Pause

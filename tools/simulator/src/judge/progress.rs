@@ -93,12 +93,15 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                     _ => continue,
                 };
                 // It must not publish a file without a harmed mount's writes, so it waits for them, and fails if they are lost.
-                let needs_loss = returned.answer == Err(Errno(libc::EIO))
-                    && ended_at - returned.began.1 < Timing::LEASE;
-                let is_owed = debts(chronicle, position, returned).iter().any(|debt| {
-                    excuses.harmed.contains(&debt.debtor) && (debt.is_lost || !needs_loss)
-                });
-                if is_owed && stall <= OWED_STALL_MAX {
+                let mut debts =
+                    debts(chronicle, position, returned, ended_at.saturating_sub(STALL_MAX));
+                debts.retain(|debt| excuses.harmed.contains(&debt.debtor));
+                let may_wait = debts.iter().any(|debt| debt.is_out_of_reach);
+                let may_fail = debts.iter().any(|debt| debt.is_lost)
+                    || (may_wait && ended_at - returned.began.1 >= Timing::LEASE);
+                let is_owed =
+                    if returned.answer == Err(Errno(libc::EIO)) { may_fail } else { may_wait };
+                if is_owed && stall <= if may_wait { OWED_STALL_MAX } else { STALL_MAX } {
                     continue;
                 }
                 return Err((position, why.into()));

@@ -4,7 +4,7 @@ use tarn_format::{BatchId, Ino, Kind, WriterId};
 use tarn_fs::{RenameMode, Result};
 
 use super::*;
-use crate::history::{Cover, Edit, Returned};
+use crate::history::{Cover, Edit, Returned, Staged};
 
 const PARENT: Ino = Ino(100);
 const SIBLING: Ino = Ino(101);
@@ -33,10 +33,14 @@ fn may_fail(fate: &[Fact], call: Call, seconds: [u64; 2]) -> bool {
     let mut chronicle = Chronicle::default();
     chronicle.published.insert(BATCH.writer, BATCH.sequence);
     for mut fact in scene.iter().chain(fate).cloned() {
+        let mut process = 1;
         if let Fact::Returned(returned) = &mut fact {
+            if let Call::Commit(_, staged) = &returned.call {
+                process = staged[0].maker;
+            }
             returned.ended = Some((chronicle.history.len(), Duration::ZERO));
         }
-        chronicle.history.push(Event { at: Duration::ZERO, process: 1, fact });
+        chronicle.history.push(Event { at: Duration::ZERO, process, fact });
     }
     let [began, ended] = seconds.map(|it| (chronicle.history.len(), Duration::from_secs(it)));
     let failure = Returned { call, answer: FAILURE, began, batch: None, ended: Some(ended) };
@@ -71,4 +75,23 @@ fn only_a_call_that_would_publish_the_file_may_fail() {
     assert!(!may_fail(&[Fact::Lapsed], rename("sibling"), [0, 1]));
     assert!(may_fail(&[Fact::Lapsed], Call::SetMode(FILE, 0o777), [0, 1]));
     assert!(!may_fail(&[Fact::Lapsed], Call::SetMode(FILE, 0o700), [0, 1]));
+}
+
+#[test]
+fn a_writer_that_is_back_or_plainly_dead_excuses_nothing() {
+    assert!(!may_fail(&[Fact::Relieved], SYNC, [0, 31]));
+    assert!(!may_fail(&[Fact::Lapsed, Fact::Relieved], SYNC, [0, 16]));
+    for seconds in [[0, 1], [0, 31]] {
+        assert!(!may_fail(&[Fact::Relieved, Fact::Killed], SYNC, seconds));
+    }
+}
+
+#[test]
+fn any_mounts_rewrite_ends_a_loss() {
+    let commit = |size| {
+        let staged = Staged { edit: Edit::Truncate(size), maker: 3, at: 0, looked_at: 0 };
+        returned(Call::Commit(FILE, vec![staged]), Ok(Answer::Done))
+    };
+    assert!(may_fail(&[Fact::Lapsed, commit(1)], SYNC, [1, 2]));
+    assert!(!may_fail(&[Fact::Lapsed, commit(0)], SYNC, [1, 2]));
 }
