@@ -164,6 +164,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
 - [The verdicts](verdicts.md) on the cases that no daemon can mend.
+- [Where the documents disagreed](where-the-documents-disagreed.md), and which stands.
 - [A second look](changed-tests.md) at every test that was changed after it failed.
 - [The outside suites](outside-suites.md) after the split of `fuse` and `tarn run`, and reproducers on Linux 6.18.
 - [The renaming](renaming.md) of private words to the field's terms, with a table that translates the older entries.
