@@ -52,7 +52,35 @@ To look at every reader would take each read to another thread, since that look 
 **Cost.** One `fcntl` for every read, and two reads of `/proc` more while any other mount of the machine has such a mapping. An announced process or its child pays a look at its mappings for each read from another mount, and a read into such a mapping waits for that mount, even if it is killed.
 Each such page fault reads `/proc` once. None of this was timed.
 
-**Still open** is every read that no daemon inspects: `O_DIRECT` from a disk, another FUSE filesystem, AIO, io_uring, or a caller that may not be traced. So is one between daemons that have different nodes for `/dev/fuse` or different pid namespaces,
-and one by a process that has only used pages which others than its parent had asked for. To fail the target's `fsync` would need a sign, and the only one is a page that comes back unchanged, as after any store of equal bytes.
+## Reads that no daemon inspects
 
-**Tests.** `direct-read-into-mapping-lost` and `read-into-another-mounts-mapping-outlasts-every-drop`. `unseen-read-into-mapping-lost` is expected to fail.
+Such are `O_DIRECT` from a disk, another FUSE filesystem, AIO, io_uring, and a caller that may not be traced.
+
+**Fix.** The target's daemon holds every page that is written back, before it answers that WRITE. A thread opens the file on a private copy of the mount, and gives the pages to a Unix socket by `sendfile`
+(`linux/src/own_calls/page_keeper.rs`). A peek shows what such a page holds now, dropped or not. Before a sync, close, release, unlock, rename, `read` or fault, the daemon compares the pages concerned with what was
+written back, and stages what differs in a dropped one (`fuse/src/held_pages.rs`, `kernel_cache/late_bytes.rs`).
+
+| What could go wrong | Answer |
+| --- | --- |
+| The late bytes undo a later `write`, hole or store. | Each marks its bytes in the held pages as overwritten. |
+| The kernel zeroes or discards pages when the size falls, which looks like a read. | The mirror records each fall, and held pages are cut there. |
+| A `write` through the pages changes them even if it is refused. | Nothing is held while the file is open for synchronous writes. |
+| The page was read again before the bytes came, and then stored to. A store of the old byte leaves no trace. | The file reports a loss. |
+| Some of the read's pages are no longer held. | If late bytes are found in a file of which any page has been let go, it reports a loss. |
+
+**What failed.** To peek at each page took 280 ms for an `msync` with 64 MiB held, so each socket is now read at once. Holding made a drop, which writes back page by page, 3.6 times as slow.
+With 48 MiB dirty, a mapping then showed an old byte after another mount's close. So a run of single pages now has the kernel [send the rest together](many-stores-hide-another-mounts-write.md).
+
+**Cost**, from single runs on a busy machine, with 128 MiB stored and a store of 2 ms. The `fsync` took 0.59 s in place of 0.35. Each later `msync` of one page took 46 ms in place of 5, and a close or an unlock makes the same comparison.
+The daemon had about 100 MB and 135 descriptors more, and keeps up to 96 MiB of the kernel's pages. A watcher hears the daemon open, read and close the file.
+
+**Still open.** The bytes are still lost in silence:
+
+- if the daemon lacks `CAP_SYS_ADMIN` or `CAP_DAC_READ_SEARCH`. Its open would keep the mount busy, and would need the root's lock, whose holder may be waiting for that write-back;
+- if all of the read's pages are let go before it ends. That takes 64 MiB of later write-backs, or eight more drops of those pages, or a new daemon, or the file's last release. Nothing shows when a pin ends, so some bound is needed;
+- if its pages were never held: beside a synchronous writer, with no thread or descriptor to spare, or if a revocation finds them with stores as well. Holding those too made it late with 1,500 scattered pages.
+
+A page that was read again before the bytes came shows its old bytes to a mapping until one of the calls above.
+
+**Tests.** `direct-read-into-mapping-lost`, `read-into-another-mounts-mapping-outlasts-every-drop`, `large-unseen-read-into-mapping-is-saved-or-fails`, and those that begin with `unseen-read-into-mapping`.
+Of these, `unseen-read-into-mapping-lost-without-root` is expected to fail.

@@ -1,0 +1,29 @@
+"""A mapping shows an old byte after another mount's close, if its own mount is cut off with tens of thousands of scattered pages dirty.
+
+Kind: wrong-answer
+Cause: the kernel drops pages in order, and writes each dirty one back first. So the later ones outlive the read lease.
+"""
+import mmap
+import os
+import subprocess
+
+SIZE = 400 << 20
+
+
+def run(rig):
+    rig.start(latency="2")
+    b, a = rig.mount("b"), rig.mount("a")
+    # It is started first, since closing its copy of the descriptor would write the pages back.
+    shell = subprocess.Popen([*rig.host("a"), "sh"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    file = os.open(a / "file", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(file, SIZE + 1)
+    os.fsync(file)
+    pages = mmap.mmap(file, 0)
+    pages[:SIZE:8192] = b"y" * (SIZE // 8192)
+    assert pages[SIZE] == 0
+    shell.stdin.write(b"nft 'table ip cut { chain i { type filter hook input priority 0; iifname eth0 drop; }; }'; echo\n")
+    shell.stdout.readline()
+    with open(b / "file", "r+b") as there:
+        os.pwrite(there.fileno(), b"x", SIZE)
+    shell.stdin.write(b"sleep 0.3; nft flush ruleset\n")
+    rig.expect(pages[SIZE:] == b"x", "the mapping has the old byte")
