@@ -6,6 +6,8 @@
 
 **Cause.** The estate's log shrinks to fit the limit, but is compacted only once it has doubled. Before that, such a mount was refused.
 
-**Still open.** No fix was tried. Its case describes one.
+**Fix.** A log that is full is compacted, even in the middle of changes that are made together. Twins, which an heir can do without, take at most half of it.
 
-**Test.** `restart-under-a-ulimit-ends-the-mount`, which is expected to fail.
+**Cost.** Under such a limit fewer twins are recorded, so a kill fails the descriptors of smaller dirty mappings. State that is needed and does not fit still ends the succession, as the log says.
+
+**Test.** `restart-under-a-ulimit-ends-the-mount`, and `a_compaction_publishes_nothing_early` in `estate`.

@@ -142,6 +142,11 @@ impl Estate {
         self.0.turns.load(SeqCst) % 2 == 1
     }
 
+    /// How much it can hold, if it is kept. Whatever an heir can do without must take only a share of that.
+    pub fn room_bytes(&self) -> Option<usize> {
+        self.0.keeping.lock().borrow().log.as_ref().map(Log::room_bytes)
+    }
+
     /// What an heir needs. It fails unless all that has been recorded is there.
     pub fn file(&self) -> io::Result<File> {
         let keeping = self.0.keeping.lock();
@@ -168,7 +173,7 @@ impl Estate {
         self.with_log(|log| {
             log.append((section as u8, id.into()), |room| {
                 let mut room = Cursor::new(room);
-                minicbor::encode(value, &mut room).ok().map(|()| room.position())
+                minicbor::encode(&value, &mut room).ok().map(|()| room.position())
             })
         });
     }

@@ -1,7 +1,7 @@
 //! A log of entries in shared memory, which is whole at whatever instruction its writer is killed.
 //!
 //! The file's first word says where the log ends, and is stored after the entries that it takes in. Two halves follow.
-//! A log that has doubled is compacted into the other half, and that same word then moves there.
+//! A log that has doubled, or is full, is compacted into the other half, and that same word then moves there.
 
 use std::fs::File;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -80,18 +80,29 @@ impl Log {
     }
 
     /// Adds an entry, which counts from the next [`Self::publish`]. `write` returns the length of its value, if that fits.
-    pub(crate) fn append(&mut self, key: Key, write: impl FnOnce(&mut [u8]) -> Option<usize>) {
+    pub(crate) fn append(&mut self, key: Key, write: impl Fn(&mut [u8]) -> Option<usize>) {
         if !self.is_whole() {
             return;
         }
-        let used = self.used_bytes();
-        // The last byte stays free, so that the end is always within its half.
-        let last = self.half_bytes - 1;
-        let room = &mut self.halves().0[used..last];
-        self.end = write_entry(room, key, write).map_or(0, |length| self.end + length);
+        let length = write_entry(self.free_part(), key, &write).or_else(|| {
+            self.compact();
+            write_entry(self.free_part(), key, &write)
+        });
+        self.end = length.map_or(0, |length| self.end + length);
         if !self.is_whole() {
             tracing::error!("this daemon has too much state to be replaced");
         }
+    }
+
+    /// How much it can hold.
+    pub(crate) fn room_bytes(&self) -> usize {
+        // The last byte stays free, so that the end is always within its half.
+        self.half_bytes - 1
+    }
+
+    fn free_part(&mut self) -> &mut [u8] {
+        let free = self.used_bytes()..self.room_bytes();
+        &mut self.halves().0[free]
     }
 
     pub(crate) fn publish(&mut self) {
@@ -107,20 +118,24 @@ impl Log {
         latest_in(&self.halves().0[..used])
     }
 
+    /// The entries that have yet to be published are moved as they are.
     pub(crate) fn compact(&mut self) {
         let used = self.used_bytes();
         let start = self.end - used;
+        let published = self.published_end().load(Ordering::Acquire) as usize - start;
         let ((present, other), mut length) = (self.halves(), 0);
-        for (key, value) in latest_in(&present[..used]) {
+        for (key, value) in latest_in(&present[..published]) {
             let copy = |room: &mut [u8]| {
                 room[..value.len()].copy_from_slice(value);
                 Some(value.len())
             };
             length += write_entry(&mut other[length..], key, copy).expect("it fitted before");
         }
+        let tail = &present[published..used];
+        other[length..][..tail.len()].copy_from_slice(tail);
         let other_start = 2 * HEADER_BYTES + self.half_bytes - start;
-        (self.end, self.compacted_bytes) = (other_start + length, length);
-        self.publish();
+        (self.end, self.compacted_bytes) = (other_start + length + used - published, length);
+        self.published_end().store((other_start + length) as u64, Ordering::Release);
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         // If it fails, the memory is merely used again later.
         let _ = fallocate(&self.file, punch, start as u64, self.half_bytes as u64);

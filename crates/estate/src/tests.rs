@@ -45,6 +45,19 @@ fn changes_that_are_made_together_are_found_together() {
 }
 
 #[test]
+fn a_compaction_publishes_nothing_early() {
+    let estate = kept();
+    estate.put(Section::Node, 1, || 10);
+    let together = estate.together();
+    estate.remove(Section::Node, 1);
+    estate.shrink();
+    estate.put(Section::Node, 2, || 20);
+    assert_eq!(left_by(&estate), [(1, 10)]);
+    drop(together);
+    assert_eq!(left_by(&estate), [(2, 20)]);
+}
+
+#[test]
 fn an_entry_from_before_a_stop_does_not_remove_its_replacement() {
     let estate = kept();
     let old = estate.hold(Section::Node, 1, || 10);

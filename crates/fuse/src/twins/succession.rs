@@ -10,7 +10,7 @@ use tarn_format::Ino;
 
 use super::{Cohort, Kept, Twin, TwinRoom, Twins};
 
-/// Once a mount has the twins of this many bytes of pages, no more are recorded, since each takes memory. A
+/// Once a mount has the twins of this many bytes of pages, or half of what the estate can hold, no more are recorded, since each takes memory. A
 /// kill then fails the handles that could have stored to those files.
 const RECORDED_BYTES_MAX: usize = 32 << 20;
 
@@ -35,7 +35,8 @@ impl TwinRoom {
 
     /// Whether there are more than are usually recorded.
     pub(crate) fn are_too_many_to_record(&self) -> bool {
-        self.count.load(Relaxed) > RECORDED_BYTES_MAX / page_size()
+        let share = self.estate.room_bytes().map_or(usize::MAX, |room| room / 2);
+        self.count.load(Relaxed) > RECORDED_BYTES_MAX.min(share) / page_size()
     }
 
     /// Has all be recorded nonetheless, or no longer.

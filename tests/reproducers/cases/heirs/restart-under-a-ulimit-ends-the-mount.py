@@ -1,13 +1,4 @@
-"""A mount with --restart starts without a word under `ulimit -f` of 100 MB. A program rewrites a mapped file of 28 MB a few times, syncs it and closes it.
-When the idle daemon is later killed, no heir starts: calls fail with ECONNABORTED, and the log says "the last daemon's state was not kept whole".
-
-Kind: broken-promise
-Needs: one ordinary fault
-Promise: 159, and docs/semantics.md: "When a daemon with `--restart` is killed, another takes its place, with every change that had returned".
-Cause: since 47435c51 the log in crates/estate/src/log.rs shrinks to fit the limit, but is still compacted only once it has doubled. An entry that does not fit makes it useless for good, however much of it is garbage.
-Fix: compact before giving up on an entry, bound the recorded twins by the log's room, and write the estate afresh once it would fit again.
-Seen: 3 of 3 runs; the control, with no limit, held in 1 of 1.
-"""
+"""Under `ulimit -f` of 100 MB, a killed daemon gets an heir, though a mapped file of 28 MB has been rewritten several times."""
 import mmap
 import os
 import signal
