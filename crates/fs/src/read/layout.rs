@@ -55,6 +55,11 @@ impl Layout {
         self.is_floating
     }
 
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
     /// Whether it has had room for all of `range`.
     pub fn covers(&self, range: &Range<u64>) -> bool {
         self.is_complete || self.rest_of(range).is_empty()

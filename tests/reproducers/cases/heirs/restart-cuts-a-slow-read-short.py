@@ -1,8 +1,4 @@
-"""A `read` of over 1 MiB returns only the start of its file, if a daemon with `--restart` is killed during it and the file has shrunk.
-
-Cause: the call's layout dies with the daemon. Its heir starts over with the latest commit, and ends the call if that no longer reaches its place.
-The layout could be put in the estate when the call begins. CONTROL=1 kills nothing.
-"""
+"""A `read` of over 1 MiB returns all of one commit, though its file shrinks and a daemon with `--restart` is killed during it. CONTROL=1 kills nothing."""
 import os
 import signal
 import threading

@@ -4,11 +4,12 @@
 //! fall between two. So the file's layout is kept from a call's first piece to its last. Only the calling
 //! thread shows which those are, and a new call must not be given an old layout.
 //!
-//! An upgrade waits for such a call, or leaves its layout to the heir. After a kill, that has only the layout's version,
+//! An upgrade waits for such a call, or leaves its layout to the heir, as a kill does. If there was no room, that has only its version,
 //! and [starts over](super::starting_over) if the file has had a commit since.
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -16,19 +17,23 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
-use tarn_fs::{Layout, LayoutRecord};
+use tarn_fs::{Layout, LayoutRecord, Timing};
 use tarn_linux::threads::{Buffers, Looks, Thread};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::write_calls::is_short_piece;
 
 /// A call that sends no piece for so long has probably met a bad address, and returned.
 const SEQUEL_PATIENCE: Duration = Duration::from_secs(3);
+/// A layout stays recorded for so long after a piece, in which time the next has been answered or has failed.
+const RECORD_LIFE: Duration = Timing::OPERATION_DEADLINE.saturating_add(SEQUEL_PATIENCE);
+/// What the layouts that are recorded in case of a kill may take between them.
+const RECORDED_BYTES_MAX: usize = 16 << 20;
 
 /// The calls that have more pieces to send. One that fails stays until its thread reads again, or has ended.
 pub(crate) struct ReadCalls {
     estate: Estate,
-    table: Mutex<Table>,
+    table: Arc<Mutex<Table>>,
     /// Whether a drain has given up waiting for the calls that an heir can finish.
     are_left_to_heir: AtomicBool,
 }
@@ -42,12 +47,15 @@ struct Table {
     recorded: HashMap<Thread, CallRecord>,
     /// How many there were when those that have ended were last weeded out.
     recorded_kept: usize,
+    /// For each of them that has a layout, the time of its last piece and the size of that layout.
+    layouts: HashMap<Thread, (Instant, usize)>,
+    is_expiring: bool,
 }
 
 pub(crate) struct ReadCall {
     pub(crate) bytes: Range<u64>,
     pub(crate) layout: Layout,
-    /// Whether a drain has wanted its layout recorded.
+    /// Whether there has been a try at recording its layout.
     pub(crate) is_left: bool,
 }
 
@@ -70,19 +78,37 @@ impl Table {
     fn has_recorded_layout(&self, thread: Thread) -> bool {
         self.recorded.get(&thread).is_some_and(|it| it.layout.is_some())
     }
+
+    /// Takes the oldest layouts out of the records, until none has expired and the rest take at most `bytes_max`.
+    fn trim_layouts(&mut self, estate: &Estate, bytes_max: usize) {
+        let mut total: usize = self.layouts.values().map(|(_, bytes)| bytes).sum();
+        while let Some((&thread, &(since, bytes))) = self.layouts.iter().min_by_key(|(_, it)| it.0)
+            && (total > bytes_max || since.elapsed() >= RECORD_LIFE)
+        {
+            self.layouts.remove(&thread);
+            total -= bytes;
+            if let Some(record) = self.recorded.get_mut(&thread) {
+                record.layout = None;
+                estate.put(Section::ReadCall, u64::from(thread.0), || &*record);
+            }
+        }
+    }
 }
 
 impl ReadCalls {
     pub(crate) fn new(estate: Estate) -> Self {
-        Self { estate, table: Mutex::default(), are_left_to_heir: false.into() }
+        Self { estate, table: Arc::default(), are_left_to_heir: false.into() }
     }
 
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         let mut table = self.table.lock();
         for (Id(thread, _), record) in self.estate.take::<CallRecord>(Section::ReadCall)? {
-            table.inherited.insert(Thread(thread as u32), record.clone());
-            table.recorded.insert(Thread(thread as u32), record);
+            let thread = Thread(thread as u32);
+            table.layouts.extend(record.layout.as_ref().map(|_| (thread, (Instant::now(), 0))));
+            table.inherited.insert(thread, record.clone());
+            table.recorded.insert(thread, record);
         }
+        self.expire_layouts(&mut table);
         Ok(())
     }
 
@@ -115,14 +141,54 @@ impl ReadCalls {
     }
 
     pub(crate) fn keep(&self, thread: Thread, mut call: ReadCall) {
-        call.is_left |= self.are_left_to_heir.load(SeqCst);
-        let layout = call.is_left.then(|| call.layout.to_record()).flatten();
+        let mut table = self.table.lock();
+        let is_wanted = self.are_left_to_heir.load(SeqCst);
+        // A call that has started over has another layout.
+        let is_recorded = call.is_left
+            && table.recorded.get(&thread).is_some_and(|it| it.version == call.layout.version());
+        match table.layouts.get_mut(&thread) {
+            Some((since, _)) if is_recorded => *since = Instant::now(),
+            None if is_recorded && !is_wanted => {}
+            _ => self.record(&mut table, thread, &call, is_wanted),
+        }
+        call.is_left = true;
+        table.calls.insert(thread, (call, Instant::now()));
+    }
+
+    /// A layout that a drain `is_waiting` for is recorded whatever its size.
+    fn record(&self, table: &mut Table, thread: Thread, call: &ReadCall, is_waiting: bool) {
+        let size = if is_waiting { 0 } else { call.layout.memory_bytes() };
+        let room = self.estate.room_bytes().map(|room| RECORDED_BYTES_MAX.min(room / 8));
+        let rest = room.and_then(|room| room.checked_sub(size));
+        let layout = (is_waiting || rest.is_some()).then(|| call.layout.to_record()).flatten();
+        table.layouts.remove(&thread);
+        if layout.is_some() {
+            table.trim_layouts(&self.estate, rest.unwrap_or(usize::MAX));
+            table.layouts.insert(thread, (Instant::now(), size));
+            self.expire_layouts(table);
+        }
         let record =
             CallRecord { bytes: call.bytes.clone(), version: call.layout.version(), layout };
-        let mut table = self.table.lock();
         self.estate.put(Section::ReadCall, u64::from(thread.0), || &record);
         table.recorded.insert(thread, record);
-        table.calls.insert(thread, (call, Instant::now()));
+    }
+
+    fn expire_layouts(&self, table: &mut Table) {
+        if table.layouts.is_empty() || std::mem::replace(&mut table.is_expiring, true) {
+            return;
+        }
+        let (table, estate) = (self.table.clone(), self.estate.clone());
+        tokio::spawn(async move {
+            loop {
+                sleep(RECORD_LIFE).await;
+                let mut table = table.lock();
+                table.trim_layouts(&estate, usize::MAX);
+                table.is_expiring = !table.layouts.is_empty();
+                if !table.is_expiring {
+                    break;
+                }
+            }
+        });
     }
 
     /// Whether `thread` has a call that a piece at `offset` may continue.
