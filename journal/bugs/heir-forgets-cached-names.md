@@ -10,8 +10,8 @@
 
 **Cause.** `Links::shown_as` and `Links::cached_as` were not in the estate. Nor is `Lookout::adrift`, which was only read to be the third's cause.
 
-**Fix.** The first two are in each node's record. **The third is open**, and no fix has been tried.
+**Fix.** The first two are in each node's record. The third was fixed apart.
 
 **Cost.** About twenty bytes for each node in the estate, and its names before Linux 6.18.
 
-**Test.** Those cases, with `--upgrades`. The third is on `undone-by-upgrades.txt`, and has [a case of its own](watch-in-a-socket-misses-events-across-an-upgrade.md).
+**Test.** Those cases, with `--upgrades`. The third has [a case of its own](watch-in-a-socket-misses-events-across-an-upgrade.md).

@@ -6,6 +6,7 @@
 //! However fast others change the volume, what waits here is bounded. More than that counts as a gap in the
 //! feed, after which the volume is compared with the table, and that reports each name once.
 
+mod inherited;
 mod new_watches;
 
 use std::collections::{HashMap, HashSet};
@@ -21,6 +22,7 @@ use tarn_host::blocking;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::inherited::Inherited;
 use self::new_watches::REACTION_TIME;
 use crate::calls::Calls;
 use crate::lookout::{Lookout, Watches};
@@ -58,6 +60,7 @@ struct Follower {
     watches: Arc<Watches>,
     /// Changes that have been raised on the known watches, and may concern one that is yet to be found.
     raised: Recent<EntryChange>,
+    inherited: Option<Inherited>,
     /// The names whose last replayed event was out of date when it was raised. If a change by this
     /// mount had overtaken it, that change's event came first. It must be raised again, so that the
     /// last event is the true one.
@@ -88,7 +91,9 @@ pub fn follow_changes(replay: Arc<Replay>, device: &str) -> impl Future<Output =
     if has_gap {
         batches.note_gap(Instant::now());
     }
+    let kept_since = replay.told.lock().kept_since();
     Follower {
+        inherited: kept_since.map(|since| Inherited { since, at: lookout.told_until() }),
         replay,
         feed,
         is_feed_paused: false,
@@ -113,6 +118,7 @@ impl Follower {
         let mut applied_until = Instant::now();
         let began = applied_until;
         loop {
+            self.note_kept(lookout.told_until());
             let has_moves = !self.replay.untold_moves.lock().is_empty();
             if self.raised.is_empty() && self.batches.is_empty() && !has_moves {
                 tokio::select! {
@@ -125,6 +131,7 @@ impl Follower {
             if self.is_feed_paused {
                 lookout.note_change();
             }
+            self.note_kept(lookout.told_until());
             match self.table {
                 Some(_) => sleep(ROUND_INTERVAL).await,
                 None if lookout.has_suspects() => {
@@ -260,12 +267,19 @@ impl Follower {
         arrived: Instant,
     ) -> (Vec<EntryChange>, Vec<Link>) {
         let batches = std::mem::replace(&mut self.batches, Recent::new(BATCH_BYTES_MAX));
-        let mut has_gap = batches.has_gap_since(since);
         let is_first = self.table.is_none();
+        // A predecessor's watches are owed all that has come since.
+        let is_inherited = is_first && !self.replay.told.lock().is_empty();
+        let since = batches.beginning().filter(|_| is_inherited).map_or(since, |it| it.min(since));
+        let mut has_gap = batches.has_gap_since(since);
         if is_first {
             self.table = Some(Arc::new(Mutex::new(self.read_table().await)));
+            self.take_inherited(since).await;
         }
         let table = self.table.clone().expect("it has just been read");
+        if is_inherited {
+            self.replay.told.lock().rewind(&mut table.lock(), has_gap);
+        }
         // The events that have yet to be raised can be overtaken too, as can those that are kept.
         let (mut changes, mut pending) = (Vec::new(), HashSet::<Link>::new());
         let (mut kept, mut renamed_links) = (None, Vec::new());

@@ -132,6 +132,12 @@ impl Watches {
         self.0.is_empty()
     }
 
+    /// Those on the inodes that are chosen, and the rest.
+    pub(crate) fn partition(&self, is_chosen: impl Fn(Ino) -> bool) -> (Self, Self) {
+        let (chosen, rest) = self.0.clone().into_iter().partition(|(ino, _)| is_chosen(*ino));
+        (Self(chosen), Self(rest))
+    }
+
     fn add(&mut self, (ino, node): (Ino, NodeId)) {
         let nodes = self.0.entry(ino).or_default();
         if !nodes.contains(&node) {

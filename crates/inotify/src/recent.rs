@@ -24,6 +24,16 @@ impl<T> Recent<T> {
         self.items.is_empty()
     }
 
+    /// When the oldest arrived, of those that came after `moment`.
+    pub(crate) fn start_after(&self, moment: Option<Instant>) -> Option<Instant> {
+        self.items.iter().map(|(arrived, ..)| *arrived).find(|arrived| Some(*arrived) > moment)
+    }
+
+    /// A moment since which there have been all the items, and any gap.
+    pub(crate) fn beginning(&self) -> Option<Instant> {
+        self.items.iter().map(|(arrived, ..)| *arrived).chain(self.incomplete_until).min()
+    }
+
     pub(crate) fn push(&mut self, arrived: Instant, weight: usize, item: T) {
         self.items.push_back((arrived, weight, item));
         self.weight += weight;

@@ -195,6 +195,18 @@ impl EntryTable {
         self.names.entries.get(&Key::new(link.directory, Part::Entry(&link.name))).copied()
     }
 
+    /// The names of `ino`.
+    pub fn names_of(&self, ino: Ino) -> impl Iterator<Item = (Link, Entry)> {
+        let keys = self.names.links_to(ino).take(LINKS_MAX);
+        keys.filter_map(|key| Some((Link::of(key)?, self.names.entries[key])))
+    }
+
+    /// Takes `link` back to what it was before the batches that are still to be applied.
+    pub fn rewind(&mut self, link: &Link, entry: Option<Entry>) {
+        let key = Key::new(link.directory, Part::Entry(&link.name));
+        self.names.set(&key, entry.map(|entry| entry.encode()).as_ref());
+    }
+
     /// The names in `directory`.
     pub fn list(&self, directory: Ino) -> impl Iterator<Item = (Link, Entry)> {
         let entries = self.names.entries.range(Key::family(directory, Part::Entry(b"")));

@@ -1,7 +1,4 @@
-"""A watch that lies in a socket during `tarn upgrade` never hears of what another mount did just before.
-
-Cause, from reading: the changes that are kept for such a watch are not in the estate, where they could be put. CONTROL=1 upgrades nothing.
-"""
+"""A watch that lies in a socket during `tarn upgrade` hears of a file that another mount made just before. CONTROL=1 upgrades nothing."""
 import os
 import socket
 import time
