@@ -20,6 +20,8 @@ pub(crate) struct Account {
     total: Option<Arc<AtomicU64>>,
     /// The handles through which it has been truncated, or given a hole. Each entry tells an heir of the charge.
     pub(crate) rewriters: BTreeMap<Handle, Entry>,
+    /// The last of them, until the next commit.
+    latest_rewriter: Option<Handle>,
 }
 
 impl Account {
@@ -35,6 +37,15 @@ impl Account {
     pub(crate) fn add_rewriter(&mut self, estate: &Estate, handle: Handle) {
         let record = || estate.hold(Section::Rewriter, handle.0, || self.charge);
         self.rewriters.entry(handle).or_insert_with(record);
+        self.latest_rewriter = Some(handle);
+    }
+
+    /// If a commit `empties` the file by a truncation that is not that of `opener`'s `O_TRUNC`, no earlier rewrite keeps room.
+    pub(crate) fn note_commit(&mut self, empties: bool, opener: Option<Handle>) {
+        let latest = self.latest_rewriter.take();
+        if empties && latest.is_some() && latest != opener {
+            self.rewriters.retain(|handle, _| Some(*handle) == latest);
+        }
     }
 
     /// Has an heir give the file this `charge`, if any of its rewriters can go on.

@@ -269,7 +269,9 @@ impl Quotas {
         file: &OpenFile,
         (old, new): (Attributes, Attributes),
     ) -> Result<Option<Settlement>> {
+        let opener = *file.rewriter.lock();
         let mut account = file.account.lock();
+        account.note_commit(new.size == 0, opener);
         let before = account.charge();
         let tally = |left: u64| {
             let bytes = before.saturating_sub(left);
