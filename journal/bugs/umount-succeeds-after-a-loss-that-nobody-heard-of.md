@@ -6,6 +6,10 @@
 
 **Cause.** It looked only at staged writes, and not at the record of losses.
 
-**Still open.** Failing the unmount while any loss is unreported made the case hold. It is not in yet, since the tests of succession unmount after such losses and expect success.
+**Fix.** The unmount goes ahead, but fails and gives the inodes, if a file lacks writes whose close nobody heard, or which a kill took from a handle that was never closed, and no fsync or `syncfs` has reported that.
+
+**What failed.** Failing it for any loss that no fsync had reported. That also fails the unmount of a program that has been told by its `close`.
+
+**Cost.** The daemon then exits with a failure, as after a lapse.
 
 **Test.** `umount-succeeds-after-a-loss-that-nobody-heard-of`.

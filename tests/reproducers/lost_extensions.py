@@ -1,6 +1,9 @@
 """A server whose worker extends a file without syncing it, and whose other processes rely on that, as PostgreSQL's do."""
+import os
+import signal
 import subprocess
 import sys
+import time
 
 SERVER = """
 import os, sys
@@ -57,3 +60,42 @@ def check(rig, point, lose_writes):
     expect([], "a new worker, after an upgrade,")
     rig.expect(subprocess.run(["sync", point / "table"], check=False).returncode != 0, "no fsync has told of the loss")
     expect([5], "a new worker, after an fsync had failed,")
+
+
+LOOKER = """
+import errno, os, sys
+while os.read(0, 1):
+    try:
+        with open("table", "rb", buffering=0) as table:
+            print(table.read(99).decode(), flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], flush=True)
+"""
+
+
+def start_looker(point, preamble="", **more):
+    """Starts a program, and returns a function that has it read the table and gives its bytes or its error."""
+    def look():
+        looker.stdin.write(b"\n")
+        return looker.stdout.readline().decode().strip()
+
+    looker = subprocess.Popen([sys.executable, "-c", preamble + LOOKER], cwd=point, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, **more)
+    return look
+
+
+def mount_with_table(rig):
+    rig.start(latency="2")
+    ((point := rig.mount("a", "--restart")) / "table").write_bytes(b"saved")
+    return point
+
+
+def extend(point):
+    """Returns the descriptor, whose write is not committed."""
+    os.pwrite(descriptor := os.open(point / "table", os.O_RDWR), b" and more", 5)
+    return descriptor
+
+
+def kill_daemon(rig):
+    os.kill(rig.pids["a"], signal.SIGKILL)
+    while rig.alive("a"):
+        time.sleep(0.01)

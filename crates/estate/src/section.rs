@@ -72,6 +72,8 @@ pub enum Section {
     Losers = 31,
     /// The last lookups of a thread that found a file, by that thread.
     Sighting = 32,
+    /// A process that has read uncommitted writes of others, by the inode and the process.
+    Witness = 37,
     /// Whether a file that has lost writes has been written afresh, by its inode.
     Loss = 40,
     /// Which versions of a file lack writes that are staged or lost, by its inode.

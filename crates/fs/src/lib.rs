@@ -65,7 +65,7 @@ use std::time::Duration;
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
     Alert, Alerts, Began, Call, CallerId, Executor, Expense, Fed, Feed, FeedPosition, Interest,
-    Learnt, Leases, Mark, MountError, MountState, Mounted, Party, Replica, Setup, Suspension,
+    Learnt, Leases, Life, Mark, MountError, MountState, Mounted, Party, Replica, Setup, Suspension,
     Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
 };
 use tarn_estate::Estate;

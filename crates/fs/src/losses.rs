@@ -195,6 +195,11 @@ impl Losses {
         !matches!(self.ledger.lock().hearing.news, News::None)
     }
 
+    /// Whether no `syncfs` has reported the latest loss.
+    pub(crate) fn is_news(&self) -> bool {
+        matches!(self.ledger.lock().hearing.news, News::Unheard)
+    }
+
     /// Returns whether this `syncfs` must fail.
     pub(crate) fn tell(&self, listener: Listener) -> bool {
         self.ledger.lock().hearing.tell(listener)

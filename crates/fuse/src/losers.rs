@@ -2,43 +2,44 @@
 //!
 //! On a disk, whatever loses unsynced writes also ends the programs that made them. Here they go on, and may look at the
 //! file through another descriptor, or from another process of their [`Family`]. So their reads, seeks and `stat`s of
-//! it fail until they have been told: by any fsync of the file, or by the writer's own `close`. Other programs see the
-//! file as after a crash.
+//! it fail until they have been told: by any fsync of the file, or by the writer's own `close`. While such a program
+//! runs, so do those of a process that shares memory with it, or has read the file's uncommitted writes. Other programs see
+//! the file as after a crash.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod closes;
+mod witnesses;
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::poll_immediate;
-use minicbor::{Decode, Encode};
-use parking_lot::Mutex;
-use tarn_estate::{Estate, Id, Section, Unreadable};
+use tarn_estate::{Id, Unreadable};
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
-use tarn_linux::threads::{Family, Thread};
+use tarn_linux::threads::{Acquaintance, Family, Thread};
 
+use self::closes::FailedCloses;
+use self::witnesses::Witnesses;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFile;
 
 pub(crate) struct Losers {
     cache: Arc<KernelCache>,
-    /// By the inode and the handle. Each outlasts its handle.
-    closes: Mutex<BTreeMap<Id, Closes>>,
-}
-
-/// What the closes of a handle that has lost writes have shown.
-#[derive(Encode, Decode)]
-#[rustfmt::skip]
-enum Closes {
-    /// These have let go of it, as by an exit, and have learnt nothing.
-    #[n(0)] Unheard(#[n(0)] BTreeSet<Family>),
-    #[n(1)] Heard,
+    closes: Arc<FailedCloses>,
+    witnesses: Witnesses,
 }
 
 impl Losers {
     pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
-        Self { cache: cache.clone(), closes: Mutex::default() }
+        Self {
+            cache: cache.clone(),
+            closes: FailedCloses::new(cache.filesystem.clone()),
+            witnesses: Witnesses::new(cache.filesystem.clone()),
+        }
     }
 
     /// Runs `look`, which shows `caller` something of `ino`, through `handle` or else for a GETATTR.
@@ -50,12 +51,23 @@ impl Losers {
     ) -> Result<T> {
         self.admit(caller, target).await?;
         let mut look = pin!(look());
-        if let Some(seen) = poll_immediate(look.as_mut()).await {
-            return seen;
+        let seen = match poll_immediate(look.as_mut()).await {
+            Some(seen) => seen,
+            None => {
+                // A lapse may come while it waits.
+                let seen = look.await;
+                self.admit(caller, target).await.and(seen)
+            }
+        };
+        let filesystem = &self.cache.filesystem;
+        if let (Ok(_), (ino, Some(handle))) = (&seen, target)
+            && let Some(unsaved) = filesystem.succession.unsaved_of(ino)
+            && filesystem.handles.life_of(handle).is_none()
+            && !caller.is_own()
+        {
+            self.witnesses.note(unsaved, caller.thread);
         }
-        // A lapse may come while it waits.
-        let seen = look.await;
-        self.admit(caller, target).await.and(seen)
+        seen
     }
 
     /// Fails if `caller` must not be shown that.
@@ -78,7 +90,7 @@ impl Losers {
         ino: Ino,
         handle: Option<Handle>,
     ) -> bool {
-        let (mut families, writers) = self.unaware_of(ino);
+        let (mut families, writers) = (self.closes.unaware_of(ino), self.unaware_writers_of(ino));
         if families.is_empty() && writers.is_empty() || !thread.is_visible() {
             return false;
         }
@@ -88,84 +100,91 @@ impl Losers {
         {
             return false;
         }
+        let witnesses = self.witnesses.of(ino);
         let look = move || {
-            families.extend(writers.iter().filter_map(|it| it.iter().find_map(|it| it.family())));
-            Some(families.contains(&thread.family()?))
+            let writers = writers
+                .iter()
+                .filter_map(|users| users.iter().find_map(|user| Some((user.family()?, *user))));
+            let mut running = Vec::new();
+            for (family, writer) in writers {
+                families.insert(family);
+                running.push(writer);
+            }
+            running.extend(families.iter().filter_map(|it| it.founder()));
+            let own = thread.family()?;
+            let is_kin = |family: Family| family.is_kin_of(own);
+            let has_read = || witnesses.into_iter().filter_map(Acquaintance::family).any(is_kin);
+            Some(
+                families.into_iter().any(is_kin)
+                    || !running.is_empty() && (has_read() || shares_memory(thread, &running)),
+            )
         };
         self.cache.looks().at(thread, look).await != Some(false)
     }
 
-    /// Who has closed a handle that has lost writes to `ino`, and [who may be using](users_of) each that is still open.
-    fn unaware_of(&self, ino: Ino) -> (BTreeSet<Family>, Vec<Vec<Thread>>) {
+    /// [Who may be using](users_of) each open handle that has lost writes to `ino`, and has not told of that.
+    fn unaware_writers_of(&self, ino: Ino) -> Vec<Vec<Thread>> {
         let handles = self.cache.filesystem.handles.lost_for_good(ino).into_iter();
-        let mut open = BTreeMap::from_iter(
-            handles.filter_map(|it| Some((it.0, users_of(&*self.cache.files.get(it).ok()?)))),
-        );
-        let mut families = BTreeSet::new();
-        for (Id(_, handle), closes) in self.closes.lock().range(Id(ino.0, 0)..=Id(ino.0, u64::MAX))
-        {
-            match closes {
-                Closes::Unheard(closers) => families.extend(closers),
-                Closes::Heard => _ = open.remove(handle),
-            }
-        }
-        (families, open.into_values().collect())
+        let unheard = handles.filter(|handle| !self.closes.was_heard(ino, *handle));
+        unheard.filter_map(|it| Some(users_of(&*self.cache.files.get(it).ok()?))).collect()
     }
 
     /// Call it before `closer` is told that its close has failed.
     pub(crate) async fn note_failed_close(&self, handle: Handle, closer: Thread) {
         let handles = &self.cache.filesystem.handles;
         let Ok(file) = self.cache.files.get(handle) else { return };
-        if !handles.has_lost_for_good(handle) || closer.is_between_programs() {
+        let is_for_good = handles.has_lost_for_good(handle);
+        if !is_for_good && handles.life_of(handle).is_none() {
             return;
         }
-        if !handles.lacks_writes(file.ino) {
-            return self.forget_if_mended(file.ino);
+        if closer.is_between_programs() {
+            return self.closes.note_unheard(file.ino, handle, None);
         }
         let user = users_of(&file).into_iter().find_map(Thread::leader);
-        let is_heard = user.is_none_or(|process| closer.belongs_to(process))
-            && closer.is_living()
-            && closer.waiting_call().await.is_none_or(|call| call.number == libc::SYS_close);
+        let is_heard = !is_for_good && file.has_close_failed.load(Relaxed)
+            || user.is_none_or(|process| closer.belongs_to(process))
+                && closer.is_living()
+                && closer.waiting_call().await.is_none_or(|call| call.number == libc::SYS_close);
+        if is_heard {
+            return self.closes.note_heard(file.ino, handle);
+        }
         let family = self.cache.looks().at(closer, move || closer.family()).await;
-        let (id, mut table) = (Id(file.ino.0, handle.0), self.closes.lock());
-        let is_new = !table.contains_key(&id);
-        let closes = table.entry(id).or_insert(Closes::Unheard(BTreeSet::new()));
-        match closes {
-            Closes::Unheard(closers) if !is_heard => closers.extend(family),
-            _ => *closes = Closes::Heard,
-        }
-        self.estate().put(Section::Losers, id, || &*closes);
-        if is_new && table.len().is_power_of_two() {
-            let inodes = BTreeSet::from_iter(table.keys().map(|Id(ino, _)| Ino(*ino)));
-            drop(table);
-            inodes.into_iter().for_each(|ino| self.forget_if_mended(ino));
-        }
+        self.closes.note_unheard(file.ino, handle, family);
     }
 
-    fn forget_if_mended(&self, ino: Ino) {
-        let mut table = self.closes.lock();
-        if !self.cache.filesystem.handles.lacks_writes(ino) {
-            for (id, _) in table.extract_if(Id(ino.0, 0)..=Id(ino.0, u64::MAX), |_, _| true) {
-                self.estate().remove(Section::Losers, id);
-            }
-        }
+    /// Lists the files whose losses no call has reported, even once the mount has ended.
+    pub(crate) fn untold(&self) -> impl Fn() -> BTreeSet<Ino> + use<> {
+        let closes = self.closes.clone();
+        move || closes.untold()
     }
 
     pub(crate) fn bequeath(&self) {
-        self.closes
-            .lock()
-            .iter()
-            .for_each(|(id, it)| self.estate().put(Section::Losers, *id, || it));
+        self.closes.bequeath();
+        self.witnesses.bequeath();
     }
 
+    /// Call it once all the handles that have failed are known.
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
-        *self.closes.lock() = self.estate().take(Section::Losers)?;
-        Ok(())
+        self.closes.inherit()?;
+        let KernelCache { filesystem, files, .. } = &*self.cache;
+        // One that only a mapping has kept open will have no close.
+        for handle in filesystem.succession.handles() {
+            if let (true, Ok(file)) = (filesystem.succession.has_failed(handle), files.get(handle))
+            {
+                self.closes.note_unheard(file.ino, handle, None);
+            }
+        }
+        self.witnesses.inherit()
     }
+}
 
-    fn estate(&self) -> &Estate {
-        self.cache.filesystem.succession.estate()
-    }
+fn shares_memory(thread: Thread, others: &[Thread]) -> bool {
+    let own = thread.shared_memory();
+    !own.is_empty() && others.iter().any(|other| !other.shared_memory().is_disjoint(&own))
+}
+
+fn ids_of(ino: Ino) -> RangeInclusive<Id> {
+    Id(ino.0, 0)..=Id(ino.0, u64::MAX)
 }
 
 /// The first of these that still runs stands for the program that has written through `file`.

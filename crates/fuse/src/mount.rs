@@ -2,6 +2,7 @@
 
 mod testator;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tarn_format::Ino;
 use tarn_fs::Filesystem;
 use tarn_linux::bequest::Deposit;
 use tarn_linux::id_maps::Mappable;
@@ -166,6 +168,11 @@ impl Serving {
     /// Does so whenever there are too many, and then calls `after`. It never ends.
     pub fn bound_inodes(&self, after: fn()) -> impl Future<Output = ()> + use<> {
         self.dispatcher.adapter.namespace.clone().bound_inodes(after)
+    }
+
+    /// Lists the files that have lost writes of which no call has told anybody, even once the mount has ended.
+    pub fn untold_losses(&self) -> impl Fn() -> BTreeSet<Ino> + use<> {
+        self.dispatcher.adapter.losers.untold()
     }
 
     /// Serves until somebody unmounts, or until `stop` ends, which unmounts even a busy mount.

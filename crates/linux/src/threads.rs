@@ -26,7 +26,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
 pub use self::buffers::{Buffers, Mapping, Reading};
-pub use self::family::Family;
+pub use self::family::{Acquaintance, Family};
 pub use self::looks::Looks;
 pub use self::shares::Shares;
 pub use self::status::{Program, Status};

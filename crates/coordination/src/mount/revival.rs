@@ -98,6 +98,11 @@ impl Mount {
         })
     }
 
+    /// Whether a lapse that still lasts has lost changes that this mount had made to `ino`.
+    pub fn has_just_lost(&self, ino: Ino) -> bool {
+        self.shared.state.read().lost.get(&ino) == Some(&Loss::Own)
+    }
+
     /// Whether a lapse that has ended since the start of `life` has lost changes to `ino`.
     pub fn has_lost_since(&self, ino: Ino, life: Life) -> bool {
         self.shared

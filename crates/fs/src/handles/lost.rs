@@ -1,5 +1,6 @@
 //! What a program that has lost writes must not be shown.
 
+use tarn_coordination::Life;
 use tarn_format::Ino;
 
 use super::Handles;
@@ -18,10 +19,33 @@ impl Handles {
             Some((life, true)) if context.mount.check_life(life).is_ok() => return false,
             _ => {}
         }
+        // First, since a rejoin moves such a loss to the ledger.
+        let has_just_lost = context.mount.has_just_lost(ino);
         if context.mount.has_revived() {
             context.update_losses();
         }
-        context.open.losses.is_incomplete(ino)
+        has_just_lost || context.open.losses.is_incomplete(ino)
+    }
+
+    /// Whether `ino` has lost writes, and neither an fsync nor a `syncfs` has said so.
+    pub fn has_unreported_loss(&self, ino: Ino) -> bool {
+        self.context.update_losses();
+        self.context.open.losses.is_incomplete(ino) && self.context.open.losses.is_news()
+    }
+
+    /// Waits for this mount's commits to `ino`. Returns whether they are durable, and it lacks no writes.
+    pub async fn await_complete(&self, ino: Ino) -> bool {
+        self.context.mount.settle_own(ino).await.is_ok() && !self.lacks_writes(ino)
+    }
+
+    /// The life in which `handle` writes, if it may have written.
+    pub fn life_of(&self, handle: Handle) -> Option<Life> {
+        self.context.open.handle(handle).ok().filter(|it| it.may_have_written()).map(|it| it.life())
+    }
+
+    /// Whether this mount has lapsed since the start of `life`.
+    pub fn has_ended(&self, life: Life) -> bool {
+        self.context.require_writer(life).is_err()
     }
 
     /// The handles on `ino` that [have lost writes for good](Self::has_lost_for_good).

@@ -104,7 +104,6 @@ impl Adapter {
         })?;
         self.cache.files.inherit()?;
         self.reads.calls.inherit()?;
-        self.losers.inherit()?;
         self.namespace.sightings.inherit()?;
         self.listings.inherit(&self.namespace)?;
         let openings = estate.take::<u64>(Section::Opening)?;
@@ -112,6 +111,7 @@ impl Adapter {
         let (given, abandoned) =
             handles.into_iter().partition(|it| self.openings.contains_key(&it.0));
         let failures = self.find_failures(given)?;
+        self.losers.inherit()?;
         self.locks.finish_inherited_unlocks()?;
         Ok(Inherited { openings, failures, abandoned })
     }

@@ -229,6 +229,7 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
         }
         serving => serving,
     };
+    let untold_losses = serving.as_ref().ok().map(|serving| serving.untold_losses());
     let served = async {
         let serving = serving?;
         let succession = Succession {
@@ -281,6 +282,20 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
     let saved = saved.and_then(|()| {
         check_at_rest(&store)
             .map_err(|error| Failure::from(error).during(format!("{} is unmounted", args.url)))
+    });
+    let saved = saved.and_then(|()| {
+        let inodes = untold_losses.map(|list| list()).unwrap_or_default();
+        inodes.iter().for_each(|ino| {
+            tracing::error!("inode {ino} has lost writes, and no call has said so")
+        });
+        let Some(first) = inodes.first() else { return Ok(()) };
+        Err(Failure::new(format!(
+            "{} is unmounted, but some writes had been lost, and no call had said so",
+            args.url
+        ))
+        .hint(format!(
+            "`find DIR -inum {first}` names one such file, and the mount's log lists them all."
+        )))
     });
     if let Some(hold) = hold
         && let Err(error) = hold.release().await

@@ -1,8 +1,4 @@
-"""After a kill has lost a server's writes, a worker that it had started with `exec` reads the file without them, and gets no error.
-
-Cause: only the processes that are forked from the writer's own `exec` count as its program, and any other is shown the last commit.
-Those that have read the lost bytes could count too. CONTROL=1 kills nothing.
-"""
+"""After a kill has lost a server's writes, a worker that was started with `exec` and had read them is not shown the file without them. CONTROL=1 kills nothing."""
 import os
 import signal
 import subprocess

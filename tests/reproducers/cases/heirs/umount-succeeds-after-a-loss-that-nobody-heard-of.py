@@ -1,13 +1,4 @@
-"""A daemon with --restart is killed while a program has uncommitted writes. The program exits with 0, since an exit reports no error, and `tarn umount` then exits with 0 too.
-No call has told anybody that the file is empty, and the only record of that has gone with the mount. `syncfs` in its place gives EIO.
-
-Kind: broken-promise
-Needs: one ordinary fault
-Promise: 81 ("`tarn umount` succeeds only when all is saved"), and semantics.md: "Every write that was accepted is either saved or reported as lost".
-Cause: `commit_all_and_leave` in crates/fs/src/lib.rs looks only at staged writes, and not at the losses that no fsync or `syncfs` has reported.
-Fix: have the unmount go ahead, but fail and name those files, as after a lapse.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A daemon with --restart is killed while a program has uncommitted writes. The program exits with 0, since an exit reports no error. So `tarn umount` must fail."""
 import os
 import signal
 import subprocess

@@ -1,12 +1,5 @@
 """A server's worker extends a file and exits while its machine is cut off, as PostgreSQL's do at the end of each session. Nobody hears that close fail, so the mount keeps the writes.
-The mount lapses, since another program held a lock, and rejoins. The server is shown the file at its old size, with no error. That is how PostgreSQL came to drop committed rows.
-
-Kind: wrong-answer
-Needs: one ordinary fault: a cut of over 40 s
-Promise: docs/semantics.md: "A program that has lost writes to a kill or a lapse is not shown the file without them ... in all its forked processes".
-Cause: `note_failed_close` in crates/fuse/src/losers.rs records the closer's family only if the writes are lost already. Kept writes are lost later, when no handle names their program any more.
-Fix: record the family at every unheard close that fails, and forget it once the kept writes are committed.
-Seen: 3 of 3 runs; the control, with no cut, held in 1 of 1. It also showed in the one run without the lock.
+The mount lapses, since another program held a lock, and rejoins. The server must not be shown the file at its old size.
 """
 import os
 import subprocess
