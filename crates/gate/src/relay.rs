@@ -76,8 +76,7 @@ impl Relays {
         // A file takes a write of any length whole.
         let is_file = FileType::from_raw_mode(fstat(&outside)?.st_mode).is_file();
         let inside = End::own(inside, matches!(kind, Kind::Output(_)) && !is_file)?;
-        let outside =
-            Blocking { descriptor: outside.into(), is_terminal: matches!(kind, Kind::Terminal) };
+        let outside = Blocking::new(outside, matches!(kind, Kind::Terminal), is_file);
         let unwritten = self.unwritten.clone();
         self.tasks.spawn(async move {
             // Closing the inside gives members the broken pipe, or the hang-up.

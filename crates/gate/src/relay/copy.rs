@@ -64,7 +64,10 @@ pub(super) async fn outward(
                 };
                 held.bytes -= room.bytes - PIECE_OVERHEAD_BYTES;
                 match piece {
-                    Piece::Flush(flush) => _ = flush.send(()),
+                    Piece::Flush(flush) => match to.confirm().await {
+                        Ok(()) => _ = flush.send(()),
+                        Err(error) => return Stop::Unwritable(error),
+                    },
                     Piece::Read(read) => {
                         let mut delivery = pin!(deliver(read, to));
                         loop {
@@ -104,7 +107,9 @@ impl Orphan<'_> {
 
 async fn deliver(read: io::Result<Chunk>, to: &impl Sink) -> Option<Stop> {
     match read {
-        Ok(chunk) if chunk.bytes.is_empty() => Some(Stop::Ended),
+        Ok(chunk) if chunk.bytes.is_empty() => {
+            Some(to.confirm().await.map_or_else(Stop::Unwritable, |()| Stop::Ended))
+        }
         Ok(chunk) => to.write(chunk).await.err().map(Stop::Unwritable),
         Err(_) => Some(Stop::Reset),
     }

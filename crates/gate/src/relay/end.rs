@@ -42,6 +42,11 @@ pub(super) struct Chunk {
 
 pub(super) trait Sink: Sync {
     fn write(&self, chunk: Chunk) -> impl Future<Output = io::Result<()>> + Send;
+
+    /// Fails if a `close` would, for what has been written so far.
+    fn confirm(&self) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
 }
 
 /// A stream socket, or the keeper's own end of a pipe or a terminal.
@@ -224,12 +229,21 @@ impl Sink for End {
 /// The caller's pipe, terminal or file, which is written on a thread that may block.
 pub(super) struct Blocking {
     pub(super) descriptor: Arc<OwnedFd>,
-    pub(super) is_terminal: bool,
+    is_terminal: bool,
+    is_file: bool,
+    is_unconfirmed: AtomicBool,
+}
+
+impl Blocking {
+    pub(super) fn new(descriptor: OwnedFd, is_terminal: bool, is_file: bool) -> Self {
+        Self { descriptor: descriptor.into(), is_terminal, is_file, is_unconfirmed: false.into() }
+    }
 }
 
 impl Sink for Blocking {
     async fn write(&self, Chunk { mut bytes, cuts, .. }: Chunk) -> io::Result<()> {
         let sink = self.descriptor.clone();
+        self.is_unconfirmed.store(self.is_file, Relaxed);
         // Unless it is raw, a terminal puts a return before each newline, as the inner one already has.
         let returns = OutputModes::OPOST | OutputModes::ONLCR;
         if self.is_terminal && tcgetattr(&sink).is_ok_and(|it| it.output_modes.contains(returns)) {
@@ -252,6 +266,15 @@ impl Sink for Blocking {
             Ok(())
         };
         tokio::task::spawn_blocking(write).await?
+    }
+
+    /// Tarn and NFS save a file at the close of any copy of its descriptor, and only then report a loss.
+    async fn confirm(&self) -> io::Result<()> {
+        if !self.is_unconfirmed.swap(false, Relaxed) {
+            return Ok(());
+        }
+        let copy = self.descriptor.try_clone()?;
+        tokio::task::spawn_blocking(|| Ok(nix::unistd::close(copy)?)).await?
     }
 }
 
