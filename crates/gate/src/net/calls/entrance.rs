@@ -15,6 +15,9 @@ use tokio::runtime::Handle;
 use super::{Supervisor, policy};
 use crate::net::filter::Program;
 
+/// A signal then restarts, and does not fail, a call that the keeper has yet to take. Linux 7.3 and earlier reject this.
+const SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV: libc::c_ulong = 1 << 6;
+
 pub(in crate::net) struct Entrance {
     namespace: File,
     program: Program,
@@ -42,11 +45,14 @@ impl Entrance {
         // A signal must not restart a call that the keeper has begun to make for the member.
         let flags =
             libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-        // SAFETY: the kernel only reads `program`, which outlives the call.
-        let listener = unsafe {
-            libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program)
+        let install = |flags: libc::c_ulong| {
+            // SAFETY: the kernel only reads `program`, which outlives the call.
+            nix::Error::result(unsafe {
+                libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program)
+            })
         };
-        let listener = nix::Error::result(listener)? as i32;
+        let listener = install(flags | SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV)
+            .or_else(|_| install(flags))? as i32;
         // The keeper fetches the descriptor, since `sendmsg` would now wait for the keeper.
         (&self.keeper).write_all(
             [std::process::id() as i32, listener].map(i32::to_ne_bytes).as_flattened(),
