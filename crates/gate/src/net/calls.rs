@@ -26,6 +26,7 @@ use super::datagrams::Datagrams;
 use super::inbound::Inbound;
 use super::kept::KeptSockets;
 use super::outbound::Outbound;
+use super::owners::owner_of;
 use super::packets::ignore_other_machines;
 use super::sides::Sides;
 use super::sockets::{canonical, local_address, loopback_like};
@@ -133,7 +134,7 @@ impl Supervisor {
         {
             ignore_other_machines(&socket, &self.sides.namespace)?;
         }
-        let owners = &self.sides.owners;
+        let (owners, mut sends) = (&self.sides.owners, false);
         for address in addresses {
             match (kind, address) {
                 (Kind::Unix, Address::Path(path)) => paths.push(path),
@@ -146,13 +147,46 @@ impl Supervisor {
                     }
                     match kind {
                         Kind::Tcp => owners.note_dialler(&socket).and(self.outbound.expect(to))?,
-                        _ => owners.note_sender(&socket).and(self.datagrams.expect(to))?,
+                        _ => self.datagrams.expect(to)?,
                     }
+                    sends = kind == Kind::Udp;
                 }
                 _ => {}
             }
         }
+        if sends {
+            self.prepare_sender(call, socket)?;
+        }
         Ok((!paths.is_empty()).then_some(Work::Reach(paths)))
+    }
+
+    /// A UDP socket's port must be free on the host too, or it would get what members send to a server there.
+    fn prepare_sender(&self, call: &Call, socket: Socket) -> io::Result<()> {
+        let (owner, address) = (owner_of(&socket)?, local_address(&socket)?);
+        let port = match address.port() {
+            0 => self.binder(call, socket, address).and_then(|(binder, socket)| {
+                self.datagrams.bind_implicitly(&socket, address, binder)
+            }),
+            port => Ok(port),
+        };
+        match port.map(|port| self.sides.owners.note_sender(port, owner)) {
+            // Another thread's call has been quicker.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            noted => noted,
+        }
+    }
+
+    /// A confined member's call is answered as its socket is bound, and the kernel ignores a second answer.
+    fn binder<'a>(
+        &'a self,
+        call: &'a Call,
+        socket: Socket,
+        address: SocketAddr,
+    ) -> io::Result<(Binder<'a>, Socket)> {
+        match self.confinement.may_have(call, Rules::Ports) {
+            true => Binder::caller(call, socket, address, &self.sides.namespace),
+            false => Ok((Binder::KEEPER, socket)),
+        }
     }
 
     fn bind(&self, call: &Call, address: SocketAddr) -> io::Result<Option<Work>> {
@@ -216,7 +250,6 @@ impl Supervisor {
         call.answer(outcome);
     }
 
-    /// A confined member's call has been answered by the end of this, and the kernel ignores a second answer.
     async fn bind_both_sides(
         &self,
         call: &Call,
@@ -224,14 +257,10 @@ impl Supervisor {
         socket: Socket,
         address: SocketAddr,
     ) -> io::Result<()> {
-        let namespace = &self.sides.namespace;
         if kind == Kind::Udp && address.ip().is_unspecified() {
-            ignore_other_machines(&socket, namespace)?;
+            ignore_other_machines(&socket, &self.sides.namespace)?;
         }
-        let (binder, socket) = match self.confinement.may_have(call, Rules::Ports) {
-            true => Binder::caller(call, socket, address, namespace)?,
-            false => (Binder::KEEPER, socket),
-        };
+        let (binder, socket) = self.binder(call, socket, address)?;
         match kind {
             Kind::Udp => self.datagrams.bind(&socket, address, binder).await,
             _ => self.inbound.bind(&socket, address, binder).await,

@@ -29,6 +29,8 @@ use super::sockets::{Flow, canonical, local_address, on_a_free_port, register, s
 const MOST_HELD: usize = 8 << 20;
 /// What holding a datagram takes besides its bytes.
 const OVERHEAD: usize = 256;
+/// No twin closes in an outage, when look-ups must not use up the host's ports.
+const MOST_PORTS_FOR_CLIENTS: usize = 2048;
 
 pub(super) struct Datagrams {
     sides: Arc<Sides>,
@@ -73,6 +75,27 @@ impl Datagrams {
     ) -> io::Result<()> {
         self.prune(Some(address.port())).await?;
         let _closed = self.closing.lock().await;
+        self.bind_with_twin(member, address, binder, usize::MAX).map(drop)
+    }
+
+    /// The same for a socket that is about to send or connect with no port. Gives that port.
+    pub(super) fn bind_implicitly(
+        &self,
+        member: &Socket,
+        address: SocketAddr,
+        binder: Binder<'_>,
+    ) -> io::Result<u16> {
+        self.bind_with_twin(member, address, binder, MOST_PORTS_FOR_CLIENTS)
+    }
+
+    /// With twins on `most_ports` already, the new one only shows that the host's port is free.
+    fn bind_with_twin(
+        &self,
+        member: &Socket,
+        address: SocketAddr,
+        binder: Binder<'_>,
+        most_ports: usize,
+    ) -> io::Result<u16> {
         let both_families = address.is_ipv6() && !member.only_v6()?;
         let claim = |address| Claim { address, both_families, is_bound: true };
         let bind_inside = |address: SocketAddr| {
@@ -88,17 +111,19 @@ impl Datagrams {
             .flatten()
             .any(|twin| twin.claim.address == address)
         {
-            return bind_inside(address);
+            return bind_inside(address).map(|()| address.port());
         }
-        let twin = on_a_free_port(address.port(), || {
+        let (socket, address) = on_a_free_port(address.port(), || {
             let socket = self.sides.twin(member, address)?;
             socket.set_reuse_address(member.reuse_address()?)?;
             let address = bind_outside(&socket, address)?;
             bind_inside(address)?;
-            self.open(socket, claim(address))
+            Ok((socket, address))
         })?;
-        twins.entry(twin.claim.address.port()).or_default().push(twin);
-        Ok(())
+        if twins.len() < most_ports {
+            twins.entry(address.port()).or_default().push(self.open(socket, claim(address))?);
+        }
+        Ok(address.port())
     }
 
     /// Prepares for a member's datagram to `to`, which must go outside if the socket there has closed.

@@ -11,7 +11,6 @@ use rustix::process::{Gid, getegid, geteuid, getgroups};
 use rustix::thread::set_thread_groups;
 use socket2::Socket;
 
-use super::sockets::local_address;
 use crate::user::User;
 
 /// Far more connections than can be waiting to be dialled.
@@ -47,14 +46,8 @@ impl Owners {
         User { uid, gid: self.groups.lock().get(&inode).copied().unwrap_or(self.usual.gid) }
     }
 
-    /// If it has no port, it gets the one that its call would have given it.
-    pub(super) fn note_sender(&self, member: &Socket) -> io::Result<()> {
-        if local_address(member)?.port() == 0 {
-            // That fails if another thread's call has been quicker.
-            _ = member.bind(&member.local_addr()?);
-        }
-        self.senders.lock().insert(local_address(member)?.port(), owner_of(member)?);
-        Ok(())
+    pub(super) fn note_sender(&self, port: u16, owner: User) {
+        self.senders.lock().insert(port, owner);
     }
 
     pub(super) fn sender(&self, port: u16) -> User {

@@ -28,6 +28,8 @@ def try_all(who):
                 socket().connect_ex(("127.0.0.1", allowed))
                 with socket(family, kind) as first, socket(family, kind) as second:
                     print(who, host, kind, port and port - allowed + 1, *(outcome(it.bind, (host, port)) for it in (first, second, first)))
+        with socket(family, SOCK_DGRAM) as sender, socket(family, SOCK_DGRAM) as dialler:
+            print(who, "unbound", *(outcome(it, (host, 9)) for it in (dialler.connect, lambda to: sender.sendto(b"x", to))))
     print(who, "agent", outcome(socket(AF_UNIX).connect, agent))
 
 def serve():
