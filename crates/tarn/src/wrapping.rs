@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rustix::process::{getpid, set_child_subreaper};
 use tarn_fuse::count_losses;
@@ -18,6 +19,19 @@ use crate::mount_point::{not_in_a_mount, open_directory};
 const OWN_FAILURE: i32 = 125;
 const CANNOT_RUN: i32 = 126;
 const NOT_FOUND: i32 = 127;
+
+/// The action for `SIGPIPE` that this program inherited. Rust changes it before `main`, and again for each child.
+static ON_BROKEN_PIPE: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = {
+    extern "C" fn note_inherited_action() {
+        // SAFETY: it ignores the signal, as Rust is about to.
+        ON_BROKEN_PIPE.store(unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) }, Relaxed);
+    }
+    note_inherited_action
+};
 
 pub(crate) struct Wrapper {
     /// "batch", "run" or "preload".
@@ -36,6 +50,13 @@ impl Wrapper {
     pub(crate) fn command(&self) -> Command {
         let mut command = Command::new(&self.words[0]);
         command.args(&self.words[1..]);
+        let restore = || {
+            // SAFETY: an inherited action runs no code.
+            unsafe { libc::signal(libc::SIGPIPE, ON_BROKEN_PIPE.load(Relaxed)) };
+            Ok(())
+        };
+        // SAFETY: it makes one system call.
+        unsafe { command.pre_exec(restore) };
         command
     }
 
