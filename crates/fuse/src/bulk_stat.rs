@@ -44,7 +44,7 @@ pub struct Stamp {
 /// The stamp of each of `paths` below `directory`, which must be in a mount of Tarn.
 ///
 /// It follows no symbolic link and crosses no mount point. A path gives `None` if it is absent, if a
-/// mount may hide it, if another mount may commit it late, or if the caller may not be allowed to see it.
+/// mount may hide it, if another mount may commit it late, if it lacks writes, or if the caller may not be allowed to see it.
 /// Paths in sorted order are the quickest.
 pub fn bulk_stat(directory: BorrowedFd<'_>, paths: &[&[u8]]) -> io::Result<Vec<Option<Stamp>>> {
     let mut stamps = Vec::with_capacity(paths.len());
@@ -91,8 +91,11 @@ pub(crate) async fn answer(
         Some(covered) => {
             let stats =
                 filesystem.inodes.stat_paths(directory, &paths, &covered.inodes, may_search);
-            let shown =
-                |(stat, path): (Option<_>, &&[u8])| stat.filter(|_| !covered.may_hide(path));
+            let shown = |(stat, path): (Option<Stat>, &&[u8])| {
+                stat.filter(|it| {
+                    !covered.may_hide(path) && !filesystem.handles.lacks_writes(it.ino)
+                })
+            };
             stats.await?.into_iter().zip(&paths).map(shown).collect()
         }
         None => vec![None; paths.len()],

@@ -26,6 +26,9 @@ impl Inodes {
 
     /// Lets `fill` copy what `party` may know into the replica, whose other methods must wait for it.
     pub fn fill_replica(&self, party: Party, fill: impl FnOnce(AtHand<'_>)) {
+        if self.context.mount.has_revived() {
+            self.context.update_losses();
+        }
         self.context.mount.peek(party, |peek| fill(AtHand { peek, open: &self.context.open }));
     }
 }
@@ -47,11 +50,12 @@ impl AtHand<'_> {
     }
 
     /// What `stat` shows of `ino`, unless it is an open file. Writes to one change no key, and a real `stat` of
-    /// one also brings the kernel's copy up to date.
+    /// one also brings the kernel's copy up to date. Nor may one that lacks writes be shown to whoever made them.
     pub fn stat(&mut self, ino: Ino) -> Option<Attributes> {
         let mut attributes = self.peek.read(|transaction| inode::load(transaction, ino))?;
         if attributes.kind != Kind::Directory {
-            return self.open.file(ino).is_none().then_some(attributes);
+            let is_plain = self.open.file(ino).is_none() && !self.open.losses.is_incomplete(ino);
+            return is_plain.then_some(attributes);
         }
         self.peek.read(|transaction| {
             // A directory's times take no lease, but they travel in the same batches as its names.
