@@ -4,7 +4,7 @@ Kind: broken-promise
 Needs: plain use, with no terminal; a race
 Promise: 147, and gate/README.md: a signal to the group reaches the command once.
 Cause: `has_reached` in crates/gate/src/witnesses.rs needs the wrapper and the witness to get equally many, but either's pending signals can merge. Read.
-Fix: have the witness take and count signals as they come, which narrows the race, or take the wrapper out of the group.
+Fix: take the command out of the group. Having the witness take signals as they come did not help.
 Seen: 3 of 3 runs; the control held in 1 of 1.
 """
 import collections
