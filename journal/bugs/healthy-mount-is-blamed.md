@@ -15,7 +15,7 @@ So this is [the known case of a shared address](../newcomers.md#what-is-left), a
 
 **Tests.** `a_newcomer_that_advertises_the_stewards_host_lapses_nobody` is expected to fail. `a_newcomer_on_another_host_lapses_no_half_open_steward` is the same scene without the trigger, and passes.
 
-## An isolated steward suspends a mount that has just joined again (open)
+## An isolated steward suspends a mount that has just joined again
 
 Seed 2027100259 at f13bc70f.
 
@@ -23,9 +23,12 @@ Seed 2027100259 at f13bc70f.
 
 **Cause.** `reason_to_evict` takes a fresh join as proof that the network works, and so suspends a mount that is still in arrears without asking `may_blame`. A second fault just after the join makes that untrue.
 
-**Fix.** None was tried. Asking `may_blame` there is the obvious one, but the others' wait for a mount that can dial and not answer must then be measured again.
+**Fix.** The short grace applies only if the steward has heard other mounts without a break for 0.2 s since the recall, or has no other to hear. Otherwise the mount gets a whole grace from its first such join.
+`may_blame` alone would not do: with three mounts it needs no witness, and a renewal counts as recent for 1.5 s.
 
-**Test.** `an_isolated_steward_does_not_blame_a_mount_that_has_just_joined_again` is expected to fail.
+**Cost.** If every other mount is quiet, one that can dial and not answer holds a lease up for a second longer.
+
+**Test.** `an_isolated_steward_does_not_blame_a_mount_that_has_just_joined_again`.
 
 ## A cut between the only two mounts that are awake
 

@@ -22,6 +22,7 @@ mod tests;
 mod watch;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use tarn_format::{Epoch, Head, LaneEnd, Levels, Member, Seat, Steward, WriterId};
@@ -34,7 +35,7 @@ use crate::message::Whereabouts;
 use crate::timing::{
     COMPLAINT, DESERTION, EXCHANGE, GRACE, HEARTBEAT, HICCUP, HOST_GRACE, IDLE_RENEWAL, LEASE,
     LINGER, PATIENCE, READ_LEASE, READ_LEASE_MAX, RENEWAL, RESPITE, SLOW_REQUEST, TRIP,
-    WELCOME_DEADLINE, drift_over,
+    WELCOME_DEADLINE, drift_over, recovery_allowance,
 };
 
 /// One mount's part in choosing a steward.
@@ -66,6 +67,8 @@ pub(crate) struct Election {
     /// How many links in a row have fallen silent after their welcome. If that keeps happening, this
     /// mount is probably stuck itself, and would depose each healthy steward in turn.
     silent_links: u32,
+    /// The last term that this mount has heard of, and how many have begun since it was welcomed in one.
+    terms: (Epoch, u32),
     /// As in the last [`Claim`] that won.
     failed_handovers: u32,
     /// After this time, the head that was last claimed may have stood for [`DESERTION`].
@@ -129,6 +132,10 @@ pub(crate) struct Facts {
     pub(crate) answered_at: Moment,
     /// Since when this process has been running without a pause.
     pub(crate) awake_since: Moment,
+    /// How much longer than usual it waits for a steward, since it is short of processor time itself.
+    pub(crate) allowance: Duration,
+    /// When it has lately been frozen.
+    pub(crate) freeze: Option<Range<Moment>>,
     pub(crate) read_lease_end: Moment,
 }
 
@@ -231,6 +238,8 @@ pub(crate) struct Claim {
     /// Whether the claimant was welcomed by the steward that it replaces. If not, that steward may have
     /// stood aside during its recovery, in vain.
     pub(crate) is_first_successor: bool,
+    /// How much longer than usual the others will wait for its recovery.
+    pub(crate) allowance: Duration,
     /// The steward that it replaces, if that had found itself unfit.
     pub(crate) relieved: Option<WriterId>,
     /// The claimant's id. A newcomer lists itself in the same swap, unless every seat is taken.
@@ -280,6 +289,7 @@ impl Election {
             reluctant_until: Moment::default(),
             relieves_until: Moment::default(),
             silent_links: 0,
+            terms: Default::default(),
             failed_handovers: 0,
             deserted_after: now,
             repolls_until: now,
@@ -318,6 +328,8 @@ impl Election {
         if self.link.as_ref().is_some_and(|link| facts.answered_at > link.began + HEARTBEAT) {
             self.silent_links = 0;
         }
+        let terms = self.terms.1 + u32::from(facts.epoch > self.terms.0);
+        self.terms = (facts.epoch, if facts.heard_at.is_some() { 0 } else { terms });
         match &self.phase {
             Phase::Following if needs_steward => self.begin_watching(facts.now),
             Phase::Watching(_) if !needs_steward => self.phase = Phase::Following,
@@ -430,7 +442,8 @@ impl Election {
         let reluctance = if is_reluctant { READ_LEASE } else { Duration::ZERO };
         // The steward's swaps may be as slow as this mount's reads.
         let slowness = if self.read_took < SLOW_REQUEST { Duration::ZERO } else { self.read_took };
-        let grounds = watch.grounds(facts, &self.address, reluctance + 2 * slowness);
+        let allowance = watch.allowance(facts, self.terms.1);
+        let grounds = watch.grounds(facts, &self.address, reluctance + 2 * slowness, allowance);
         let steward = (head.steward.as_ref())
             .map(|steward| Whereabouts { epoch: head.epoch, address: steward.address.clone() });
         let is_unattended = steward.is_none()
@@ -479,6 +492,7 @@ impl Election {
             return self.next_read_at = self.read_at + TRIP;
         }
         self.next_read_at = self.next_read_at.min(self.read_at + EXCHANGE);
+        self.watch().into_iter().for_each(|it| it.note_refusal(ended.steward.epoch));
         // Only a newcomer that programs are waiting for acts on what its machine shows. For a running mount haste would
         // gain little, since without the sentinel's word writes must wait out the old read leases anyway.
         if let Phase::Watching(watch) = &self.phase
@@ -530,6 +544,7 @@ impl Election {
             silent_since: watch.began().min(facts.answered_at + HEARTBEAT).max(facts.awake_since),
             failed_handovers: if undoes_handover { self.failed_handovers + 1 } else { 0 },
             is_first_successor: told.is_some(),
+            allowance: recovery_allowance(head.members.len(), self.terms.1 + 1),
             relieved: predecessor.filter(|_| facts.now < self.relieves_until),
             writer,
             first_new_writer,
@@ -581,8 +596,8 @@ impl Election {
         let is_stuck = |link: &Link| match facts.heard_at {
             // A new link would excuse a stuck mount from all that it has been asked, so that each of many
             // would hold the others up in its turn.
-            Some(heard_at) if facts.is_stuck => facts.now - heard_at > HOST_GRACE,
-            Some(heard_at) => facts.now - heard_at > PATIENCE,
+            Some(heard_at) if facts.is_stuck => facts.now - heard_at > HOST_GRACE + facts.allowance,
+            Some(heard_at) => facts.now - heard_at > PATIENCE + facts.allowance,
             None => facts.now - link.began > WELCOME_DEADLINE,
         };
         steward.epoch >= facts.epoch

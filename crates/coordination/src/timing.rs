@@ -88,6 +88,8 @@ pub(crate) const DESERTION: Duration = IDLE_RENEWAL.saturating_add(scaled(RESPIT
 pub(crate) const HOST_GRACE: Duration = scaled(GRACE, 2, 1);
 /// How long a mount that a steward has accepted waits for its welcome before it dials again.
 pub(crate) const WELCOME_DEADLINE: Duration = scaled(LEASE, 1, 2);
+/// The most that is added to any of those waits, for mounts that are short of processor time or for a recovery.
+pub(crate) const ALLOWANCE_MAX: Duration = LONG_READ_LEASE_MAX.saturating_sub(READ_LEASE);
 
 // Handing over.
 
@@ -191,6 +193,13 @@ pub(crate) const CLOSE_DEADLINE: Duration = scaled(LEASE, 2, 1);
 /// Like [`DRIFT`], for a read lease of any length. It is the same for all that the head need not tell of.
 pub(crate) fn drift_over(read_lease: Duration) -> Duration {
     if read_lease > READ_LEASE_MAX { read_lease / 32 } else { DRIFT }
+}
+
+/// How much longer than usual a new steward of so many `members` may let the head stand, if so many `terms` have begun since
+/// one last welcomed anybody. Its successor would have the same recovery to make, so that wait must grow until it is enough.
+pub(crate) fn recovery_allowance(members: usize, terms: u32) -> Duration {
+    let for_crowd = TRIP / 2 * (members as u32).saturating_sub(32);
+    (for_crowd + READ_LEASE * terms.saturating_sub(2)).min(ALLOWANCE_MAX)
 }
 
 const fn scaled(unit: Duration, times: u64, parts: u64) -> Duration {

@@ -28,6 +28,7 @@ mod selection;
 mod slow_stores;
 mod stalls;
 mod standing_aside;
+mod starvation;
 mod tokens;
 
 use std::sync::Arc;

@@ -10,7 +10,7 @@ use crate::MountError;
 use crate::head::Versioned;
 use crate::timing::{
     EXCHANGE, FIRST_CONTACT, FLUSH, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE,
-    PATIENCE, POLLING_PATIENCE, READ_LEASE, RESPITE, TRIP,
+    PATIENCE, POLLING_PATIENCE, READ_LEASE, RESPITE, TRIP, recovery_allowance,
 };
 
 /// The store's clock counts whole seconds.
@@ -30,6 +30,8 @@ pub(super) struct Watch {
     connected_in: Epoch,
     /// Whether its machine has taken one.
     has_knocked: bool,
+    /// The last term whose steward has refused one.
+    refused_in: Epoch,
     /// How often the present steward has renewed the head since it was first heard of.
     renewals: u32,
     /// When this mount saw the renewal that showed the steward to be alive.
@@ -59,6 +61,7 @@ impl Watch {
             connected_at: None,
             connected_in: Epoch::default(),
             has_knocked: false,
+            refused_in: Epoch::default(),
             renewals: 0,
             revived_at: now,
         }
@@ -86,6 +89,10 @@ impl Watch {
 
     pub(super) fn note_knock(&mut self) {
         self.has_knocked = true;
+    }
+
+    pub(super) fn note_refusal(&mut self, epoch: Epoch) {
+        self.refused_in = epoch;
     }
 
     pub(super) fn is_store_failing(&self) -> bool {
@@ -129,12 +136,30 @@ impl Watch {
         self.sighting = Some(seen);
     }
 
+    /// How much longer than usual the steward may be silent, since whatever holds it up would hold up a successor too.
+    /// `terms` is as in [`recovery_allowance`].
+    pub(super) fn allowance(&self, facts: &Facts, terms: u32) -> Duration {
+        let open = self.sighting.as_ref().filter(|it| it.current.head.epoch > self.refused_in);
+        let Some(seen) = open else { return Duration::ZERO };
+        let head = &seen.current.head;
+        let for_starvation = match facts.allowance {
+            Duration::ZERO => Duration::ZERO,
+            own => own.max(head.long_read_lease().saturating_sub(READ_LEASE)),
+        };
+        let for_recovery = match facts.read_lease_max {
+            Some((welcomed_in, _)) if welcomed_in == head.epoch => Duration::ZERO,
+            _ => recovery_allowance(head.members.len(), terms),
+        };
+        for_starvation.max(for_recovery).max(seen.allowance_for_freeze(facts))
+    }
+
     /// Why the mount at `address` should take over now, if it should.
     pub(super) fn grounds(
         &self,
         facts: &Facts,
         address: &str,
         reluctance: Duration,
+        allowance: Duration,
     ) -> Option<Succession> {
         let (now, seen) = (facts.now, self.sighting.as_ref()?);
         let (head, age) = (&seen.current.head, seen.age(now));
@@ -179,7 +204,7 @@ impl Watch {
         let is_dead = match urged_since {
             Some(since) => {
                 now - seen.first_seen.max(answering_since).max(since)
-                    >= PATIENCE + deference + reluctance
+                    >= PATIENCE + deference + reluctance + allowance
             }
             // A renewal that is overdue is sent as soon as the store is back.
             None => {
@@ -285,6 +310,18 @@ impl Watch {
 }
 
 impl Sighting {
+    /// If the head has stood throughout this mount's freeze, all were frozen, and the rest may be about to wake. Going on without
+    /// a change's maker and its keeper could lapse them. So they are waited for, while their write leases last.
+    fn allowance_for_freeze(&self, facts: &Facts) -> Duration {
+        let Some(freeze) = &facts.freeze else { return Duration::ZERO };
+        let length = freeze.end - freeze.start;
+        let has_stood = self.age.is_some_and(|age| age + 2 * AGE_ERROR >= facts.now - freeze.start);
+        match has_stood && facts.answered_at < freeze.end {
+            true => (length * 3 / 2).min(LEASE.saturating_sub(length)),
+            false => Duration::ZERO,
+        }
+    }
+
     /// The head's age by the store's clock, but no more than this mount has seen for itself. If a
     /// store whose clocks disagree were simply believed, mounts would depose each other for ever.
     fn age(&self, now: Moment) -> Duration {

@@ -21,6 +21,7 @@ const HEARTBEAT: Heartbeat = Heartbeat {
     hears_steward: false,
     grants_settled: 5,
     is_starved: true,
+    allowance_ms: None,
 };
 
 pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };

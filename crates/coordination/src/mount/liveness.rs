@@ -8,6 +8,7 @@ use std::time::Duration;
 use tarn_host::Moment;
 use tokio::time::timeout;
 
+use super::delays::Delays;
 use crate::election::Facts;
 use crate::message::{Heartbeat, Inbox, Receiver, Sender, ToMount, ToSteward};
 use crate::timing::{
@@ -41,6 +42,7 @@ pub(super) struct Liveness {
     /// When this process last woke from a pause, during which the steward may have been paused too.
     woke_at: Moment,
     starved_until: Moment,
+    delays: Delays,
 }
 
 struct Contact {
@@ -96,6 +98,7 @@ impl Liveness {
             regained_at: Moment::default(),
             woke_at: Moment::default(),
             starved_until: Moment::default(),
+            delays: Delays::default(),
         }
     }
 
@@ -151,8 +154,9 @@ impl Liveness {
         self.gave_up_at.is_some_and(|at| at > self.regained_at && now - at <= OPERATION_DEADLINE)
     }
 
-    /// A timer has gone off late.
-    pub(super) fn note_starvation(&mut self, now: Moment) {
+    /// A timer that was `due` has gone off late.
+    pub(super) fn note_starvation(&mut self, due: Moment, now: Moment) {
+        self.delays.note(due, now);
         self.starved_until = now + LINGER;
     }
 
@@ -230,12 +234,14 @@ impl Liveness {
 
     /// The heartbeat to send now.
     pub(super) fn heartbeat(&self, now: Moment) -> Heartbeat {
+        let allowance = self.delays.allowance(now);
         Heartbeat {
             sent: now.0,
             in_use: self.is_in_use(now),
             hears_steward: self.contact.as_ref().is_none_or(|contact| contact.hears_steward(now)),
             grants_settled: self.contact.as_ref().map_or(0, |contact| contact.grants_settled),
             is_starved: now < self.starved_until,
+            allowance_ms: Some(allowance.as_millis() as u32).filter(|it| *it > 0),
         }
     }
 
@@ -289,7 +295,8 @@ impl Liveness {
     /// Whether the steward has been answering. If not, this mount may soon be suspended, so it
     /// makes no more changes and stores those that it has made at once.
     pub(super) fn is_in_touch(&self, now: Moment) -> bool {
-        self.answered_for().is_some_and(|sent| now - sent < self.interval(now) + HICCUP)
+        let patience = self.interval(now) + HICCUP + self.delays.allowance(now);
+        self.answered_for().is_some_and(|sent| now - sent < patience)
     }
 
     /// Whether the steward is giving this mount all that it should.
@@ -365,6 +372,8 @@ impl Liveness {
             heard_at: self.contact.as_ref().map(|contact| contact.heard_at),
             answered_at: self.answered_at,
             awake_since: self.awake_since(now),
+            allowance: self.delays.allowance(now),
+            freeze: self.delays.freeze(now),
             read_lease_end: self.read_lease_end,
             ..Facts::default()
         }

@@ -182,7 +182,7 @@ impl Supervisor {
                 self.request = Some(swap.boxed());
             }
             Action::Cancel => self.request = None,
-            Action::Dial(steward) => self.dial(steward),
+            Action::Dial(steward) => self.dial(steward, READ_LEASE + facts.allowance),
             Action::TakeOffice { claim, current, sent } => self.take_office(claim, *current, sent),
             Action::LeaveOffice => self.steward = None,
             Action::Disconnect => {
@@ -207,11 +207,11 @@ impl Supervisor {
         }
     }
 
-    fn dial(&mut self, Whereabouts { epoch, address }: Whereabouts) {
+    fn dial(&mut self, Whereabouts { epoch, address }: Whereabouts, patience: Duration) {
         let is_mounting = self.shared.liveness.lock().is_mounting();
         self.start_link(epoch, address.clone(), async move |shared, link_number| {
             let dialled =
-                timeout(READ_LEASE, shared.setup.network.dial(&address, Channel::Control));
+                timeout(patience, shared.setup.network.dial(&address, Channel::Control));
             let knock = async {
                 sleep(KNOCK).await;
                 if is_mounting && shared.setup.network.knock(&address).await.is_ok() {
@@ -303,7 +303,11 @@ impl Supervisor {
         self.link = Some((number, task));
     }
 
+    /// A mount that has slept backs off only for a while, since its programs' calls have deadlines.
     fn precedence(&self) -> Precedence {
-        if self.shared.liveness.lock().is_newcomer() { Precedence::Last } else { Precedence::First }
+        let facts = self.shared.liveness.lock().facts(self.shared.setup.host.now());
+        let is_awaited = facts.in_use_since.is_some_and(|since| facts.now - since > COMPLAINT)
+            && self.shared.state.read().has_woken();
+        if facts.is_mounting && !is_awaited { Precedence::Last } else { Precedence::First }
     }
 }

@@ -1,5 +1,7 @@
 //! When the steward renews the head, what it writes there, and when it may act against another mount.
 
+use std::time::Duration;
+
 use tarn_format::{Epoch, Head, WriterId};
 
 use super::peer::{Peer, Standing};
@@ -107,6 +109,7 @@ impl Steward {
     }
 
     fn situation(&self) -> Situation {
+        let for_recovery = self.recovery.as_ref().map_or(Duration::ZERO, |it| it.allowance);
         Situation {
             now: self.now,
             succession: self.succession,
@@ -114,6 +117,7 @@ impl Steward {
             is_first_successor: self.recovery.as_ref().is_some_and(|it| it.is_first_successor),
             holds_others_up: self.holds_others_up(),
             has_bad_links: self.fitness.has_bad_links(),
+            allowance: for_recovery.max(self.renewal.allowance()),
         }
     }
 
@@ -139,7 +143,8 @@ impl Steward {
         let Some(host) = self.peers.host.and_then(|host| self.peers.get(host)) else {
             return false;
         };
-        let waited = |since| self.renewal.watched(self.now, since);
+        let allowance = self.renewal.allowance();
+        let waited = |since| self.renewal.watched(self.now, since).saturating_sub(allowance);
         let is_stuck = match host.standing {
             // Until the steward's own mount has joined, no mount is served, so that wait counts
             // too.

@@ -91,15 +91,10 @@ impl Steward {
     }
 
     fn reason_to_evict(&mut self, writer: WriterId) -> Option<&'static str> {
-        let peer = &self.peers[writer];
-        let is_late = |since| self.renewal.watched(self.now, since) > timing::HICCUP;
-        if peer.in_arrears_since.is_some()
-            && !peer.is_yielding
-            && peer.recalled_at().is_some_and(is_late)
-        {
-            // The mount has just joined again, so neither the network nor the steward is at fault.
+        if self.dials_and_does_not_answer(writer) {
             return Some("it joined again, and still did not give back a lease");
         }
+        let peer = &self.peers[writer];
         // With fewer, the quorum check asks nobody, and so would not show that this steward is cut off.
         let has_witness = || self.peers.rivals(self.succession).count() >= 2;
         let grace = match (&self.recovery, self.succession) {
@@ -134,6 +129,21 @@ impl Steward {
             None => return None,
         };
         self.may_blame().then_some(reason)
+    }
+
+    /// Each join restarts a mount's grace. So one that has joined with a recall unanswered gets less, unless this steward
+    /// may have been cut off since.
+    fn dials_and_does_not_answer(&mut self, writer: WriterId) -> bool {
+        let peer = &self.peers[writer];
+        let arrears = peer.in_arrears_since.zip(peer.recalled_at()).filter(|_| !peer.is_yielding);
+        let Some((first_joined, recalled)) = arrears else { return false };
+        let has_had =
+            |time, since| self.renewal.watched(self.now, since) > time + self.renewal.allowance();
+        let heard = &self.peers.heard_throughout;
+        let was_in_reach = heard.end - heard.start.max(recalled) > timing::KNOCK
+            || self.peers.rivals(self.succession).next().is_none();
+        has_had(timing::HICCUP, recalled)
+            && (was_in_reach || (has_had(timing::GRACE, first_joined) && self.may_blame()))
     }
 
     /// The others need not wait for a mount that has lapsed, or whose sentinel has dropped its pages, to fall silent.

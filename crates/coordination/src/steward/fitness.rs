@@ -157,7 +157,8 @@ impl Fitness {
         }
         let is_slow_since = |since: Moment| {
             let from = if is_log_swamped { Some(since) } else { renewal.swap_sent_at() };
-            from.is_some_and(|from| renewal.watched(now, from.max(since)) >= SLOW_REQUEST)
+            let slow = SLOW_REQUEST + renewal.allowance();
+            from.is_some_and(|from| renewal.watched(now, from.max(since)) >= slow)
         };
         let is_excused = now < self.excused_until;
         // The one troubled link may be its predecessor's.

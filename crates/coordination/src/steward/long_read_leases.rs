@@ -1,4 +1,4 @@
-//! Lengthening read leases on a store so slow that the usual ones would run out before their swap returns.
+//! Lengthening read leases where the store, or the mounts, are so slow that the usual ones would run out on their way.
 //!
 //! A successor must know how long to wait, and so a swap gives only as long a read lease as its own head
 //! allows. Each head also covers what is left of the read leases that earlier ones gave.
@@ -20,6 +20,8 @@ pub(super) struct LongReadLeases {
     current: Duration,
     /// When the last of the long ones ends, whichever steward gave it.
     end: Moment,
+    /// As in [`super::peers::Peers::allowance`].
+    pub(super) allowance: Duration,
 }
 
 impl LongReadLeases {
@@ -27,7 +29,8 @@ impl LongReadLeases {
     pub(super) fn new(head: &Head, sent: Moment, now: Moment) -> Self {
         let inherited = head.long_read_lease();
         let end = sent + inherited + drift_over(inherited);
-        let mut leases = Self { took: [inherited; 2], current: READ_LEASE, end };
+        let mut leases =
+            Self { took: [inherited; 2], current: READ_LEASE, end, allowance: Duration::ZERO };
         leases.note_latency(now - sent);
         leases.note_swap(head, sent);
         leases
@@ -56,9 +59,10 @@ impl LongReadLeases {
     }
 
     fn needed(&self) -> Duration {
-        match self.took[0].min(self.took[1]) {
+        let for_store = match self.took[0].min(self.took[1]) {
             took if took < SLOW_REQUEST => READ_LEASE,
-            took => (took * SWAPS_PER_READ_LEASE).min(LONG_READ_LEASE_MAX),
-        }
+            took => took * SWAPS_PER_READ_LEASE,
+        };
+        for_store.max(READ_LEASE + self.allowance).min(LONG_READ_LEASE_MAX)
     }
 }

@@ -349,6 +349,7 @@ impl Steward {
 
     /// Takes from `message` what it shows of its sender and its link, before acting on it.
     fn hear(&mut self, writer: WriterId, message: ToSteward) -> Result<(), End> {
+        self.peers.note_heard(self.now, writer);
         let peer = &mut self.peers[writer];
         match message {
             // Its sender may not be hearing this steward, so this is no support in a quorum check.
@@ -368,6 +369,7 @@ impl Steward {
     }
 
     fn advance(&mut self) -> Result<(), End> {
+        self.renewal.allow(self.peers.allowance());
         self.broadcast_new_roster();
         if self.handover.has_successor() {
             self.advance_leases();

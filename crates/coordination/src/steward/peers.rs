@@ -1,7 +1,8 @@
 //! Every writer that the steward lists.
 
 use std::collections::BTreeMap;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
+use std::time::Duration;
 
 use tarn_format::{Seat, WriterId};
 use tarn_host::Moment;
@@ -20,6 +21,8 @@ pub(super) struct Peers {
     pub(super) revivable: Vec<WriterId>,
     /// When a quorum check last found that enough mounts hear this steward.
     pub(super) supported_at: Moment,
+    /// The last stretch of time in which messages from other mounts kept arriving, so that this steward was not cut off.
+    pub(super) heard_throughout: Range<Moment>,
     /// When all deferred messages were last sent.
     flushed_at: Moment,
 }
@@ -32,6 +35,7 @@ impl Peers {
             host,
             revivable: Vec::new(),
             supported_at: Moment::default(),
+            heard_throughout: Range::default(),
             flushed_at: Moment::default(),
         }
     }
@@ -105,6 +109,25 @@ impl Peers {
     /// Machines that have vanished stay listed for a write lease, and could soon outnumber the living.
     pub(super) fn is_written_off(&self, peer: &Peer) -> bool {
         self.supported_at - peer.heard_at > timing::LINGER
+    }
+
+    /// How much longer than usual every wait is, since the mounts are short of processor time. That takes the steward's own and most
+    /// of them all. Otherwise the healthy ones do better to replace this steward, or to go on without the rest.
+    pub(super) fn allowance(&self) -> Duration {
+        let asked = |peer: &Peer| peer.heartbeat.and_then(|(it, _)| it.allowance_ms);
+        let host = self.host.and_then(|host| self.get(host));
+        let Some(own) = host.and_then(asked) else { return Duration::ZERO };
+        let others = self.others().filter(|peer| peer.is_live()).map(asked);
+        let mut all = Vec::from_iter(others.map(Option::unwrap_or_default).chain([own]));
+        all.sort_unstable();
+        Duration::from_millis(all[(all.len() - 1) / 2].into()).min(timing::ALLOWANCE_MAX)
+    }
+
+    pub(super) fn note_heard(&mut self, now: Moment, writer: WriterId) {
+        if !self.is_host(writer) {
+            let Range { start, end } = self.heard_throughout;
+            self.heard_throughout = if now - end > timing::EXCHANGE { now } else { start }..now;
+        }
     }
 
     /// Once one stuck mount is holding something up, all the stuck get their grace together. Each would

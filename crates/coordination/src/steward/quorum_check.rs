@@ -41,6 +41,8 @@ pub(super) struct Situation {
     pub(super) holds_others_up: bool,
     /// As in [`super::fitness::Fitness`].
     pub(super) has_bad_links: bool,
+    /// How much longer than usual the others take to replace it.
+    pub(super) allowance: Duration,
 }
 
 impl QuorumCheck {
@@ -160,6 +162,6 @@ impl Situation {
     /// How long the steward must stand aside for another mount to notice.
     fn abstention(self, peers: &Peers) -> Duration {
         let are_alert = self.is_recovering || peers.rivals(self.succession).all(Peer::is_in_use);
-        if are_alert { timing::ABSTENTION } else { timing::IDLE_ABSTENTION }
+        self.allowance + if are_alert { timing::ABSTENTION } else { timing::IDLE_ABSTENTION }
     }
 }

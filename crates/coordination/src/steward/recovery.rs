@@ -24,6 +24,8 @@ pub(super) struct Recovery {
     silent_since: Moment,
     /// As in [`Claim`].
     pub(super) is_first_successor: bool,
+    /// As in [`Claim`].
+    pub(super) allowance: Duration,
     /// As in [`Claim`]. Its links may be bad, so the others do not wait long for it to join.
     pub(super) relieved: Option<WriterId>,
     /// When another mount last joined, or answered its summons.
@@ -38,13 +40,14 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub(super) fn new(now: Moment, claim: Claim, first_newcomer: WriterId) -> Self {
-        let Claim { silent_since, is_first_successor, relieved, .. } = claim;
+        let Claim { silent_since, is_first_successor, allowance, relieved, .. } = claim;
         let (durable, offers, memoirs) = Default::default();
         Self {
             began: now,
             first_newcomer,
             silent_since,
             is_first_successor,
+            allowance,
             relieved,
             last_answered_at: None,
             has_been_in_doubt: false,

@@ -70,7 +70,16 @@ impl Renewal {
     /// How much longer than usual the read leases are that the last swap gives. Every wait for a silent
     /// mount is that much longer too.
     pub(super) fn slowness(&self) -> Duration {
-        self.long_read_leases.current() - timing::READ_LEASE
+        (self.long_read_leases.current() - timing::READ_LEASE).max(self.allowance())
+    }
+
+    /// As in [`super::peers::Peers::allowance`].
+    pub(super) fn allowance(&self) -> Duration {
+        self.long_read_leases.allowance
+    }
+
+    pub(super) fn allow(&mut self, allowance: Duration) {
+        self.long_read_leases.allowance = allowance;
     }
 
     /// Whether a mount that has been silent for its grace was so already when the last swap was sent.
@@ -179,8 +188,8 @@ impl Renewal {
             return;
         };
         let left_of = |term: Duration| (self.renewed_at + term - arrived).min(term);
-        let is_stalling =
-            peer.recalled_at().is_some_and(|since| now - since > timing::RECALL_PATIENCE);
+        let patience = timing::RECALL_PATIENCE + self.allowance() / 4;
+        let is_stalling = peer.recalled_at().is_some_and(|since| now - since > patience);
         if is_stalling {
             let writer = peer.record.writer;
             tracing::debug!(%writer, "withholding a read lease until a recall is answered");

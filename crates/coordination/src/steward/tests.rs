@@ -59,6 +59,7 @@ impl Rig {
             inherited_read_lease: BEGAN,
             silent_since: Moment::default(),
             failed_handovers: 0,
+            allowance: Duration::ZERO,
             is_first_successor: true,
             relieved: None,
             writer: Some(HOST),
@@ -97,6 +98,7 @@ impl Rig {
             hears_steward: true,
             grants_settled: 0,
             is_starved: false,
+            allowance_ms: None,
         }
     }
 

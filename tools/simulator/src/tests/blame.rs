@@ -64,7 +64,6 @@ fn a_cut_between_two_mounts_costs_only_time_while_the_third_is_dormant() {
 }
 
 #[test]
-#[should_panic(expected = "an open bug")]
 fn an_isolated_steward_does_not_blame_a_mount_that_has_just_joined_again() {
     for seed in 0..8 {
         let plan = Plan { network_delay_max_ms: 10, ..Plan::calm() };
@@ -83,6 +82,11 @@ fn an_isolated_steward_does_not_blame_a_mount_that_has_just_joined_again() {
             };
             join(asker.call(Call::SetMode(file, 0)), faults).await.0.unwrap();
         });
-        assert_eq!(outcome.mentions("still did not give back a lease"), 0, "an open bug");
+        assert_eq!(
+            outcome.mentions("still did not give back a lease"),
+            0,
+            "{}",
+            outcome.transcript()
+        );
     }
 }

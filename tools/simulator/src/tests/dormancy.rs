@@ -160,3 +160,15 @@ fn a_mount_that_has_overslept_fails_at_once_and_writes_nothing() {
         assert!(has_ended);
     }
 }
+
+#[test]
+fn a_mount_wakes_in_time_though_the_store_rejects_nine_writes_in_ten() {
+    for seed in 0..40 {
+        simulate(&Plan::calm(), seed, async |world| {
+            let client = mount(world).await;
+            put_to_sleep(&client).await;
+            world.bucket.outages.lock().push((None, Outage::WriteStorm));
+            assert!(client.call(Call::Stat(Ino::ROOT)).await.is_ok(), "seed {seed}");
+        });
+    }
+}

@@ -61,6 +61,14 @@ fn random_work_survives_a_freeze_of_the_steward_with_one_or_all_others() {
     assert!(salvages > 0);
 }
 
+#[test]
+fn a_freeze_of_all_mounts_lapses_none_though_they_wake_seconds_apart() {
+    for seed in 0..40 {
+        let outcome = freeze(seed, 0, 4, 10_000, false);
+        assert_eq!(outcome.mentions("has lapsed"), 0, "seed {seed}: {}", outcome.transcript());
+    }
+}
+
 /// Neither has stored anything, and each has built on the other's change.
 #[test]
 fn a_steward_and_its_deputy_that_carry_each_others_changes_both_resume() {
