@@ -118,7 +118,7 @@ impl Follower {
         let mut applied_until = Instant::now();
         let began = applied_until;
         loop {
-            self.note_kept(lookout.told_until());
+            self.note_kept(&lookout);
             let has_moves = !self.replay.untold_moves.lock().is_empty();
             if self.raised.is_empty() && self.batches.is_empty() && !has_moves {
                 tokio::select! {
@@ -131,7 +131,7 @@ impl Follower {
             if self.is_feed_paused {
                 lookout.note_change();
             }
-            self.note_kept(lookout.told_until());
+            self.note_kept(&lookout);
             match self.table {
                 Some(_) => sleep(ROUND_INTERVAL).await,
                 None if lookout.has_suspects() => {

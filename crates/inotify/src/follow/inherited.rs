@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::Follower;
 use super::new_watches::REACTION_TIME;
-use crate::lookout::Discovery;
+use crate::lookout::{Discovery, Lookout};
 
 #[derive(Clone, Copy)]
 pub(super) struct Inherited {
@@ -18,8 +18,9 @@ pub(super) struct Inherited {
 }
 
 impl Follower {
-    /// Records for an heir what is kept, given that no watch can have missed what came before `told_until`.
-    pub(super) fn note_kept(&mut self, told_until: Instant) {
+    /// Records for an heir what is kept, or would be if it came during a replacement.
+    pub(super) fn note_kept(&mut self, lookout: &Lookout) {
+        let told_until = lookout.told_until();
         let is_watched = self.table.is_some();
         self.inherited
             .take_if(|it| it.at < told_until && (!is_watched || it.at.elapsed() > REACTION_TIME));
@@ -27,6 +28,7 @@ impl Follower {
         let has_others = unheard || self.batches.iter().any(|(_, is_own)| !is_own);
         let own = self.raised.start_after(self.inherited.map(|it| it.at));
         let arrived = own.into_iter().chain(has_others.then_some(told_until)).min();
+        let arrived = arrived.or(lookout.has_suspects().then(Instant::now));
         let arrived = arrived.map(|at| SystemTime::now() - at.elapsed());
         self.replay.told.lock().note_kept(arrived, self.inherited.map(|it| it.since));
     }

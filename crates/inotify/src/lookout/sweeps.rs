@@ -37,6 +37,7 @@ impl Sweeps {
     /// Has one begin at once, since a predecessor's callers may have watches.
     pub(super) fn inherit(&mut self, now: Instant) {
         (self.owed, self.rests_until) = (Some((now, now)), now);
+        self.note_callers(now);
     }
 
     pub(super) fn is_owed(&self) -> bool {
