@@ -74,6 +74,8 @@ pub enum Section {
     Sighting = 32,
     /// A process that has read uncommitted writes of others, by the inode and the process.
     Witness = 37,
+    /// The request that one of the latest inodes was made for, by that inode.
+    Making = 38,
     /// Whether a file that has lost writes has been written afresh, by its inode.
     Loss = 40,
     /// Which versions of a file lack writes that are staged or lost, by its inode.

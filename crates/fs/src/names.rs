@@ -12,6 +12,7 @@ use crate::commit::{Collected, Commits};
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::require_room_in_index;
+use crate::makings::Makings;
 use crate::open::Slot;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
@@ -46,6 +47,8 @@ pub struct Names {
     quotas: Arc<Quotas>,
     commits: Arc<Commits>,
     rebuildable: Arc<Rebuildable>,
+    /// What an heir must know of the latest.
+    pub makings: Makings,
 }
 
 impl Names {
@@ -55,7 +58,8 @@ impl Names {
         commits: Arc<Commits>,
         rebuildable: Arc<Rebuildable>,
     ) -> Self {
-        Self { context, quotas, commits, rebuildable }
+        let makings = Makings::new(context.open.estate.clone());
+        Self { context, quotas, commits, rebuildable, makings }
     }
 
     /// What `name` refers to in `parent`.
@@ -152,7 +156,18 @@ impl Names {
         node: &NewNode,
         finish: fn(&mut Transaction<'_>, Stat) -> Result<T>,
     ) -> Result<T> {
-        let key = inode::entry_key(parent, name)?;
+        let (making, key) = (self.makings.take_announced(), inode::entry_key(parent, name)?);
+        if let Some(making) = making.filter(|it| it.is_in_doubt) {
+            // The last daemon may not have had its second copy yet.
+            Box::pin(self.context.mount.store_changes()).await?;
+            let find = self.context.inspect(|transaction| {
+                let entry = transaction.get::<Entry>(&key)?;
+                let made = entry.filter(|it| self.makings.is_for(it.ino, making));
+                let stat = self.context.stat_in(transaction, made.ok_or(Errno(libc::EIO))?.ino)?;
+                finish(transaction, stat)
+            });
+            return Box::pin(find).await;
+        }
         self.context
             .change(|transaction, now| {
                 let directory = inode::load_directory(transaction, parent)?;
@@ -162,6 +177,7 @@ impl Names {
                 require_room_in_index(transaction)?;
                 self.quotas.admit_inode(transaction)?;
                 let ino = transaction.new_ino().ok_or(Errno(libc::ENOSPC))?;
+                self.makings.note(ino, making);
                 let is_directory = node.kind == Kind::Directory;
                 let set_gid = directory.mode & libc::S_ISGID as u16;
                 let attributes = Attributes {

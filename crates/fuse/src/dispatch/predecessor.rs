@@ -1,7 +1,7 @@
 //! The requests that an heir cannot simply carry out.
 //!
 //! The kernel sends again all that the last daemon had read and not answered. If that was killed, a change among them
-//! may have taken effect, so it fails. So does whatever comes through a handle that has [failed](Failure) with a daemon.
+//! may have taken effect, so it fails, unless it is known to have made a name. So does whatever comes through a handle that has [failed](Failure) with a daemon.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
-use tarn_fs::{Errno, Handle, Result};
+use tarn_fs::{CallerId, Errno, Handle, Making, Result};
 use tarn_linux::request::Request;
 use tarn_linux::threads::Thread;
 use tokio::time::sleep;
@@ -159,7 +159,24 @@ impl Dispatcher {
     pub(super) fn admit_as_heir(self: &Arc<Self>, request: &Request<'_>) -> Result<()> {
         let is_refused = request.is_resent() && !self.may_repeat(request)
             || !self.predecessor.failures.is_empty() && self.meets_failure(request);
-        if is_refused && !self.is_saved(request) { Err(Errno(libc::EIO)) } else { Ok(()) }
+        if is_refused && !self.is_saved(request) {
+            return Err(Errno(libc::EIO));
+        }
+        if matches!(request.kind(), Ok(FUSE_CREATE | FUSE_MKDIR | FUSE_MKNOD | FUSE_SYMLINK)) {
+            let making =
+                Making { request: request.first_id(), is_in_doubt: self.is_in_doubt(request) };
+            let makings = &self.adapter.cache.filesystem.names.makings;
+            makings.announce(CallerId(request.thread().0), making);
+        }
+        Ok(())
+    }
+
+    /// Whether a daemon that has been killed may have begun `request`.
+    fn is_in_doubt(&self, request: &Request<'_>) -> bool {
+        let Predecessor { record, untouched, .. } = &self.predecessor;
+        let (makings, id) = (&self.adapter.cache.filesystem.names.makings, request.first_id());
+        request.is_resent()
+            && (makings.was_begun(id) || !record.is_drained && !untouched.lock().contains(&id))
     }
 
     /// Whether `request` is a piece of a `write` that an earlier daemon has saved, and so has only to be confirmed.
@@ -173,15 +190,17 @@ impl Dispatcher {
     }
 
     fn may_repeat(self: &Arc<Self>, request: &Request<'_>) -> bool {
-        let DaemonRecord { process, is_drained, short_lives } = self.predecessor.record;
+        let DaemonRecord { process, short_lives, .. } = self.predecessor.record;
         self.release_opened_by(request.first_id());
-        let is_untouched = self.predecessor.untouched.lock().contains(&request.first_id());
+        // It is then only looked for, and not made again.
+        let is_making = self.adapter.cache.filesystem.names.makings.was_begun(request.first_id());
         // The calls by which that daemon raised inotify events would now be taken for a program's.
         let is_its_own = || request.thread().belongs_to(Thread(process));
         matches!(request.kind(), Ok(FUSE_RELEASE | FUSE_RELEASEDIR | FUSE_INTERRUPT))
             || short_lives < SHORT_LIVES_MAX
                 && (request.is_write_back()
-                    || !is_its_own() && (is_drained || is_untouched || !is_unrepeatable(request)))
+                    || !is_its_own()
+                        && (is_making || !self.is_in_doubt(request) || !is_unrepeatable(request)))
     }
 
     /// The filesystem itself fails the closes and syncs of a handle that has lost writes, and so knows who has been told.
