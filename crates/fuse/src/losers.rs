@@ -15,7 +15,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::poll_immediate;
+use futures::future::{join_all, poll_immediate};
 use tarn_estate::{Id, Unreadable};
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
@@ -150,6 +150,26 @@ impl Losers {
         }
         let family = self.cache.looks().at(closer, move || closer.family()).await;
         self.closes.note_unheard(file.ino, handle, family);
+        if is_for_good && file.has_write_failed.load(Relaxed) {
+            self.note_failed_write(file.ino, handle);
+        }
+    }
+
+    /// Notes that a `write` through `handle` has failed because of its loss.
+    pub(crate) fn note_failed_write(&self, ino: Ino, handle: Handle) {
+        self.closes.excuse(Id(ino.0, handle.0)..=Id(ino.0, handle.0));
+    }
+
+    /// Takes the files that have been removed, on any mount, out of [`Self::untold`].
+    pub(crate) async fn excuse_removed(&self) {
+        let excuse = async |ino| {
+            let links = self.cache.filesystem.inodes.stat(ino).await.map(|it| it.attributes.links);
+            if matches!(links, Ok(0) | Err(Errno(libc::ESTALE | libc::ENOENT))) {
+                self.closes.excuse(ids_of(ino));
+            }
+        };
+        let all = join_all(self.closes.untold().into_iter().map(excuse));
+        self.cache.filesystem.begin_waiting().run(all).await;
     }
 
     /// Lists the files whose losses no call has reported, even once the mount has ended.

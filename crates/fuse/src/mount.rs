@@ -193,5 +193,6 @@ impl Serving {
         self.dispatcher.adapter.tables.remove_all();
         self.dispatcher.adapter.handles.stop_writes().await;
         self.dispatcher.adapter.handles.withdraw_pages().await;
+        self.dispatcher.adapter.losers.excuse_removed().await;
     }
 }

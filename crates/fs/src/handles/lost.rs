@@ -1,5 +1,7 @@
 //! What a program that has lost writes must not be shown.
 
+use std::collections::BTreeSet;
+
 use tarn_coordination::Life;
 use tarn_format::Ino;
 
@@ -27,10 +29,12 @@ impl Handles {
         has_just_lost || context.open.losses.is_incomplete(ino)
     }
 
-    /// Whether `ino` has lost writes, and neither an fsync nor a `syncfs` has said so.
-    pub fn has_unreported_loss(&self, ino: Ino) -> bool {
+    /// Those of `inodes` that lack writes, though no `syncfs` here and no fsync anywhere has said so.
+    pub fn with_unreported_losses(&self, inodes: impl Iterator<Item = Ino>) -> BTreeSet<Ino> {
         self.context.update_losses();
-        self.context.open.losses.is_incomplete(ino) && self.context.open.losses.is_news()
+        let (incomplete, is_news) =
+            (self.context.open.incomplete(), self.context.open.losses.is_news());
+        inodes.filter(|ino| is_news && incomplete.contains(&ino.0)).collect()
     }
 
     /// Waits for this mount's commits to `ino`. Returns whether they are durable, and it lacks no writes.

@@ -160,6 +160,9 @@ impl Dispatcher {
         let is_refused = request.is_resent() && !self.may_repeat(request)
             || !self.predecessor.failures.is_empty() && self.meets_failure(request);
         if is_refused && !self.is_saved(request) {
+            if let Some(handle) = request.peek(FUSE_WRITE).filter(|_| !request.is_write_back()) {
+                self.adapter.losers.note_failed_write(Ino(request.node().0), Handle(handle));
+            }
             return Err(Errno(libc::EIO));
         }
         if matches!(request.kind(), Ok(FUSE_CREATE | FUSE_MKDIR | FUSE_MKNOD | FUSE_SYMLINK)) {

@@ -1,6 +1,7 @@
 //! Who has let go of a handle whose writes were not saved, and whether anybody has heard of that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub(super) struct FailedCloses {
     filesystem: Arc<Filesystem>,
     /// By the inode and the handle. Each outlasts its handle.
     table: Mutex<BTreeMap<Id, Closes>>,
+    /// Those of them through which a `write` has failed, or whose file has no name.
+    excused: Mutex<BTreeSet<Id>>,
 }
 
 /// What the closes of one handle have shown.
@@ -36,7 +39,7 @@ enum Closes {
 
 impl FailedCloses {
     pub(super) fn new(filesystem: Arc<Filesystem>) -> Arc<Self> {
-        Arc::new(Self { filesystem, table: Mutex::default() })
+        Arc::new(Self { filesystem, table: Mutex::default(), excused: Mutex::default() })
     }
 
     /// Notes that the program which has written through `handle` has been told that its close has failed.
@@ -82,7 +85,7 @@ impl FailedCloses {
         let mut table = self.table.lock();
         let count = table.len();
         let Some(closes) = change(table.remove(&id)) else {
-            return self.estate().remove(Section::Losers, id);
+            return self.forget(id);
         };
         if table.len() == count && count.is_power_of_two() {
             self.forget_mended(&mut table);
@@ -96,9 +99,14 @@ impl FailedCloses {
         let is_mended = |ino| succession.unsaved_of(ino).is_none() && !handles.lacks_writes(ino);
         if !self.filesystem.is_in_outage() {
             for (id, _) in table.extract_if(.., |id, _| is_mended(Ino(id.0))) {
-                self.estate().remove(Section::Losers, id);
+                self.forget(id);
             }
         }
+    }
+
+    fn forget(&self, id: Id) {
+        self.excused.lock().remove(&id);
+        self.estate().remove(Section::Losers, id);
     }
 
     pub(super) fn was_heard(&self, ino: Ino, handle: Handle) -> bool {
@@ -118,12 +126,18 @@ impl FailedCloses {
         families
     }
 
-    /// The files that lack writes, though no close, fsync or `syncfs` has told anybody so.
+    /// The files that lack writes, though no call has told anybody so.
     pub(super) fn untold(&self) -> BTreeSet<Ino> {
+        let (table, excused) = (self.table.lock(), self.excused.lock());
+        let unheard =
+            table.iter().filter(|(id, it)| !matches!(it, Closes::Heard) && !excused.contains(id));
+        self.filesystem.handles.with_unreported_losses(unheard.map(|(id, _)| Ino(id.0)))
+    }
+
+    /// Takes these out of [`Self::untold`].
+    pub(super) fn excuse(&self, ids: RangeInclusive<Id>) {
         let table = self.table.lock();
-        let unheard = table.iter().filter(|(_, closes)| !matches!(closes, Closes::Heard));
-        let inodes = unheard.map(|(id, _)| Ino(id.0));
-        inodes.filter(|ino| self.filesystem.handles.has_unreported_loss(*ino)).collect()
+        self.excused.lock().extend(table.range(ids).map(|(id, _)| *id));
     }
 
     pub(super) fn bequeath(&self) {
