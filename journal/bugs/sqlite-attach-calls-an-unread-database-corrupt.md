@@ -17,3 +17,5 @@
 **Attacked.** With the keys refused, `ATTACH`, `immutable=1`, `nolock=1` and a connection that had already read all gave an I/O error. That was so on a snapshot, on a read-only mount, and under a daemon in a container.
 
 **Later.** `O_NOFOLLOW` is no longer asked for, which covers SQLite before 3.31. Another program that begins by reading 100 bytes of a larger file gets `ENOLCK` in place of `EIO`, and fails either way.
+
+**`EIO` was tried again.** In a build that gave it for every failed read, `restart-makes-sqlite-call-its-database-corrupt` got `SQLITE_CORRUPT` from an intact database. So `ENOLCK` stays.

@@ -6,7 +6,7 @@
 
 **Cause.** The changes that are kept for such a watch are not in the estate. This was read, and not traced.
 
-**Fix.** The estate has the time since which changes are kept. An heir's first table of names shows what has changed since, and that is kept in their place.
+**Fix.** The estate has the time since which changes are kept, or would be. An heir's first table of names shows what has changed since, and that is kept in their place.
 The same loss made a new directory's watch miss what had followed it.
 
 **Rejected.** Leaving an older position in the feed would repeat seconds of events for every watch, and would make every busy mount ask for all batches.
