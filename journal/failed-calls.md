@@ -28,3 +28,5 @@ These calls [wait until their outcome is known](bugs/failed-change-takes-effect.
 
 - If the keeper has the first change and the mount lapses without hearing so, the call fails and the change stays, as after a crash. We have no case for that.
 - A close or an fsync that fails may still commit, as on a disk.
+- Calls that are queued in the kernel behind a waiting one outwait their deadlines. Only an answer to the first frees them, and neither answer is safe. `EIO` would be a failed change that takes effect.
+  Success would promise a second copy that a rename lacks, or that a lock file's change is stored, which `outage-lets-a-lock-files-rename-succeed-unsaved` forbids. So no fix was built.

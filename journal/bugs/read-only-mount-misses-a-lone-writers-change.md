@@ -31,3 +31,12 @@ the copies that the lanes lack. A call that needs one waits until the batch is s
 respect, and to the writer an outage. So one of three things would have to go: reading crashed volumes with read-only keys, outlasting outages, or returning a lone writer's change before its PUT.
 
 Found by a review of the second copy.
+
+**Two of those were built, and taken out again.**
+
+| Attempt | Outcome |
+| --- | --- |
+| The reader never gives up on a writer that it cannot reach | It gives no wrong answer, but it cannot mount at all, nor could it after any machine has vanished. Two of the simulator's tests of polling failed. A rejecting firewall would still mislead it. |
+| A lone writer waits for the store, as when its keeper is missing | 200 `mkdir`s took 10.4 s, and not 0.05. That is 19 changes a second, where a workspace makes 2,000. The case's rename gave `EIO`, and two of the simulator's tests failed. |
+
+The third, lapsing the writer, was not built. It would lose the change in every long outage, whether or not anybody had read.
