@@ -13,6 +13,7 @@ use nix::sys::socket::{
 };
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 use socket2::{Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -29,7 +30,7 @@ use super::sockets::{Flow, canonical, local_address, on_a_free_port, register, s
 const MOST_HELD: usize = 8 << 20;
 /// What holding a datagram takes besides its bytes.
 const OVERHEAD: usize = 256;
-/// No twin closes in an outage, when look-ups must not use up the host's ports.
+/// No twin closes in an outage, when look-ups must not use up the host's ports, or the keeper's descriptors.
 const MOST_PORTS_FOR_CLIENTS: usize = 2048;
 
 pub(super) struct Datagrams {
@@ -85,7 +86,8 @@ impl Datagrams {
         address: SocketAddr,
         binder: Binder<'_>,
     ) -> io::Result<u16> {
-        self.bind_with_twin(member, address, binder, MOST_PORTS_FOR_CLIENTS)
+        let share = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 8);
+        self.bind_with_twin(member, address, binder, MOST_PORTS_FOR_CLIENTS.min(share))
     }
 
     /// With twins on `most_ports` already, the new one only shows that the host's port is free.
