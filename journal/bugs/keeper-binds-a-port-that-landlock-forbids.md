@@ -6,8 +6,8 @@
 
 **Cause.** The keeper made the call itself, so the kernel judged the keeper.
 
-**Fix.** The keeper now stops `landlock_restrict_self`, and lowers that process's hard `RLIMIT_RSS` by 1, or by 2 if the rules govern the paths of sockets. Linux does not
-enforce that limit, and descendants inherit it as they do the rules. If a process cannot be marked, every member counts as marked. So does one whose label in `/proc` is not the keeper's.
+**Fix.** The keeper now stops `landlock_restrict_self`, and lowers that process's hard `RLIMIT_MSGQUEUE` by 1, or by 2 if the rules govern the paths of sockets.
+Descendants inherit that limit as they do the rules. If a process cannot be marked, every member counts as marked. So does one whose label in `/proc` is not the keeper's.
 
 - A marked member makes its own `bind`, once the host's port is reserved. The keeper rehearses the call on a likeness of the socket, steers a request for any port with
   `IP_LOCAL_PORT_RANGE`, and keeps its stand-ins off the port until the socket is bound, or the caller has slept, ended or run its own code.
@@ -20,10 +20,10 @@ enforce that limit, and descendants inherit it as they do the rules. If a proces
 | Copying the rules to a thread of the keeper | It takes a thread for each sandbox, and a mark can be lowered to another sandbox's. |
 | Letting `listen` go ahead too | The member's next output could leave before its port was open. Landlock has no rule for it, or for `accept`. |
 
-**Cost.** Other calls on ports wait for a marked member's `bind`, for two clock ticks if it is refused and then never sleeps. `ulimit -m` shows the mark.
+**Cost.** Other calls on ports wait for a marked member's `bind`, for two clock ticks if it is refused and then never sleeps. `ulimit -q` shows the mark.
 A socket outside is refused even if the member's rules allow that one.
 
 **Not tested.** Labels, since the machine had no policy loaded. Such a module still judges the keeper for a TCP `listen` and a Unix socket's `accept`.
 A sandboxed program that keeps the machine's `CAP_SYS_RESOURCE` can remove its mark.
 
-**Tests.** `keeper-binds-a-port-that-landlock-forbids`, and `landlock-rules-hold-in-a-run`, which compares 249 answers with those outside.
+**Tests.** `keeper-binds-a-port-that-landlock-forbids`, and `landlock-rules-hold-in-a-run`, which compares 257 answers with those outside.

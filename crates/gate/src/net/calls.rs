@@ -184,7 +184,7 @@ impl Supervisor {
         address: SocketAddr,
     ) -> io::Result<(Binder<'a>, Socket)> {
         match self.confinement.may_have(call, Rules::Ports) {
-            true => Binder::caller(call, socket, address, &self.sides.namespace),
+            true => Binder::caller(call, socket, address, &self.sides),
             false => Ok((Binder::KEEPER, socket)),
         }
     }

@@ -100,6 +100,16 @@ impl Census {
         self.list(libc::IPPROTO_TCP, 1 << BOUND_INACTIVE | 1 << SYN_SENT)
     }
 
+    /// Whether the socket with that inode, of the same kind as `like`, has been bound. Before Linux 6.8 only UDP's show.
+    pub(super) fn is_bound(&self, like: &Socket, inode: u64) -> io::Result<bool> {
+        let (protocol, states) = match like.r#type()? {
+            Type::STREAM => (libc::IPPROTO_TCP, 1 << BOUND_INACTIVE),
+            _ => (libc::IPPROTO_UDP, u32::MAX),
+        };
+        let sockets = self.dump(like.domain()?.into(), protocol, states)?;
+        Ok(sockets.iter().any(|socket| word(socket, 68) == inode as u32))
+    }
+
     /// Their addresses, by port.
     pub(super) fn udp_sockets(&self) -> io::Result<HashMap<u16, Vec<IpAddr>>> {
         let mut sockets = HashMap::<_, Vec<_>>::new();
@@ -143,9 +153,7 @@ impl Census {
     fn list(&self, protocol: i32, states: u32) -> io::Result<HashSet<SocketAddr>> {
         let mut addresses = HashSet::new();
         for family in [libc::AF_INET, libc::AF_INET6] {
-            let kind = [family as u8, protocol as u8, 0, 0];
-            // Each is a struct inet_diag_msg.
-            for socket in self.ask(libc::NLM_F_DUMP, &[&kind, &states.to_ne_bytes(), &[0; 48]])? {
+            for socket in self.dump(family, protocol, states)? {
                 let octet = |index: usize| socket[8 + index];
                 let address = match family {
                     libc::AF_INET => IpAddr::from(std::array::from_fn::<_, 4, _>(octet)),
@@ -156,6 +164,12 @@ impl Census {
             }
         }
         Ok(addresses)
+    }
+
+    /// Each is a `struct inet_diag_msg`.
+    fn dump(&self, family: i32, protocol: i32, states: u32) -> io::Result<Vec<Vec<u8>>> {
+        let kind = [family as u8, protocol as u8, 0, 0];
+        self.ask(libc::NLM_F_DUMP, &[&kind, &states.to_ne_bytes(), &[0; 48]])
     }
 
     fn ask(&self, flags: i32, query: &[&[u8]]) -> io::Result<Vec<Vec<u8>>> {

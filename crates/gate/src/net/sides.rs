@@ -13,7 +13,9 @@ use super::namespace::Namespace;
 use super::owners::{Owners, owner_of};
 use super::packets::Packets;
 use super::reservations::Reservations;
-use super::sockets::{Flow, SO_PASSRIGHTS, local_address, set_option};
+use super::sockets::{
+    Flow, IP_LOCAL_PORT_RANGE, SO_PASSRIGHTS, local_address, port_range, set_option,
+};
 use crate::gate::Gate;
 use crate::relay::{Ending, relay};
 use crate::user::User;
@@ -66,6 +68,9 @@ impl Sides {
     pub(super) fn twin(&self, member: &Socket, address: SocketAddr) -> io::Result<Socket> {
         let twin = self.outside(owner_of(member)?, address, member.r#type()?)?;
         twin.set_reuse_port(member.reuse_port()?)?;
+        if let Some(range) = port_range(member) {
+            set_option(&twin, libc::SOL_IP, IP_LOCAL_PORT_RANGE, range)?;
+        }
         if address.is_ipv6() {
             twin.set_only_v6(member.only_v6()?)?;
         }

@@ -10,6 +10,8 @@ use tokio::io::unix::AsyncFd;
 
 /// Since Linux 6.16.
 pub(super) const SO_PASSRIGHTS: i32 = 83;
+/// Since Linux 6.3, which is before Landlock had rules for ports. It serves both families.
+pub(super) const IP_LOCAL_PORT_RANGE: i32 = 51;
 
 /// For work that changes its thread for good.
 pub(super) fn on_a_spare_thread<T: Send>(
@@ -64,6 +66,15 @@ pub(super) fn set_option(socket: &Socket, level: i32, name: i32, value: i32) -> 
     let set =
         unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), 4) };
     Ok(nix::Error::result(set).map(drop)?)
+}
+
+/// Its [`IP_LOCAL_PORT_RANGE`], if it has one.
+pub(super) fn port_range(socket: &Socket) -> Option<i32> {
+    let (mut range, mut length) = (0, 4);
+    let (socket, value) = (socket.as_raw_fd(), (&raw mut range).cast());
+    // SAFETY: the kernel writes the four bytes of `range`.
+    unsafe { libc::getsockopt(socket, libc::SOL_IP, IP_LOCAL_PORT_RANGE, value, &mut length) };
+    (range != 0).then_some(range)
 }
 
 pub(super) fn register(socket: Socket) -> io::Result<AsyncFd<Socket>> {

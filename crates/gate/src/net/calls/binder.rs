@@ -6,21 +6,24 @@
 use std::fs;
 use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
+use rustix::fs::fstat;
 use rustix::io::Errno;
 use socket2::{Domain, Socket};
 
 use super::call::{Answer, Call};
 use crate::net::namespace::Namespace;
 use crate::net::owners::owner_of;
-use crate::net::sockets::{local_address, set_option};
+use crate::net::sides::Sides;
+use crate::net::sockets::{IP_LOCAL_PORT_RANGE, local_address, port_range, set_option};
 
-/// Since Linux 6.3, which is before Landlock had rules for ports. It serves both families.
-const IP_LOCAL_PORT_RANGE: i32 = 51;
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// Other members' calls on ports wait meanwhile, so a caller that gets no processor is given up.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A wait for one of the kernel's locks looks like that of a next call to the keeper, once a signal has come.
+const LOCK_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 pub(in crate::net) struct Binder<'a>(Option<OwnCall<'a>>);
@@ -29,7 +32,7 @@ pub(in crate::net) struct Binder<'a>(Option<OwnCall<'a>>);
 struct OwnCall<'a> {
     call: &'a Call,
     asked: SocketAddr,
-    namespace: &'a Namespace,
+    sides: &'a Sides,
 }
 
 impl<'a> Binder<'a> {
@@ -40,12 +43,12 @@ impl<'a> Binder<'a> {
         call: &'a Call,
         member: Socket,
         asked: SocketAddr,
-        namespace: &'a Namespace,
+        sides: &'a Sides,
     ) -> io::Result<(Self, Socket)> {
         if local_address(&member)?.port() != 0 {
             return Err(Errno::INVAL.into());
         }
-        Ok((Self(Some(OwnCall { call, asked, namespace })), likeness(&member, namespace)?))
+        Ok((Self(Some(OwnCall { call, asked, sides })), likeness(&member, &sides.namespace)?))
     }
 
     /// Has the member's socket bound as `bind` would bind it. After `EADDRINUSE` it may be asked again.
@@ -55,24 +58,38 @@ impl<'a> Binder<'a> {
         address: SocketAddr,
         bind: impl Fn(&Socket, SocketAddr) -> io::Result<()>,
     ) -> io::Result<()> {
-        let Some(OwnCall { call, asked, namespace }) = self.0 else { return bind(socket, address) };
-        let (member, rehearsal) = (call.socket()?, likeness(socket, namespace)?);
-        let is_bound = |it: &Socket| local_address(it).is_ok_and(|at| at.port() == address.port());
+        let Some(OwnCall { call, asked, sides }) = self.0 else { return bind(socket, address) };
+        let (member, rehearsal) = (call.socket()?, likeness(socket, &sides.namespace)?);
         if offer_only(&rehearsal, address.port()).is_err() && asked.port() == 0 {
             // `listen` or a first datagram would give it such a port too.
             return bind(&member, address);
         }
         bind(&rehearsal, asked)?;
-        if !is_bound(&rehearsal) {
+        if local_address(&rehearsal)?.port() != address.port() {
             // The host picks its ports from a wider range.
             return Err(Errno::ADDRINUSE.into());
         }
         member.set_reuse_address(rehearsal.reuse_address()?)?;
-        drop(rehearsal);
-        _ = offer_only(&member, address.port());
-        let is_allowed = go_ahead(call, || is_bound(&member));
-        _ = offer_only(&member, 0);
-        if is_allowed { Ok(()) } else { Err(Errno::ACCESS.into()) }
+        let is_steered = asked.port() == 0 && offer_only(&member, address.port()).is_ok();
+        let (inode, caller) = (fstat(&member)?.st_ino, call.caller()?);
+        drop((member, rehearsal));
+
+        let is_open = || {
+            fs::read_link(call.descriptor_link())
+                .is_ok_and(|it| it == Path::new(&format!("socket:[{inode}]")))
+        };
+        // One that has been closed may have had its port, which is then freed like any other.
+        let is_refused =
+            !go_ahead(call, || sides.census.is_bound(socket, inode).unwrap_or(false) || !is_open());
+        // A copy could outlast the caller's `close`, so none is taken only to tidy an option that has no more effect.
+        if is_steered
+            && let Some(range) = port_range(socket).or(is_refused.then_some(0))
+            && is_open()
+            && let Ok(member) = call.descriptor_of(&caller)
+        {
+            _ = set_option(&member.into(), libc::SOL_IP, IP_LOCAL_PORT_RANGE, range);
+        }
+        if is_refused { Err(Errno::ACCESS.into()) } else { Ok(()) }
     }
 }
 
@@ -82,13 +99,16 @@ fn likeness(member: &Socket, namespace: &Namespace) -> io::Result<Socket> {
     let socket = namespace.socket_of(owner, domain, member.r#type()?)?;
     socket.set_reuse_address(member.reuse_address()?)?;
     socket.set_reuse_port(member.reuse_port()?)?;
+    if let Some(range) = port_range(member) {
+        set_option(&socket, libc::SOL_IP, IP_LOCAL_PORT_RANGE, range)?;
+    }
     if domain == Domain::IPV6 {
         socket.set_only_v6(member.only_v6()?)?;
     }
     Ok(socket)
 }
 
-/// Decides which port the kernel picks if any will do. With 0 it is free again.
+/// Decides which port the kernel picks if any will do.
 fn offer_only(socket: &Socket, port: u16) -> io::Result<()> {
     set_option(socket, libc::SOL_IP, IP_LOCAL_PORT_RANGE, i32::from(port) << 16 | i32::from(port))
 }
@@ -97,8 +117,12 @@ fn offer_only(socket: &Socket, port: u16) -> io::Result<()> {
 fn go_ahead(call: &Call, has_succeeded: impl Fn() -> bool) -> bool {
     let (began, before) = (Instant::now(), progress(call).map_or(0, |(_, ticks)| ticks));
     call.clone().answer(Ok(Answer::GoAhead));
-    let is_in_call = || matches!(progress(call), Some(('R' | 'D', ticks)) if ticks < before + 2);
-    while !has_succeeded() && is_in_call() && began.elapsed() < PATIENCE {
+    let is_in_call = || match progress(call) {
+        Some(('R', ticks)) => ticks < before + 2 && began.elapsed() < PATIENCE,
+        Some(('D', _)) => began.elapsed() < LOCK_PATIENCE,
+        _ => false,
+    };
+    while !has_succeeded() && is_in_call() {
         std::thread::sleep(LOOK_INTERVAL);
     }
     has_succeeded()

@@ -174,6 +174,11 @@ impl Call {
 
     /// A copy of the descriptor that is the first argument.
     pub(super) fn descriptor(&self) -> io::Result<OwnedFd> {
+        self.descriptor_of(&self.caller()?)
+    }
+
+    /// A pidfd, by which the caller can still be reached once it has been answered.
+    pub(super) fn caller(&self) -> io::Result<OwnedFd> {
         let open = |id, flags| {
             pidfd_open(Pid::from_raw(id).ok_or(Errno::SRCH)?, PidfdFlags::from_bits_retain(flags))
         };
@@ -184,7 +189,10 @@ impl Call {
             }
             caller => caller,
         }?;
-        self.ensure_waiting()?;
+        self.ensure_waiting().map(|()| caller)
+    }
+
+    pub(super) fn descriptor_of(&self, caller: &OwnedFd) -> io::Result<OwnedFd> {
         let number = i32::try_from(self.arguments()[0] as u32).map_err(|_| Errno::BADF)?;
         Ok(pidfd_getfd(caller, number, PidfdGetfdFlags::empty())?)
     }

@@ -1,7 +1,8 @@
 //! Which members a security module may refuse what it allows the keeper. In any doubt, a member is one of them.
 //!
 //! The kernel shows nobody's Landlock rules. So a process that takes some on is marked first, by a hard limit which
-//! its descendants inherit as they do the rules, which it cannot raise again, and which Linux does not enforce.
+//! its descendants inherit as they do the rules, and which it cannot raise again. It is that on message queues, which is
+//! finite already, and where a byte or two are not missed.
 
 use std::fs;
 use std::io;
@@ -71,7 +72,7 @@ fn rules_of(call: &Call) -> Rules {
 }
 
 fn mark_of(rules: Rules) -> u64 {
-    getrlimit(Resource::Rss).maximum.unwrap_or(u64::MAX).saturating_sub(rules as u64)
+    getrlimit(Resource::Msgqueue).maximum.unwrap_or(u64::MAX).saturating_sub(rules as u64)
 }
 
 fn lower_limit(call: &Call, mark: u64) -> io::Result<()> {
@@ -81,14 +82,14 @@ fn lower_limit(call: &Call, mark: u64) -> io::Result<()> {
         // With the caller's real ids it takes no CAP_SYS_RESOURCE, which containers lack.
         _ = set_thread_res_gid(Gid::from_raw(user.gid), None, None)
             .and_then(|()| set_thread_res_uid(Uid::from_raw(user.uid), None, None));
-        Ok(prlimit(Some(caller), Resource::Rss, Rlimit { current, maximum }).map(drop)?)
+        Ok(prlimit(Some(caller), Resource::Msgqueue, Rlimit { current, maximum }).map(drop)?)
     })
 }
 
 /// The soft one and the hard one.
 fn limits(call: &Call) -> Option<[u64; 2]> {
     let all = fs::read_to_string(format!("/proc/{}/limits", call.thread())).ok()?;
-    let line = all.lines().find_map(|line| line.strip_prefix("Max resident set"))?;
+    let line = all.lines().find_map(|line| line.strip_prefix("Max msgqueue size"))?;
     let mut numbers = line.split_whitespace().map(|word| word.parse().unwrap_or(u64::MAX));
     Some([numbers.next()?, numbers.next()?])
 }
