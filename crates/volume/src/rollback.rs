@@ -1,8 +1,8 @@
 //! Putting a volume that is not mounted back as it was, in place.
 //!
 //! 1. Pin the target, as a snapshot is already.
-//! 2. If mounts have died, serve as steward for a moment, which seals their lanes and checkpoints them. That also
-//!    finishes a purge. One that cannot be finished is withdrawn in step 4.
+//! 2. If mounts have died, serve as steward for a moment, which seals their lanes and checkpoints them. A silent one
+//!    is waited for until its lease ends. That also finishes a purge. One that cannot be finished is withdrawn in step 4.
 //! 3. Write a [`Fence`], and prove that the pin was never lost. Whoever is deleting the garbage of an earlier
 //!    head then sees one or the other. `upkeep/src/pins.rs` has the rule.
 //! 4. Replace the head. Its epoch and writer ids go on rising, and with them the names of objects and inodes.
@@ -68,7 +68,7 @@ async fn to_pinned(
     // A recovery would raise it.
     let level = current_head(&volume_of(&store)?).await?.level;
     let ((mut old, stored), then) =
-        futures::try_join!(at_rest(setup, Stalled::Suspend), current_head(target))?;
+        futures::try_join!(at_rest(setup, Stalled::Outwait), current_head(target))?;
     if then.volume != old.volume {
         return Err(VolumeError::Overtaken);
     }
