@@ -6,11 +6,13 @@ use tarn_store::Store;
 use tarn_upkeep::{begin_history, history_bytes_max, history_of, read_timeline, wall_clock};
 
 use crate::VolumeError;
-use crate::head::check_same_volume;
+use crate::head::{check_same_volume, read_head};
 use crate::stored_view::current_head;
 
 /// How far the clock of whoever gave a time may be ahead of ours.
 const SKEW_MAX: Millis = 60_000;
+/// A store tells an object's age in whole seconds.
+const AGE_STEP: Millis = 1000;
 
 /// A volume's head, and all the points that it keeps.
 pub struct Points {
@@ -18,18 +20,24 @@ pub struct Points {
     /// What the head says of them.
     pub history: History,
     pub(crate) timeline: Timeline,
+    /// When the head was written, if it has no history. Its only point is dated anew at each reading, but has stood since then.
+    undated_since: Option<Millis>,
 }
 
 impl Points {
     /// Takes two requests, and writes nothing.
     pub async fn read(store: &Store) -> Result<Self, VolumeError> {
-        let mut head = current_head(store).await?;
+        let asked_at = wall_clock(store.host());
+        let stored = read_head(store).await?.ok_or(VolumeError::Missing)?;
+        let mut head = Head::decode(&stored.bytes)?;
+        let age = stored.age.unwrap_or_default().as_millis() as Millis + AGE_STEP;
+        let undated_since = head.history.is_none().then(|| asked_at.saturating_sub(age));
         loop {
             begin_history(&mut head, store.host());
             let history = history_of(&head);
             let error = match read_timeline(store, head.volume, &history).await {
                 Err(error @ ReadError::Missing(_)) => error,
-                timeline => return Ok(Self { head, history, timeline: timeline? }),
+                timeline => return Ok(Self { head, history, timeline: timeline?, undated_since }),
             };
             // A thinning may have replaced that archive.
             head = current_head(store).await?;
@@ -77,7 +85,9 @@ pub async fn open_point(store: &Store, time: Millis) -> Result<(Store, Millis), 
     if time > wall_clock(store.host()) + SKEW_MAX && points.iter().all(|point| point.time < time) {
         return Err(VolumeError::FutureTime);
     }
-    let earlier = points.iter().filter(|point| point.time <= time);
+    let has_stood = points.undated_since.is_some_and(|since| since <= time);
+    let dated = |it: Point| if has_stood { Point { time: it.time.min(time), ..it } } else { it };
+    let earlier = points.iter().map(dated).filter(|point| point.time <= time);
     let point = earlier.max_by_key(|point| point.time).ok_or(VolumeError::NoPoint)?;
     let time = point.time;
     Ok((points.show(store, point)?, time))
