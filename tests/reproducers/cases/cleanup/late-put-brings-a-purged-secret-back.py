@@ -3,7 +3,7 @@
 Kind: security
 Needs: one request that is delayed by some seconds, across a clean unmount and the purge
 Promise: 175.
-Cause: the purge deletes the segment, so nothing stops its PUT, and a later mount does not sweep it. Reasoned from journal/checked-purges.md.
+Cause: the unmount's own checkpoint deletes the segment, so nothing stops its PUT, and the purge never learns its key. A later mount does not sweep it.
 Fix: leave an empty object at each key whose PUT went unanswered, or wait until such a request's signature has expired.
 Seen: 3 of 3 runs; the control held in 1 of 1.
 """
