@@ -19,6 +19,8 @@ pub enum StoreError {
         url: String,
         /// What went wrong.
         why: String,
+        /// Whether its store answered, and refused.
+        is_refusal: bool,
     },
     /// The bucket at this URL answers, but does not have the volume's fast log.
     #[error("the fast log is missing from {0}")]

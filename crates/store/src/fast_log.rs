@@ -140,14 +140,19 @@ impl LogState {
             Some(connect) => connect(log),
             None => Err("this program has no way to it".to_owned()),
         };
-        let backend = backend.map_err(|why| StoreError::Log { url: log.url.clone(), why })?;
+        let backend = backend.map_err(|why| StoreError::Log {
+            url: log.url.clone(),
+            why,
+            is_refusal: false,
+        })?;
         Ok(Bucket::new(main.host.clone(), backend))
     }
 }
 
 impl StoreError {
-    fn in_log(self, log: &FastLog) -> Self {
-        Self::Log { url: log.url.clone(), why: self.to_string() }
+    pub(crate) fn in_log(self, log: &FastLog) -> Self {
+        let is_refusal = matches!(self, Self::Refused(_));
+        Self::Log { url: log.url.clone(), why: self.to_string(), is_refusal }
     }
 }
 

@@ -96,7 +96,11 @@ impl Store {
 
     /// The last refusal, if there has been any: for explaining a failure that comes with no reason.
     pub fn last_refusal(&self) -> Option<StoreError> {
-        self.main.meter.readings.lock().last_refusal.clone().map(StoreError::Refused)
+        let last_of = |bucket: &Bucket| {
+            bucket.meter.readings.lock().last_refusal.clone().map(StoreError::Refused)
+        };
+        last_of(&self.main)
+            .or_else(|| Some(last_of(self.log.bucket_in_use()?)?.in_log(self.log.named()?)))
     }
 
     /// The requests made so far, through this handle and all its clones.

@@ -7,7 +7,7 @@ use tarn_api::{Error, Kind};
 use tarn_format::{HeadError, Stage, StandIn};
 use tarn_fs::MountError;
 use tarn_s3::ConfigError;
-use tarn_store::StoreError;
+use tarn_store::{Store, StoreError};
 use tarn_volume::VolumeError;
 
 const CHECK_URL: &str = "Check the URL, or make a volume there with `tarn create`.";
@@ -36,6 +36,11 @@ impl Failure {
 
     pub(crate) fn at(path: &Path, error: io::Error) -> Self {
         Self::from(error).during(path.display())
+    }
+
+    /// For a mount's failure, which comes with no reason: if its `store` has refused a request, that is the better one.
+    pub(crate) fn or_refusal_of(self, store: &Store) -> Self {
+        store.last_refusal().map_or(self, Self::from)
     }
 
     /// The form in which another process is told of it.
@@ -86,7 +91,7 @@ impl From<ConfigError> for Failure {
 impl From<StoreError> for Failure {
     fn from(error: StoreError) -> Self {
         let kind = match error {
-            StoreError::Refused(_) => Kind::Refused,
+            StoreError::Refused(_) | StoreError::Log { is_refusal: true, .. } => Kind::Refused,
             StoreError::Unavailable(_) | StoreError::Log { .. } => Kind::Unreachable,
             StoreError::LogLost(_) | StoreError::NotFound(_) => Kind::Other,
         };
@@ -161,7 +166,8 @@ impl From<VolumeError> for Failure {
     fn from(error: VolumeError) -> Self {
         use VolumeError::*;
         let kind = match error {
-            Missing | NoSnapshot(_) | NoPoint | PointDropped | PinLost | NoPath(_) => Kind::Absent,
+            Missing | NoSnapshot(_) | NoPoint | PointDropped | PinLost | NoPath(_)
+            | NotTheMounts => Kind::Absent,
             Exists | CopyOfAnother(_) | CopyChanged | Taken(_) | Remains(_) | NameInUse(_)
             | NotEmpty(_) | PathExists(_) => Kind::Exists,
             OverQuota { .. } | Unpinned(_) | Uncheckpointed => Kind::Refused,
@@ -185,7 +191,8 @@ impl From<VolumeError> for Failure {
             VolumeError::NoPath(_) => "`tarn diff URL TIME` lists what has changed since that time.",
             VolumeError::PathExists(_) => "Move it aside, or pass --replace.",
             VolumeError::CopyOfAnother(_) | VolumeError::CopyChanged => "Choose another name, or destroy the target first.",
-            VolumeError::Interrupted => "Run it again, and it goes on from where it was.",
+            VolumeError::Interrupted => "Run it again. A copy goes on from where it was, and a restore has changed nothing.",
+            VolumeError::NotTheMounts => "Nothing has changed. Give this command the mount's AWS_ENDPOINT_URL and keys.",
             VolumeError::Unfaithful(_) => "The store, or the way to it, is damaging data. The volume is as it was.",
             VolumeError::HasDependants(_) => {
                 "Detach or destroy its own forks first, and unmount its snapshots and points."

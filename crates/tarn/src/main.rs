@@ -8,6 +8,7 @@ mod daemon;
 mod earlier;
 mod failure;
 mod idle;
+mod interruption;
 mod logging;
 mod metrics;
 mod mount_helper;

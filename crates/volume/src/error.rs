@@ -101,7 +101,10 @@ pub enum VolumeError {
     /// The target of a copy has changes of its own.
     #[error("the target has been changed since it was copied")]
     CopyChanged,
-    /// The caller has asked a copy to stop.
+    /// A restore has found another volume at its mount's URL.
+    #[error("the volume at its URL in this store is not the one that is mounted")]
+    NotTheMounts,
+    /// The caller has asked a copy or a restore to stop.
     #[error("it was interrupted")]
     Interrupted,
     /// The check of what was written has failed.

@@ -53,6 +53,15 @@ impl Exported {
     }
 }
 
+/// What the copy is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// Whatever can be had is worth having.
+    Export,
+    /// It may replace the original, and so must be as like it as the caller can make it.
+    Restore,
+}
+
 /// Why an attempt has ended early.
 enum Halt {
     Read(ReadError),
@@ -86,7 +95,7 @@ pub async fn export(
     let mut view = StoredView::take(&host, &store).await?;
     // A fork's own files can still be rescued without its ancestors, if its index can.
     let lost = check_ancestors(&store, &view.reader, &view.head).await.err();
-    let mut staging = Staging::create(target, host.random()).at(target)?;
+    let mut staging = Staging::create(target, host.random(), Purpose::Export).at(target)?;
     let mut attempts = Attempts::default();
     loop {
         let mut exported = Exported { problems: view.problems(), ..Exported::default() };
@@ -122,7 +131,7 @@ pub(crate) async fn export_inodes(
     on_progress: OnProgress<'_>,
 ) -> Result<Exported, VolumeError> {
     let (mut staging, mut exported) =
-        (Staging::create(target, host.random()).at(shown)?, Exported::default());
+        (Staging::create(target, host.random(), Purpose::Restore).at(shown)?, Exported::default());
     let copy = async {
         let mut survey = Survey::begin(&staging.path())?;
         inodes.try_for_each(|inode| survey.add(&inode))?;

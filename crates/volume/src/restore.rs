@@ -4,18 +4,22 @@
 //! mount like any program's work, under the caller's rights and the quota, and gets new inodes.
 
 mod placing;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{Either, select};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rustix::fs::{Mode, OFlags, fsync, mkdirat, openat};
 use rustix::process::{getegid, geteuid};
-use tarn_format::{Attributes, Ino, Kind};
+use tarn_format::{Attributes, Ino, Key, Kind, Part};
 use tarn_store::Store;
 
 use self::placing::{Destination, remove};
@@ -44,15 +48,18 @@ pub struct Restored {
     pub leftovers: Vec<(PathBuf, io::Error)>,
 }
 
-/// Copies `path`, which starts from the volume's root, from `source` into the mount at `root`. The directories above
+/// Copies `path`, which starts from the root, from `source` into the mount of `volume` at `root`. The directories above
 /// it that have gone come back too. An empty path stands for each name in the root.
 ///
-/// Nothing is put in place unless all of it could be copied, though perhaps without some attributes.
+/// Nothing is put in place unless all of it could be copied, but for attributes that the caller may not set.
+/// If `stop` ends before that, the copy is removed. It is first polled before anything is made.
 pub async fn restore(
+    volume: &Store,
     source: &Store,
     path: &Path,
     root: &Path,
     existing: Existing,
+    stop: impl Future<Output = ()>,
     on_progress: OnProgress<'_>,
 ) -> Result<Restored, VolumeError> {
     let view = StoredView::take_whole(source).await?;
@@ -79,6 +86,8 @@ pub async fn restore(
     let existing = if chain.len() > 2 { Existing::Refuse } else { existing };
     let inodes = with_descendants(&lookup, chain).await?;
 
+    let mut stop = pin!(stop);
+    unless_ended(stop.as_mut())?;
     let scratch_name = format!(".tarn-restore-{:016x}", source.host().random());
     mkdirat(&parent, &scratch_name, Mode::RWXU).at(&parent_path)?;
     let destination = Destination { directory: parent, path: parent_path };
@@ -86,15 +95,20 @@ pub async fn restore(
     let mut unwanted = vec![scratch_name.clone()];
     let outcome = async {
         let scratch = open_directory(parent, scratch_name.as_ref()).at(parent_path)?;
-        let exported = export_inodes(
-            source.host(),
-            &view,
-            inodes.into_values(),
-            &guarded_path::path_of(&scratch),
-            parent_path,
-            on_progress,
-        )
-        .await?;
+        let copy = async {
+            fsync(parent).at(parent_path)?;
+            let directory = Ino(parent.metadata().at(parent_path)?.ino());
+            let entry = Key::new(directory, Part::Entry(scratch_name.as_bytes()));
+            witness::check_has(volume, &entry).await?;
+            let (inodes, target) = (inodes.into_values(), guarded_path::path_of(&scratch));
+            export_inodes(source.host(), &view, inodes, &target, parent_path, on_progress).await
+        };
+        let exported = match select(stop.as_mut(), pin!(copy)).await {
+            Either::Left(_) => return Err(VolumeError::Interrupted),
+            Either::Right((exported, _)) => exported?,
+        };
+        // The end of the copying does not yield.
+        unless_ended(stop)?;
         if exported.problems.is_empty() && exported.refused.is_empty() {
             unwanted.extend(destination.receive((&scratch, &scratch_name), &names, existing)?);
         }
@@ -105,6 +119,10 @@ pub async fn restore(
     let leftovers = unwanted.iter().filter_map(left).collect();
     let exported = outcome?;
     fsync(parent).at(parent_path).map(|()| Restored { exported, leftovers })
+}
+
+fn unless_ended(stop: impl Future<Output = ()>) -> Result<(), VolumeError> {
+    stop.now_or_never().map_or(Ok(()), |()| Err(VolumeError::Interrupted))
 }
 
 fn open_directory(parent: &File, name: &OsStr) -> io::Result<File> {

@@ -179,6 +179,8 @@ impl Mount {
     }
 
     /// Has the steward checkpoint, compact and delete now, and waits for it.
+    ///
+    /// That may take any time while this mount is served, but otherwise no longer than any call.
     pub async fn collect_garbage(&self) -> Result<(), Unavailable> {
         self.wake().await?;
         let (done, mut outcome) = oneshot::channel();
@@ -186,11 +188,17 @@ impl Mount {
             state.collections.push(done);
             state.send(&ToSteward::CollectGarbage);
         });
+        // It is counted in looks, so that a stall of this process does not use it up.
+        let mut patience = OPERATION_DEADLINE;
         // No steward will ever answer for a volume that has been rolled back or destroyed.
-        while !self.shared.setup.store.is_superseded() {
+        while !self.shared.setup.store.is_superseded() && !patience.is_zero() {
             if let Ok(succeeded) = timeout(READ_LEASE, &mut outcome).await {
                 return if succeeded == Ok(true) { Ok(()) } else { Err(Unavailable::Unreadable) };
             }
+            patience = match self.shared.with_state(|state| state.is_served()) {
+                true => OPERATION_DEADLINE,
+                false => patience.saturating_sub(READ_LEASE),
+            };
         }
         Err(Unavailable::Unreachable)
     }

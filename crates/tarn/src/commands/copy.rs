@@ -5,10 +5,10 @@ use serde_json::json;
 use tarn_format::Head;
 use tarn_s3::{S3Config, VolumeUrl};
 use tarn_volume::{Copied, Parent, Stalled, VolumeError};
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::gc;
 use crate::failure::Failure;
+use crate::interruption::interruption;
 use crate::output::Format;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{progress, runtime};
@@ -96,16 +96,4 @@ fn of_target(error: impl Into<Failure>) -> Failure {
         .into()
         .during("the target")
         .hint("For the target, each TARN_TARGET_X takes the place of AWS_X.")
-}
-
-async fn interruption() {
-    let (Ok(mut interrupt), Ok(mut terminate)) =
-        (signal(SignalKind::interrupt()), signal(SignalKind::terminate()))
-    else {
-        return std::future::pending().await;
-    };
-    tokio::select! {
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
-    }
 }

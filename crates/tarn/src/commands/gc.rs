@@ -2,6 +2,7 @@
 
 use indicatif::HumanBytes;
 use serde_json::json;
+use tarn_api::Kind;
 use tarn_format::Totals;
 use tarn_fs::{Filesystem, Options};
 use tarn_s3::VolumeUrl;
@@ -61,11 +62,12 @@ pub(super) async fn pass(volume: Volume, network: &NetworkArgs) -> Result<Totals
     let store = setup.store.clone();
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
     let collected = filesystem.collect_garbage().await;
-    let totals = filesystem.totals();
+    let (totals, vitals) = (filesystem.totals(), filesystem.vitals());
+    let kind =
+        if vitals.is_served || vitals.is_left_behind { Kind::Other } else { Kind::Unreachable };
     collected.and(filesystem.unmount().await).map_err(|_| {
-        store
-            .last_refusal()
-            .map_or_else(|| Failure::new("the pass did not finish"), Failure::from)
+        Failure::of(kind, "the pass did not finish")
+            .or_refusal_of(&store)
             .hint("Nothing that is needed was deleted. RUST_LOG=info shows what went wrong.")
     })?;
     Ok(totals)

@@ -6,7 +6,8 @@ use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanDuration};
 use jiff::SignedDuration;
 use serde_json::json;
-use tarn_coordination::{Mount, Retention};
+use tarn_api::Kind;
+use tarn_coordination::{Mount, Retention, Unavailable};
 use tarn_format::{History, Point, WriterId};
 use tarn_s3::VolumeUrl;
 use tarn_store::Store;
@@ -65,7 +66,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         let store = Volume::at(&args.url)?.store;
         let points = Points::read(&store).await?;
         if args.purge && points.history.purge.is_some() {
-            return Err(unfinished(&store));
+            return Err(unfinished(&store, None));
         }
         show(&args, &points, pins, (store.host().wall_clock_ns() / 1_000_000) as u64)
     };
@@ -95,7 +96,7 @@ async fn change(args: &Args) -> Result<Option<usize>, Failure> {
         true => purge(&mount, &store, &address, retention).await.map(Some),
         false => mount.retain(retention).await.map(|()| None).map_err(Failure::from),
     };
-    let left = mount.leave().await.map_err(|_| unfinished(&store));
+    let left = mount.leave().await.map_err(|why| unfinished(&store, Some(why)));
     let Some(next_writer) = changed.and_then(|purged| left.map(|()| purged))? else {
         return Ok(None);
     };
@@ -111,7 +112,8 @@ async fn purge(
     address: &str,
     retention: Retention,
 ) -> Result<WriterId, Failure> {
-    let collect = async || mount.collect_garbage().await.map_err(|_| unfinished(store));
+    let collect =
+        async || mount.collect_garbage().await.map_err(|why| unfinished(store, Some(why)));
     // This seals the lanes of the dead, and puts the latest deletions in the index.
     collect().await?;
     let next_writer = tarn_volume::await_solitude(store, address).await?.next_writer;
@@ -123,12 +125,12 @@ async fn purge(
     }
 }
 
-fn unfinished(store: &Store) -> Failure {
-    if let Some(refusal) = store.last_refusal() {
-        return refusal.into();
-    }
-    Failure::new("the store or the other mounts did not answer")
+fn unfinished(store: &Store, why: Option<Unavailable>) -> Failure {
+    let is_outage = why == Some(Unavailable::Unreachable) && !store.is_superseded();
+    let kind = if is_outage { Kind::Unreachable } else { Kind::Other };
+    Failure::of(kind, "the store or the other mounts did not answer")
         .hint("It is safe to try again. RUST_LOG=info shows what went wrong.")
+        .or_refusal_of(store)
 }
 
 fn show(args: &Args, points: &Points, pins: Option<usize>, now: u64) -> Result<(), Failure> {

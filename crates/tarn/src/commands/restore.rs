@@ -14,6 +14,7 @@ use tarn_volume::{Existing, Exported, Restored};
 
 use crate::earlier::{Earlier, holding};
 use crate::failure::Failure;
+use crate::interruption::interruption;
 use crate::output::Format;
 use crate::volume::Volume;
 use crate::{mount_point, progress, runtime};
@@ -70,8 +71,11 @@ async fn restore(Args { path, from, replace, format }: &Args) -> Result<(), Fail
     let batch = Batch::begin(mount_point::open_directory(&mount.directory)?)
         .inspect(|batch| batch.joiner()());
     let (bar, show) = progress::bar();
-    let work =
-        async |store| tarn_volume::restore(&store, inner, &mount.directory, existing, &show).await;
+    let root = &mount.directory;
+    let work = async |store| {
+        tarn_volume::restore(&volume.store, &store, inner, root, existing, interruption(), &show)
+            .await
+    };
     let restored = holding(store, work).await;
     bar.finish_and_clear();
     let Restored { exported, leftovers } = restored?;

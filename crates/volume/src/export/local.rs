@@ -13,9 +13,10 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
-use tarn_format::{Kind, RebuildableMark, Tally, Time};
+use tarn_format::{Attributes, Kind, RebuildableMark, Tally, Time};
 use tarn_linux::mount_table::is_in_volume;
 
+use super::Purpose;
 use super::tree::Node;
 use crate::access_list;
 use crate::descriptor::path_of;
@@ -40,21 +41,17 @@ pub(super) fn make(directory: BorrowedFd<'_>, node: &Node) -> io::Result<()> {
 
 /// Sets the owner, extended attributes, mode and times, in the order in which none undoes another.
 ///
-/// What is not allowed or not supported here is passed over, and reported at the end. After any
+/// What is not allowed or not supported here is passed over, and the first such refusal is returned. After any
 /// other failure the copy is left private.
-pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node) -> io::Result<()> {
+pub(super) fn finish(
+    copy: BorrowedFd<'_>,
+    node: &Node,
+    purpose: Purpose,
+) -> io::Result<Option<io::Error>> {
     let (Node { inode, attributes, .. }, path) = (node, path_of(copy));
-    let uid = Uid::from_raw_unchecked(attributes.uid);
-    let gid = Gid::from_raw_unchecked(attributes.gid);
-    let disowned = match chownat(copy, "", Some(uid), Some(gid), AtFlags::EMPTY_PATH) {
-        // Our user namespace does not map that owner or group.
-        Err(Errno::INVAL) => Some(Errno::INVAL.into()),
-        outcome => refusal(outcome)?,
-    };
-    // Somebody else's set-user-id program must not become ours.
-    let mode = attributes.mode & if disowned.is_none() { 0o7777 } else { 0o1777 };
-    // Only root can give files away, so nobody else expects to.
-    let mut refused = disowned.filter(|_| geteuid().is_root());
+    let (mode, disowned) = give_away(copy, attributes)?;
+    // Only root can give files away, so nobody else expects that of an export.
+    let mut refused = disowned.filter(|_| purpose == Purpose::Restore || geteuid().is_root());
     // A mark names an inode of this volume, so it would mean nothing in a copy. A list that an
     // import once stored has had no force since, and may be stale.
     let is_meaningful = |name: &[u8]| {
@@ -72,7 +69,35 @@ pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node) -> io::Result<()> {
         last_access: timespec(attributes.accessed),
         last_modification: timespec(modified),
     };
-    refused.or(refusal(utimensat(CWD, &path, &times, AtFlags::empty()))?).map_or(Ok(()), Err)
+    Ok(refused.or(refusal(utimensat(CWD, &path, &times, AtFlags::empty()))?))
+}
+
+/// Sets the owner and the group, or else the group alone. Returns the mode that is then safe, and any refusal.
+fn give_away(
+    copy: BorrowedFd<'_>,
+    attributes: &Attributes,
+) -> io::Result<(u16, Option<io::Error>)> {
+    let &Attributes { uid, gid, mode, kind, .. } = attributes;
+    let group = Some(Gid::from_raw_unchecked(gid));
+    let chown = |owner| match chownat(copy, "", owner, group, AtFlags::EMPTY_PATH) {
+        // Our user namespace does not map that owner or group.
+        Err(Errno::INVAL) => Ok(Some(Errno::INVAL.into())),
+        outcome => refusal(outcome),
+    };
+    let Some(disowned) = chown(Some(Uid::from_raw_unchecked(uid)))? else {
+        return Ok((mode, None));
+    };
+    // Somebody else's set-user-id program must not become ours.
+    let safe_mode = match chown(None)? {
+        None if kind == Kind::Directory => mode & 0o3777,
+        None => mode & 0o1777,
+        // Anybody may be in one group and not in the other, so all get what both members and others had.
+        Some(_) => {
+            let common = mode & (mode >> 3) & 0o7;
+            mode & 0o1700 | common << 3 | common
+        }
+    };
+    Ok((safe_mode, Some(disowned)))
 }
 
 /// A `chmod` can succeed and set less: without `CAP_FSETID`, it drops the set-group-id bit of another

@@ -23,7 +23,7 @@ use rustix::process::geteuid;
 use tarn_format::Ino;
 
 use super::tree::{Link, Node, Tree};
-use super::{Exported, local};
+use super::{Exported, Purpose, local};
 use crate::descriptor::path_of;
 use crate::guarded_path;
 use crate::scratch::ScratchError;
@@ -37,6 +37,7 @@ struct Filled {
 
 /// Dropping it removes whatever has not been published.
 pub(super) struct Staging {
+    purpose: Purpose,
     target: File,
     /// How the target was found, and is left if nothing is published.
     found: Option<Metadata>,
@@ -48,7 +49,7 @@ pub(super) struct Staging {
 
 impl Staging {
     /// `nonce` keeps the directory clear of the volume's own names.
-    pub(super) fn create(target: &Path, nonce: u64) -> io::Result<Self> {
+    pub(super) fn create(target: &Path, nonce: u64, purpose: Purpose) -> io::Result<Self> {
         // It will belong to whoever owns the volume's root, who must not choose which it is.
         let target = guarded_path::directory(target, Some(Mode::from_raw_mode(0o777)))?;
         let target = open_directory(target.as_fd(), ".")?;
@@ -67,7 +68,7 @@ impl Staging {
         let directory = open_directory(target.as_fd(), &name)?;
         // A share that maps its users shows even our own files as somebody else's.
         let is_private = is_closed && (is_ours || directory.metadata()?.uid() == found.uid());
-        Ok(Self { target, found: Some(found), is_private, name, directory, filled: None })
+        Ok(Self { purpose, target, found: Some(found), is_private, name, directory, filled: None })
     }
 
     pub(super) fn path(&self) -> PathBuf {
@@ -147,12 +148,10 @@ impl Staging {
                 self.place(&tree, &node, exported);
             }
         }
-        let (target, path) = (self.target.try_clone()?, tree.path(None));
+        let (target, path, purpose) = (self.target.try_clone()?, tree.path(None), self.purpose);
         // NFS gives the tree's file a name for as long as it is open.
         drop((tree, self));
-        if let Err(error) = local::finish(target.as_fd(), &root) {
-            exported.unfinished.push((path, error));
-        }
+        finish(target.as_fd(), &root, purpose, || path, exported);
         Ok(local::sync(&target)?)
     }
 
@@ -182,9 +181,7 @@ impl Staging {
             }
         }
         // This comes last, because only a directory that we may write can be moved.
-        if let Err(error) = local::finish(inode.as_fd(), node) {
-            exported.unfinished.push((tree.path(node.links.first()), error));
-        }
+        finish(inode.as_fd(), node, self.purpose, || tree.path(node.links.first()), exported);
     }
 
     fn destination(&self, link: &Link) -> (&File, PathBuf) {
@@ -208,6 +205,21 @@ impl Drop for Staging {
             let _ = self.target.set_permissions(found.permissions());
             let _ = fchown(&self.target, Some(found.uid()), None);
         }
+    }
+}
+
+/// Sets the attributes of `copy`, and reports under `path` what could not be set.
+fn finish(
+    copy: BorrowedFd<'_>,
+    node: &Node,
+    purpose: Purpose,
+    path: impl FnOnce() -> PathBuf,
+    exported: &mut Exported,
+) {
+    match local::finish(copy, node, purpose) {
+        Ok(None) => {}
+        Err(error) if purpose == Purpose::Restore => exported.refused.push((path(), error)),
+        Ok(Some(error)) | Err(error) => exported.unfinished.push((path(), error)),
     }
 }
 

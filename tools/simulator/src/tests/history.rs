@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::forks::{Family, Outline, ROOT};
 use crate::Plan;
 use crate::history::Call;
-use crate::machine::store::{LATENESS_MAX, Service};
+use crate::machine::store::{LATENESS_MAX, Outage, Service};
 use crate::run::{enact, work_under_faults};
 use crate::world::World;
 
@@ -160,4 +160,19 @@ fn no_point_loses_an_object_and_no_zombie_outlives_a_rollback() {
             .count() as u64;
     }
     assert!(points >= 3 * seeds, "only {points} points were checked");
+}
+
+#[test]
+fn a_cleanup_gives_up_in_an_outage() {
+    let chronicle = enact(Duration::from_secs(3600), &Plan::calm(), 0, async |world| {
+        let witness =
+            Witness { world: world.clone(), family: Family::new(world), seen: BTreeMap::new() };
+        let collector = Filesystem::mount(witness.setup(), Options::default()).await.unwrap();
+        tokio::select! {
+            biased;
+            () = world.outage((None, Outage::Failing), 2 * Timing::OPERATION_DEADLINE) => panic!("it is still waiting"),
+            collected = collector.collect_garbage() => assert!(collected.is_err()),
+        }
+    });
+    assert!(chronicle.violations.is_empty(), "{:#?}", chronicle.violations);
 }
