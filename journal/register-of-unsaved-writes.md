@@ -20,7 +20,7 @@ or is suspended, stores in a kernel's dirty pages, and writes that are lost. So 
 A mount sends one notice at a file's first write, and one at its commit, and waits for neither. The steward tells the others only when no recall would do: of a mapping, a lost token, a suspension or a loss.
 Its own mount's notices go to its deputy, and every mount brings what it knows to the next steward.
 
-A call that finds a holder asks it to commit, and waits while it is suspended. If the holder lapses, its entries become losses, and the call fails. If it has died they are dropped: its programs have ended, as after a crash of a machine with a disk.
+A call that finds a holder asks it to commit, and waits while it is suspended. If the holder lapses, its entries become losses, and the call fails. If it is known to have died they are dropped: its programs have ended, as after a crash of a machine with a disk. [Silence does not show that](bugs/vanished-machine-bars-a-harmless-chmod.md).
 A loss names the versions of the file that lack the writes, so a late notice does not condemn a file that another mount has meanwhile rewritten.
 
 ## What it costs
@@ -32,7 +32,7 @@ An fsync of a file that another mount has mapped for writing takes a round trip 
 
 - A write that begins when its mount is already cut off is in nobody's register (`write-behind-a-cut-is-published-empty`). To wait for the steward's answer would have writes wait out outages.
 - An fsync on a mount that has itself written to the file does not wait for a suspended one (`writers-fsync-skips-a-stalled-mounts-writes`). One stalled mount would otherwise stop every writer of a shared log for 30 s.
-- The register [ends when every mount that knows of a loss is dormant](bugs/sleep-lets-a-rename-publish-an-emptied-file.md), and a rename [waits under the kernel's locks](bugs/waiting-rename-holds-up-a-mounts-other-renames.md).
+- A rename [waits under the kernel's locks](bugs/waiting-rename-holds-up-a-mounts-other-renames.md).
 - A mapping that was read-only at its faults is [not waited for](bugs/stores-after-an-mprotect-are-published-as-zeros.md). Otherwise every stalled reader would hold up a saved file, and its lapse would condemn it.
 - From reading the code: a mount that is away while another accepts its loss with `sync FILE` announces it again. And a lapse's loss is missed if another mount has changed the file's size with `ftruncate` during the stall.
 - Likewise, the register ends with the last mount that knows of an entry. So it is lost if a writer stalls together with the steward, or while it is alone. A firewall that rejects passes for a crash. A steward of f13bc70f keeps none.

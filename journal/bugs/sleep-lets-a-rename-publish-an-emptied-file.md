@@ -1,9 +1,13 @@
 # A sleep lets a rename publish an emptied file
 
-**Found by** a tester of the fixes to losses and lapses. It is still open.
+**Found by** a tester of the fixes to losses and lapses.
 
 **How it showed.** A minute after a loss, its mount falls asleep. Another mount's rename then replaces a saved file with the emptied one.
 
-**Cause.** The register is only in memory, and a dormant mount tells nobody. No fix was tried. To stay awake would have an idle mount make requests for ever, and to store the losses in the head needs a new level.
+**Cause.** The register is only in memory, and a dormant mount tells nobody.
 
-**Test.** `sleep-lets-a-rename-publish-an-emptied-file`.
+**Fix.** A writable mount stays awake while it knows of a loss, its own or another's, whose file still has a name and lacks those writes. To store the losses would need a new level.
+
+**Cost.** Such a volume's steward replaces the head every 6 s until the file is synced, rewritten or removed.
+
+**Test.** `sleep-lets-a-rename-publish-an-emptied-file`. It required the mount to fall asleep. It now waits for a twin on another volume to, whose later loss has been reported.

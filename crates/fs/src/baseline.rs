@@ -166,7 +166,7 @@ impl Baseline {
 
 /// The versions that a file has from `version` on, until it is next truncated.
 pub(crate) fn until_truncated(version: u64) -> tarn_coordination::Versions {
-    tarn_coordination::Versions { version, mask: TRUNCATIONS }
+    tarn_coordination::Versions { version, mask: TRUNCATIONS, ..Default::default() }
 }
 
 /// The version that a commit gives to a file that had the version `old`.

@@ -184,10 +184,12 @@ impl OpenFile {
         self.unregister();
     }
 
-    /// Tells the other mounts of this round's writes, once.
-    fn register(&self) {
-        let versions = until_truncated(self.seen.lock().version);
-        if self.registered.lock().is_none() {
+    /// Tells the other mounts of this round's writes: at the first, and at the first that does more than add bytes.
+    fn register(&self, only_adds: bool) {
+        let registered = *self.registered.lock();
+        if registered.is_none_or(|it| it.only_adds && !only_adds) {
+            let versions = registered.unwrap_or_else(|| until_truncated(self.seen.lock().version));
+            let versions = Versions { only_adds, ..versions };
             *self.registered.lock() = Some(versions);
             let has_token = self.staged.lock().token.as_ref().is_some_and(|it| it.is_held());
             self.registration.note_staged(self.ino, versions, has_token);
@@ -218,13 +220,13 @@ impl OpenHandle {
         self.record();
     }
 
-    pub(crate) fn note_write(&self) {
+    pub(crate) fn note_write(&self, only_adds: bool) {
         let round = self.file.round.load(Ordering::Relaxed);
         if self.wrote_in.swap(round, Ordering::Relaxed) == 0 {
             self.record();
         }
         self.file.record_unsaved(self.handle);
-        self.file.register();
+        self.file.register(only_adds);
     }
 
     pub(crate) fn is_writable(&self) -> bool {

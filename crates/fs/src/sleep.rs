@@ -22,9 +22,24 @@ impl Sleep {
         Self { context, batches }
     }
 
-    /// Whether the mount has been `unused_for` so long, has nothing open or watched, and is the steward of no other.
+    /// Whether the mount has been `unused_for` so long, has nothing open or watched, knows of no loss, and is the steward of no other.
     pub async fn is_due(&self, unused_for: Duration) -> bool {
-        self.context.mount.is_sleepy(self.idleness(unused_for)).await
+        !self.guards_a_loss().await && self.context.mount.is_sleepy(self.idleness(unused_for)).await
+    }
+
+    /// Whether a file still lacks lost writes. That is known only in memory, and a dormant mount tells nobody.
+    async fn guards_a_loss(&self) -> bool {
+        let mount = &self.context.mount;
+        if self.context.options.read_only {
+            return false;
+        }
+        for (ino, versions) in mount.registration().known_losses() {
+            let Ok(found) = mount.glimpse(|it| Ok(inode::load(it, ino))).await else { return true };
+            if found.is_ok_and(|file| file.links > 0 && versions.include(file.version)) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Returns whether the mount has fallen asleep, which it does unless it has been used since that [was due](Self::is_due).
@@ -38,7 +53,8 @@ impl Sleep {
             };
             remains.extend(found.map(|attributes| (ino, Attributes { links: 0, ..attributes })));
         }
-        let has_begun = mount.fall_asleep(self.idleness(unused_for), remains);
+        let has_begun =
+            !self.guards_a_loss().await && mount.fall_asleep(self.idleness(unused_for), remains);
         mount.outlast_leaving().await;
         has_begun
     }

@@ -9,7 +9,7 @@ use tarn_estate::Estate;
 use tarn_format::{Ino, WriterId};
 
 use crate::message::{Sender, ToSteward, WeakSender};
-use crate::unsaved::{Arrears, Notice, Register, Versions};
+use crate::unsaved::{Arrears, Notice, Purpose, Register, Versions};
 
 /// Tells the other mounts what this one has not saved. It may be used within a transaction.
 #[derive(Default)]
@@ -98,15 +98,16 @@ impl Registration {
         self.note_stores(ino, new);
         let table = &mut *self.0.lock();
         let known = [table.losses.get_mut(&ino), table.copy.losses.get_mut(&ino)];
-        let mut is_news = false;
+        let mut carried = None;
         for versions in known.into_iter().flatten().filter(|it| it.include(old)) {
             if !versions.include(new.version) {
-                (*versions, is_news) = (new, true);
+                *versions = Versions { version: new.version, mask: new.mask, ..*versions };
+                carried = Some(versions.on_top_of(carried.as_ref()));
             }
         }
-        if is_news {
+        if carried.is_some() {
             table.record(ino);
-            table.tell(Notice::Loss(ino, Some(new)));
+            table.tell(Notice::Loss(ino, carried));
         }
     }
 
@@ -125,16 +126,22 @@ impl Registration {
         std::mem::take(&mut self.0.lock().ended_elsewhere)
     }
 
-    /// Whether this `version` of `ino` lacks writes that another mount has lost.
-    pub fn is_lost_elsewhere(&self, ino: Ino, version: u64) -> bool {
+    /// Whether this `version` of `ino` lacks writes that another mount has lost, and so is unfit for `purpose`.
+    pub fn is_lost_elsewhere(&self, ino: Ino, version: u64, purpose: Purpose) -> bool {
         let table = self.0.lock();
-        table.copy.losses.get(&ino).is_some_and(|versions| versions.include(version))
+        table.copy.losses.get(&ino).is_some_and(|versions| versions.bar(version, purpose))
             && !table.losses.contains_key(&ino)
     }
 
     /// The files for which that may be so.
     pub fn lost(&self) -> Vec<Ino> {
         self.0.lock().copy.losses.keys().copied().collect()
+    }
+
+    /// Every loss that this mount knows of, its own too.
+    pub fn known_losses(&self) -> Vec<(Ino, Versions)> {
+        let table = self.0.lock();
+        table.losses.iter().chain(&table.copy.losses).map(|(ino, it)| (*ino, *it)).collect()
     }
 
     /// The other mounts with writes to `ino` that no recall would have saved.

@@ -12,7 +12,6 @@ use super::{End, Steward};
 use crate::election::enrol;
 use crate::message::{Join, ToMount, Watermark, Welcome};
 use crate::timing;
-use crate::unsaved::Notice;
 
 /// The most metadata that a welcome may bring, which leaves room in its message for the rest.
 const TAIL_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 4 * 3;
@@ -159,7 +158,7 @@ impl Steward {
         self.rounds.note_joined(writer);
         let (register, losses) = join.unsaved.unwrap_or_default();
         for (ino, versions) in losses {
-            self.registrar.announce(Notice::Loss(ino, Some(versions)), &mut self.peers);
+            self.registrar.enter_loss(ino, versions, &mut self.peers);
         }
         self.registrar.admit(writer, register, self.recovery.is_some(), &mut self.peers);
         Ok(())

@@ -9,6 +9,17 @@ use super::peers::Peers;
 use crate::message::ToMount;
 use crate::unsaved::{Arrears, Notice, Question, Register, Versions};
 
+/// Why a writer cannot come back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    /// It has left or crashed. That ends its programs, and leaves their files as on a disk.
+    Ended,
+    /// Its programs live on, and others may act on their word.
+    Lapsed,
+    /// It may have done either.
+    Silent,
+}
+
 #[derive(Default)]
 pub(super) struct Registrar {
     register: Register,
@@ -31,7 +42,8 @@ impl Registrar {
                         .for_each(|deputy| deputy.send(&ToMount::Unsaved(notice)));
                 }
             }
-            Notice::Loss(..) => self.announce(notice, peers),
+            Notice::Loss(ino, Some(versions)) => self.enter_loss(ino, versions, peers),
+            Notice::Loss(_, None) => self.announce(notice, peers),
             Notice::Save(Question { holder: to, .. })
             | Notice::Answer(Question { asker: to, .. }, _) => {
                 peers.get_mut(to).into_iter().for_each(|peer| peer.send(&ToMount::Unsaved(notice)))
@@ -57,6 +69,7 @@ impl Registrar {
             }
         }
         for (ino, versions) in brought.losses.into_iter().filter(|_| is_beginning) {
+            let versions = versions.on_top_of(self.register.losses.get(&ino));
             self.register.take_in(Notice::Loss(ino, Some(versions)));
         }
     }
@@ -105,16 +118,25 @@ impl Registrar {
         for writer in Vec::from_iter(self.register.arrears.keys().copied()) {
             match peers.get(writer) {
                 Some(peer) if peer.standing == Standing::Ended => {
-                    self.strike_off(writer, peer.is_sealed() && !peer.is_dead, peers)
+                    let is_silent = peer.is_sealed() && !peer.is_dead;
+                    self.strike_off(
+                        writer,
+                        if is_silent { Fate::Silent } else { Fate::Ended },
+                        peers,
+                    )
                 }
                 Some(peer) if !peer.has_crashed() => {}
-                _ => self.strike_off(writer, false, peers),
+                _ => self.strike_off(writer, Fate::Ended, peers),
             }
         }
     }
 
-    /// The programs of a writer that `has_lapsed` live on, and others may act on their word. A crash ends them, as on a disk.
-    pub(super) fn strike_off(&mut self, writer: WriterId, has_lapsed: bool, peers: &mut Peers) {
+    pub(super) fn enter_loss(&mut self, ino: Ino, versions: Versions, peers: &mut Peers) {
+        let versions = versions.on_top_of(self.register.losses.get(&ino));
+        self.announce(Notice::Loss(ino, Some(versions)), peers);
+    }
+
+    pub(super) fn strike_off(&mut self, writer: WriterId, fate: Fate, peers: &mut Peers) {
         for (ino, arrears) in self.arrears_of(writer) {
             let staged = match self.committed.get(&(writer, ino)) {
                 Some(&staged) if arrears.staged == Some(staged) => {
@@ -122,9 +144,12 @@ impl Registrar {
                 }
                 _ => arrears.staged,
             };
-            let lacking = arrears.stored.or(staged);
-            if has_lapsed && lacking.is_some() {
-                self.announce(Notice::Loss(ino, lacking), peers);
+            if let Some(lacking) = arrears.stored.or(staged).filter(|_| fate != Fate::Ended) {
+                self.enter_loss(
+                    ino,
+                    Versions { is_presumed: fate == Fate::Silent, ..lacking },
+                    peers,
+                );
             }
             self.expose_file(writer, ino, Arrears::default(), peers);
         }
@@ -141,7 +166,7 @@ impl Registrar {
         }
     }
 
-    pub(super) fn announce(&mut self, notice: Notice, peers: &mut Peers) {
+    fn announce(&mut self, notice: Notice, peers: &mut Peers) {
         self.register.take_in(notice);
         peers.broadcast(&ToMount::Unsaved(notice));
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_coordination::Transaction;
+use tarn_coordination::{Purpose, Transaction};
 use tarn_format::Ino;
 use tarn_host::Moment;
 
@@ -39,10 +39,10 @@ pub(crate) struct Collected {
 impl Commits {
     /// Fails if `ino` will still lack another mount's writes. The caller must not have the file's turn, since another
     /// mount may be waiting for this one in the same way.
-    pub(crate) async fn collect(&self, ino: Ino) -> Result<()> {
+    pub(crate) async fn collect(&self, ino: Ino, purpose: Purpose) -> Result<()> {
         self.recall(ino).await?;
         self.ask(ino, true).await?;
-        self.require_none_lost(ino, self.version_of(ino).await?)
+        self.require_none_lost(ino, self.version_of(ino).await?, purpose)
     }
 
     /// Collects only what is staged under a token, on the same terms.
@@ -72,7 +72,7 @@ impl Commits {
             // This fsync fails for that, and so reports both.
             return Ok(());
         }
-        self.require_none_lost(ino, self.version_of(ino).await?)
+        self.require_none_lost(ino, self.version_of(ino).await?, Purpose::Publish)
             .inspect_err(|_| self.context.mount.registration().end_loss(ino))
     }
 
@@ -86,12 +86,12 @@ impl Commits {
         self.note_if_changed(ino, before).await
     }
 
-    pub(crate) fn require_none_lost(&self, ino: Ino, version: u64) -> Result<()> {
-        let is_lost = self.context.mount.registration().is_lost_elsewhere(ino, version);
+    pub(crate) fn require_none_lost(&self, ino: Ino, version: u64, purpose: Purpose) -> Result<()> {
+        let is_lost = self.context.mount.registration().is_lost_elsewhere(ino, version, purpose);
         require(!is_lost, libc::EIO).inspect_err(|_| {
             tracing::warn!(
                 "another mount has lost writes to inode {ino}: write it afresh, \
-                 or accept it as it is with `sync FILE`"
+                 or accept it as it is with `sync FILE` (`find DIR -inum {ino}` names it)"
             );
         })
     }
@@ -101,6 +101,7 @@ impl Commits {
         &self,
         transaction: &mut Transaction<'_>,
         ino: Ino,
+        purpose: Purpose,
         so_far: &mut Collected,
     ) -> Result<()> {
         self.recall_in(transaction, ino, so_far)?;
@@ -110,7 +111,7 @@ impl Commits {
             so_far.unasked = transaction.confirm().ok().map(|()| ino);
             return Err(Errno(libc::EIO));
         }
-        self.require_none_lost(ino, inode::load(transaction, ino)?.version)
+        self.require_none_lost(ino, inode::load(transaction, ino)?.version, purpose)
     }
 
     /// Whether a transaction has failed only because other mounts had yet to be asked, as they now have been.

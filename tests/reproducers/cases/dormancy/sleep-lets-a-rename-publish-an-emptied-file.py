@@ -1,31 +1,29 @@
-"""A minute after a loss, its mount falls asleep. Another mount's rename then replaces a saved file with the emptied one.
-
-Kind: lost-data
-Promise: 20, and docs/semantics.md: after a loss, "a `rename`, a `link` and a grant of access to the file give `EIO` on every mount".
-Cause: see journal/bugs/sleep-lets-a-rename-publish-an-emptied-file.md.
-"""
+"""However long the mount that lost a file's writes is idle, another mount's rename does not replace a saved file with that one. Once the loss is reported, the mount sleeps."""
 import contextlib
 import os
 import signal
+import subprocess
 import time
 
-from sleepers import await_sleep
-
-CONTROL = os.environ.get("CONTROL") == "1"
+from sleepers import await_sleep, is_dormant
 
 
 def run(rig):
     rig.start(latency="5")
-    a = rig.mount("a", "--restart")
-    file = os.open(a / "next", os.O_WRONLY | os.O_CREAT)
-    (a / "file").write_text("old")
-    os.write(file, b"new")
-    os.kill(rig.pids["a"], signal.SIGKILL)
-    time.sleep(1)
-    with contextlib.suppress(OSError):
-        os.close(file)  # As at an exit, where nobody hears of it.
-    if not CONTROL:
-        await_sleep(rig, a)
+    rig.tarn("create", "s3://b/twin", check=True)
+    a, twin = rig.mount("a", "--restart"), rig.mount("twin", "--restart", url="s3://b/twin")
+    for mount in a, twin:
+        file = os.open(mount / "next", os.O_WRONLY | os.O_CREAT)
+        (mount / "file").write_text("old")
+        os.write(file, b"new")
+        os.kill(rig.pids[mount.name], signal.SIGKILL)
+        time.sleep(1)
+        with contextlib.suppress(OSError):
+            os.close(file)  # As at an exit, where nobody hears of it.
+    time.sleep(5)
+    subprocess.run(["sync", twin / "next"], capture_output=True)
+    await_sleep(rig, twin)  # The other has been idle for longer.
+    print("dormant:", is_dormant(rig, a))
     b = rig.mount("b")
     with contextlib.suppress(OSError):
         (b / "next").rename(b / "file")

@@ -1,0 +1,19 @@
+# A vanished machine barred a harmless chmod
+
+**Found by** the simulator, with seed 73001968, once [its judge was stricter](progress-judge-excuses-too-much.md).
+
+**How it showed.** After a machine had lost power with writes staged, every grant of access to that file gave `EIO` until `sync FILE`. So did a rename of it, or of a directory above it.
+
+**Cause.** The steward cannot tell a dead machine from one that is cut off. A program there can ignore its failed close and report success by another way, so its entries become losses.
+
+| Option | Outcome |
+| --- | --- |
+| Drop a silent mount's entries | Not built. A cut of 30 s would let a rename publish an emptied file. |
+| After five minutes, bar only a rename over another file | Built, and dropped. `rm file; mv next file` and a swap of directories would then destroy the saved copy after a longer cut. |
+| **Bar only what can destroy or leak** | Chosen. |
+
+**Fix.** An entry says whether its writes replace any committed byte. If they do not, a grant leaks nothing, and a silent mount's loss does not bar it. Any new name can be a step of a swap, so those stay barred, and the log says how to find the file.
+
+**Cost.** One more notice, if a file is first added to and then overwritten.
+
+**Test.** `vanished-machine-bars-a-harmless-chmod`.
