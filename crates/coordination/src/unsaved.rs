@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use tarn_format::{Ino, WriterId};
 
 /// Beyond this many losses, those of the oldest files are known only to their own mounts.
-const LOSSES_MAX: usize = 1 << 16;
+pub(crate) const LOSSES_MAX: usize = 1 << 16;
 
 /// The versions of a file that lack some writes: those that agree with `version` in the bits of `mask`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -92,7 +92,7 @@ impl Versions {
     }
 
     /// This loss, made to bar whatever an `earlier` one of the same file still does.
-    pub(crate) fn on_top_of(self, earlier: Option<&Self>) -> Self {
+    pub fn on_top_of(self, earlier: Option<&Self>) -> Self {
         earlier.filter(|it| it.include(self.version)).map_or(self, |earlier| Self {
             version: self.version,
             mask: self.mask & earlier.mask,

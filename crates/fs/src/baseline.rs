@@ -19,9 +19,12 @@ use crate::Result;
 use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::REPLACED_FRAGMENTS_MAX;
+use crate::staged::Staged;
 
 /// The part of a file's version that counts the commits which have truncated it. The rest is random.
 const TRUNCATIONS: u64 = 0xffff_ffff << 32;
+/// The part of that which counts those that have written it afresh.
+const REWRITES: u64 = 0xfff << 52;
 
 pub(crate) struct Baseline {
     /// A version of the file that the changes fit.
@@ -164,15 +167,18 @@ impl Baseline {
     }
 }
 
-/// The versions that a file has from `version` on, until it is next truncated.
-pub(crate) fn until_truncated(version: u64) -> tarn_coordination::Versions {
-    tarn_coordination::Versions { version, mask: TRUNCATIONS, ..Default::default() }
+/// The versions that a file has from `version` on, until it is next written afresh.
+pub(crate) fn until_rewritten(version: u64) -> tarn_coordination::Versions {
+    tarn_coordination::Versions { version, mask: REWRITES, ..Default::default() }
 }
 
 /// The version that a commit gives to a file that had the version `old`.
-pub(crate) fn next_version(old: u64, truncates: bool, random: u64) -> u64 {
-    let step = u64::from(truncates) << TRUNCATIONS.trailing_zeros();
-    old.wrapping_add(step) & TRUNCATIONS | random & !TRUNCATIONS
+pub(crate) fn next_version(old: u64, staged: &Staged, random: u64) -> u64 {
+    let count =
+        |part: u64, rises: bool| old.wrapping_add(u64::from(rises) << part.trailing_zeros()) & part;
+    count(REWRITES, staged.is_fresh_start)
+        | count(TRUNCATIONS & !REWRITES, staged.cut.is_some())
+        | random & !TRUNCATIONS
 }
 
 /// Of the part of `extents` that lies in `range`.

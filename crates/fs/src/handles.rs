@@ -10,7 +10,7 @@ use std::time::Duration;
 use tarn_coordination::{Party, Right, Unavailable};
 use tarn_format::{Ino, Key, Part};
 
-use crate::baseline::until_truncated;
+use crate::baseline::until_rewritten;
 use crate::batches::Batches;
 use crate::commit::Commits;
 use crate::context::Context;
@@ -169,7 +169,7 @@ impl Handles {
     pub async fn register_mapping(&self, ino: Ino) {
         let is_mappable = self.context.open.handles_of(ino).iter().any(|it| it.may_have_stored());
         if let Some(file) = self.context.open.file(ino).filter(|_| is_mappable) {
-            let versions = until_truncated(file.seen.lock().version);
+            let versions = until_rewritten(file.seen.lock().version);
             self.context.mount.register_mapping(ino, versions).await;
         }
     }
@@ -316,7 +316,7 @@ impl Handles {
             return Err(errno);
         }
         if !open.is_directory {
-            Box::pin(self.commits.collect_for_sync(&open.file)).await?;
+            Box::pin(self.commits.collect_for_sync(&open)).await?;
         }
         self.receive_changes(&open).await?;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.

@@ -17,7 +17,6 @@ use tarn_format::{Attributes, Ino, Kind, Time};
 pub use self::reporting::Syncer;
 pub(crate) use self::succession::Inherited;
 use crate::account::Account;
-use crate::baseline::until_truncated;
 use crate::errno::require;
 use crate::limits::HANDLES;
 use crate::losses::{HandleLosses, Losses};
@@ -62,7 +61,7 @@ pub(crate) struct OpenFile {
     unsaved: Mutex<BTreeMap<Handle, Entry>>,
     registration: Arc<Registration>,
     /// The versions that lack this round's writes, as the other mounts have been told.
-    registered: Mutex<Option<Versions>>,
+    pub(crate) registered: Mutex<Option<Versions>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -87,6 +86,8 @@ pub(crate) struct OpenHandle {
     pub(crate) failed_up_to: Mutex<Option<Time>>,
     /// The round in which it last wrote; 0 if it never did.
     pub(crate) wrote_in: AtomicU64,
+    /// What that was at its last fsync.
+    pub(crate) synced_in: AtomicU64,
     /// If it can be mapped for writing, the number of fills that came before it was opened.
     pub(crate) mappable_after: OnceLock<u64>,
     /// If its last read showed changes that were not durable, how often the mount had lapsed by then,
@@ -184,12 +185,14 @@ impl OpenFile {
         self.unregister();
     }
 
-    /// Tells the other mounts of this round's writes: at the first, and at the first that does more than add bytes.
-    fn register(&self, only_adds: bool) {
+    /// Tells the other mounts that these `versions` lack a write, unless this round's entry says so already.
+    fn register(&self, versions: Versions) {
         let registered = *self.registered.lock();
-        if registered.is_none_or(|it| it.only_adds && !only_adds) {
-            let versions = registered.unwrap_or_else(|| until_truncated(self.seen.lock().version));
-            let versions = Versions { only_adds, ..versions };
+        let versions = versions.on_top_of(registered.as_ref());
+        let says_so = |it: Versions| {
+            it.include(versions.version) && it == Versions { version: it.version, ..versions }
+        };
+        if !registered.is_some_and(says_so) {
             *self.registered.lock() = Some(versions);
             let has_token = self.staged.lock().token.as_ref().is_some_and(|it| it.is_held());
             self.registration.note_staged(self.ino, versions, has_token);
@@ -220,13 +223,13 @@ impl OpenHandle {
         self.record();
     }
 
-    pub(crate) fn note_write(&self, only_adds: bool) {
+    pub(crate) fn note_write(&self, lacking: Versions) {
         let round = self.file.round.load(Ordering::Relaxed);
         if self.wrote_in.swap(round, Ordering::Relaxed) == 0 {
             self.record();
         }
         self.file.record_unsaved(self.handle);
-        self.file.register(only_adds);
+        self.file.register(lacking);
     }
 
     pub(crate) fn is_writable(&self) -> bool {
@@ -245,6 +248,12 @@ impl OpenHandle {
     /// Whether it has ever written, or can have stored through a mapping.
     pub(crate) fn may_have_written(&self) -> bool {
         self.wrote_in.load(Ordering::Relaxed) != 0 || self.may_have_stored()
+    }
+
+    /// The same, leaving out the writes from before its last fsync.
+    pub(crate) fn may_have_unsynced(&self) -> bool {
+        self.wrote_in.load(Ordering::Relaxed) != self.synced_in.load(Ordering::Relaxed)
+            || self.may_have_stored()
     }
 
     pub(crate) fn may_have_stored(&self) -> bool {
@@ -362,6 +371,7 @@ impl OpenFiles {
             resumed: Mutex::default(),
             failed_up_to: Mutex::default(),
             wrote_in: AtomicU64::new(0),
+            synced_in: AtomicU64::new(0),
             mappable_after: OnceLock::new(),
             read_unsaved: Mutex::default(),
             losses: Mutex::default(),

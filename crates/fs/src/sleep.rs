@@ -22,15 +22,15 @@ impl Sleep {
         Self { context, batches }
     }
 
-    /// Whether the mount has been `unused_for` so long, has nothing open or watched, knows of no loss, and is the steward of no other.
+    /// Whether the mount has been `unused_for` so long, has nothing open or watched, guards no loss, and is the steward of no other.
     pub async fn is_due(&self, unused_for: Duration) -> bool {
         !self.guards_a_loss().await && self.context.mount.is_sleepy(self.idleness(unused_for)).await
     }
 
-    /// Whether a file still lacks lost writes. That is known only in memory, and a dormant mount tells nobody.
+    /// Whether this is the steward's mount, and a file still lacks lost writes. The register would end with the steward.
     async fn guards_a_loss(&self) -> bool {
         let mount = &self.context.mount;
-        if self.context.options.read_only {
+        if !mount.keeps_register() {
             return false;
         }
         for (ino, versions) in mount.registration().known_losses() {

@@ -24,6 +24,11 @@ impl Mount {
         &self.shared.in_use.registration
     }
 
+    /// Whether the steward, and so the whole register, is in this process.
+    pub fn keeps_register(&self) -> bool {
+        self.shared.state.read().session.as_ref().is_some_and(|session| session.hosts_steward)
+    }
+
     /// Says how this mount answers [`Self::have_saved`]. Call it at most once.
     pub fn save_with(&self, save: Save) {
         let _ = self.shared.in_use.save.set(save);
@@ -107,7 +112,8 @@ impl Shared {
     }
 
     async fn answer(self: Arc<Self>, question: Question) {
-        if let Some(save) = self.in_use.save.get() {
+        // An heir cannot yet tell what its kernel has, and is asked again.
+        if let Some(save) = self.in_use.save.get().filter(|_| !self.in_use.is_inheriting()) {
             let answer = Notice::Answer(question, save(question.ino).await);
             self.with_state(|state| state.send(&ToSteward::Unsaved(answer)));
         }

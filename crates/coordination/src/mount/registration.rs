@@ -64,8 +64,13 @@ impl Registration {
     }
 
     /// Notes that these `versions` lack what is stored to `ino` from now on, if it is mapped.
-    pub(super) fn note_stores(&self, ino: Ino, versions: Versions) {
+    pub fn note_stores(&self, ino: Ino, versions: Versions) {
         self.change(ino, |arrears| arrears.stored = arrears.is_mapped.then_some(versions));
+    }
+
+    /// The files that are entered as mapped.
+    pub fn mapped(&self) -> Vec<Ino> {
+        self.0.lock().arrears.iter().filter(|(_, it)| it.is_mapped).map(|(ino, _)| *ino).collect()
     }
 
     fn change(&self, ino: Ino, change: impl FnOnce(&mut Arrears)) -> bool {
@@ -77,7 +82,7 @@ impl Registration {
         if let Some((writer, _)) = table.link.as_ref().filter(|_| new != old) {
             table.tell(Notice::Arrears(*writer, ino, new));
         }
-        if new.staged != old.staged {
+        if (new.staged, new.stored) != (old.staged, old.stored) {
             table.record(ino);
         }
         new != old
@@ -95,7 +100,6 @@ impl Registration {
 
     /// Notes a commit that has not written `ino` afresh, so that the `new` versions lack whatever the `old` one had lost.
     pub fn carry_loss(&self, ino: Ino, old: u64, new: Versions) {
-        self.note_stores(ino, new);
         let table = &mut *self.0.lock();
         let known = [table.losses.get_mut(&ino), table.copy.losses.get_mut(&ino)];
         let mut carried = None;

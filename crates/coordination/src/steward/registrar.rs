@@ -1,13 +1,13 @@
 //! Keeping the [register of unsaved writes](crate::unsaved), and telling each mount what it must know of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tarn_format::{Attributes, DurableBatch, Ino, Part, Value, WriterId};
 
 use super::peer::Standing;
 use super::peers::Peers;
 use crate::message::ToMount;
-use crate::unsaved::{Arrears, Notice, Question, Register, Versions};
+use crate::unsaved::{Arrears, LOSSES_MAX, Notice, Question, Register, Versions};
 
 /// Why a writer cannot come back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,7 +24,9 @@ pub(super) enum Fate {
 pub(super) struct Registrar {
     register: Register,
     /// The staged writes that their writer's durable batches show to be committed, though it has not said so.
-    committed: BTreeMap<(WriterId, Ino), Versions>,
+    committed: BTreeMap<(Ino, WriterId), Versions>,
+    /// The files whose losses have ended in this term, which a mount that was away may not have heard.
+    ended: BTreeSet<Ino>,
 }
 
 impl Registrar {
@@ -43,7 +45,13 @@ impl Registrar {
                 }
             }
             Notice::Loss(ino, Some(versions)) => self.enter_loss(ino, versions, peers),
-            Notice::Loss(_, None) => self.announce(notice, peers),
+            Notice::Loss(ino, None) => {
+                if self.ended.len() >= LOSSES_MAX {
+                    self.ended.pop_first();
+                }
+                self.ended.insert(ino);
+                self.announce(notice, peers)
+            }
             Notice::Save(Question { holder: to, .. })
             | Notice::Answer(Question { asker: to, .. }, _) => {
                 peers.get_mut(to).into_iter().for_each(|peer| peer.send(&ToMount::Unsaved(notice)))
@@ -51,7 +59,7 @@ impl Registrar {
         }
     }
 
-    /// Takes what `writer` has `brought` as it joins. What it says of others counts only while a term `is_beginning`.
+    /// Takes what `writer` has `brought` as it joins. What it says of others' arrears counts only while a term `is_beginning`.
     pub(super) fn admit(
         &mut self,
         writer: WriterId,
@@ -68,9 +76,12 @@ impl Registrar {
                 files.into_iter().for_each(|(ino, it)| self.expose_file(holder, ino, it, peers));
             }
         }
-        for (ino, versions) in brought.losses.into_iter().filter(|_| is_beginning) {
-            let versions = versions.on_top_of(self.register.losses.get(&ino));
-            self.register.take_in(Notice::Loss(ino, Some(versions)));
+        for (ino, versions) in brought.losses {
+            if !self.ended.contains(&ino)
+                && (is_beginning || !self.register.losses.contains_key(&ino))
+            {
+                self.enter_loss(ino, versions, peers);
+            }
         }
     }
 
@@ -93,19 +104,28 @@ impl Registrar {
         }
     }
 
-    /// Looks for commits of which word may never come. Batches of earlier rounds end with the version that the entry names.
+    /// Looks for commits of which word may never come. Batches of earlier rounds come before the version that the entry names.
     pub(super) fn note_published(&mut self, published: &[DurableBatch]) {
         for DurableBatch { batch, .. } in published {
-            let Some(files) = self.register.arrears.get(&batch.id.writer) else { continue };
+            let files = self.register.arrears.get(&batch.id.writer);
+            if files.is_none() && self.committed.is_empty() {
+                continue;
+            }
             for (key, value) in &batch.changes {
                 if matches!(key.part(), Some(Part::Attributes))
-                    && let Some(staged) = files.get(&key.ino()).and_then(|it| it.staged)
                     && let Some(Ok(attributes)) = value.as_deref().map(Attributes::decode)
                 {
-                    match attributes.version == staged.version {
-                        true => self.committed.remove(&(batch.id.writer, key.ino())),
-                        false => self.committed.insert((batch.id.writer, key.ino()), staged),
-                    };
+                    let ino = key.ino();
+                    let staged = files.and_then(|files| files.get(&ino)?.staged);
+                    self.committed.extend(staged.map(|it| ((ino, batch.id.writer), it)));
+                    let marks = self
+                        .committed
+                        .range((ino, WriterId::default())..)
+                        .take_while(|(it, _)| it.0 == ino);
+                    let earlier = marks.filter(|(_, it)| it.version == attributes.version);
+                    for mark in Vec::from_iter(earlier.map(|(mark, _)| *mark)) {
+                        self.committed.remove(&mark);
+                    }
                 }
             }
         }
@@ -114,7 +134,7 @@ impl Registrar {
     /// Strikes off the writers that cannot come back.
     pub(super) fn advance(&mut self, peers: &mut Peers) {
         self.committed
-            .retain(|&(writer, ino), it| self.register.get(writer, ino).staged == Some(*it));
+            .retain(|&(ino, writer), it| self.register.get(writer, ino).staged == Some(*it));
         for writer in Vec::from_iter(self.register.arrears.keys().copied()) {
             match peers.get(writer) {
                 Some(peer) if peer.standing == Standing::Ended => {
@@ -138,7 +158,7 @@ impl Registrar {
 
     pub(super) fn strike_off(&mut self, writer: WriterId, fate: Fate, peers: &mut Peers) {
         for (ino, arrears) in self.arrears_of(writer) {
-            let staged = match self.committed.get(&(writer, ino)) {
+            let staged = match self.committed.get(&(ino, writer)) {
                 Some(&staged) if arrears.staged == Some(staged) => {
                     Some(Versions { mask: !0, ..staged })
                 }

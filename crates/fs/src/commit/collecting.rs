@@ -5,6 +5,7 @@
 //! the calls that follow it unawares, as `chmod u+s` follows `chown root`.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use tarn_host::Moment;
 
 use super::Commits;
 use crate::errno::require;
-use crate::open::OpenFile;
+use crate::open::{OpenFile, OpenHandle};
 use crate::{Errno, Result, inode};
 
 /// A grant that comes this much later is taken to be meant for whatever the file then holds.
@@ -54,17 +55,20 @@ impl Commits {
         self.collect_since(ino, self.version_of(ino).await?).await
     }
 
-    /// The same for an fsync, whose caller has seen no more of `file` than this mount has.
-    pub(crate) async fn collect_for_sync(&self, file: &OpenFile) -> Result<()> {
-        let (ino, before) = (file.ino, file.seen.lock().version);
+    /// The same for an fsync, whose caller has seen no more of the file than this mount has.
+    pub(crate) async fn collect_for_sync(&self, open: &OpenHandle) -> Result<()> {
+        let (ino, before) = (open.file.ino, open.file.seen.lock().version);
         // A mount that may change nothing must not have a rewrite published half done.
         if self.context.options.read_only {
             return Ok(());
         } else if self.may_have_other_writers(ino).await? {
             self.collect_since(ino, before).await?;
         }
-        // A file's writers go on without one that stalls or fails. Anybody else can only be syncing it for them.
-        if self.context.open.handles_of(ino).iter().any(|open| open.may_have_written()) {
+        // A file's writers go on without one that stalls or fails. Whoever has nothing new can only be syncing it for them.
+        let is_writer = open.is_writable()
+            && self.context.open.handles_of(ino).iter().any(|it| it.may_have_unsynced());
+        open.synced_in.store(open.wrote_in.load(Ordering::Relaxed), Ordering::Relaxed);
+        if is_writer {
             return self.ask(ino, false).await;
         }
         self.ask(ino, true).await?;

@@ -76,6 +76,7 @@ impl OpenHandle {
             opened_in,
             is_directory,
             wrote_in,
+            synced_in: _,
             read_unsaved,
             losses,
             spell,

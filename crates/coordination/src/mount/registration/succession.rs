@@ -7,7 +7,7 @@ use tarn_estate::{Id, Section, Unreadable};
 use tarn_format::Ino;
 
 use super::{Registration, Table};
-use crate::unsaved::Versions;
+use crate::unsaved::{Arrears, Versions};
 
 /// The versions of one file that lack writes.
 #[derive(Default, PartialEq, Encode, Decode)]
@@ -17,6 +17,7 @@ struct Lacking {
     #[n(1)] lost_here: Option<Versions>,
     /// As the steward has said.
     #[n(2)] lost_anywhere: Option<Versions>,
+    #[n(3)] stored: Option<Versions>,
 }
 
 impl Registration {
@@ -32,6 +33,10 @@ impl Registration {
         let left = table.estate.take::<Lacking>(Section::Lacking)?;
         for (&Id(ino, _), lacking) in &left {
             table.losses.extend(lacking.lost_here.map(|it| (Ino(ino), it)));
+            if let stored @ Some(_) = lacking.stored {
+                let mapped = Arrears { staged: None, is_mapped: true, needs_asking: true, stored };
+                table.arrears.insert(Ino(ino), mapped);
+            }
             table.copy.losses.extend(lacking.lost_anywhere.map(|it| (Ino(ino), it)));
         }
         let mut files = BTreeSet::from_iter(left.keys().map(|id| Ino(id.0)));
@@ -49,6 +54,7 @@ impl Table {
     pub(super) fn record(&self, ino: Ino) {
         let lacking = Lacking {
             staged: self.arrears.get(&ino).and_then(|it| it.staged),
+            stored: self.arrears.get(&ino).and_then(|it| it.stored),
             lost_here: self.losses.get(&ino).copied(),
             lost_anywhere: self.copy.losses.get(&ino).copied(),
         };

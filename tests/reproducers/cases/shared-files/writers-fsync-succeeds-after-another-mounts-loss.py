@@ -1,0 +1,31 @@
+"""One mount has lost writes to a file, and every mount has heard of it. An fsync on a mount that has once written to that file succeeds, through any descriptor.
+
+Kind: wrong-answer
+Promise: 134 and 301.
+Cause: `collect_for_sync` returns before `require_none_lost` if any handle on this mount may have written. That is so as not to wait
+for a stalled mount, but here none is stalled, and nothing need be waited for.
+Possible fix: consult the register's losses on that path too.
+"""
+import contextlib
+import os
+import signal
+import time
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a", "--restart")
+    leader = os.open(b / "file", os.O_WRONLY | os.O_CREAT)
+    if not CONTROL:
+        os.write(leader, b"head")
+    os.fsync(leader)
+    os.pwrite(os.open(a / "file", os.O_WRONLY), b"body", 4)
+    os.kill(rig.pids["a"], signal.SIGKILL)
+    time.sleep(2)
+    with contextlib.suppress(OSError):
+        os.fsync(leader)
+        os.fsync(os.open(b / "file", os.O_RDONLY))
+        found = (b / "file").read_bytes()
+        rig.expect(found.endswith(b"body"), f"an old and a new descriptor's fsyncs succeeded, and the file holds {found!r}")

@@ -1,0 +1,35 @@
+"""A mount loses writes and is mounted again while the steward stalls for some seconds. The steward, which had refused the rename, now replaces a saved file with the empty one.
+
+Kind: lost-data
+Promise: 20, and docs/semantics.md: after a loss, "a `rename`, a `link` and a grant of access to the file give `EIO` on every mount".
+Cause: `Registrar::admit` takes others' losses only from mounts that join as a term is beginning, and `note_welcome` then drops the latecomer's copy.
+Possible fix: store the losses with the file, which would also mend `sleep-lets-a-rename-publish-an-emptied-file`.
+"""
+import contextlib
+import os
+import signal
+import time
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a", "--restart")
+    file = os.open(a / "next", os.O_WRONLY | os.O_CREAT)
+    (a / "file").write_text("old")
+    os.write(file, b"new")
+    os.kill(rig.pids["a"], signal.SIGKILL)
+    time.sleep(1)
+    with contextlib.suppress(OSError):
+        os.close(file)  # As at an exit, where nobody hears of it.
+    rig.umount("a")
+    if not CONTROL:
+        rig.pause("b")
+    (rig.mount("a") / "other").mkdir()
+    rig.resume("b")
+    time.sleep(2)
+    with contextlib.suppress(OSError):
+        (b / "next").rename(b / "file")
+    found = (b / "file").read_text()
+    rig.expect(found in ("old", "new"), f"the rename replaced a saved file with {found!r}")
