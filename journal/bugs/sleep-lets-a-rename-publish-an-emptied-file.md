@@ -6,7 +6,7 @@
 
 **Cause.** The register is only in memory, and a dormant mount tells nobody.
 
-**Fix.** A writable mount stays awake while it knows of a loss, its own or another's, whose file still has a name and lacks those writes. To store the losses would need a new level.
+**Fix.** The steward's mount stays awake while it knows of a loss whose file still has a name and lacks those writes. Keeping every such mount awake failed `ended-loss-comes-back-and-fails-a-saved-file`. So the loss is still forgotten if that mount leaves while the others sleep. To store the losses would need a new level.
 
 **Cost.** Such a volume's steward replaces the head every 6 s until the file is synced, rewritten or removed.
 

@@ -1,11 +1,4 @@
-"""While a daemon is being replaced, another mount's fsync succeeds without what was stored to a mapping there. A rename or a chmod does the same.
-
-Kind: wrong-answer
-Promise: 301, 1 and 20.
-Cause: `Registration::inherit` does not bring back `is_mapped`, so the heir's join strikes the mapping off the register and ends the other mount's wait.
-The heir has the dirty pages written back only later.
-Possible fix: keep `is_mapped` and `stored` in the estate, and answer no question until the handles are inherited.
-"""
+"""While a daemon is replaced, another mount's fsync, rename or chmod waits for what was stored to a mapping there."""
 import contextlib
 import os
 import signal

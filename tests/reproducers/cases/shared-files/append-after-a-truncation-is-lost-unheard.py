@@ -1,11 +1,4 @@
-"""Another mount extends a file with `truncate`, and a kill then loses its writer's next append. That mount's rename replaces a saved file with zeros.
-
-Kind: lost-data
-Promise: 20, and docs/semantics.md: after a loss, "a `rename`, a `link` and a grant of access to the file give `EIO` on every mount".
-Cause: `OpenFile::register` names the versions that lack the writes by `seen`, which an append does not refresh. So the loss is of
-versions from before the truncation, and no other mount heeds it. A lapse in place of the kill does the same. A truncation that shrinks the file does not.
-Possible fix: register the version that the mount has once it holds the token, or every version for an append.
-"""
+"""Every mount heeds the loss of an append that came after another mount's truncation."""
 import contextlib
 import os
 import signal

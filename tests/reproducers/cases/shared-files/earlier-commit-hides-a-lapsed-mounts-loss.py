@@ -1,11 +1,4 @@
-"""Two mounts take turns at writing a file, and one of them lapses with its last write unsaved. The other's rename publishes the file without that write.
-
-Kind: lost-data
-Promise: 20, and docs/semantics.md: after a loss, "a `rename`, a `link` and a grant of access to the file give `EIO` on every mount".
-Cause: `Registrar::note_published` takes any stored batch of the writer with another version for the commit of its staged writes. That of an
-earlier turn has one too, if another mount has committed in between. `strike_off` then names a single version, which the next commit ends.
-Possible fix: have the entry name the writer's first batch that could commit it.
-"""
+"""When two mounts take turns at a file and one lapses with a write unsaved, the other's rename fails."""
 import contextlib
 import os
 import time

@@ -1,11 +1,4 @@
-"""During a writer's stall of 3 s, another mount extends its file, and so its writes are lost. That mount's rename replaces a saved file with zeros.
-
-Kind: lost-data
-Promise: 20, and docs/semantics.md: after a loss, "a `rename`, a `link` and a grant of access to the file give `EIO` on every mount".
-Cause: a loss is of the versions `until_truncated`, and any `truncate` ends those, whatever its size. But a truncation is just what makes
-`settle_conflict` lose the writes, so the loss is out of date when it is announced. The writer's own mount refuses the rename. A lapse does the same.
-Possible fix: let only a truncation to nothing end a loss, or have `settle_conflict` name the version that did not fit.
-"""
+"""If another mount's truncation loses a stalled writer's bytes, that mount's rename of the file fails."""
 import contextlib
 import os
 import time

@@ -1,11 +1,4 @@
-"""One mount has lost writes to a file, and every mount has heard of it. An fsync on a mount that has once written to that file succeeds, through any descriptor.
-
-Kind: wrong-answer
-Promise: 134 and 301.
-Cause: `collect_for_sync` returns before `require_none_lost` if any handle on this mount may have written. That is so as not to wait
-for a stalled mount, but here none is stalled, and nothing need be waited for.
-Possible fix: consult the register's losses on that path too.
-"""
+"""An fsync with nothing new of its own reports another mount's loss, though its mount once wrote to the file."""
 import contextlib
 import os
 import signal

@@ -1,10 +1,4 @@
-"""A mount loses writes and is mounted again while the steward stalls for some seconds. The steward, which had refused the rename, now replaces a saved file with the empty one.
-
-Kind: lost-data
-Promise: 20, and docs/semantics.md: after a loss, "a `rename`, a `link` and a grant of access to the file give `EIO` on every mount".
-Cause: `Registrar::admit` takes others' losses only from mounts that join as a term is beginning, and `note_welcome` then drops the latecomer's copy.
-Possible fix: store the losses with the file, which would also mend `sleep-lets-a-rename-publish-an-emptied-file`.
-"""
+"""A loss that only a stalled steward knows of still bars a rename once that steward is back."""
 import contextlib
 import os
 import signal
