@@ -10,10 +10,7 @@
 | --- | --- |
 | Drop a silent mount's entries | Not built. A cut of 30 s would let a rename publish an emptied file. |
 | After five minutes, bar only a rename over another file | Built, and dropped. `rm file; mv next file` and a swap of directories would then destroy the saved copy after a longer cut. |
-| **Bar only what can destroy or leak** | Chosen. |
+| Let a grant pass if the lost writes replaced no committed byte | Built, and undone. It leaks nothing, but it opens up a file that lacks its writes, which `stalled-writers-file-is-never-published-empty` forbids. |
+| **Keep the bar until `sync FILE`** | Chosen. The log says how to find the file. |
 
-**Fix.** An entry says whether its writes replace any committed byte. If they do not, a grant leaks nothing, and a silent mount's loss does not bar it. Any new name can be a step of a swap, so those stay barred, and the log says how to find the file.
-
-**Cost.** One more notice, if a file is first added to and then overwritten.
-
-**Test.** `vanished-machine-bars-a-harmless-chmod`.
+**Test.** `vanished-machine-bars-a-harmless-chmod`, which is expected to fail.

@@ -20,19 +20,6 @@ pub struct Versions {
     #[n(0)] pub version: u64,
     /// With 0, every version is one.
     #[n(1)] pub mask: u64,
-    /// Whether those writes leave every committed byte as it is.
-    #[cbor(n(2), default)] pub only_adds: bool,
-    /// Whether their mount was given up for its silence, and has not been back. Its machine may be dead, or only cut off.
-    #[cbor(n(3), default)] pub is_presumed: bool,
-}
-
-/// What a call would do with a file that may lack writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// Give it or a directory above it a name, or say that it is saved.
-    Publish,
-    /// Grant access to it.
-    Grant,
 }
 
 /// What one mount has yet to save of one file.
@@ -85,20 +72,11 @@ impl Versions {
         (self.version ^ version) & self.mask == 0
     }
 
-    /// Whether their loss fails a call on `version`. A machine's death must not bar for ever what destroys and leaks nothing.
-    pub(crate) fn bar(self, version: u64, purpose: Purpose) -> bool {
-        let is_harmless = purpose == Purpose::Grant && self.is_presumed && self.only_adds;
-        self.include(version) && !is_harmless
-    }
-
     /// This loss, made to bar whatever an `earlier` one of the same file still does.
     pub fn on_top_of(self, earlier: Option<&Self>) -> Self {
-        earlier.filter(|it| it.include(self.version)).map_or(self, |earlier| Self {
-            version: self.version,
-            mask: self.mask & earlier.mask,
-            only_adds: self.only_adds && earlier.only_adds,
-            is_presumed: self.is_presumed && earlier.is_presumed,
-        })
+        earlier
+            .filter(|it| it.include(self.version))
+            .map_or(self, |earlier| Self { version: self.version, mask: self.mask & earlier.mask })
     }
 }
 

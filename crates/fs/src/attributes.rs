@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use tarn_coordination::{Purpose, Transaction};
+use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::{Collected, Commits};
@@ -129,7 +129,7 @@ impl Inodes {
             }
             if old.kind == Kind::File && changes.grants(&old) {
                 self.commits.require_grantable(transaction, ino)?;
-                self.commits.collect_in(transaction, ino, Purpose::Grant, collected)?;
+                self.commits.collect_in(transaction, ino, collected)?;
             } else if old.kind == Kind::File && changes.sets_time() {
                 // A later commit of earlier writes would replace the time.
                 self.commits.recall_in(transaction, ino, collected)?;
@@ -174,7 +174,7 @@ impl Inodes {
         let old = self.context.inspect(|transaction| inode::load(transaction, ino)).await?;
         if old.kind == Kind::File && (changes.grants(&old) || changes.sets_time()) {
             match changes.grants(&old) {
-                true => self.commits.collect(ino, Purpose::Grant).await?,
+                true => self.commits.collect(ino).await?,
                 false => self.commits.recall(ino).await?,
             }
             let is_lost = |mode: &u16| mode & SET_ID != 0 && self.commits.loses_privileges(ino);

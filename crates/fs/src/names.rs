@@ -5,7 +5,7 @@ pub(crate) mod rename;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Life, Purpose, Stake, Tenure, Transaction};
+use tarn_coordination::{Life, Stake, Tenure, Transaction};
 use tarn_format::{Attributes, Entry, Ino, Key, KeyRange, Kind, Part, Usage};
 
 use crate::commit::{Collected, Commits};
@@ -246,7 +246,7 @@ impl Names {
                     now,
                 )?;
                 let stat = self.context.stat_in(transaction, ino)?;
-                self.commits.collect_in(transaction, ino, Purpose::Publish, &mut collected)?;
+                self.commits.collect_in(transaction, ino, &mut collected)?;
                 Ok(stat)
             });
             let linked = attempt.await;

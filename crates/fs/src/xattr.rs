@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Purpose, Transaction};
+use tarn_coordination::Transaction;
 use tarn_format::{Ino, Key, Part, RebuildableMark};
 
 use crate::commit::Commits;
@@ -111,7 +111,7 @@ impl Xattrs {
         let (is_grant, mut is_cleared) = (name == CAPABILITIES && value.is_some(), false);
         if is_grant {
             self.context.update_losses();
-            Box::pin(self.commits.collect(ino, Purpose::Grant)).await?;
+            Box::pin(self.commits.collect(ino)).await?;
             is_cleared = self.commits.loses_privileges(ino);
         }
         let store = |transaction: &mut Transaction<'_>, now| {

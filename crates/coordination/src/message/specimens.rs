@@ -25,7 +25,7 @@ const HEARTBEAT: Heartbeat = Heartbeat {
 };
 
 pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };
-const VERSIONS: Versions = Versions { version: 7, mask: 3, only_adds: true, is_presumed: true };
+const VERSIONS: Versions = Versions { version: 7, mask: 3 };
 const ARREARS: Arrears = Arrears {
     staged: Some(VERSIONS),
     is_mapped: false,

@@ -9,7 +9,7 @@ use tarn_estate::Estate;
 use tarn_format::{Ino, WriterId};
 
 use crate::message::{Sender, ToSteward, WeakSender};
-use crate::unsaved::{Arrears, Notice, Purpose, Register, Versions};
+use crate::unsaved::{Arrears, Notice, Register, Versions};
 
 /// Tells the other mounts what this one has not saved. It may be used within a transaction.
 #[derive(Default)]
@@ -130,10 +130,10 @@ impl Registration {
         std::mem::take(&mut self.0.lock().ended_elsewhere)
     }
 
-    /// Whether this `version` of `ino` lacks writes that another mount has lost, and so is unfit for `purpose`.
-    pub fn is_lost_elsewhere(&self, ino: Ino, version: u64, purpose: Purpose) -> bool {
+    /// Whether this `version` of `ino` lacks writes that another mount has lost.
+    pub fn is_lost_elsewhere(&self, ino: Ino, version: u64) -> bool {
         let table = self.0.lock();
-        table.copy.losses.get(&ino).is_some_and(|versions| versions.bar(version, purpose))
+        table.copy.losses.get(&ino).is_some_and(|versions| versions.include(version))
             && !table.losses.contains_key(&ino)
     }
 

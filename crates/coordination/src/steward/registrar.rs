@@ -9,17 +9,6 @@ use super::peers::Peers;
 use crate::message::ToMount;
 use crate::unsaved::{Arrears, LOSSES_MAX, Notice, Question, Register, Versions};
 
-/// Why a writer cannot come back.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fate {
-    /// It has left or crashed. That ends its programs, and leaves their files as on a disk.
-    Ended,
-    /// Its programs live on, and others may act on their word.
-    Lapsed,
-    /// It may have done either.
-    Silent,
-}
-
 #[derive(Default)]
 pub(super) struct Registrar {
     register: Register,
@@ -138,15 +127,10 @@ impl Registrar {
         for writer in Vec::from_iter(self.register.arrears.keys().copied()) {
             match peers.get(writer) {
                 Some(peer) if peer.standing == Standing::Ended => {
-                    let is_silent = peer.is_sealed() && !peer.is_dead;
-                    self.strike_off(
-                        writer,
-                        if is_silent { Fate::Silent } else { Fate::Ended },
-                        peers,
-                    )
+                    self.strike_off(writer, peer.is_sealed() && !peer.is_dead, peers)
                 }
                 Some(peer) if !peer.has_crashed() => {}
-                _ => self.strike_off(writer, Fate::Ended, peers),
+                _ => self.strike_off(writer, false, peers),
             }
         }
     }
@@ -156,7 +140,8 @@ impl Registrar {
         self.announce(Notice::Loss(ino, Some(versions)), peers);
     }
 
-    pub(super) fn strike_off(&mut self, writer: WriterId, fate: Fate, peers: &mut Peers) {
+    /// The programs of a writer that `has_lapsed` live on, and others may act on their word. A crash ends them, as on a disk.
+    pub(super) fn strike_off(&mut self, writer: WriterId, has_lapsed: bool, peers: &mut Peers) {
         for (ino, arrears) in self.arrears_of(writer) {
             let staged = match self.committed.get(&(ino, writer)) {
                 Some(&staged) if arrears.staged == Some(staged) => {
@@ -164,12 +149,8 @@ impl Registrar {
                 }
                 _ => arrears.staged,
             };
-            if let Some(lacking) = arrears.stored.or(staged).filter(|_| fate != Fate::Ended) {
-                self.enter_loss(
-                    ino,
-                    Versions { is_presumed: fate == Fate::Silent, ..lacking },
-                    peers,
-                );
+            if let Some(lacking) = arrears.stored.or(staged).filter(|_| has_lapsed) {
+                self.enter_loss(ino, lacking, peers);
             }
             self.expose_file(writer, ino, Arrears::default(), peers);
         }

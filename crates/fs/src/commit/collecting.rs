@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_coordination::{Purpose, Transaction};
+use tarn_coordination::Transaction;
 use tarn_format::Ino;
 use tarn_host::Moment;
 
@@ -40,10 +40,10 @@ pub(crate) struct Collected {
 impl Commits {
     /// Fails if `ino` will still lack another mount's writes. The caller must not have the file's turn, since another
     /// mount may be waiting for this one in the same way.
-    pub(crate) async fn collect(&self, ino: Ino, purpose: Purpose) -> Result<()> {
+    pub(crate) async fn collect(&self, ino: Ino) -> Result<()> {
         self.recall(ino).await?;
         self.ask(ino, true).await?;
-        self.require_none_lost(ino, self.version_of(ino).await?, purpose)
+        self.require_none_lost(ino, self.version_of(ino).await?)
     }
 
     /// Collects only what is staged under a token, on the same terms.
@@ -76,7 +76,7 @@ impl Commits {
             // This fsync fails for that, and so reports both.
             return Ok(());
         }
-        self.require_none_lost(ino, self.version_of(ino).await?, Purpose::Publish)
+        self.require_none_lost(ino, self.version_of(ino).await?)
             .inspect_err(|_| self.context.mount.registration().end_loss(ino))
     }
 
@@ -90,8 +90,8 @@ impl Commits {
         self.note_if_changed(ino, before).await
     }
 
-    pub(crate) fn require_none_lost(&self, ino: Ino, version: u64, purpose: Purpose) -> Result<()> {
-        let is_lost = self.context.mount.registration().is_lost_elsewhere(ino, version, purpose);
+    pub(crate) fn require_none_lost(&self, ino: Ino, version: u64) -> Result<()> {
+        let is_lost = self.context.mount.registration().is_lost_elsewhere(ino, version);
         require(!is_lost, libc::EIO).inspect_err(|_| {
             tracing::warn!(
                 "another mount has lost writes to inode {ino}: write it afresh, \
@@ -105,7 +105,6 @@ impl Commits {
         &self,
         transaction: &mut Transaction<'_>,
         ino: Ino,
-        purpose: Purpose,
         so_far: &mut Collected,
     ) -> Result<()> {
         self.recall_in(transaction, ino, so_far)?;
@@ -115,7 +114,7 @@ impl Commits {
             so_far.unasked = transaction.confirm().ok().map(|()| ino);
             return Err(Errno(libc::EIO));
         }
-        self.require_none_lost(ino, inode::load(transaction, ino)?.version, purpose)
+        self.require_none_lost(ino, inode::load(transaction, ino)?.version)
     }
 
     /// Whether a transaction has failed only because other mounts had yet to be asked, as they now have been.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeSet;
-use tarn_coordination::{Purpose, Transaction};
+use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Time};
 
 use super::{Listed, Names};
@@ -92,7 +92,7 @@ impl Names {
                 }
                 rename(transaction, caller, (&from, source), (&to, target), mode, now)?;
                 for ino in files.filter(|_| target != Some(source)) {
-                    self.commits.collect_in(transaction, ino, Purpose::Publish, &mut collected)?;
+                    self.commits.collect_in(transaction, ino, &mut collected)?;
                 }
                 let removed = replaced.map(|entry| self.removed_file(transaction, entry));
                 Ok(Attempt::Done(removed.transpose()?.flatten()))
@@ -143,9 +143,8 @@ impl Names {
                         it.kind == Kind::File && it.links > 0 && caller.has_access(it)
                     };
                     let Some(file) = file.filter(counts) else { continue };
-                    let verdict = (self.context.open.require_complete(ino)).and_then(|()| {
-                        self.commits.require_none_lost(ino, file.version, Purpose::Publish)
-                    });
+                    let verdict = (self.context.open.require_complete(ino))
+                        .and_then(|()| self.commits.require_none_lost(ino, file.version));
                     let Err(errno) = verdict else { continue };
                     let way = way_down(transaction, &search.directories, file.parent)?;
                     match way.map(|way| way.iter().all(|it| caller.has_access(it))) {

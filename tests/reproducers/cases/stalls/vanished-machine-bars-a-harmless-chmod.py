@@ -1,4 +1,8 @@
-"""After a machine has vanished, access can be granted to a file that it was only adding to. What could leak or destroy bytes fails, until `sync FILE`."""
+"""After a machine has vanished, a grant of access to a file that it was only adding to gives EIO until `sync FILE`, though it would leak nothing.
+
+Kind: hang-or-lapse
+Cause: see journal/bugs/vanished-machine-bars-a-harmless-chmod.md.
+"""
 import contextlib
 import os
 import subprocess
