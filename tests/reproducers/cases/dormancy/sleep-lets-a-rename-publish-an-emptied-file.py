@@ -21,7 +21,7 @@ def run(rig):
         with contextlib.suppress(OSError):
             os.close(file)  # As at an exit, where nobody hears of it.
     time.sleep(5)
-    subprocess.run(["sync", twin / "next"], capture_output=True)
+    subprocess.run(["sync", twin / "next"], check=False, capture_output=True)
     await_sleep(rig, twin)  # The other has been idle for longer.
     print("dormant:", is_dormant(rig, a))
     b = rig.mount("b")

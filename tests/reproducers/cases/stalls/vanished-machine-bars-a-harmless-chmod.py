@@ -40,5 +40,5 @@ def run(rig):
     rig.expect(not works((c / "secret").chmod, 0o644), "a chmod exposed bytes that had been overwritten")
     rig.expect(not works((c / "next").rename, c / "file"), "a rename replaced a saved file with an emptied one")
     rig.expect(not works((c / "project").rename, c / "live"), "a directory was published, though its writer may only be cut off")
-    subprocess.run(["sync", c / "secret", c / "project/log"], capture_output=True)
+    subprocess.run(["sync", c / "secret", c / "project/log"], check=False, capture_output=True)
     rig.expect(works((c / "secret").chmod, 0o644) and works((c / "project").rename, c / "live"), "a loss that had been reported still barred its file")
