@@ -169,7 +169,7 @@ impl Baseline {
 
 /// The versions that a file has from `version` on, until it is next written afresh.
 pub(crate) fn until_rewritten(version: u64) -> tarn_coordination::Versions {
-    tarn_coordination::Versions { version, mask: REWRITES, ..Default::default() }
+    tarn_coordination::Versions { version, mask: REWRITES }
 }
 
 /// The version that a commit gives to a file that had the version `old`.

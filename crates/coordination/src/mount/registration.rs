@@ -105,7 +105,7 @@ impl Registration {
         let mut carried = None;
         for versions in known.into_iter().flatten().filter(|it| it.include(old)) {
             if !versions.include(new.version) {
-                *versions = Versions { version: new.version, mask: new.mask, ..*versions };
+                *versions = new;
                 carried = Some(versions.on_top_of(carried.as_ref()));
             }
         }
