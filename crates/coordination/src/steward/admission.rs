@@ -56,7 +56,7 @@ impl Steward {
                 None if peer.is_some_and(Peer::is_live) => {
                     self.attach(writer, applicant)?;
                 }
-                None => applicant.sender.send(&ToMount::Suspended),
+                None => self.handle_return(writer, applicant)?,
             },
         }
         Ok(())

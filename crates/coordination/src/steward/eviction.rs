@@ -172,8 +172,10 @@ impl Steward {
         self.offer_kept(writer);
         self.note_vacated(writer);
         self.registrar.expose(writer, &mut self.peers);
+        if !self.may_take_back(&self.peers[writer]) {
+            self.peers[writer].send(&ToMount::Suspended);
+        }
         let peer = &mut self.peers[writer];
-        peer.send(&ToMount::Suspended);
         peer.standing = Standing::Sealing;
         peer.link = None;
         peer.demands.clear();
@@ -233,10 +235,16 @@ impl Steward {
         writer: WriterId,
         slots: Result<Vec<Stored>, ReadError>,
     ) -> Result<(), End> {
+        let peer = &mut self.peers[writer];
+        if peer.is_live() || peer.last_slots.is_some() {
+            // This is from an eviction that has been given up.
+            return Ok(());
+        }
         let slots = match slots {
             Ok(slots) => slots,
             Err(error) => {
                 tracing::error!(%writer, "cannot read a lane, and will keep trying: {error}");
+                peer.has_unreadable_lane = true;
                 self.read_lane(writer, timing::RESPITE);
                 return Ok(());
             }

@@ -30,6 +30,8 @@ pub(super) struct Peer {
     pub(super) accounted_for: bool,
     /// What sealing its lane found, until the head records the seal.
     pub(super) last_slots: Option<Vec<Stored>>,
+    /// Whether an attempt to read or seal its lane has failed.
+    pub(super) has_unreadable_lane: bool,
     /// The number of its latest join.
     pub(super) last_join: u64,
     /// What that join said of its view, until it is welcomed.
@@ -172,6 +174,7 @@ impl Peer {
             recorded_in: 0,
             accounted_for: false,
             last_slots: None,
+            has_unreadable_lane: false,
             last_join: 0,
             progress: None,
             link: None,

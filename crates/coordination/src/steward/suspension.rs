@@ -16,6 +16,32 @@ use crate::message::ToMount;
 use crate::timing;
 
 impl Steward {
+    /// Takes the join of a writer that does not know that it has been evicted.
+    ///
+    /// Without the fast log no seal can be written, and the writer's memory may have the only copy of its lane. So it is
+    /// then taken back with its leases, as a successor would take it. If a seal has landed after all, it meets that.
+    pub(super) fn handle_return(
+        &mut self,
+        writer: WriterId,
+        applicant: Applicant,
+    ) -> Result<(), End> {
+        let peer = &self.peers[writer];
+        if !self.may_take_back(peer) {
+            applicant.sender.send(&ToMount::Suspended);
+        } else if self.is_cut_off_from_log || peer.has_unreadable_lane {
+            tracing::info!(%writer, "taking back a mount whose lane cannot be sealed");
+            self.table.vacated.remove(&peer.record.seat);
+            return self.attach(writer, applicant);
+        }
+        // With no answer, it joins again in a moment.
+        Ok(())
+    }
+
+    /// Whether the eviction of `peer` may yet be given up, so that it must not be told to drop its leases.
+    pub(super) fn may_take_back(&self, peer: &Peer) -> bool {
+        self.renewal.head().log.is_some() && !peer.is_sealed() && !peer.is_dead
+    }
+
     /// Takes the join of a listed writer that was suspended when its lane had reached `slot`.
     pub(super) fn handle_resumption(
         &mut self,

@@ -221,3 +221,57 @@ fn a_newcomer_does_not_wait_for_a_recovery_on_a_log_that_crawls_for_the_steward_
         assert_sound(&outcome);
     }
 }
+
+/// The steward stalls in some runs. The log returns in all, so that a seal which was given up may yet land.
+#[test]
+fn a_mount_that_stalls_while_the_log_is_down_reads_on() {
+    let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    for seed in 0..24 {
+        let outcome = simulate(&plan, seed, async |world| {
+            let clients = mounts(world, 3).await;
+            clients.iter().for_each(harm);
+            let (stalled, healthy) =
+                (&clients[seed as usize % 3], &clients[(seed as usize + 1) % 3]);
+            let ino = make_file(stalled, "file").await;
+            sleep(Duration::from_secs(14)).await;
+            let outage = [Outage::Silent, Outage::Unanswered][seed as usize % 2];
+            let read = async |client| {
+                let read = timeout(Duration::from_secs(20), workload::read(client, ino)).await;
+                assert_eq!(read, Ok(Ok(())), "seed {seed}");
+            };
+            let stall = async {
+                let node = world.node(stalled.process.id).unwrap();
+                world.inflict(&node, Fault::Pause, Duration::from_secs(6)).await;
+                read(stalled).await;
+            };
+            let outage = world.outage((None, outage), Duration::from_secs(28));
+            futures::join!(outage, stall, read(healthy));
+            make_file(stalled, "later").await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+#[test]
+fn a_stall_does_not_keep_an_emptied_logs_commits_from_their_checkpoint() {
+    let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    for seed in 0..24 {
+        let mut is_saved = false;
+        let outcome = simulate(&plan, seed, async |world| {
+            let clients = mounts(world, 2 + seed as usize % 2).await;
+            for (number, client) in clients.iter().enumerate() {
+                let ino = make_file(client, &number.to_string()).await;
+                let edits = vec![Edit::Append(Data("entry".into()))];
+                client.edit(ino, edits, async {}, Finish::Close).await.unwrap();
+            }
+            empty_log(world).await;
+            let first = seed as usize / 2 % 2;
+            let node = world.node(clients[first].process.id).unwrap();
+            let stall = world.inflict(&node, Fault::Pause, Duration::from_secs(8));
+            assert!(!join(stall, denies(&clients[1 - first], first as u64)).await.1);
+            sleep(Duration::from_secs(20)).await;
+            is_saved = world.head().await.members.iter().all(|it| it.checkpointed_sequence >= 2);
+        });
+        assert!(is_saved, "{}seed {seed}", outcome.transcript());
+    }
+}

@@ -1,0 +1,19 @@
+"""A volume with a fast log, and the loss of that log."""
+import os
+import subprocess
+import time
+
+
+def start(rig, **options):
+    """Returns the log's endpoint."""
+    log = rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log", "--latency-ms", "2-5")
+    rig.start("--log", "s3://l/v", **options)
+    return log
+
+
+def empty(rig, log, outage):
+    """The log's bucket comes back empty after so many seconds."""
+    os.kill(rig.pids["log"], 9)
+    time.sleep(outage)
+    subprocess.Popen([rig.binary, "store", "--dir", rig.home / "empty", "--listen", log.removeprefix("http://"), "--no-sync"],
+                     stdout=subprocess.PIPE, env=rig.env).stdout.readline()
