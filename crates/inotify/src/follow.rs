@@ -283,10 +283,15 @@ impl Follower {
         // The events that have yet to be raised can be overtaken too, as can those that are kept.
         let (mut changes, mut pending) = (Vec::new(), HashSet::<Link>::new());
         let (mut kept, mut renamed_links) = (None, Vec::new());
+        let mut undo = std::mem::take(&mut table.lock().undo);
         for (batch, is_own) in batches.since(since) {
             if changes.len() >= CHANGES_MAX {
                 (self.feed, has_gap) = (self.replay.filesystem.changes.feed(), true);
                 break;
+            }
+            match undo.before(batch).await {
+                Some(earlier) => earlier.iter().for_each(|change| table.lock().set(change)),
+                None => has_gap |= !is_inherited && !is_own,
             }
             let applied = table.lock().apply(batch);
             for change in applied {
@@ -309,6 +314,8 @@ impl Follower {
             }
             tokio::task::consume_budget().await;
         }
+        table.lock().undo = undo;
+        table.lock().keep_nameless(|ino| self.watches.has(ino));
         if has_gap && is_first {
             // The table is newer than the gap, so it cannot show all that was missed. Every watcher is
             // told to look again.
@@ -322,7 +329,9 @@ impl Follower {
             changes.extend(recent);
         }
         if has_gap {
-            let newer = self.read_table().await;
+            let mut newer = self.read_table().await;
+            // What it holds is among the differences, and a rename must not be raised twice.
+            newer.undo = Default::default();
             let older = std::mem::replace(&mut *table.lock(), newer);
             let compare = move || table.lock().since(&older);
             let differences = blocking::Thread::wait_for_one().await.run(compare).await;

@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use super::listeners::{Batches, Fed, FeedPosition, Interest, Tap};
 use super::shared::{Mount, Shared};
 use super::state::State;
+use super::undo::Undo;
 use super::withheld::Mark;
 use crate::message::{ToSteward, Welcome};
 
@@ -60,6 +61,11 @@ impl Mount {
             feed.batches = mpsc::unbounded_channel().1;
         }
         Ok((Merge::open(&self.shared.reader, &runs, changes).await?, feed))
+    }
+
+    /// What the latest batches have replaced. Call it after reading the keys that are to be taken back.
+    pub fn undo(&self) -> Undo {
+        self.shared.state.read().view.undo_log.undo()
     }
 
     /// Returns once no feed is paused, or the link is lost, after which they all end.

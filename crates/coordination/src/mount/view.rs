@@ -17,6 +17,7 @@ use tarn_host::Task;
 use tarn_index::{Index, Miss};
 
 use super::listeners::Replica;
+use super::undo::UndoLog;
 use crate::Setup;
 use crate::message::{Excerpt, Watermark};
 use crate::weight::Weight;
@@ -65,6 +66,7 @@ pub(super) struct View {
     /// The chunks of batches that are not yet durable.
     frames: BTreeMap<ChunkId, Bytes>,
     pub(super) replica: Option<Arc<dyn Replica>>,
+    pub(super) undo_log: UndoLog,
 }
 
 pub(super) struct NextIndex {
@@ -97,6 +99,7 @@ impl View {
             remains: BTreeMap::new(),
             frames,
             replica: None,
+            undo_log: UndoLog::default(),
         }
     }
 
@@ -129,6 +132,7 @@ impl View {
                 uncheckpointed.map(|(key, value)| (key.clone(), value.clone())).collect();
             setup.discard(std::mem::replace(&mut self.overlay, uncheckpointed).into_iter());
             self.weights.retain(|batch, _| !is_within(&checkpointed, *batch));
+            self.undo_log.note_checkpoint();
             self.weight = self.weights.values().copied().fold(Weight::default(), Add::add);
             (self.index, self.totals, self.generation) =
                 (index, totals, Generation(self.generation.0 + 1));
@@ -175,6 +179,7 @@ impl View {
     pub(super) fn apply_excerpt(&mut self, excerpt: Excerpt) {
         let Excerpt { batch, stamp, changes, is_checkpointed } = excerpt;
         if !is_checkpointed || self.next.is_some() {
+            self.undo_log.record(batch, &changes, &self.overlay, &self.index);
             self.write(batch, changes.into_iter());
             self.weights.entry(batch).or_default();
             self.stamp = self.stamp.max(stamp);
@@ -184,6 +189,7 @@ impl View {
     fn apply(&mut self, batch: &Batch) -> bool {
         let is_new = !self.has_applied(batch.id);
         if is_new {
+            self.undo_log.record(batch.id, &batch.changes, &self.overlay, &self.index);
             self.write(batch.id, batch.changes.iter().cloned());
             self.note_applied(batch);
         }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::replace;
+use std::ops::RangeInclusive;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tarn_chunks::ReadError;
-use tarn_coordination::{Feed, FeedPosition, InUse, Interest};
-use tarn_format::{Attributes, Batch, Entry, Ino, Key, Kind, Part, Value};
+use tarn_coordination::{Feed, FeedPosition, InUse, Interest, Undo};
+use tarn_format::{Attributes, Batch, Change, Entry, Ino, Key, Kind, Part, Value};
 
 use super::{Changes, NameTable, is_name};
 use crate::inode;
@@ -21,13 +22,19 @@ const UNKNOWN: Entry = Entry { ino: Ino(0), kind: Kind::File };
 /// Every name in a volume, and enough about each inode to tell how it has changed.
 #[derive(Default)]
 pub struct EntryTable {
+    /// For the batches that it held already as it was read.
+    pub undo: Undo,
     names: NameTable,
     digests: BTreeMap<Ino, Digest>,
+    /// Those of files with no name. No batch tells of their end, so they are kept only [while wanted](Self::keep_nameless).
+    nameless: BTreeMap<Ino, Digest>,
+    /// A hash of each extended attribute, by its inode and a hash of its name.
+    xattrs: BTreeMap<(Ino, u64), u64>,
     /// Keeps the mount awake.
     _root: Option<InUse>,
 }
 
-/// A name in a directory. It is one that a system call would accept, or else empty for the root's own.
+/// A name in a directory. It is one that a system call would accept, or else empty for the root and for a file that has none.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Link {
     /// The directory.
@@ -113,12 +120,9 @@ impl Changes {
         let mut table =
             EntryTable { _root: self.context.mount.keep(Ino::ROOT), ..EntryTable::default() };
         let (mut keys, _) = self.context.mount.follow_openly().await?;
+        table.undo = self.context.mount.undo();
         while let Some((key, value)) = keys.next_live().await? {
-            if is_name(&key) {
-                table.names.set(&key, Some(&value));
-            } else if key.part() == Some(Part::Attributes) {
-                table.digests.extend(Digest::of(&value).map(|digest| (key.ino(), digest)));
-            }
+            table.set(&(key, Some(value)));
             // An index that is in memory would otherwise keep a thread of the runtime to itself.
             tokio::task::consume_budget().await;
         }
@@ -127,8 +131,40 @@ impl Changes {
 }
 
 impl EntryTable {
+    /// Takes in a key's value, and reports nothing.
+    pub fn set(&mut self, (key, value): &Change) {
+        let ino = key.ino();
+        match (key.part(), value) {
+            (Some(Part::Entry(_)), _) => self.names.set(key, value.as_ref()),
+            (Some(Part::Xattr(name)), Some(value)) => {
+                self.xattrs.insert((ino, hash(name)), hash(value));
+            }
+            (Some(Part::Xattr(name)), None) => _ = self.xattrs.remove(&(ino, hash(name))),
+            (Some(Part::Attributes), _) => {
+                self.nameless.remove(&ino);
+                if let Some(digest) = value.as_deref().and_then(Digest::of) {
+                    self.digests.insert(ino, digest);
+                    return;
+                }
+                self.digests.remove(&ino);
+                match value.as_deref().and_then(|value| Attributes::decode(value).ok()) {
+                    Some(it) if it.kind == Kind::File => _ = self.nameless.insert(ino, it.into()),
+                    _ => self.forget_xattrs(ino),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Forgets the other files that have no name.
+    pub fn keep_nameless(&mut self, is_wanted: impl Fn(Ino) -> bool) {
+        for (ino, _) in Vec::from_iter(self.nameless.extract_if(.., |ino, _| !is_wanted(*ino))) {
+            self.forget_xattrs(ino);
+        }
+    }
+
     /// Takes in a batch, and returns what it changed. One that the table already holds is reported too,
-    /// but less exactly: a rename as a removal and a creation, and any change to a file as a write.
+    /// but less exactly: a rename as a removal and a creation, and any change to an inode as a write and an alteration.
     pub fn apply(&mut self, batch: &Batch) -> Vec<EntryChange> {
         let renamed = || batch.changes.iter().filter(|(key, _)| is_name(key));
         let decoded = renamed().map(|(key, value)| {
@@ -136,20 +172,15 @@ impl EntryTable {
             (key, self.names.entries.get(key).copied().filter(|old| Some(*old) != new), new)
         });
         let mut changes = self.name_changes(decoded);
-        renamed().for_each(|(key, value)| self.names.set(key, value.as_ref()));
 
         let (mut written, mut altered) = (BTreeSet::new(), BTreeSet::new());
-        for (key, value) in &batch.changes {
-            let (is_written, is_altered) = match key.part() {
-                Some(Part::Attributes) => {
-                    let Some(new) = value.as_deref().and_then(Digest::of) else {
-                        self.digests.remove(&key.ino());
-                        continue;
-                    };
-                    let old = self.digests.insert(key.ino(), new);
-                    new.since(old.filter(|old| *old != new))
-                }
-                Some(Part::Xattr(_)) if key.ino() != Ino(0) => (false, true),
+        for change @ (key, _) in &batch.changes {
+            let old = self.digest(key.ino());
+            self.set(change);
+            let (is_written, is_altered) = match (key.part(), self.digest(key.ino())) {
+                (Some(Part::Attributes), Some(new)) if old == Some(new) => (true, true),
+                (Some(Part::Attributes), Some(new)) => new.since(old),
+                (Some(Part::Xattr(_)), Some(_)) if key.ino() != Ino(0) => (false, true),
                 _ => continue,
             };
             written.extend(is_written.then_some(key.ino()));
@@ -166,8 +197,11 @@ impl EntryTable {
         let keys = old.keys().chain(new.keys().filter(|key| !old.contains_key(key)));
         let entries = keys.map(|key| (key, old.get(key).copied(), new.get(key).copied()));
         let mut changes = older.name_changes(entries.filter(|(_, old, new)| old != new));
-        for (ino, digest) in &self.digests {
-            let (is_written, is_altered) = digest.since(older.digests.get(ino).copied());
+        for (ino, digest) in self.digests.iter().chain(&self.nameless) {
+            let old = older.digest(*ino);
+            let (is_written, mut is_altered) = digest.since(old);
+            is_altered |= old.is_some()
+                && !self.xattrs.range(xattrs_of(*ino)).eq(older.xattrs.range(xattrs_of(*ino)));
             is_written.then(|| self.report(*ino, true, &mut changes));
             is_altered.then(|| self.report(*ino, false, &mut changes));
         }
@@ -213,7 +247,7 @@ impl EntryTable {
         entries.filter_map(|(key, entry)| Some((Link::of(key)?, *entry)))
     }
 
-    /// Every inode whose change time is no earlier than `moment`, as if it had just been made. It is for want of an older table.
+    /// Every inode whose change time is no earlier than `moment`, as if it had just been made and altered. It is for want of an older table.
     pub fn changed_since(&self, moment: SystemTime) -> Vec<EntryChange> {
         let second = moment.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let mut changes = Vec::new();
@@ -224,6 +258,7 @@ impl EntryTable {
                 Some(EntryChange { event: EntryEvent::Created, link, entry })
             }));
             self.report(*ino, true, &mut changes);
+            self.report(*ino, false, &mut changes);
         }
         changes
     }
@@ -298,7 +333,15 @@ impl EntryTable {
         changes
     }
 
-    /// Adds a change of `ino` under each of its names. Only a regular file can be written.
+    fn digest(&self, ino: Ino) -> Option<Digest> {
+        self.digests.get(&ino).or_else(|| self.nameless.get(&ino)).copied()
+    }
+
+    fn forget_xattrs(&mut self, ino: Ino) {
+        self.xattrs.extract_if(xattrs_of(ino), |_, _| true).for_each(drop);
+    }
+
+    /// Adds a change of `ino` under each of its names, or else under an empty one. Only a regular file can be written.
     fn report(&self, ino: Ino, is_written: bool, changes: &mut Vec<EntryChange>) {
         if ino == Ino::ROOT && !is_written {
             let link = Link { directory: ino, name: Vec::new() };
@@ -306,6 +349,11 @@ impl EntryTable {
             changes.push(EntryChange { event: EntryEvent::Altered, link, entry });
         }
         let event = if is_written { EntryEvent::Written } else { EntryEvent::Altered };
+        if self.nameless.contains_key(&ino) {
+            let link = Link { directory: UNKNOWN.ino, name: Vec::new() };
+            let entry = Entry { ino, kind: Kind::File };
+            changes.push(EntryChange { event: event.clone(), link, entry });
+        }
         changes.extend(self.names.links_to(ino).take(LINKS_MAX).filter_map(|key| {
             let entry = self.names.entries[key];
             let link = Link::of(key).filter(|_| !is_written || entry.kind == Kind::File)?;
@@ -349,21 +397,32 @@ impl Link {
     }
 }
 
-impl Digest {
-    /// An inode with no name has none: nothing is reported of it, and no batch tells of its end.
-    fn of(value: &[u8]) -> Option<Self> {
-        fn hash(value: impl Hash) -> u32 {
-            let mut hasher = DefaultHasher::new();
-            value.hash(&mut hasher);
-            hasher.finish() as u32
-        }
-        let Attributes { kind, version, mode, uid, gid, modified, changed, .. } =
-            Attributes::decode(value).ok().filter(|attributes| attributes.links > 0)?;
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+fn xattrs_of(ino: Ino) -> RangeInclusive<(Ino, u64)> {
+    (ino, 0)..=(ino, u64::MAX)
+}
+
+impl From<Attributes> for Digest {
+    fn from(attributes: Attributes) -> Self {
+        let Attributes { kind, version, mode, uid, gid, modified, changed, .. } = attributes;
         // A directory gets a new version when its time is set.
         let version = if kind == Kind::File { version } else { 0 };
         let changed_second = (changed / 1_000_000_000) as u32;
-        let (access, modified, changed) = (hash((mode, uid, gid)), hash(modified), hash(changed));
-        Some(Self { version, access, modified, changed, changed_second })
+        let [access, modified, changed] =
+            [hash((mode, uid, gid)), hash(modified), hash(changed)].map(|it| it as u32);
+        Self { version, access, modified, changed, changed_second }
+    }
+}
+
+impl Digest {
+    /// That of an inode which has a name.
+    fn of(value: &[u8]) -> Option<Self> {
+        Attributes::decode(value).ok().filter(|attributes| attributes.links > 0).map(Self::from)
     }
 
     /// Whether the inode has been written since it was `old`, and whether it has been altered.
