@@ -247,6 +247,8 @@ fn a_mount_that_stalls_while_the_log_is_down_reads_on() {
             let outage = world.outage((None, outage), Duration::from_secs(28));
             futures::join!(outage, stall, read(healthy));
             make_file(stalled, "later").await;
+            // The judge counts a batch only once the steward has published it.
+            sleep(Duration::from_secs(5)).await;
         });
         assert_sound(&outcome);
     }
