@@ -19,7 +19,6 @@ use crate::Result;
 use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::REPLACED_FRAGMENTS_MAX;
-use crate::staged::Staged;
 
 /// The part of a file's version that counts the commits which have truncated it. The rest is random.
 const TRUNCATIONS: u64 = 0xffff_ffff << 32;
@@ -173,12 +172,10 @@ pub(crate) fn until_rewritten(version: u64) -> tarn_coordination::Versions {
 }
 
 /// The version that a commit gives to a file that had the version `old`.
-pub(crate) fn next_version(old: u64, staged: &Staged, random: u64) -> u64 {
+pub(crate) fn next_version(old: u64, truncates: bool, is_afresh: bool, random: u64) -> u64 {
     let count =
         |part: u64, rises: bool| old.wrapping_add(u64::from(rises) << part.trailing_zeros()) & part;
-    count(REWRITES, staged.is_fresh_start)
-        | count(TRUNCATIONS & !REWRITES, staged.cut.is_some())
-        | random & !TRUNCATIONS
+    count(REWRITES, is_afresh) | count(TRUNCATIONS & !REWRITES, truncates) | random & !TRUNCATIONS
 }
 
 /// Of the part of `extents` that lies in `range`.

@@ -4,6 +4,8 @@
 //! from their [`calls`] and their [`packets`], and does the same outside once the gate has been passed.
 //! Whatever it does not relay goes nowhere. journal/run-network.md has the alternatives.
 
+mod binder;
+mod call;
 mod calls;
 mod census;
 mod datagrams;
@@ -16,6 +18,7 @@ mod netlink;
 mod outbound;
 mod owners;
 mod packets;
+mod policy;
 mod reservations;
 mod sides;
 mod sockets;

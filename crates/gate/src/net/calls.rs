@@ -4,12 +4,9 @@
 //! has the privilege to enter another namespace, can get round it.
 
 mod accept;
-mod binder;
-mod call;
 mod confinement;
 mod entrance;
 mod guise;
-mod policy;
 mod reach;
 mod signals;
 
@@ -22,17 +19,18 @@ use std::sync::Arc;
 use rustix::io::Errno;
 use socket2::{Domain, Protocol, Socket, Type};
 
+use super::binder::Binder;
+use super::call::{Address, Answer, Call, Calls};
 use super::datagrams::Datagrams;
 use super::inbound::Inbound;
 use super::kept::KeptSockets;
 use super::outbound::Outbound;
 use super::owners::owner_of;
 use super::packets::ignore_other_machines;
+use super::policy;
 use super::sides::Sides;
 use super::sockets::{canonical, local_address, loopback_like};
 use super::unix::{UnixSockets, refuse_descriptors};
-pub(super) use binder::Binder;
-use call::{Address, Answer, Call, Calls};
 use confinement::{Confinement, Rules};
 pub(super) use entrance::Entrance;
 

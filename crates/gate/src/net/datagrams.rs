@@ -21,7 +21,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 
 use self::claim::Claim;
-use super::calls::Binder;
+use super::binder::Binder;
 use super::packets::{Packet, as_v6};
 use super::sides::Sides;
 use super::sockets::{Flow, canonical, local_address, on_a_free_port, register, set_option};

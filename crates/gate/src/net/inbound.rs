@@ -13,7 +13,7 @@ use tokio::io::Interest;
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinHandle;
 
-use super::calls::Binder;
+use super::binder::Binder;
 use super::outbound::Outbound;
 use super::packets::KEEPERS;
 use super::sides::Sides;

@@ -10,7 +10,7 @@ use socket2::SockAddr;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::call::{Answer, Call, SIGNAL_POLL};
+use crate::net::call::{Answer, Call, SIGNAL_POLL};
 use crate::net::unix::UnixSockets;
 
 pub(super) async fn accept(call: &Call, unix: &UnixSockets) -> io::Result<Answer> {

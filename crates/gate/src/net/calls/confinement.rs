@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use rustix::process::{Gid, Pid, Resource, Rlimit, Uid, getrlimit, prlimit};
 use rustix::thread::{set_thread_res_gid, set_thread_res_uid};
 
-use super::call::Call;
+use crate::net::call::Call;
 use crate::net::sockets::on_a_spare_thread;
 
 const LANDLOCK_RULE_PATH_BENEATH: u32 = 1;

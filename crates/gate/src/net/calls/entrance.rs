@@ -12,8 +12,9 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::runtime::Handle;
 
-use super::{Supervisor, policy};
+use super::Supervisor;
 use crate::net::filter::Program;
+use crate::net::policy;
 
 /// A signal then restarts, and does not fail, a call that the keeper has yet to take. Linux 7.3 and earlier reject this.
 const SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV: libc::c_ulong = 1 << 6;

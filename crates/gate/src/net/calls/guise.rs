@@ -14,7 +14,7 @@ use rustix::thread::{
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use super::call::Call;
+use crate::net::call::Call;
 use crate::net::sockets::on_a_spare_thread;
 
 const FIND: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);

@@ -7,9 +7,9 @@ use std::time::Instant;
 
 use socket2::Type;
 
-use super::call::{Answer, Call, SIGNAL_POLL};
 use super::confinement::Rules;
 use super::{Supervisor, guise};
+use crate::net::call::{Answer, Call, SIGNAL_POLL};
 use crate::net::unix::{Place, is_probed};
 
 pub(super) async fn reach(

@@ -1,6 +1,6 @@
 //! Whether a signal is for members alone. In any doubt it is not, and passes the gate first.
 
-use super::call::{Call, field};
+use crate::net::call::{Call, field};
 
 pub(super) fn stays_inside(call: &Call) -> bool {
     match (call.number(), call.arguments()[0] as i32) {

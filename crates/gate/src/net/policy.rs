@@ -7,7 +7,7 @@ use libc::{
     seccomp_data,
 };
 
-use crate::net::filter::{Program, load_word, verdict, when, when_at_least};
+use super::filter::{Program, load_word, verdict, when, when_at_least};
 
 #[cfg(target_arch = "x86_64")]
 const ARCHITECTURE: u32 = 0xc000_003e;

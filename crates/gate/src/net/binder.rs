@@ -14,10 +14,10 @@ use rustix::io::Errno;
 use socket2::{Domain, Socket};
 
 use super::call::{Answer, Call};
-use crate::net::namespace::Namespace;
-use crate::net::owners::owner_of;
-use crate::net::sides::Sides;
-use crate::net::sockets::{IP_LOCAL_PORT_RANGE, local_address, port_range, set_option};
+use super::namespace::Namespace;
+use super::owners::owner_of;
+use super::sides::Sides;
+use super::sockets::{IP_LOCAL_PORT_RANGE, local_address, port_range, set_option};
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// Other members' calls on ports wait meanwhile, so a caller that gets no processor is given up.
@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const LOCK_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
-pub(in crate::net) struct Binder<'a>(Option<OwnCall<'a>>);
+pub(super) struct Binder<'a>(Option<OwnCall<'a>>);
 
 #[derive(Clone, Copy)]
 struct OwnCall<'a> {
@@ -36,7 +36,7 @@ struct OwnCall<'a> {
 }
 
 impl<'a> Binder<'a> {
-    pub(in crate::net) const KEEPER: Self = Self(None);
+    pub(super) const KEEPER: Self = Self(None);
 
     /// Exchanges `member` for a likeness, since the caller will go on while that is held, and its `close` must be the last.
     pub(super) fn caller(
@@ -52,7 +52,7 @@ impl<'a> Binder<'a> {
     }
 
     /// Has the member's socket bound as `bind` would bind it. After `EADDRINUSE` it may be asked again.
-    pub(in crate::net) fn bind(
+    pub(super) fn bind(
         self,
         socket: &Socket,
         address: SocketAddr,
