@@ -64,15 +64,17 @@ impl Commits {
         } else if self.may_have_other_writers(ino).await? {
             self.collect_since(ino, before).await?;
         }
-        // A file's writers go on without one that stalls or fails. Whoever has nothing new can only be syncing it for them.
-        let is_writer = open.is_writable()
-            && self.context.open.handles_of(ino).iter().any(|it| it.may_have_unsynced());
+        // A file's writers go on without one that stalls or fails. Whoever has nothing new is still told of a loss.
+        let any = |test: fn(&OpenHandle) -> bool| {
+            self.context.open.handles_of(ino).iter().any(|it| test(it))
+        };
+        let is_writer = any(OpenHandle::may_have_written);
+        let has_news = open.is_writable() && any(OpenHandle::may_have_unsynced);
         open.synced_in.store(open.wrote_in.load(Ordering::Relaxed), Ordering::Relaxed);
-        if is_writer {
-            return self.ask(ino, false).await;
-        }
-        self.ask(ino, true).await?;
-        if self.context.open.losses.is_incomplete(ino) {
+        self.ask(ino, !is_writer).await?;
+        if has_news {
+            return Ok(());
+        } else if self.context.open.losses.is_incomplete(ino) {
             // This fsync fails for that, and so reports both.
             return Ok(());
         }
