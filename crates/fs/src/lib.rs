@@ -255,6 +255,10 @@ impl Filesystem {
         for file in self.context.open.files() {
             if self.commits.is_abandoned(&file) {
                 tracing::warn!("inode {} was being rewritten, and keeps its old bytes", file.ino);
+                // Its writer lives on, so no other mount may publish the file as it is.
+                if let Some(lacking) = *file.registered.lock() {
+                    self.context.mount.registration().note_loss(file.ino, lacking);
+                }
             } else {
                 committed = committed.and(self.commits.commit_file(&file).await);
             }

@@ -1,10 +1,4 @@
-"""SIGTERM throws away a rewrite of a secret. Another mount's chmod then succeeds, and shows the secret to every user.
-
-Kind: broken-promise
-Promise: 131 and 134. Row 80 lets the file keep its old bytes, but the daemon knows of that loss, and its writer lives on.
-Cause: a mount that says goodbye is struck off the register like one that has crashed, and the rewrites that it abandons are not announced.
-Possible fix: announce them as losses before the goodbye.
-"""
+"""After SIGTERM has thrown away the rewrite of a secret, another mount's chmod does not show that secret to every user."""
 import contextlib
 import os
 import signal
