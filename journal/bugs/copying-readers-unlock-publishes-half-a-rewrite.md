@@ -1,4 +1,4 @@
-# A copying reader's unlock publishes half a rewrite (open)
+# A copying reader's unlock publishes half a rewrite
 
 **Found by** a tester of the fixes to mappings and truncation.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The file had pages and a handle that could be mapped, which counts as [a rewrite through a mapping](readers-unlock-publishes-half-a-rewrite.md).
 
-**Fix.** None has been built. The pages could be written back first, so that only true stores count.
+**Fix.** The pages are written back first, so that only true stores count. If that fails, the unlock commits as before.
 
-**Cost.** Not known.
+**Cost.** Such a reader also drops the pages when it makes its lock shared.
 
-**Test.** `copying-readers-unlock-publishes-half-a-rewrite`, which is expected to fail.
+**Test.** `copying-readers-unlock-publishes-half-a-rewrite`.

@@ -316,7 +316,9 @@ impl Locks {
         let attempt = self.filesystem.locks.try_lock(file.ino, request);
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
-        if may_downgrade && self.only_looks_on(file, request, proof) {
+        let looks_on = || self.only_looks_on(file, request, proof);
+        if may_downgrade && looks_on() && self.write_back(file, request).await.is_ok() && looks_on()
+        {
             self.filesystem.locks.try_lock_with(file.ino, request, StagedWrites::Leave).await
         } else if may_downgrade {
             if self.filesystem.locks.ends_exclusive_lock(file.ino, request) {
@@ -451,14 +453,15 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Option<Result<()>> {
-        let handed_over = (self.write_back(file, request).await)
+        let written_back = self.write_back(file, request).await;
+        let handed_over = written_back
             .and(Box::pin(self.sqlite.commit_journals(file, request, proof)).await)
             .and(Box::pin(self.commit_left_open(file, proof)).await)
             .and(Box::pin(self.commit_closed(file, request)).await);
         if handed_over.is_err() && self.filesystem.is_in_outage() {
             return None;
         }
-        if self.only_looks_on(file, request, proof) {
+        if written_back.is_ok() && self.only_looks_on(file, request, proof) {
             let unlock = self.filesystem.locks.unlock_with(file.ino, request, StagedWrites::Leave);
             return Some(handed_over.and(Box::pin(unlock).await?));
         }
@@ -467,13 +470,14 @@ impl Locks {
     }
 
     /// Whether all that is staged is a rewrite that the lock in `request` cannot guard (see `onlookers.rs`).
+    /// Stores count once [`Self::write_back`] has brought them.
     fn only_looks_on(&self, file: &OpenFile, request: LockRequest, proof: Proof) -> bool {
         let Some(earlier) = file.looks_on_at.lock().clone() else { return false };
         let (nodes, ino) = (&self.cache.nodes, file.ino);
         let is_exclusive = self.filesystem.locks.ends_exclusive_lock(ino, request);
         let rewrite = self.files.sole_rewrite(&self.filesystem, ino);
         rewrite.is_some_and(|it| it.is_unguarded_since(&earlier, is_exclusive))
-            && !nodes.may_be_dirty(ino)
+            && !(nodes.may_be_dirty(ino) && self.sqlite.needs_no_write_back(file, request))
             && !nodes.has_been_stored_to(ino)
             && !matches!(proof, Proof::Thread(thread) if !earlier.is_foreign_to(thread))
     }

@@ -1,13 +1,6 @@
-"""A reader that copies a file under a shared lock, as with `shutil.copyfile`, still publishes half of a rewrite that was opened with "w+".
+"""A reader that copies a file under a shared lock, as with `shutil.copyfile`, publishes no half of a rewrite that was opened with "w+".
 
 It opens the file after the rewrite has begun, and nobody maps anything.
-
-Kind: broken-promise
-Needs: plain use
-Promise: an unlock through a read-only descriptor leaves another process's earlier rewrite alone, if that is made without a mapping (crates/fs/README.md#locks).
-Cause: `sendfile` fills pages, and the rewriter's handle could be mapped, so `may_be_dirty` is true in `only_looks_on` (crates/fuse/src/locks.rs).
-Fix: write the pages back first, and then go by `has_been_stored_to` alone.
-Seen: 3 of 3 runs; the control held in 1 of 1.
 """
 import subprocess
 
