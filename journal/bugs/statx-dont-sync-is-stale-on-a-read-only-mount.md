@@ -4,8 +4,10 @@
 
 **How it showed.** On a --read-only mount, AT_STATX_DONT_SYNC on an open file keeps the old link count.
 
-**Cause.** Its case has what was read.
+**Cause.** The daemon passes such attributes on by a SETATTR of its own, which the kernel refuses on a read-only mount.
 
-**Still open.** No fix was tried.
+**Fix.** There it has the kernel ask for them, twice, since an older reply can keep the first answer out.
 
-**Test.** `statx-dont-sync-is-stale-on-a-read-only-mount`, which is expected to fail.
+**Cost.** Two calls in place of one.
+
+**Test.** `statx-dont-sync-is-stale-on-a-read-only-mount`.

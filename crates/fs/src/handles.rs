@@ -61,6 +61,11 @@ impl Handles {
         Self { context, quotas, commits, writes, locks, batches, rebuildable }
     }
 
+    /// Whether none can be opened for writing.
+    pub fn are_read_only(&self) -> bool {
+        self.context.options.read_only
+    }
+
     /// Opens a file or a directory, which then outlives its last link.
     pub async fn open(&self, ino: Ino, mode: OpenMode) -> Result<(Handle, Stat)> {
         let writes = mode.write || mode.truncate;

@@ -51,12 +51,15 @@ impl Linux {
     pub(crate) fn nodes(
         notifier: &Notifier,
         keeps_name: fn(&[u8]) -> bool,
+        is_read_only: bool,
         estate: Estate,
     ) -> Arc<Nodes> {
         let settings = Settings {
             needs_names: !notifier.can_prune(),
-            keeps_last_names: !capabilities(None)
-                .is_ok_and(|it| it.effective.contains(CapabilitySet::DAC_READ_SEARCH)),
+            // A read-only mount must find the lock file beside an LMDB database.
+            keeps_last_names: is_read_only
+                || !capabilities(None)
+                    .is_ok_and(|it| it.effective.contains(CapabilitySet::DAC_READ_SEARCH)),
             keeps_name,
             estate,
         };
@@ -113,6 +116,12 @@ impl Driver for Linux {
                     self.impose(Errand::LockingOpenFile, it).await
                 }
                 Action::Impose(it) => self.impose(Errand::LockingCall, it).await,
+                // The kernel would refuse a SETATTR. An older reply can keep the first of these out, but not the second.
+                Action::ImposeAsPrecaution(it) if self.filesystem.handles.are_read_only() => {
+                    for _ in 0..2 {
+                        self.refresh(it.node, it.caller).await;
+                    }
+                }
                 Action::ImposeAsPrecaution(it) => self.impose(Errand::Precaution, it).await,
                 Action::PassDirectoryLock(Locking { node, user, .. }) => {
                     let (place, notifier) =

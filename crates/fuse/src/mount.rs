@@ -119,7 +119,7 @@ impl Mount {
         let Attachment { entry, notifier, .. } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = Arc::new(OwnCalls::new(entry.clone(), devices, shelf));
-        let nodes = Linux::nodes(notifier, is_named_after_database, estate);
+        let nodes = Linux::nodes(notifier, is_named_after_database, options.read_only, estate);
         let cache =
             KernelCache::new(filesystem, nodes, notifier.clone(), own_calls, sentinel, twin_room);
         cache.spare_clean_mappings().await;

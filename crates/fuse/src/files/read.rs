@@ -29,6 +29,7 @@ use self::room::RoomMaker;
 use super::logs::Logs;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFiles;
+use crate::programs::Lmdb;
 use crate::timing::{SHRINKING_PATIENCE, SHRINKING_PATIENCE_MAX, WITHHOLDING_STEP};
 use crate::write_calls::Proof;
 
@@ -63,6 +64,7 @@ pub(crate) struct Reads {
     foreign_buffers: Arc<ForeignBuffers>,
     paged_files: PagedFiles,
     room: RoomMaker,
+    lmdb: Lmdb,
 }
 
 impl Reads {
@@ -80,6 +82,7 @@ impl Reads {
             foreign_buffers: ForeignBuffers::new(cache),
             paged_files: PagedFiles::new(cache),
             room: RoomMaker::new(cache),
+            lmdb: Lmdb::new(cache),
         }
     }
 
@@ -99,6 +102,9 @@ impl Reads {
             self.files.get(handle).map(|file| (file.ino, file.access, file.bypass.clone()))?;
         if let Some(caller) = caller {
             let earlier = self.calls.take(caller);
+            if offset == 0 {
+                self.lmdb.admit_start_read(handle, length).await?;
+            }
             // Once a `read` has returned new bytes, a mapping of the file must not go on showing
             // old ones.
             if self.nodes.may_be_mapped(ino) {
@@ -174,7 +180,8 @@ impl Reads {
         let (mut has_size_risen, mut has_awaited_call) = (false, false);
         loop {
             let (mark, discards) = (self.nodes.mark(), self.filesystem.handles.discards(ino));
-            let bytes = self.excerpt(handle, read).await?.bytes;
+            let Excerpt { bytes, version, .. } = self.excerpt(handle, read).await?;
+            self.lmdb.admit_pages(ino, version)?;
             if self.nodes.may_be_dirty(ino)
                 && let Some(calls) = self.files.write_calls(ino)
                 && calls.withhold_from(read.bytes(), &mut has_awaited_call).await

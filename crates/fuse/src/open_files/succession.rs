@@ -33,6 +33,7 @@ pub(crate) struct FileRecord {
     #[n(12)] opening: Option<u32>,
     /// A thread that has written through it.
     #[n(13)] writer: Option<u32>,
+    #[n(14)] lmdb_version: Option<u64>,
 }
 
 impl FileRecord {
@@ -55,6 +56,7 @@ impl OpenFiles {
             holders,
             has_read_header,
             is_locked_as_database,
+            lmdb_version,
             named_after,
             access,
             is_synchronous,
@@ -94,6 +96,7 @@ impl OpenFiles {
             opener: opener.map(|Thread(id)| id),
             user,
             lock_owners: owners.keys().copied().collect(),
+            lmdb_version: lmdb_version.get().copied(),
             named_after: *named_after,
             has_read_header: has_read_header.load(Relaxed),
             is_locked_as_database: is_locked_as_database.load(Relaxed),
@@ -151,6 +154,7 @@ impl OpenFiles {
         let mut holders = Holders::new(opener.map(Thread), user, false);
         record.writer.inspect(|id| _ = holders.note_bytes(Thread(*id)));
         let file = Arc::new(OpenFile {
+            lmdb_version: record.lmdb_version.map(Into::into).unwrap_or_default(),
             has_read_header: record.has_read_header.into(),
             is_locked_as_database: record.is_locked_as_database.into(),
             is_polled_by_ring: record.is_polled_by_ring.unwrap_or_default().into(),

@@ -6,6 +6,8 @@
 //! finds in the file. That is true only in the memory of the mount that set it up, so on any other
 //! the shared lock is refused, and `mdb_env_open` returns the error.
 
+mod lockless;
+
 use std::sync::Arc;
 
 use bytes::Bytes;

@@ -1,14 +1,4 @@
-"""A second mount with `--read-only` does not refuse an LMDB database that another mount is using. One read transaction there silently gives missing keys or later transactions' values.
-
-Kind: wrong-answer
-Needs: plain use (and liblmdb-dev)
-Promise: 308, and semantics.md, "One mount at a time may have a database open. On another, `mdb_env_open` gives `EBUSY`".
-Cause: read, not traced. With MDB_RDONLY, LMDB takes EROFS from the open of its lock file to mean that nobody can write, and goes on with no locks.
-    So it never asks for the lock by which `Lmdb::admit` (fuse/src/programs/lmdb.rs) refuses it, and the writer reuses the pages that it is reading.
-    A read-only bind mount of a local disk should mislead it in the same way.
-Fix: none tried. The kernel gives that EROFS by itself, so the daemon would have to know the data file by its header, and refuse it while another mount holds its lock file.
-Seen: 4 of 4 runs; the control, whose second mount is writable and refuses the reader, held in 2 of 2.
-"""
+"""A mount with `--read-only` refuses an LMDB database that another mount is using, though LMDB takes no lock there. It needs liblmdb-dev."""
 import os
 import subprocess
 

@@ -1,12 +1,4 @@
-"""On a mount with `--read-only`, statx with AT_STATX_DONT_SYNC on a file that is open for reading misses a link that another mount has made and synced.
-
-Kind: wrong-answer
-Needs: plain use
-Promise: docs/known-issues.md lists only directories, `O_PATH` and files open only for writing. docs/semantics.md and statx(2) allow it.
-Cause: fa2ed71b passes attributes on by a SETATTR of the daemon's own (`impose_owner`), which a read-only mount refuses. Only read.
-Fix: refresh the attributes there by a GETATTR.
-Seen: 3 of 3 runs; the control, with a writable mount, held in 1 of 1.
-"""
+"""On a mount with `--read-only` too, statx with AT_STATX_DONT_SYNC on an open file shows a link that another mount has made and synced."""
 import ctypes
 import os
 import struct
