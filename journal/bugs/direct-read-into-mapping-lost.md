@@ -56,7 +56,7 @@ Each such page fault reads `/proc` once. None of this was timed.
 
 Such are `O_DIRECT` from a disk, another FUSE filesystem, AIO, io_uring, and a caller that may not be traced.
 
-**Fix.** The target's daemon holds every page that is written back, before it answers that WRITE. A thread opens the file on a private copy of the mount, and gives the pages to a Unix socket by `sendfile`
+**Built in dc450a44, and undone.** The target's daemon holds every page that is written back, before it answers that WRITE. A thread opens the file on a private copy of the mount, and gives the pages to a Unix socket by `sendfile`
 (`linux/src/own_calls/page_keeper.rs`). A peek shows what such a page holds now, dropped or not. Before a sync, close, release, unlock, rename, `read` or fault, the daemon compares the pages concerned with what was
 written back, and stages what differs in a dropped one (`fuse/src/held_pages.rs`, `kernel_cache/late_bytes.rs`).
 
@@ -74,7 +74,7 @@ With 48 MiB dirty, a mapping then showed an old byte after another mount's close
 **Cost**, from single runs on a busy machine, with 128 MiB stored and a store of 2 ms. The `fsync` took 0.59 s in place of 0.35. Each later `msync` of one page took 46 ms in place of 5, and a close or an unlock makes the same comparison.
 The daemon had about 100 MB and 135 descriptors more, and keeps up to 96 MiB of the kernel's pages. A watcher hears the daemon open, read and close the file.
 
-**Still open.** The bytes are still lost in silence:
+**Even so**, the bytes were lost in silence:
 
 - if the daemon lacks `CAP_SYS_ADMIN` or `CAP_DAC_READ_SEARCH`. Its open would keep the mount busy, and would need the root's lock, whose holder may be waiting for that write-back;
 - if all of the read's pages are let go before it ends. That takes 64 MiB of later write-backs, or eight more drops of those pages, or a new daemon, or the file's last release. Nothing shows when a pin ends, so some bound is needed;
@@ -82,5 +82,13 @@ The daemon had about 100 MB and 135 descriptors more, and keeps up to 96 MiB of 
 
 A page that was read again before the bytes came shows its old bytes to a mapping until one of the calls above.
 
-**Tests.** `direct-read-into-mapping-lost`, `read-into-another-mounts-mapping-outlasts-every-drop`, `large-unseen-read-into-mapping-is-saved-or-fails`, and those that begin with `unseen-read-into-mapping`.
-Of these, `unseen-read-into-mapping-lost-without-root` is expected to fail.
+**Why it was undone.** The case held, with each kind of drop. But a tester of the fixes found that it broke programs which had worked, with one mount and no fault:
+
+- A held page that has changed may still be the kernel's, and the daemon dropped it to find out. The next read had pinned it by then. Beside a thread that synced, about 100 of 10,000 `O_DIRECT` reads were missing
+  from the mapping, and `fsync` gave `EIO` (`msync-spoils-a-direct-read-into-its-mapping`).
+- The daemon's open broke a write lease, so a program died of `SIGIO` at its own `msync` (`msync-breaks-its-own-programs-lease`). A look at `/proc/locks` mended that, but one took 39 ms, and a revocation was then late with 12 MiB dirty.
+- With 32 MiB held, 200 opens and closes took 4.95 s in place of 0.04.
+
+A second attempt must tell a dropped page from a living one without dropping it. Only a later READ of its place proves that, so it could stage only those, and ask `cachestat` about the rest.
+
+**Tests.** `direct-read-into-mapping-lost` and `read-into-another-mounts-mapping-outlasts-every-drop` hold, as do the two above. `unseen-read-into-mapping-lost` is expected to fail.

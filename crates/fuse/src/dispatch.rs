@@ -5,7 +5,6 @@ mod expenses;
 mod fifos;
 mod heading;
 mod holding;
-mod keeper;
 mod lasting;
 mod lost_locks;
 mod meter;

@@ -1,7 +1,6 @@
 //! The mirror of what the kernel has cached, and the waits that tie it to this mount's commits and outages.
 
 mod dirty_pages;
-mod late_bytes;
 mod revocation;
 
 use std::sync::Arc;
@@ -16,8 +15,6 @@ use tarn_linux::threads::{Looks, Thread};
 use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
-pub(crate) use self::late_bytes::ALL_BYTES;
-use self::late_bytes::Holdings;
 use crate::driver::{KernelReferences, Linux, Mirror};
 use crate::open_files::OpenFiles;
 use crate::twins::TwinRoom;
@@ -34,7 +31,6 @@ pub(crate) struct KernelCache {
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
-    holdings: Holdings,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
     stopping: SetOnce<()>,
@@ -68,7 +64,6 @@ impl KernelCache {
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
         let (revocations, stopping, withdrawal) = Default::default();
         Self {
-            holdings: Holdings::new(own_calls.clone()),
             filesystem,
             nodes,
             oversight,
@@ -92,9 +87,6 @@ impl KernelCache {
     pub(crate) fn release(&self, ino: Ino, access: Access, since: ReplyMark) {
         self.nodes.release(ino, access, since);
         self.files.release(ino, access);
-        if access.can_store() {
-            self.holdings.forget_if(ino, || self.files.twins(ino, |_| ()).is_none());
-        }
     }
 
     /// Notes that the `open` which `thread` may be in is going to fail, so that its release commits no truncation.

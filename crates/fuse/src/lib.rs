@@ -23,7 +23,6 @@
 //! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
 //! | `namespace` | It would leave a moved directory in its old parent, with its locks and watches. |
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
-//! | `held_pages` | It would lose what a direct read puts in a mapped page that it has dropped. |
 //! | `namespace::rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |
 //! | [`tarn_linux::missing_requests`] | It would end a killed `write()` just as it ends one that returns a short count. |
@@ -39,7 +38,6 @@ mod detours;
 mod dispatch;
 mod driver;
 mod files;
-mod held_pages;
 mod ioctls;
 mod kernel_attributes;
 mod kernel_cache;

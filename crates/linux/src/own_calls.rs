@@ -11,7 +11,6 @@
 
 mod attempt;
 mod directory_lock;
-mod page_keeper;
 mod shelf;
 mod target;
 
@@ -30,7 +29,6 @@ use tokio::time::timeout;
 
 use self::attempt::attempt;
 pub use self::directory_lock::{Guard, GuardPermit, GuardPermits};
-pub use self::page_keeper::{HeldPage, PageKeeper};
 pub use self::shelf::Shelf;
 pub use self::target::{NAME_BYTES, Target, node_of, open_by_number, step};
 use crate::dentry::NodeId;
@@ -73,7 +71,6 @@ struct Call {
     locked: Option<Sender<Unlock>>,
     /// The size in our last answer to a GETATTR that the call has sent for `node`.
     size_told: Option<u64>,
-    is_keeper: bool,
 }
 
 /// Dropping this lets the SETATTR whose caller holds the lock be answered, which frees the lock.
@@ -393,7 +390,7 @@ impl OwnCalls {
 
 impl Call {
     fn on(node: NodeId, locked: Option<Sender<Unlock>>) -> Self {
-        Self { node, locked, size_told: None, is_keeper: false }
+        Self { node, locked, size_told: None }
     }
 }
 

@@ -60,8 +60,6 @@ pub struct KernelCopy {
     former_sizes: FormerSizes,
     /// The copy's size is no less than this, whichever change it has.
     least_size: u64,
-    /// The least size to which the kernel may have cut its pages lately, and the last change that did so.
-    cut: Option<Box<(u64, u64)>>,
     /// Where the WRITE that is being staged ends.
     writing_to: Option<u64>,
     returning: Option<Box<Returning>>,
@@ -186,9 +184,6 @@ impl KernelCopy {
             if old.size != facts.size {
                 self.former_sizes.add(old.size, self.changes);
             }
-            if old.size > facts.size {
-                self.note_cut(facts.size);
-            }
         }
         self.changes
     }
@@ -295,27 +290,10 @@ impl KernelCopy {
     /// Follows such a change.
     pub(crate) fn resize(&mut self, size: impl Fn(u64) -> u64) {
         self.former_sizes.resize(&size);
-        if size(self.size_told()) < self.size_told() {
-            self.note_cut(size(self.size_told()));
-        }
         if let Some(told) = &mut self.told {
             told.size = size(told.size);
         }
         self.least_size = self.least_size.min(size(self.least_size));
-    }
-
-    fn note_cut(&mut self, size: u64) {
-        let least = self.cut.as_ref().map_or(size, |cut| size.min(cut.0));
-        self.cut = Some(Box::new((least, self.changes)));
-    }
-
-    /// The least size to which the kernel may have cut its pages since this was last called, or may be about to.
-    pub fn take_cut(&mut self) -> Option<u64> {
-        let (size, change) = **self.cut.as_ref()?;
-        if self.has(change) {
-            self.cut = None;
-        }
-        Some(size)
     }
 
     /// Records that the kernel is about to raise its size to `end`, and to zero the pages in between.
@@ -390,7 +368,6 @@ impl KernelCopy {
             if copy.size_told() > end {
                 copy.changes += 1;
                 copy.former_sizes.add(end, copy.changes);
-                copy.note_cut(end);
             }
         });
     }

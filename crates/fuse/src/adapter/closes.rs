@@ -6,7 +6,7 @@ use tarn_fs::{Handle, Result};
 
 use super::Adapter;
 use crate::caller::Caller;
-use crate::kernel_cache::{ALL_BYTES, KernelCache};
+use crate::kernel_cache::KernelCache;
 use crate::membership::batch_above;
 use crate::open_files::{Closing, OpenFile};
 use crate::write_calls::Proof;
@@ -35,10 +35,6 @@ impl Adapter {
             true => filesystem.handles.catch_up(handle).await,
             false => Ok(()),
         };
-        let gathered = match file.access.can_store() {
-            true => self.cache.save_late_bytes(file.ino, ALL_BYTES).await,
-            false => Ok(()),
-        };
         let committed = match file.access.writes {
             true => file.committing(proof, filesystem.commits.commit(handle)).await,
             false => Ok(()),
@@ -54,7 +50,7 @@ impl Adapter {
         let is_unheard = committed.is_err() && !file.has_close_failed.load(Ordering::Relaxed);
         file.has_failed_unheard.store(is_unheard, Ordering::Relaxed);
         let unlocked = self.locks.unlock_at_close((handle, &file), lock_owner, thread).await;
-        committed.and(unlocked).and(caught_up).and(gathered)?;
+        committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
             filesystem.handles.settle_later(handle)?;
         } else {

@@ -12,10 +12,10 @@ use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::request::Request;
 use tarn_mirror::LIMBO;
 
+use super::Exchange;
 use super::arguments::*;
 use super::meter::Operation;
 use super::replies::{Page, Reply};
-use super::{Exchange, keeper};
 use crate::caller::{Caller, Origin};
 use crate::files::{Read, Write};
 use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN};
@@ -31,10 +31,6 @@ impl Exchange<'_> {
         let id = request.first_id();
         if caller.origin == Origin::Replay && request.is_part_of_call() {
             return self.start_replayed(request);
-        }
-        if caller.is_own() && request.is_part_of_call() && adapter.cache.own_calls.is_keeper(thread)
-        {
-            return keeper::answer(&request, &adapter.cache.notifier).map(Some);
         }
         match request.kind().map_err(io::Error::from)? {
             // It stands for no directory that a program could mean, and `chmod ..` sends no GETATTR first.

@@ -304,7 +304,6 @@ impl Handles {
         }
         self.cache.mirror.drop_old_pages(&stat).await;
         if access.writes_pages() {
-            self.cache.let_go_of_pages(ino, u64::MAX).await;
             self.cache.mirror.stop_rising(ino).await;
         }
         // The files that were open when the read lease ended have lost their pages already.

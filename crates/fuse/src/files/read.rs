@@ -110,7 +110,6 @@ impl Reads {
             if self.nodes.may_be_mapped(ino) {
                 self.cache.mirror.drop_old_pages(&self.filesystem.inodes.stat(ino).await?).await;
             }
-            self.cache.save_late_bytes(ino, read.bytes()).await?;
             let write_calls = self.files.write_calls(ino).ok_or(Errno(libc::EBADF))?;
             write_calls.before_reading(caller, read.bytes()).await;
             let bytes = self.read_piece((handle, ino), read, caller, earlier).await?;
@@ -174,7 +173,6 @@ impl Reads {
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
         self.filesystem.handles.register_mapping(ino).await;
-        self.cache.save_late_bytes_for_fill(ino, read.bytes()).await;
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let (mut has_size_risen, mut has_awaited_call) = (false, false);

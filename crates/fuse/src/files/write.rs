@@ -26,7 +26,7 @@ use super::logs::Logs;
 use super::read::Reads;
 use crate::bypass::Change;
 use crate::caller::Caller;
-use crate::kernel_cache::{ALL_BYTES, KernelCache};
+use crate::kernel_cache::KernelCache;
 use crate::open_files::{OpenFile, OpenFiles, has_no_descriptor};
 use crate::permissions::set_id;
 use crate::programs::Sqlite;
@@ -86,17 +86,12 @@ impl Writes {
             self.nodes.note_stores(file.ino);
             let Write { offset, data, .. } = write;
             let (length, data) = (data.len() as u32, data.into_bytes());
-            let is_hurried =
-                data.as_ref().is_ok_and(|it| self.cache.is_hurried(file.ino, offset, it));
             let write_back =
-                Box::pin(async { self.write_back((handle, &file), offset, data.clone()?).await });
+                Box::pin(async { self.write_back((handle, &file), offset, data?).await });
             let end = offset + u64::from(length);
             if let Err(errno) = self.cache.holding_pages(file.ino, end, write_back).await {
                 // The kernel drops the stores either way, and would tell whoever next reads or closes the file.
                 self.filesystem.writes.note_refused(handle, errno)?;
-            }
-            if let Ok(data) = data {
-                Box::pin(self.cache.hold_pages(&file, (offset, &data), is_hurried)).await;
             }
             return Ok(length);
         }
@@ -248,7 +243,6 @@ impl Writes {
     }
 
     async fn sync_file(&self, (handle, file): (Handle, &OpenFile), thread: Thread) -> Result<()> {
-        self.cache.save_late_bytes(file.ino, ALL_BYTES).await?;
         file.bypass.outlast_changes().await;
         drop(file.write_calls.while_locked().await);
         self.nodes.copy(file.ino, |copy| {

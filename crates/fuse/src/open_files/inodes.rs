@@ -10,7 +10,6 @@ use tarn_mirror::Access;
 
 use super::OpenFiles;
 use crate::bypass::Bypass;
-use crate::held_pages::HeldPages;
 use crate::twins::Twins;
 use crate::write_calls::WriteCalls;
 
@@ -57,7 +56,6 @@ impl OpenFiles {
             open.storing_handles -= usize::from(access.can_store());
             if open.storing_handles == 0 {
                 open.twins = Twins::new(self.twin_room.clone(), ino);
-                *open.bypass.held.lock() = HeldPages::default();
             }
             open.handles == 0
         });
@@ -71,10 +69,6 @@ impl OpenFiles {
 
     pub(crate) fn write_calls(&self, ino: Ino) -> Option<Arc<WriteCalls>> {
         Some(self.inodes.get(&ino)?.write_calls.clone())
-    }
-
-    pub(crate) fn bypass(&self, ino: Ino) -> Option<Arc<Bypass>> {
-        Some(self.inodes.get(&ino)?.bypass.clone())
     }
 
     /// Whether any `write` call seems to be half-way through.

@@ -8,10 +8,10 @@ from pathlib import Path
 SIZE = 3 << 20
 
 
-def run(rig, prefix=()):
+def run(rig):
     rig.start(latency="2")
     rig.tarn("create", "s3://b/other", check=True)
-    b, a, other, data = rig.mount("b"), rig.mount("a"), rig.mount("other", url="s3://b/other", prefix=prefix), os.urandom(SIZE)
+    b, a, other, data = rig.mount("b"), rig.mount("a"), rig.mount("other", url="s3://b/other"), os.urandom(SIZE)
     (other / "source").write_bytes(data)
     source = os.open(other / "source", os.O_RDONLY)
     for drop, is_touched in itertools.product(("mmap", "commit", "pause"), (False, True)):

@@ -4,11 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
-use tarn_format::Ino;
 use tarn_fs::Handle;
 
 use super::Handles;
-use crate::kernel_cache::ALL_BYTES;
 use crate::open_files::OpenFile;
 use crate::write_calls::Proof;
 
@@ -23,7 +21,6 @@ impl Handles {
 
     /// Commits what an outage or a call under way has kept from being committed sooner.
     pub(crate) async fn finish_release(self: &Arc<Self>, file: Arc<OpenFile>, handle: Handle) {
-        self.cache.save_last_late_bytes(handle, &file).await;
         match file.access.writes {
             true if self.try_release(&file, handle).await => {}
             // A task of its own is not part of the request, whose time has run out.
@@ -55,11 +52,7 @@ impl Handles {
         self.filesystem.commits.abandon_rewrites();
         self.cache.note_stopping();
         let dirty = self.files.inodes().into_iter().filter(|ino| self.nodes.may_be_dirty(*ino));
-        let write_back = async |ino: Ino| {
-            self.cache.notifier.drop_pages(ino.into()).await;
-            let _ = self.cache.save_late_bytes(ino, ALL_BYTES).await;
-        };
-        join_all(dirty.map(write_back)).await;
+        join_all(dirty.map(|ino| self.cache.notifier.drop_pages(ino.into()))).await;
         self.files.stop_writes().await;
     }
 
