@@ -6,8 +6,8 @@
 
 **Cause.** So that a stall would not stop a shared log, an fsync skipped the register if any handle on its mount had ever written.
 
-**Fix.** It does so only through a writable descriptor, and only if its mount has written since its last fsync.
+**Fix.** It passes over known losses only through a writable descriptor, and only if its mount has written since its last fsync.
 
-**Cost.** Such an fsync can wait up to 30 s for a stalled writer.
+**Cost.** The first form also waited for stalled writers, which [stopped a shared log](second-fsync-of-a-shared-log-waits-for-a-stalled-mount.md).
 
 **Test.** `writers-fsync-succeeds-after-another-mounts-loss`.

@@ -1,11 +1,4 @@
-"""Threads append to a shared log, each with a write and an fsync. While another appender's mount stalls, their log stops for the whole stall.
-
-Kind: hang-or-lapse
-Promise: 65 and 66. A file's writers go on without one that stalls, and appends do not wait for each other.
-Cause: `collect_for_sync` takes an fsync for a writer's only if its mount has written since the last fsync. After write, write, fsync, fsync
-the second has nothing new, so it outwaits the stall, under the kernel's lock on the file. If the other machine has vanished, it gives `EIO`, though its bytes are saved.
-Possible fix: count unsynced writes for each thread, or let a descriptor that has written heed known losses without waiting for stalls.
-"""
+"""Threads that each append to a shared log and sync it go on while another appender's mount stalls."""
 import os
 import threading
 import time

@@ -1,0 +1,36 @@
+"""A mount loses a file's writes and falls asleep. The steward unmounts with status 0, and a new mount's rename replaces a saved file with the empty one.
+
+Kind: lost-data
+Promise: 20 and 117. Such a rename gives `EIO` on every mount until an fsync has failed.
+Cause: only the steward stays awake over a loss, and the register ends with it.
+Possible fix: store the losses, or keep the losing mount awake too.
+"""
+import contextlib
+import os
+import signal
+import time
+
+from sleepers import await_sleep
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def run(rig):
+    rig.start(latency="5")
+    rig.mount("steward")
+    a = rig.mount("a", "--restart")
+    file = os.open(a / "next", os.O_WRONLY | os.O_CREAT)
+    (a / "file").write_text("old")
+    os.write(file, b"new")
+    os.kill(rig.pids["a"], signal.SIGKILL)
+    time.sleep(1)
+    with contextlib.suppress(OSError):
+        os.close(file)  # As at an exit, where nobody hears of it.
+    await_sleep(rig, a)
+    if not CONTROL:
+        rig.umount("steward").check_returncode()
+    b = rig.mount("b")
+    with contextlib.suppress(OSError):
+        (b / "next").rename(b / "file")
+    found = (b / "file").read_text()
+    rig.expect(found in ("old", "new"), f"the rename replaced a saved file with {found!r}")
