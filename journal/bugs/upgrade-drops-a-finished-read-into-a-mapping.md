@@ -13,3 +13,5 @@
 **What is left.** A read that is still under way when the drain begins.
 
 **Test.** `upgrade-drops-a-finished-read-into-a-mapping`.
+
+**Undone**, with its case, together with [the holding of pages](direct-read-into-mapping-lost.md) that it completed. The loss is again part of `unseen-read-into-mapping-lost`.

@@ -8,7 +8,6 @@ use tarn_linux::device::hold_namespace;
 use tokio::time::timeout;
 
 use crate::dispatch::{Dispatcher, Drained};
-use crate::kernel_cache::ALL_BYTES;
 use crate::timing::DRAIN_PATIENCE;
 
 /// A daemon that may leave its mount to another.
@@ -36,15 +35,6 @@ impl Testator {
         self.deposit()?;
         let cache = &self.dispatcher.adapter.cache;
         cache.filesystem.succession.require_same_volume().await.map_err(io::Error::other)?;
-        // The pages that hold them end with this daemon.
-        let save = async {
-            for ino in cache.files.inodes() {
-                let saved = cache.save_late_bytes(ino, ALL_BYTES).await;
-                saved.map_err(|errno| io::Error::from_raw_os_error(errno.0))?;
-            }
-            io::Result::Ok(())
-        };
-        cache.filesystem.begin_waiting().run(save).await?;
         if cache.files.twin_room.are_too_many_to_record() {
             timeout(DRAIN_PATIENCE, cache.shed_twins()).await?;
         }
