@@ -476,9 +476,10 @@ impl Locks {
         let (nodes, ino) = (&self.cache.nodes, file.ino);
         let is_exclusive = self.filesystem.locks.ends_exclusive_lock(ino, request);
         let rewrite = self.files.sole_rewrite(&self.filesystem, ino);
+        let may_have_stores = nodes.has_been_stored_to(ino)
+            || nodes.may_be_dirty(ino) && self.sqlite.needs_no_write_back(file, request);
         rewrite.is_some_and(|it| it.is_unguarded_since(&earlier, is_exclusive))
-            && !(nodes.may_be_dirty(ino) && self.sqlite.needs_no_write_back(file, request))
-            && !nodes.has_been_stored_to(ino)
+            && !may_have_stores
             && !matches!(proof, Proof::Thread(thread) if !earlier.is_foreign_to(thread))
     }
 
