@@ -654,3 +654,24 @@ A reader who wrote none of these read each diff up to bbb6344f, and compared the
 | The other 139 reported cases | 118 have the same syntax tree but for docstrings, and 21 differ only by lint. |
 
 The model of `like-ext4` then failed, since a truncating open now commits earlier writes first. It now demands that commit. Another reader found it as strict: its seeds and calls are the same, and it still refuses half a rewrite.
+## The changes since cc36330a
+
+These were judged by reading alone.
+
+| Test | Verdict |
+| --- | --- |
+| `sleep-lets-a-rename-publish-an-emptied-file` | **As strict about the file:** its mount need no longer sleep and its control is gone, but it idles for longer than a twin that must, so the old code would still fail. |
+| `git-am-with-the-hook-overwrites-a-confirmed-save` | **Looser, though no lost save passes:** it accepts a git that is refused with a reason and has changed nothing, and then no save races with git. |
+| `promised-room-cannot-be-freed` | **Stricter:** two truncations must free the room too. |
+| `read-into-another-mounts-mapping-outlasts-every-drop`, `lost_extensions.py` | **As strict:** they gained only a parameter and functions for new cases. |
+| `expected-failures.txt`, `undone-by-upgrades.txt` | **Stricter:** eleven and three more cases must hold, and every added entry is a new case. |
+| `long-cases.txt` | **As strict:** every added entry is a new case. |
+| The promise check's judge of locks | **Stricter:** a stall excuses a wait only if its mount was using that lock. |
+| The promise check's report | **As strict:** only its titles changed. |
+| The checker's `timeline.rs` | **Stricter:** after a replacement, only an fsync may report an earlier loss. |
+| The simulator's `progress.rs` and `arrears.rs` | **Stricter, but for one corner:** a plain kill, a rewrite and a writer's return now end an excuse, while a failed fsync no longer ends the wait for a vanished writer. |
+| The same, beside the manual | **Still wider:** `EIO` after 30 s passes though the writer has been back, or plainly dead, for up to 15 s, and a scripted `Harmed` never ends. |
+| The simulator's `striking.rs` and `history.rs` | **As strict:** the faults, times and draws are the same, and each fault's end is recorded. |
+| `an_isolated_steward_does_not_blame_a_mount_that_has_just_joined_again` | **Stricter:** it was expected to fail, and must now pass with the same seeds. |
+| The tests of the estate and of the progress judge, and the simulator's of dormancy, freezes, history and the fast log | **Stricter:** tests were added, and the old ones assert the same. |
+| The steward's rig and the specimens of messages | **As strict:** their new fields are zero or absent. |
