@@ -16,4 +16,6 @@ The steward takes a vanished mount for a lapsed one, so its entries become losse
 So are the other three. The history now says when each fault ends, and a wait is excused only while one keeps the writer out of reach. A kill that others can see loses nothing. Any mount's rewrite ends a loss.
 My first try let a rewrite end the wait too, and failed seed 83107512: there a vanished writer still had its lease, and might only have been stalled.
 
+**A third reader** found one excuse that is still too wide: `EIO` after 30 s passes though the writer has been back, or plainly dead, for up to 15 s.
+
 **Test.** `tools/simulator/src/judge/progress/tests.rs`.
