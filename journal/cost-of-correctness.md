@@ -36,3 +36,22 @@ So a run takes 22% longer. Which fix costs what was not measured.
 | Their p99, in ms | 111 (108 to 114) | 115 (104 to 118) |
 
 The brief asks for 300 fsyncs a second, which one of those three runs missed. Its own load has not been timed on this code.
+
+## The main job at 13c57a2b
+
+f13bc70f and 13c57a2b ran alternately, three times each, on an idle virtual machine of 32 cores (AMD EPYC). Every answer was right.
+
+    tarn-bench resume --cold-only --resumes 1 --mounts 5 --target tarn,run --seed 61905
+
+| A cold round on 5 mounts, in seconds: median (range) | f13bc70f | 13c57a2b |
+| --- | --- | --- |
+| By default | 23.2 (23.0 to 23.3) | 23.5 (23.3 to 24.1) |
+| The daemons' processor time for that | 16.2 (15.6 to 16.2) | 16.4 (16.2 to 16.7) |
+| In a run | 4.69 (4.67 to 4.76) | 5.54 (5.41 to 5.60) |
+| The daemons' processor time for that | 8.31 (8.24 to 8.42) | 10.9 (10.7 to 10.9) |
+| Its unpacking | 0.666 (0.660 to 0.733) | 0.943 (0.906 to 1.00) |
+| Its `git status` | 0.397 (0.369 to 0.448) | 0.590 (0.544 to 0.629) |
+
+So a run takes 18% longer, and its daemons use 31% more processor time. By default the medians differ by 1%, and the ranges touch.
+That is the cost of all the fixes since f13bc70f. A run took 5.75 s at 83a3e1e9, but that commit and 13c57a2b did not run side by side.
+Which fix costs what was not measured, and the shared log was not timed again.

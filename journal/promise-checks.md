@@ -764,3 +764,8 @@ The self-test's misses were its doctors', and not the judge's. With seed 725410 
 With the first two changes, it catches **77 of 77** with seed 157027. The third was then tried on both those histories, and is caught in each. Which two doctors had no place in the earlier run was not recorded.
 
 A new scene judges `syncfs` (133). It holds through a kill, a pause and a cut in the last build. At 31d30a52, whose `syncfs` saved nothing, it finds all four files lost (seed 533071).
+
+## `lapses` at cc36330a
+
+Seed 830109 ran once, with 7 mounts and 140,145 calls. It broke promise 65 once, and nothing else: an `fchmod` waited 5.9 s beside a mount that was cut off for 5 s.
+That is most likely [the wait for its unsaved writes](register-of-unsaved-writes.md), but it was not traced. The judge does not excuse it.
