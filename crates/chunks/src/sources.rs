@@ -107,11 +107,22 @@ impl Sources {
             Err(StoreError::NotFound(_)) => return Err(ReadError::Missing(object)),
             Err(error) => return Err(ReadError::Store(error)),
         };
-        // A slow sealer can leave an empty object where a segment was checkpointed and deleted.
-        if body.is_empty() && matches!(object, ObjectId::Segment { .. }) {
+        // A purge leaves an empty object where it has deleted one, and a slow sealer can.
+        if body.is_empty() && self.is_emptied(object, urgency).await? {
             return Err(ReadError::Missing(object));
         }
         self.counters.lock().bytes_from_store += body.len() as u64;
         Ok(body)
+    }
+
+    /// Whether `object`, of which a read has given no bytes, has gone rather than been cut short.
+    async fn is_emptied(&self, object: ObjectId, urgency: Urgency) -> Result<bool, ReadError> {
+        if matches!(object, ObjectId::Segment { .. }) {
+            return Ok(true);
+        }
+        match self.store.read(&object.to_string(), Some(0..1), urgency).await {
+            Err(StoreError::NotFound(_)) => Ok(true),
+            found => Ok(found.map_err(ReadError::Store)?.bytes.is_empty()),
+        }
     }
 }

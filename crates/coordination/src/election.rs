@@ -17,6 +17,8 @@
 //! waiting out the read leases that were given before it. When a term ends is the steward's
 //! decision (`steward/quorum_check.rs`, `steward/handover.rs`).
 
+mod majority;
+mod relief;
 #[cfg(test)]
 mod tests;
 mod watch;
@@ -28,6 +30,8 @@ use std::time::Duration;
 use tarn_format::{Epoch, Head, LaneEnd, Levels, Member, Seat, Steward, WriterId};
 use tarn_host::Moment;
 
+use self::majority::Majority;
+use self::relief::Relief;
 use self::watch::Watch;
 use crate::MountError;
 use crate::head::Versioned;
@@ -75,6 +79,8 @@ pub(crate) struct Election {
     deserted_after: Moment,
     /// If a steward that is too slow to welcome this mount ends its polling before this time, it polls once more.
     repolls_until: Moment,
+    relief: Relief,
+    majority: Majority,
     actions: VecDeque<Action>,
 }
 
@@ -125,6 +131,8 @@ pub(crate) struct Facts {
     pub(crate) is_stuck: bool,
     /// Its last steward, if that is certainly dead, and this mount is one of the few that should replace it at once.
     pub(crate) dead_steward: Option<WriterId>,
+    /// The term of a steward that keeps no register, if this mount knows of a loss and could replace it.
+    pub(crate) unheeding_term: Option<Epoch>,
     pub(crate) in_use_since: Option<Moment>,
     /// When the steward last said anything, if it has been welcomed on its present link.
     pub(crate) heard_at: Option<Moment>,
@@ -161,6 +169,8 @@ pub(crate) enum Event {
     Connected,
     /// The steward's machine has taken a connection, though its process has yet to answer.
     Knocked,
+    /// The answer to [`Action::Count`].
+    Counted(Epoch, usize),
     /// As in [`Facts::dead_steward`].
     StewardDied,
     LinkEnded {
@@ -206,6 +216,8 @@ pub(crate) enum Action {
     },
     /// Give up the read or the claim that is on its way.
     Cancel,
+    /// Find out how many of these mounts, which the head of this term calls suspended, are alive and in reach.
+    Count(Epoch, Vec<Member>),
     /// Give up any link, and join this steward.
     Dial(Whereabouts),
     /// Start a steward, give up any link, and join it.
@@ -253,6 +265,8 @@ pub(crate) struct Claim {
 pub(crate) enum Succession {
     /// The last steward stepped down.
     Vacancy,
+    /// It was at work, but would have told no mount of a loss.
+    Relief,
     /// A newcomer on the same machine found that its process had ended, so mounts with closed ports are sealed at once.
     Crash,
     /// The last steward, which was this writer, stopped renewing the head.
@@ -293,6 +307,8 @@ impl Election {
             failed_handovers: 0,
             deserted_after: now,
             repolls_until: now,
+            relief: Relief::default(),
+            majority: Majority::default(),
             actions: VecDeque::new(),
         }
     }
@@ -301,6 +317,11 @@ impl Election {
     pub(crate) fn fall_asleep(&mut self, now: Moment) {
         let last_dialled = self.last_dialled.take();
         *self = Self { last_dialled, ..Self::new(self.address.clone(), self.may_store, now) };
+    }
+
+    /// The mount's machine may have been given another address.
+    pub(crate) fn set_address(&mut self, address: String) {
+        self.address = address;
     }
 
     pub(crate) fn poll_action(&mut self) -> Option<Action> {
@@ -324,7 +345,7 @@ impl Election {
 
     pub(crate) fn handle(&mut self, facts: &Facts, event: Event) {
         let has_left = facts.is_leaving && facts.identity.is_none();
-        let needs_steward = !facts.is_served && !has_left;
+        let needs_steward = (!facts.is_served || self.relief.is_due(facts)) && !has_left;
         if self.link.as_ref().is_some_and(|link| facts.answered_at > link.began + HEARTBEAT) {
             self.silent_links = 0;
         }
@@ -365,6 +386,7 @@ impl Election {
             }
             Event::Connected => self.watch().into_iter().for_each(|it| it.note_connection(facts)),
             Event::Knocked => self.watch().into_iter().for_each(Watch::note_knock),
+            Event::Counted(epoch, count) => self.majority.note_count(facts.now, epoch, count),
             Event::StewardDied => self.next_read_at = facts.now,
             Event::LinkEnded { was_refused, has_died } => {
                 self.handle_link_end(facts, was_refused, has_died)
@@ -416,7 +438,7 @@ impl Election {
                 watch.note_failure(&error)
             }
             (Answer::Head { current, age, identity }, Phase::Watching(watch))
-                if !facts.is_served =>
+                if !facts.is_served || self.relief.is_due(facts) =>
             {
                 let ending = ending(&current.head, identity.filter(|_| identity == facts.identity));
                 watch.note_head(facts, *current, age);
@@ -434,6 +456,11 @@ impl Election {
         let Phase::Watching(watch) = &self.phase else { return };
         let Some(current) = watch.current().cloned() else { return };
         let (now, head) = (facts.now, &current.head);
+        if self.relief.claims(facts, head) {
+            return self.claim(facts, Box::new(current), watch.first_seen(), Succession::Relief);
+        } else if facts.is_served {
+            return;
+        }
         let is_reluctant = now < self.reluctant_until
             || self.silent_links >= 2
             || facts.is_log_swamped
@@ -444,6 +471,18 @@ impl Election {
         let slowness = if self.read_took < SLOW_REQUEST { Duration::ZERO } else { self.read_took };
         let allowance = watch.allowance(facts, self.terms.1);
         let grounds = watch.grounds(facts, &self.address, reluctance + 2 * slowness, allowance);
+        let outcast = facts
+            .identity
+            .filter(|it| it.is_suspended && self.may_store && watch.is_shut_out(facts, allowance));
+        if let Some(others) = outcast.and_then(|it| self.majority.whom_to_ask(now, head, it.writer))
+        {
+            self.actions.push_back(Action::Count(head.epoch, others));
+        }
+        let outnumbered = head
+            .steward
+            .as_ref()
+            .filter(|_| outcast.is_some() && self.majority.outnumbers(now, head));
+        let grounds = grounds.or(outnumbered.map(|it| Succession::Silence(it.writer)));
         let steward = (head.steward.as_ref())
             .map(|steward| Whereabouts { epoch: head.epoch, address: steward.address.clone() });
         let is_unattended = steward.is_none()

@@ -42,7 +42,7 @@ pub enum MountError {
     MembersBehind(Vec<String>),
     /// A command that needs the volume to be paused has been run while this mount was dormant.
     #[error(
-        "the volume was destroyed, rolled back or given another log while this mount slept, so it must be mounted again"
+        "the volume was destroyed, rolled back, restored or given another log while this mount slept, so it must be mounted again"
     )]
     Overslept,
     /// The same has happened while it was starting.

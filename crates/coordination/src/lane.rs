@@ -22,7 +22,7 @@ use crate::message::Stored;
 use crate::timing;
 
 /// The most PUTs that a writer has in flight.
-pub(crate) const WINDOW: u64 = 16;
+pub const WINDOW: u64 = 16;
 /// A live writer would outrun a sealer that tried fewer slots at once than its own window.
 const SEALS_AT_ONCE: u64 = 2 * WINDOW;
 const REQUESTS_AT_ONCE: usize = 64;

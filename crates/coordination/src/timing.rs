@@ -78,6 +78,8 @@ pub(crate) const ABSTENTION: Duration = READ_LEASE_MAX.saturating_add(GRACE);
 /// Like [`ABSTENTION`], if some of the mounts are idle and so take longer to notice.
 pub(crate) const IDLE_ABSTENTION: Duration =
     ABSTENTION.saturating_add(IDLE_HEARTBEAT).saturating_add(HICCUP);
+/// How long suspended mounts try to reach a living steward before they replace it, if they outnumber those that it serves.
+pub(crate) const EXCLUSION: Duration = scaled(LEASE, 1, 5);
 /// How long a listed mount with read-only keys must have wanted a renewal before it polls.
 pub(crate) const POLLING_PATIENCE: Duration =
     READ_LEASE.saturating_add(FLUSH).saturating_add(IDLE_HEARTBEAT);
@@ -200,6 +202,11 @@ pub(crate) fn drift_over(read_lease: Duration) -> Duration {
 pub(crate) fn recovery_allowance(members: usize, terms: u32) -> Duration {
     let for_crowd = TRIP / 2 * (members as u32).saturating_sub(32);
     (for_crowd + READ_LEASE * terms.saturating_sub(2)).min(ALLOWANCE_MAX)
+}
+
+/// How long a mount's kernel may take to drop so many `pages`, each of which it may first write back. A close must outlast it.
+pub(crate) fn dropping_of(pages: u32) -> Duration {
+    (scaled(TRIP, 1, 250) * pages).min(scaled(LEASE, 1, 2))
 }
 
 const fn scaled(unit: Duration, times: u64, parts: u64) -> Duration {

@@ -80,6 +80,8 @@ pub enum Section {
     Loss = 40,
     /// Which versions of a file lack writes that are staged or lost, by its inode.
     Lacking = 45,
+    /// Which versions of which files lack the writes that a batch commits, by its ticket.
+    Commits = 48,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -168,7 +168,7 @@ impl Baseline {
 
 /// The versions that a file has from `version` on, until it is next written afresh.
 pub(crate) fn until_rewritten(version: u64) -> tarn_coordination::Versions {
-    tarn_coordination::Versions { version, mask: REWRITES }
+    tarn_coordination::Versions { version, mask: REWRITES, besides: None }
 }
 
 /// The version that a commit gives to a file that had the version `old`.

@@ -19,10 +19,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::{Mutex, RwLock};
 use tarn_coordination::Spell;
 use tarn_estate::{Id, Section};
+use tokio::time::sleep;
 
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::BATCHES;
+use crate::open::kept::KEPT_INTERVAL;
 use crate::shares::{Shares, Slot};
 use crate::{Errno, Handle, Result};
 
@@ -72,6 +74,8 @@ struct Batch {
     /// mapping are refused, the kernel fails the close by itself, and this mount never hears of it.
     opened: BTreeSet<Handle>,
     has_lost_writes: bool,
+    /// Whether a member has let go of lost writes without hearing of that, as by an exit.
+    has_untold_loss: bool,
     _slot: Option<Slot>,
 }
 
@@ -163,10 +167,39 @@ impl Batches {
     /// Waits, through any outage, until all that this mount has made or applied is durable. It fails for good once any
     /// such thing may have been lost since `run` began. It may be dropped.
     pub async fn barrier(&self, run: Handle) -> Result<()> {
-        Ok(self.context.mount.barrier(self.spell_of(run)?).await?)
+        loop {
+            let is_saving = self.is_saving_kept_writes(run);
+            require(!self.has_untold_loss(run), libc::EIO)?;
+            self.context.mount.barrier(self.spell_of(run)?).await?;
+            if !is_saving && !self.is_saving_kept_writes(run) {
+                return require(!self.has_untold_loss(run), libc::EIO);
+            }
+            sleep(KEPT_INTERVAL).await;
+        }
     }
 
-    /// Fails as soon as [`Self::barrier`] would. It may be dropped.
+    /// Whether a member has left writes that an outage has kept, and their release is not over.
+    fn is_saving_kept_writes(&self, run: Handle) -> bool {
+        let kept = self.context.open.being_saved();
+        let is_own = |batch: &Batch| kept.iter().any(|handle| batch.unreleased.contains(handle));
+        self.running.lock().get(&run).is_some_and(is_own)
+    }
+
+    fn has_untold_loss(&self, run: Handle) -> bool {
+        self.running.lock().get(&run).is_some_and(|it| it.has_untold_loss)
+    }
+
+    /// Fails the later barriers of the runs that answer for `handle`, which is being released with a loss that no call has reported.
+    pub fn note_untold_loss(&self, handle: Handle) {
+        for (directory, batch) in &mut *self.running.lock() {
+            if batch.unreleased.contains(&handle) || batch.opened.contains(&handle) {
+                batch.has_untold_loss = true;
+                self.record(*directory, batch);
+            }
+        }
+    }
+
+    /// Fails as soon as [`Self::barrier`] would, unless that is for an untold loss. It may be dropped.
     pub async fn await_failure(&self, run: Handle) -> Result<()> {
         self.context.mount.outlast(self.spell_of(run)?).await;
         Err(Errno(libc::EIO))

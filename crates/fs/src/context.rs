@@ -3,12 +3,15 @@
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
-use tarn_coordination::{Life, Mount, Right, Transaction};
+use tarn_coordination::{Began, Life, Mount, Right, Timing, Transaction};
 use tarn_format::{Ino, Kind, Time};
 use tarn_host::HostRef;
+use tokio::time::sleep;
 
+use crate::errno::require;
 use crate::inode::{self, Stat};
 use crate::limits::FILE_BYTES_MAX;
+use crate::open::kept::KEPT_INTERVAL;
 use crate::open::{OpenFiles, Seen};
 use crate::{Errno, References, Result};
 
@@ -47,6 +50,17 @@ impl Context {
             lost.into_iter().for_each(|ino| self.open.losses.enter(ino));
             self.open.losses.record(&self.open.estate);
         });
+    }
+
+    /// Waits until the writes that an outage has [kept](crate::open::kept) are committed or lost.
+    pub(crate) async fn await_kept_writes(&self) -> Result<()> {
+        let mut began = Began::current().map(Began::moment);
+        while !self.open.being_saved().is_empty() {
+            let now = self.host.now();
+            require(now - *began.get_or_insert(now) < Timing::OPERATION_DEADLINE, libc::EIO)?;
+            sleep(KEPT_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// See [`References::note_unlinked`].

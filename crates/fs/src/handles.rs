@@ -179,6 +179,11 @@ impl Handles {
         }
     }
 
+    /// Has other mounts' closes allow for dropping `count` pages of `ino`, all of which could be dirty.
+    pub fn register_pages(&self, ino: Ino, count: usize) {
+        self.context.mount.registration().note_pages(ino, count);
+    }
+
     /// Call it before reading the bytes for [`Self::admit_pages`].
     pub fn discards(&self, ino: Ino) -> Discards {
         self.context.open.file(ino).map(|it| it.lost_pages.lock().discards()).unwrap_or_default()
@@ -321,11 +326,18 @@ impl Handles {
             return Err(errno);
         }
         if !open.is_directory {
-            Box::pin(self.commits.collect_for_sync(&open)).await?;
+            let collected = Box::pin(self.commits.collect_for_sync(&open)).await;
+            // A lapsed mount's open file may have been reclaimed. The lapse is the error to give.
+            collected.or_else(|errno| {
+                self.context.mount.check_lease()?;
+                self.context.mount.check_life(open.life())?;
+                Err(errno)
+            })?;
         }
         self.receive_changes(&open).await?;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
+            self.context.await_kept_writes().await?;
             self.context.mount.flush().await?;
         }
         self.await_saved(&open).await?;
@@ -373,6 +385,16 @@ impl Handles {
             let written_at = open.file.staged.lock().written_at();
             *open.failed_up_to.lock() = written_at;
         }
+    }
+
+    /// Notes that an outage has failed a close of `handle` that nobody hears of.
+    pub fn note_kept(&self, handle: Handle) {
+        self.context.open.note_kept(handle);
+    }
+
+    /// Whether any such handle has yet to be released.
+    pub fn has_kept(&self) -> bool {
+        self.context.open.has_kept()
     }
 
     /// Throws away now what the release of `handle` would after such a close, so that nothing else commits it first.
@@ -425,6 +447,9 @@ impl Handles {
             self.context.open.losses.record(&self.context.open.estate);
         }
         let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
+        if is_unsaved && self.context.open.being_saved().contains(&handle) {
+            self.batches.note_untold_loss(handle);
+        }
         self.batches.note_release(handle, has_lost_writes);
         if open.is_directory && self.context.open.openers(|it| it.spell_of(handle)).is_some() {
             // The kernel keeps a directory's locks itself, and this may have ended one.

@@ -4,6 +4,7 @@
 //! time against the holder's convenience (`journal/write-token.md`).
 
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -62,7 +63,8 @@ impl Handovers {
         }
     }
 
-    /// Commits what no recall has reached, and returns whether nothing is left that could yet be saved.
+    /// Commits what no recall has reached, and returns whether nothing is left that could yet be saved. A rewrite has
+    /// as long to finish as at a recall.
     async fn save(&self, ino: Ino) -> bool {
         let Some(file) = self.context.open.file(ino) else { return true };
         if let Some(write_back) = self.write_back.get()
@@ -70,12 +72,32 @@ impl Handovers {
         {
             return false;
         }
-        let mut is_saved = !self.commits.may_yet_commit(ino);
-        if !is_saved {
-            let commit = async { is_saved = self.commits.commit_file(&file).await.is_ok() };
+        // What is staged after the next commit has been written since the question, and is not asked for.
+        let (began, round) = (self.context.host.now(), file.round.load(Ordering::Relaxed));
+        let is_due =
+            || file.round.load(Ordering::Relaxed) == round && self.commits.may_yet_commit(ino);
+        while is_due() {
+            if self.may_rewrite_go_on(&file, began) {
+                sleep(POLL).await;
+                continue;
+            }
+            let (mut is_saved, mut is_put_off) = (false, false);
+            let commit = async {
+                let _turn = file.turn.lock().await;
+                is_put_off = !is_due() || self.may_rewrite_go_on(&file, began);
+                is_saved = !is_put_off && self.commits.commit_in_turn(&file).await.is_ok();
+            };
             self.between_calls(ino, commit.boxed()).await;
+            if !is_put_off {
+                return is_saved || !is_due();
+            }
         }
-        is_saved || !self.commits.may_yet_commit(ino)
+        true
+    }
+
+    /// Whether the file is being rewritten, and another mount that has waited for it since `began` must wait on.
+    fn may_rewrite_go_on(&self, file: &OpenFile, began: Moment) -> bool {
+        file.is_being_rewritten() && self.context.host.now() - began < GRACE
     }
 
     async fn between_calls(&self, ino: Ino, commit: BoxFuture<'_, ()>) {
@@ -148,10 +170,7 @@ impl Handovers {
     /// Gives the token up, unless an outage has failed the commit, or the call that had the turn has begun a rewrite.
     async fn commit(&self, file: &OpenFile, token: &Token, began: Moment) {
         let _turn = file.turn.lock().await;
-        if token.right() == Right::Change
-            && file.is_being_rewritten()
-            && self.context.host.now() - began < GRACE
-        {
+        if token.right() == Right::Change && self.may_rewrite_go_on(file, began) {
             return;
         }
         // Once the token has gone there is no reason to commit, nor to hold up the file's writes.

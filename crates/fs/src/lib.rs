@@ -263,6 +263,7 @@ impl Filesystem {
                 committed = committed.and(self.commits.commit_file(&file).await);
             }
         }
+        self.sleep.hand_on_losses().await;
         self.context.mount.leave().await?;
         // Whatever kept one file from being committed, the caller asked about none of them.
         committed.map_err(|_| Errno(libc::EIO))

@@ -107,6 +107,14 @@ impl Names {
         self.context.mount.view_resets()
     }
 
+    /// What ".." is in `directory`, unless that has been removed.
+    pub async fn parent_of(&self, directory: Ino) -> Result<Option<Ino>> {
+        match self.context.inspect(|transaction| inode::load(transaction, directory)).await {
+            Err(Errno(libc::ESTALE)) => Ok(None),
+            attributes => Ok(Some(attributes?.parent)),
+        }
+    }
+
     /// Up to `limit` names after `after`, in byte order, without "." and "..". Fewer means the end.
     pub async fn list(
         &self,

@@ -1,5 +1,6 @@
 //! Open files and their handles.
 
+pub(crate) mod kept;
 mod reporting;
 mod succession;
 
@@ -88,6 +89,8 @@ pub(crate) struct OpenHandle {
     pub(crate) wrote_in: AtomicU64,
     /// What that was at its last fsync.
     pub(crate) synced_in: AtomicU64,
+    /// The [count](Registration::heard_count) of other mounts' losses when it was opened, or last told of them.
+    pub(crate) told_through: AtomicU64,
     /// If it can be mapped for writing, the number of fills that came before it was opened.
     pub(crate) mappable_after: OnceLock<u64>,
     /// If its last read showed changes that were not durable, how often the mount had lapsed by then,
@@ -137,6 +140,8 @@ struct Tables {
     handles: BTreeMap<Handle, Arc<OpenHandle>>,
     /// With the handles on each.
     files: BTreeMap<Ino, (Arc<OpenFile>, BTreeSet<Handle>)>,
+    /// See `kept.rs`.
+    kept: BTreeSet<Handle>,
     openers: Openers,
     handles_issued: u64,
     /// Whether the mount is ending, and so gives out no more slots.
@@ -372,6 +377,7 @@ impl OpenFiles {
             failed_up_to: Mutex::default(),
             wrote_in: AtomicU64::new(0),
             synced_in: AtomicU64::new(0),
+            told_through: self.registration.heard_count().into(),
             mappable_after: OnceLock::new(),
             read_unsaved: Mutex::default(),
             losses: Mutex::default(),
@@ -391,6 +397,7 @@ impl OpenFiles {
         let mut tables = self.tables.lock();
         let Some(open) = tables.handles.remove(&handle) else { return };
         self.estate.remove(Section::Handle, handle.0);
+        tables.kept.remove(&handle);
         tables.openers.remove(handle, (open.file.ino, open.is_directory));
         self.note_sharing(&tables.openers);
         open.file.rewriter.lock().take_if(|rewriter| *rewriter == handle);

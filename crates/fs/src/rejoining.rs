@@ -26,11 +26,10 @@ impl Rejoining {
 
     /// Has this mount write again if it has lapsed, and returns whether it had. A later lapse is as lasting as
     /// before. If the volume is out of reach this fails, and a lapse that was known ends when it is back.
+    ///
+    /// A read-only mount lapses too, since it takes locks.
     pub async fn rejoin(&self) -> Result<bool> {
         let mount = &self.context.mount;
-        if self.context.options.read_only {
-            return Ok(false);
-        }
         // A mount that has been cut off learns of its lapse only from a steward.
         let confirmed = mount.confirm_lease().await;
         if !mount.allow_one_revival() {

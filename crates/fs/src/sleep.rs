@@ -24,15 +24,20 @@ impl Sleep {
 
     /// Whether the mount has been `unused_for` so long, has nothing open or watched, guards no loss, and is the steward of no other.
     pub async fn is_due(&self, unused_for: Duration) -> bool {
-        !self.guards_a_loss().await && self.context.mount.is_sleepy(self.idleness(unused_for)).await
+        let guards_a_loss = self.context.mount.keeps_register() && self.knows_of_loss().await;
+        !guards_a_loss && self.context.mount.is_sleepy(self.idleness(unused_for)).await
     }
 
-    /// Whether this is the steward's mount, and a file still lacks lost writes. The register would end with the steward.
-    async fn guards_a_loss(&self) -> bool {
-        let mount = &self.context.mount;
-        if !mount.keeps_register() {
-            return false;
+    /// To be called before this mount leaves, since the register may end with it. Wakes the sleepers that must keep it then.
+    pub(crate) async fn hand_on_losses(&self) {
+        if self.context.mount.is_watched_over() {
+            self.context.mount.end_vigils(self.knows_of_loss().await).await;
         }
+    }
+
+    /// Whether any mount's file may still lack lost writes.
+    async fn knows_of_loss(&self) -> bool {
+        let mount = &self.context.mount;
         for (ino, versions) in mount.registration().known_losses() {
             let Ok(found) = mount.glimpse(|it| Ok(inode::load(it, ino))).await else { return true };
             if found.is_ok_and(|file| file.links > 0 && versions.include(file.version)) {
@@ -53,8 +58,11 @@ impl Sleep {
             };
             remains.extend(found.map(|attributes| (ino, Attributes { links: 0, ..attributes })));
         }
-        let has_begun =
-            !self.guards_a_loss().await && mount.fall_asleep(self.idleness(unused_for), remains);
+        if self.knows_of_loss().await && !mount.keep_vigil().await {
+            return false;
+        }
+        self.hand_on_losses().await;
+        let has_begun = mount.fall_asleep(self.idleness(unused_for), remains);
         mount.outlast_leaving().await;
         has_begun
     }

@@ -94,9 +94,9 @@ impl InodeAttributes {
             self.files.end_opening(self.nodes.ino(node), thread);
         }
         let (mirror, ino) = (&self.cache.mirror, self.nodes.ino(node));
-        let has_lock = mirror.has_paged_writer(ino)
-            && (seeks
-                || Box::pin(thread.waiting_call()).await.is_some_and(|it| it.checks_under_lock()));
+        let has_lock = seeks
+            || mirror.has_paged_writer(ino)
+                && Box::pin(thread.waiting_call()).await.is_some_and(|it| it.checks_under_lock());
         let mut stat = match has_lock {
             true => Box::pin(mirror.under_lock(ino, mirror.catch_up(node, Some(thread)))).await,
             false => mirror.catch_up(node, Some(thread)).await,

@@ -1,7 +1,10 @@
 //! Other ways to a file for a call of our own, when the usual one may be blocked.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tarn_linux::dentry::NodeId;
-use tarn_linux::own_calls::Target;
+use tarn_linux::own_calls::{FileLock, OwnCalls, Target};
 use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 use tokio::time::sleep;
@@ -33,4 +36,23 @@ pub(crate) async fn reach<T, Call: Future<Output = Option<T>>>(
         Some(outcome) = by_name => Some(outcome),
         Some(outcome) = by_descriptor => Some(outcome),
     }
+}
+
+/// Takes the kernel's lock on a file that `caller` is using, at `user`'s cost. The root's lock may be held by a `rename`
+/// that waits for another mount's commit, which in turn may be waiting for this one.
+pub(crate) async fn lock(
+    (own_calls, nodes): (&Arc<OwnCalls>, &Nodes),
+    node: NodeId,
+    caller: Thread,
+    user: Option<u32>,
+) -> Option<FileLock> {
+    let is_reached = &Arc::new(AtomicBool::new(false));
+    let lock = |target| async move {
+        match is_reached.load(Ordering::Relaxed) {
+            // A second thread would only queue for the same lock.
+            true => None,
+            false => own_calls.lock(target, caller, user, is_reached).await,
+        }
+    };
+    Box::pin(reach(nodes, node, Target::File(node), Some(caller), lock)).await
 }

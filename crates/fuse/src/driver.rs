@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rustix::thread::{CapabilitySet, capabilities};
 use rustix::time::{ClockId, Timespec, clock_getres, clock_gettime};
 use tarn_estate::Estate;
 use tarn_format::{Ino, Time};
@@ -15,7 +14,7 @@ use tarn_fs::{Filesystem, References, Result, Stat, Tenure};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::device::Errand;
 use tarn_linux::notifier::Notifier;
-use tarn_linux::own_calls::{OwnCalls, Target};
+use tarn_linux::own_calls::{OwnCalls, Target, may_open_by_number};
 use tarn_linux::sentinel::REVOCATION_TIME;
 use tarn_linux::threads::{Shares, Thread};
 use tarn_mirror::{Action, Driver, HeldLock, Locking, Nodes, Observer, Refresh, Settings};
@@ -23,7 +22,7 @@ use tokio::sync::oneshot::Receiver;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::detours::reach;
+use crate::detours::{lock, reach};
 use crate::open_files::OpenFiles;
 
 pub(crate) type Mirror = tarn_mirror::Mirror<Linux>;
@@ -57,9 +56,7 @@ impl Linux {
         let settings = Settings {
             needs_names: !notifier.can_prune(),
             // A read-only mount must find the lock file beside an LMDB database.
-            keeps_last_names: is_read_only
-                || !capabilities(None)
-                    .is_ok_and(|it| it.effective.contains(CapabilitySet::DAC_READ_SEARCH)),
+            keeps_last_names: is_read_only || !may_open_by_number(),
             keeps_name,
             estate,
         };
@@ -137,7 +134,7 @@ impl Driver for Linux {
                         return;
                     };
                     let caller = caller.unwrap_or_else(Thread::current);
-                    write_calls.pass_lock(self.own_calls.lock(node, caller, user)).await;
+                    write_calls.pass_lock(lock((&self.own_calls, nodes), node, caller, user)).await;
                 }
             }
         })

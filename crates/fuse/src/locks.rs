@@ -76,6 +76,11 @@ impl Locks {
             self.cache.show_commits(file.ino, thread).await;
             return Ok(());
         }
+        // Programs open a lock file with `O_TRUNC`. Left staged, that would count as lost writes after a fault.
+        if self.filesystem.commits.has_only_emptied(handle) {
+            // The close tries again, or reports the loss.
+            let _ = Box::pin(file.committing(proof, self.filesystem.commits.commit(handle))).await;
+        }
         Sqlite::note_lock(&file, request);
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
         let may_be_joining = Lmdb::may_be_joining(request);
@@ -220,9 +225,32 @@ impl Locks {
                     self.unlock_stretch(file, name, family, stretch, Proof::Released(handle)).await;
             }
         }
+        if file.lmdb_version.get().is_some() {
+            Box::pin(self.end_lockless_reading(file, handle)).await;
+        }
         // Those need the file, and may have its writes to commit.
         let unfinished = std::mem::take(&mut *file.unfinished_unlocks.lock());
         join_all(unfinished).await;
+    }
+
+    /// It counts as the release of a lock, so that a writer which comes just after the reader's end waits for it.
+    async fn end_lockless_reading(self: &Arc<Self>, file: &OpenFile, handle: Handle) {
+        let (this, ino) = (self.clone(), file.ino);
+        let attempt = async move |this: &Self| {
+            let owner = this.lock_owners.named(ino, (handle.0, false));
+            let _releasing = owner.releases.lock().await;
+            this.lmdb.note_reader_gone(handle, ino).await
+        };
+        if !attempt(self).await {
+            file.note_unfinished(tokio::spawn(async move {
+                loop {
+                    this.filesystem.outlast_outage().await;
+                    if attempt(&this).await {
+                        return Ok(());
+                    }
+                }
+            }));
+        }
     }
 
     /// Takes a lock, and notes that it was taken through `handle`.

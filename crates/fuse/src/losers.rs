@@ -1,12 +1,13 @@
 //! Keeps a program from taking a file's saved state for what it has written, after a kill or a lapse has lost that.
 //!
 //! On a disk, whatever loses unsynced writes also ends the programs that made them. Here they go on, and may look at the
-//! file through another descriptor, or from another process of their [`Family`]. So their reads, seeks and `stat`s of
+//! file through another descriptor, or from another process of their [`Family`]. So their reads, seeks and `fstat`s of
 //! it fail until they have been told: by any fsync of the file, or by the writer's own `close`. While such a program
 //! runs, so do those of a process that shares memory with it, or has read the file's uncommitted writes. Other programs see
 //! the file as after a crash.
 
 mod closes;
+mod movers;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -22,6 +23,7 @@ use tarn_fs::{Errno, Handle, Result};
 use tarn_linux::threads::{Acquaintance, Family, Thread};
 
 use self::closes::FailedCloses;
+use self::movers::Movers;
 use self::witnesses::Witnesses;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
@@ -31,6 +33,8 @@ pub(crate) struct Losers {
     cache: Arc<KernelCache>,
     closes: Arc<FailedCloses>,
     witnesses: Witnesses,
+    /// An heir is not told of them.
+    pub(crate) movers: Movers,
 }
 
 impl Losers {
@@ -39,6 +43,7 @@ impl Losers {
             cache: cache.clone(),
             closes: FailedCloses::new(cache.filesystem.clone()),
             witnesses: Witnesses::new(cache.filesystem.clone()),
+            movers: Movers::new(cache.filesystem.clone()),
         }
     }
 
@@ -94,10 +99,9 @@ impl Losers {
         if families.is_empty() && writers.is_empty() || !thread.is_visible() {
             return false;
         }
-        // The check of permissions for an open asks as a `stat` does, and must pass, or nothing could sync the file.
-        if handle.is_none()
-            && (thread.waiting_call().await.is_none() || thread.is_checking_permissions().await)
-        {
+        // An open must pass, or nothing could sync the file. So must a `stat` by name: programs take its failure to mean
+        // that the file is missing, and start it afresh.
+        if handle.is_none() && !thread.waiting_call().await.is_some_and(|call| call.is_fstat()) {
             return false;
         }
         let witnesses = self.witnesses.of(ino);
@@ -152,6 +156,17 @@ impl Losers {
         self.closes.note_unheard(file.ino, handle, family);
         if is_for_good && file.has_write_failed.load(Relaxed) {
             self.note_failed_write(file.ino, handle);
+        }
+    }
+
+    /// A run must let nothing more out once a member has left lost writes behind, and taken them to be saved.
+    pub(crate) fn note_release(&self, ino: Ino, handle: Handle) {
+        let filesystem = &self.cache.filesystem;
+        if filesystem.batches.has_run()
+            && filesystem.handles.has_lost_for_good(handle)
+            && self.closes.untold_among(Id(ino.0, handle.0)..=Id(ino.0, handle.0)).contains(&ino)
+        {
+            filesystem.batches.note_untold_loss(handle);
         }
     }
 

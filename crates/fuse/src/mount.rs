@@ -189,8 +189,10 @@ impl Serving {
             }
         }
         self.testator().disinherit();
+        let entry = self.attachment.entry.clone();
         drop(self.attachment);
         self.dispatcher.adapter.tables.remove_all();
+        self.dispatcher.adapter.cache.withdraw_if_aborted(entry).await;
         self.dispatcher.adapter.handles.stop_writes().await;
         self.dispatcher.adapter.handles.withdraw_pages().await;
         self.dispatcher.adapter.losers.excuse_removed().await;

@@ -117,8 +117,11 @@ impl Names {
         // A file that has taken the name since the kernel looked may be in the middle of a write.
         let is_locked = |ino| locked.contains(&Some(ino));
         let moving = if mode == RenameMode::Exchange { &locked[..] } else { &locked[..1] };
-        for ino in moving.iter().flatten() {
+        // The target is locked too, and another mount may be waiting for its commit.
+        for ino in locked.iter().flatten() {
             self.cache.end_write_call(*ino).await;
+        }
+        for ino in moving.iter().flatten() {
             self.cache.write_back(*ino).await?;
         }
         // Only the transaction shows such a file, or one whose lookup went to an earlier daemon.

@@ -47,6 +47,8 @@ pub(crate) struct OpenFile {
     pub(crate) has_read_header: AtomicBool,
     /// The version of the file at which LMDB began to read it with no lock.
     pub(crate) lmdb_version: OnceLock<u64>,
+    /// Whether LMDB uses it as its lock file.
+    pub(crate) is_lmdb_lock_file: AtomicBool,
     /// Whether SQLite has taken its lock through this handle, which no other program does by chance.
     pub(crate) is_locked_as_database: AtomicBool,
     /// The SQLite database whose journal or log it was, by its name, when it was opened for writing.
@@ -97,6 +99,7 @@ impl OpenFile {
             has_read_header: false.into(),
             is_locked_as_database: false.into(),
             lmdb_version: OnceLock::new(),
+            is_lmdb_lock_file: false.into(),
             named_after: None,
             access,
             is_synchronous: false,

@@ -11,6 +11,8 @@ pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Long enough for the kernel to wake the next in line, on a busy machine.
 pub(crate) const SUCCESSION: Duration = Duration::from_millis(500);
+/// A wait for a call's path that is shorter than this is not taken off its deadline.
+pub(crate) const SLOW_PATH: Duration = Duration::from_secs(2);
 /// How long before the first request that failed another call may have joined the queue for its lock.
 pub(crate) const HEAD_START: Duration = Duration::from_secs(5);
 /// How long a thread may wait for its second try at a page. One that has been killed never makes it.

@@ -69,7 +69,7 @@ pub enum DialError {
 /// One mount's endpoint on the network that joins the mounts of a volume.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
-    /// The address at which other mounts reach this one.
+    /// The address at which other mounts reach this one. It can change.
     fn address(&self) -> String;
 
     /// Supplies the volume's secret. Until then connections wait, in both directions.

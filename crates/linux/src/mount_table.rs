@@ -1,5 +1,7 @@
 //! Finds and removes Tarn's mounts, without asking their daemons, which may be dead or paused.
 
+mod occupants;
+
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -165,13 +167,6 @@ impl MountEntry {
             }
         }
         Err(Errno::BUSY.into())
-    }
-
-    /// Whether any process in sight has its working directory or its root in this filesystem, in any mount namespace.
-    pub fn has_occupants(&self) -> bool {
-        let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let mut links = processes.flat_map(|it| ["cwd", "root"].map(|link| it.path().join(link)));
-        links.any(|link| self.check_device(CWD, &link).is_ok())
     }
 
     /// The number of its loop device, if it is a `fuseblk` mount.

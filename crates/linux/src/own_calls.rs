@@ -30,7 +30,7 @@ use tokio::time::timeout;
 use self::attempt::attempt;
 pub use self::directory_lock::{Guard, GuardPermit, GuardPermits};
 pub use self::shelf::Shelf;
-pub use self::target::{NAME_BYTES, Target, node_of, open_by_number, step};
+pub use self::target::{NAME_BYTES, Target, may_open_by_number, node_of, open_by_number, step};
 use crate::dentry::NodeId;
 use crate::device::{self, Errand, Errands};
 use crate::mount_table::MountEntry;
@@ -115,27 +115,33 @@ impl OwnCalls {
 
     /// Takes the kernel's lock on a file that `caller` is using, at the cost of `user`'s share of the threads.
     /// Like the other calls here, it gives `None` if there is no way to reach the inode.
+    ///
+    /// `is_reached` is set once it waits for nothing but the file's own lock.
     pub async fn lock(
         self: &Arc<Self>,
-        node: NodeId,
+        target: Target,
         caller: Thread,
         user: Option<u32>,
+        is_reached: &Arc<AtomicBool>,
     ) -> Option<FileLock> {
-        self.past_read_only(|| self.try_to_lock(node, caller, user)).await
+        self.past_read_only(|| self.try_to_lock(target.clone(), caller, user, is_reached)).await
     }
 
     async fn try_to_lock(
         self: &Arc<Self>,
-        node: NodeId,
+        target: Target,
         caller: Thread,
         user: Option<u32>,
+        is_reached: &Arc<AtomicBool>,
     ) -> Option<FileLock> {
-        let (place, target) =
-            (Arc::new(self.lock_shares.take_for(user).await), Target::FileToLock(node));
+        let place = Arc::new(self.lock_shares.take_for(user).await);
         for patience in patiences() {
             let ((locked, has_lock), kept) = (oneshot::channel(), place.clone());
-            let this = self.clone();
-            let make = move |inode: BorrowedFd<'_>| (this.touch(inode).map(|()| true), kept).0;
+            let (this, is_reached) = (self.clone(), is_reached.clone());
+            let make = move |inode: BorrowedFd<'_>| {
+                is_reached.store(true, Ordering::Relaxed);
+                (this.touch(inode).map(|()| true), kept).0
+            };
             let start = self.start(Errand::Lock, target.clone(), Some(caller), Some(locked), make);
             if let Ok(call) = timeout(patience, start).await {
                 return Some(FileLock { unlock: has_lock.await.ok()?, call });

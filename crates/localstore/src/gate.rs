@@ -126,7 +126,10 @@ impl Gate {
         }
         let response = self.service.call(request).await.map_err(|error| anyhow!("{error:?}"))?;
         let bytes_out = object_bytes(summary, &response);
-        wait_until(reply_at + settings.transfer_time(bytes_out)).await?;
+        if wait_until(reply_at + settings.transfer_time(bytes_out)).await.is_err() {
+            // The timer takes a descriptor. To hang up would say that the store is down.
+            return Ok(error_reply(StatusCode::INTERNAL_SERVER_ERROR, "InternalError"));
+        }
         if self.strikes(summary, summary.verb.is_write(), settings.lost_reply_rate) {
             bail!("the reply is lost");
         }

@@ -308,6 +308,11 @@ impl KernelCopy {
         (self.least_size, self.writing_to) = (self.least_size.max(end), Some(end));
     }
 
+    /// Whether a WRITE may have been staged since `mark`.
+    pub(crate) fn may_be_written_since(&self, mark: ReplyMark) -> bool {
+        self.last.written > mark || self.writing_to.is_some()
+    }
+
     pub(crate) fn end_write(&mut self, has_failed: bool, now: ReplyMark) {
         self.last.written = now;
         let Some(end) = self.writing_to.take() else { return };

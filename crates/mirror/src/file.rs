@@ -1,6 +1,6 @@
 //! What the kernel holds of a file besides its attributes: pages, and the handles through which they are used.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -39,6 +39,10 @@ pub(crate) struct Open {
     pub(crate) staleness: Staleness,
     /// The pages that READs hold while they wait for the kernel to take a smaller size. Each then reads again.
     pub(crate) awaiting_size: Vec<Range<u64>>,
+    /// Where each page that may be cached with padding had the end of the file, and when it began to be read.
+    pub(crate) padding: BTreeMap<u64, ReplyMark>,
+    /// The last WRITE may replace padding that begins in this range.
+    pub(crate) overwriting: Range<u64>,
     pub(crate) growth: Option<Growth>,
     /// How many of the handles write through the kernel's pages.
     pub(crate) paged_writers: usize,

@@ -5,6 +5,7 @@ mod commits;
 mod deadlocks;
 mod names;
 mod outlasting;
+mod padding;
 mod paged_writers;
 mod pages;
 mod references;

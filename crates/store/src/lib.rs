@@ -15,6 +15,7 @@ mod races;
 mod relatives;
 mod store;
 mod turnstile;
+mod unanswered;
 
 pub use backend::{
     Backend, Condition, Listed, Listing, Object, Page, Progress, RequestError, Version,
@@ -26,5 +27,6 @@ pub use error::StoreError;
 pub use fast_log::ConnectToLog;
 pub use memory::MemoryBackend;
 pub use meter::Usage;
-pub use relatives::ConnectToVolume;
+pub use relatives::{ConnectToVolume, stray_key};
 pub use store::Store;
+pub use unanswered::{Doubt, REQUEST_LIFE};

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use crate::congestion::{Congestion, Health, Limit, OVERDUE};
 use crate::latency::Latencies;
 use crate::races::Races;
+use crate::unanswered::Unanswered;
 use crate::{Backend, Condition, Listing, Object, Page, Progress, RequestError, Version};
 
 /// Slowness that hedges cause must not cause more hedges. So each is paid off by this many
@@ -109,11 +110,17 @@ pub(crate) struct Meter {
     host: HostRef,
     backend: Arc<dyn Backend>,
     pub(crate) readings: Mutex<Readings>,
+    pub(crate) unanswered: Arc<Unanswered>,
 }
 
 impl Meter {
     pub(crate) fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
-        Self { host, backend, readings: Mutex::default() }
+        Self {
+            unanswered: Unanswered::new(host.clone()),
+            host,
+            backend,
+            readings: Mutex::default(),
+        }
     }
 
     pub(crate) fn health(&self) -> Health {
@@ -267,7 +274,8 @@ impl Backend for Meter {
             usage.bytes_written += size;
         }
         let sent_at = self.host.now();
-        let request = self.backend.put_watched(key, body, condition, progress);
+        let request =
+            Box::pin(self.unanswered.put(&self.backend, (key, body, condition), progress));
         let version = self.watch(Limit::Writes, size, request).await?;
         let took = self.note_success(sent_at, size);
         tracing::trace!(key, size, ?took, "PUT");

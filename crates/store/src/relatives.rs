@@ -139,6 +139,14 @@ impl Relatives {
     }
 }
 
+const STRAY: &str = "./";
+
+/// The key by which to delete a *stray*: what a killed import or an earlier volume has left under a fork's own prefix,
+/// with a name that passes for an ancestor's. Nothing reads such an object, and this key never reaches an adopted copy.
+pub fn stray_key(object: ObjectId) -> String {
+    format!("{STRAY}{object}")
+}
+
 /// Where the object named `key` is, if it has been adopted.
 fn adopted_key(kinship: Option<&Kinship>, key: &str) -> Option<String> {
     let (kinship, fork) = (kinship?, kinship?.adopted?);
@@ -150,6 +158,17 @@ fn adopted_key(kinship: Option<&Kinship>, key: &str) -> Option<String> {
 struct Router {
     own: Arc<dyn Backend>,
     relatives: Arc<Relatives>,
+}
+
+impl Router {
+    /// What the volume's own head now says, if anything. It fails only if asking again may help.
+    async fn read_lineage(&self, progress: Progress<'_>) -> Result<Option<Lineage>, RequestError> {
+        match self.own.get_watched(Head::KEY, None, progress).await {
+            Ok(head) => Ok(Lineage::of(&head)),
+            Err(RequestError::NotFound | RequestError::Refused(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
 }
 
 #[async_trait]
@@ -183,10 +202,12 @@ impl Backend for Router {
         let outcome = ancestor.get_watched(key, range.clone(), progress).await;
         // A mount that has stalled through a detaching can find its next steward without reading the head, and
         // the reader of a snapshot or a point has no other reason to read it.
-        if let Err(RequestError::NotFound | RequestError::Refused(_)) = outcome
-            && let Ok(head) = self.own.get_watched(Head::KEY, None, progress).await
-            && let Some(later) = Lineage::of(&head)
-        {
+        let may_be_gone = match &outcome {
+            // A purge leaves an empty object where it has deleted one.
+            Ok(found) => found.bytes.is_empty() && !range.as_ref().is_some_and(Range::is_empty),
+            Err(error) => matches!(error, RequestError::NotFound | RequestError::Refused(_)),
+        };
+        if may_be_gone && let Some(later) = self.read_lineage(progress).await? {
             self.relatives.follow_detaching(later);
             if adopted().is_some() || self.relatives.redirected.get().is_some() != was_redirected {
                 return self.get_watched(key, range, progress).await;
@@ -229,7 +250,12 @@ impl Backend for Router {
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         let kinship = self.relatives.detached.get();
-        let stored = |key: &String| adopted_key(kinship, key).unwrap_or_else(|| key.clone());
+        let copies = Vec::from_iter(keys.iter().filter_map(|key| adopted_key(kinship, key)));
+        if !copies.is_empty() {
+            self.own.delete(&copies).await?;
+        }
+        // A listing gives a stray the same name as a copy, so the caller may mean either.
+        let stored = |key: &String| key.strip_prefix(STRAY).unwrap_or(key).to_owned();
         self.own.delete(&Vec::from_iter(keys.iter().map(stored))).await
     }
 }

@@ -1,13 +1,15 @@
 //! A volume's objects, in its own bucket and perhaps a fast log.
 
 use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join};
-use tarn_format::{Encryption, FastLog, Head, ObjectId, VolumeId};
+use parking_lot::Mutex;
+use tarn_format::{Encryption, FastLog, Head, ObjectId, VolumeId, WriterId};
 use tarn_host::HostRef;
 
 use crate::bucket::{self, Bucket};
@@ -15,7 +17,7 @@ use crate::encryption::{Ciphers, Holder};
 use crate::fast_log::LogState;
 use crate::relatives::Relatives;
 use crate::{
-    Backend, ConnectToLog, ConnectToVolume, Created, Health, Listed, Listing, Object, Page,
+    Backend, ConnectToLog, ConnectToVolume, Created, Doubt, Health, Listed, Listing, Object, Page,
     ProbeError, StoreError, Urgency, Usage, Version,
 };
 
@@ -29,6 +31,7 @@ pub struct Store {
     log: Arc<LogState>,
     relatives: Arc<Relatives>,
     ciphers: Arc<Ciphers>,
+    deleted: Option<Arc<Mutex<BTreeSet<String>>>>,
 }
 
 impl Store {
@@ -37,7 +40,7 @@ impl Store {
         let (log, relatives) = (Arc::<LogState>::default(), Arc::<Relatives>::default());
         let ciphers = Arc::<Ciphers>::default();
         let backend = log.watch(relatives.route(ciphers.apply(Holder::Main, backend)));
-        Self { main: Bucket::new(host, backend), log, relatives, ciphers }
+        Self { main: Bucket::new(host, backend), log, relatives, ciphers, deleted: None }
     }
 
     /// The same store, giving up after `patience`: for commands that a person is waiting on.
@@ -182,6 +185,9 @@ impl Store {
 
     /// Deletes any number of objects. A segment is deleted from the main bucket too, where it is if it is older than the fast log.
     pub async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        if let Some(deleted) = &self.deleted {
+            deleted.lock().extend(keys.iter().cloned());
+        }
         let in_log = Vec::from_iter(keys.iter().filter(|key| self.log.holds(key)).cloned());
         let delete_from_log = async {
             match in_log.first() {
@@ -227,6 +233,41 @@ impl Store {
     fn bucket_of(&self, key: &str) -> Result<Cow<'_, Bucket>, StoreError> {
         let log = if self.log.holds(key) { self.log.bucket(&self.main)? } else { None };
         Ok(log.map_or(Cow::Borrowed(&self.main), Cow::Owned))
+    }
+}
+
+/// What a late PUT could bring back.
+impl Store {
+    /// The lanes in which a PUT of this process may yet land.
+    pub fn doubts(&self) -> BTreeMap<WriterId, Doubt> {
+        self.buckets_in_use().flat_map(|bucket| bucket.meter.unanswered.doubts()).collect()
+    }
+
+    /// Counts another process's PUT of that slot among the [doubts](Self::doubts).
+    pub fn doubt(&self, writer: WriterId, slot: u64) {
+        if let Ok(bucket) = self.bucket_of(ObjectId::LANES) {
+            drop(bucket.meter.unanswered.expect(writer, slot));
+        }
+    }
+
+    /// Takes a lane that has ended out of the [doubts](Self::doubts).
+    pub fn forget_doubt(&self, writer: WriterId) {
+        self.buckets_in_use().for_each(|bucket| bucket.meter.unanswered.forget(writer));
+    }
+
+    /// The same store, noting each key that it or a clone deletes.
+    #[must_use]
+    pub fn noting_deletions(self) -> Self {
+        Self { deleted: Some(Arc::default()), ..self }
+    }
+
+    /// The keys that have been [noted](Self::noting_deletions), even if the store did not answer.
+    pub fn deleted(&self) -> BTreeSet<String> {
+        self.deleted.as_ref().map(|it| it.lock().clone()).unwrap_or_default()
+    }
+
+    fn buckets_in_use(&self) -> impl Iterator<Item = &Bucket> {
+        [&self.main].into_iter().chain(self.log.bucket_in_use())
     }
 }
 
@@ -323,6 +364,7 @@ impl Store {
             log: Arc::default(),
             relatives: Arc::default(),
             ciphers: self.ciphers.clone(),
+            deleted: None,
         })
     }
 
@@ -407,5 +449,7 @@ const _: fn(Store) = |it| {
         relatives: _,
         // The environment and the head give them again.
         ciphers: _,
+        // No daemon notes them.
+        deleted: _,
     } = it;
 };

@@ -20,6 +20,13 @@ pub(crate) async fn facing(store_endpoint: &str) -> IpAddr {
     source.unwrap_or(Ipv4Addr::LOCALHOST.into())
 }
 
+/// If this machine no longer has `address`, the one from which it now reaches that network.
+pub(crate) fn in_place_of(address: SocketAddr) -> Option<SocketAddr> {
+    let bound = UdpSocket::bind((address.ip(), 0));
+    bound.err().filter(|error| error.kind() == io::ErrorKind::AddrNotAvailable)?;
+    Some((source_for(address.ip()).ok()?, address.port()).into())
+}
+
 async fn resolve(endpoint: &str) -> Option<Vec<IpAddr>> {
     let uri: http::Uri = endpoint.parse().ok()?;
     let found = timeout(LOOKUP_DEADLINE, blocking::resolve(&format!("{}:0", uri.host()?))).await;

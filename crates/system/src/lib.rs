@@ -1,6 +1,7 @@
 //! The real machine behind `tarn_host`: its clocks, its randomness and TLS between mounts.
 
 mod address;
+mod advertisement;
 mod annex;
 mod framing;
 mod host;

@@ -13,6 +13,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
 
+use crate::advertisement::Advertisement;
 use crate::annex::Annex;
 use crate::identity::{Identity, protocol, server_name};
 use crate::presence::Presence;
@@ -21,14 +22,13 @@ use crate::{SystemHost, address, framing, listener};
 /// A mount's endpoint: TCP, with TLS that only holders of the volume's secret can complete.
 pub struct TlsNetwork {
     volume: String,
-    address: String,
+    advertisement: Advertisement,
     identity: watch::Sender<Option<Identity>>,
     control: Mutex<UnboundedReceiver<Link>>,
     bulk: Mutex<UnboundedReceiver<Link>>,
     listening: AbortHandle,
     socket: Arc<TcpListener>,
     annex: Arc<Annex>,
-    presence: Presence,
 }
 
 impl TlsNetwork {
@@ -47,32 +47,42 @@ impl TlsNetwork {
             _ => address::facing(store_endpoint).await,
         };
         let socket = TcpListener::bind(listen.unwrap_or(address::all_interfaces(host))).await?;
+        let is_chosen = advertise.is_some();
         let advertised = advertise.unwrap_or_else(|| host.to_string());
         let address = address::with_port(&advertised, socket.local_addr()?.port());
         let presence = Presence::announce(&volume, &address)?;
-        Ok(Self::serve(volume, address, socket, presence))
+        Self::serve(volume, (address, is_chosen), socket, presence)
     }
 
-    /// Takes over the [sockets](Self::sockets) of a process that advertised `address`.
+    /// Takes over the [sockets](Self::sockets) of a process with this [first address](Self::first_address), which
+    /// `is_chosen` if the user gave it.
     pub fn inherit(
         volume: String,
-        address: String,
+        (address, is_chosen): (String, bool),
         (port, presence): (OwnedFd, OwnedFd),
     ) -> io::Result<Self> {
-        Ok(Self::serve(
-            volume,
-            address,
-            TcpListener::from_std(port.into())?,
-            Presence(presence.into()),
-        ))
+        let socket = TcpListener::from_std(port.into())?;
+        Self::serve(volume, (address, is_chosen), socket, Presence(presence.into()))
     }
 
     /// Its port, and what shows other mounts on this machine that it is alive. They take it for stalled while those stay open.
     pub fn sockets(&self) -> (BorrowedFd<'_>, BorrowedFd<'_>) {
-        (self.socket.as_fd(), self.presence.0.as_fd())
+        (self.socket.as_fd(), self.advertisement.first.1.0.as_fd())
     }
 
-    fn serve(volume: String, address: String, socket: TcpListener, presence: Presence) -> Self {
+    /// What it advertises unless its machine has lost that address.
+    pub fn first_address(&self) -> String {
+        self.advertisement.first.0.clone()
+    }
+
+    fn serve(
+        volume: String,
+        (address, is_chosen): (String, bool),
+        socket: TcpListener,
+        presence: Presence,
+    ) -> io::Result<Self> {
+        let may_move = !is_chosen && socket.local_addr()?.ip().is_unspecified();
+        let advertisement = Advertisement::new(address, presence, may_move);
         let socket = Arc::new(socket);
         let accepting = socket.clone();
         let (identity, trusted) = watch::channel(None);
@@ -86,7 +96,7 @@ impl TlsNetwork {
         });
         let (control, bulk) = (Mutex::new(control), Mutex::new(bulk));
         let listening = listening.abort_handle();
-        Self { volume, address, identity, control, bulk, listening, socket, annex, presence }
+        Ok(Self { volume, advertisement, identity, control, bulk, listening, socket, annex })
     }
 
     async fn connect(&self, address: &str, channel: Channel) -> io::Result<Link> {
@@ -138,7 +148,7 @@ fn proves_absence(error: &io::Error) -> bool {
 #[async_trait]
 impl Network for TlsNetwork {
     fn address(&self) -> String {
-        self.address.clone()
+        self.advertisement.current(&self.volume)
     }
 
     fn trust(&self, secret: &Secret) {
@@ -156,7 +166,7 @@ impl Network for TlsNetwork {
     }
 
     fn has_died(&self, address: &str) -> bool {
-        machine_of(address) == machine_of(&self.address)
+        machine_of(address) == machine_of(&self.address())
             && Presence::is_missing(&self.volume, address)
     }
 

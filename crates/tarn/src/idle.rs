@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
 use tarn_fuse::Held;
+use tarn_host::blocking::Thread;
 use tokio::time::sleep;
 
 use crate::observer::{Observer, Sample};
@@ -18,6 +19,8 @@ const CHECKS_TO_SHED: u32 = 12;
 const UNUSED_TO_SLEEP: Duration = CHECK_INTERVAL.saturating_mul(CHECKS_TO_SHED - 1);
 /// The thread that read the kernel's answers to the shedding has ended by then.
 const CHECKS_TO_LAST_TRIM: u32 = 20;
+/// A mount that is never idle leaves ever more free pages between those in use.
+const CHECKS_TO_BUSY_TRIM: u32 = 3;
 
 pub(crate) async fn give_back_memory(
     filesystem: Arc<Filesystem>,
@@ -30,11 +33,17 @@ pub(crate) async fn give_back_memory(
         tracing::info!(inodes, "idle, so it has given back its caches");
     };
     let (mut seen, mut quiet_checks, mut checks_to_skip) = (0, 0_u32, 0_u32);
+    let mut busy_checks = 0_u32;
     loop {
         sleep(CHECK_INTERVAL).await;
         let before = std::mem::replace(&mut seen, work_done(&observer.sample()));
         quiet_checks = if seen == before { quiet_checks.saturating_add(1) } else { 0 };
+        busy_checks = if quiet_checks == 0 { busy_checks % CHECKS_TO_BUSY_TRIM + 1 } else { 0 };
         match quiet_checks {
+            0 if busy_checks == CHECKS_TO_BUSY_TRIM => {
+                // A large heap takes milliseconds, which a worker would take from the mount's calls.
+                Thread::wait_for_one().await.run(|| return_freed_pages(|| {})).await;
+            }
             1 | CHECKS_TO_LAST_TRIM => return_freed_pages(|| {}),
             CHECKS_TO_SHED if !filesystem.vitals().is_dormant => {
                 shed_caches(shed_inodes().await.inodes)

@@ -10,7 +10,9 @@ use std::{io, ptr, slice, thread};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
 use rustix::mount::{UnmountFlags, unmount};
-use tarn_testbed::{Mount, Signal, Testbed, run_script, unprivileged, wait_until, without_tracing};
+use tarn_testbed::{
+    Mount, Signal, Testbed, run_script, unprivileged, wait_until, without_handles, without_tracing,
+};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
@@ -223,7 +225,9 @@ fn on_a_detached_mount_a_commit_holds_what_the_calls_returned() {
 #[test]
 fn a_daemon_can_be_killed_while_it_waits_for_a_call_of_its_own() {
     let testbed = Testbed::with_volume(TARN);
-    let (elsewhere, here) = (testbed.mount(), testbed.mount_with(without_tracing));
+    let elsewhere = testbed.mount();
+    // It must look the file up, which waits for the stopped mount. A call by number would end at once.
+    let here = testbed.mount_with(|it| without_handles(without_tracing(it)));
     let mut file = File::create(here.join("file")).unwrap();
     file.write_all(b"x").unwrap();
     fs::set_permissions(elsewhere.join("file"), Permissions::from_mode(0o600)).unwrap();

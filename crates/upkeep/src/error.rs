@@ -1,5 +1,7 @@
 //! Why a pass can fail.
 
+use std::collections::BTreeSet;
+
 use tarn_chunks::ReadError;
 use tarn_format::{Damaged, Key, ObjectId};
 use tarn_store::StoreError;
@@ -13,6 +15,9 @@ pub enum UpkeepError {
     /// Something could not be written or listed.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// An index that named the chunks in these segments would have files without their bytes.
+    #[error("the fast log is missing, and no mount has given the bytes of {} of its segments", .0.len())]
+    LostWithLog(BTreeSet<ObjectId>),
     /// A name that should have been fresh is in use.
     #[error("object {0} exists already")]
     NameTaken(ObjectId),

@@ -25,6 +25,7 @@ mod liveness;
 mod moving;
 mod output;
 mod pins;
+mod plugs;
 mod policy;
 mod receiving;
 mod residue;
@@ -59,6 +60,7 @@ pub use leaks::find_leaks;
 pub use moving::packs_in;
 pub use output::{Destination, Output};
 pub use pins::{Pins, list_pins, packs_of};
+pub use plugs::{plug_lanes, plug_objects};
 pub use residue::{Residue, find_residue};
 pub use survey::Survey;
 pub use tails::{Flaw, Tails};
@@ -122,11 +124,12 @@ impl Upkeep {
         mut garbage: Vec<ObjectId>,
     ) -> Result<Vec<ObjectId>, UpkeepError> {
         // If the fork has been detached since, these names stand for its own copies, which its history may need.
-        garbage.retain(|object| !head.inherits(*object));
+        let inherited = garbage.extract_if(.., |object| head.inherits(*object));
+        let mut keys = Vec::from_iter(inherited.map(tarn_store::stray_key));
         let in_use = self.wrongly_condemned(head, &garbage).await?;
         let unused = garbage.iter().copied().filter(|object| !in_use.contains(object)).collect();
         let unpinned = self.pins.unpinned(head, unused).await?;
-        let keys: Vec<_> = unpinned.iter().map(ObjectId::to_string).collect();
+        keys.extend(unpinned.iter().map(ObjectId::to_string));
         let unpinned = BTreeSet::from_iter(unpinned);
         garbage.retain(|object| !unpinned.contains(object));
         self.destination.abandoned.lock().extend(&garbage);

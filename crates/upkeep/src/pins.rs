@@ -15,6 +15,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -35,6 +36,7 @@ pub struct Pins {
     store: Store,
     reader: Reader,
     bases: Mutex<BTreeMap<u64, Arc<Known>>>,
+    last_heeded: AtomicUsize,
 }
 
 struct Known {
@@ -75,7 +77,12 @@ pub(crate) fn is_pack(object: &ObjectId) -> bool {
 impl Pins {
     /// With nothing read yet.
     pub fn new(store: Store, reader: Reader) -> Self {
-        Self { store, reader, bases: Mutex::default() }
+        Self { store, reader, bases: Mutex::default(), last_heeded: AtomicUsize::new(0) }
+    }
+
+    /// How many pins there were when it last looked for what they hold.
+    pub fn last_heeded(&self) -> usize {
+        self.last_heeded.load(Ordering::Relaxed)
     }
 
     /// Those of `objects` that no fork needs, or ever will. `head` must have been committed before
@@ -144,6 +151,7 @@ impl Pins {
 
     async fn holds(&self, head: &Head) -> Result<Vec<Hold>, StoreError> {
         let Some(pins) = self.list_for(head).await? else { return Ok(vec![Hold::Everything]) };
+        self.last_heeded.store(pins.len(), Ordering::Relaxed);
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for key in pins {
             groups.entry(key.digest).or_default().push(key);

@@ -30,11 +30,12 @@ pub enum Residue {
     Unadopted(String),
 }
 
-/// What is left of the past in the volume in `store`, which is paused at `head`.
+/// What is left of the past in the volume in `store`, which is paused at `head`, but for what its `pins` hold.
 pub async fn find_residue(
     store: &Store,
     reader: &Reader,
     head: &Head,
+    pins: &Pins,
 ) -> Result<Vec<Residue>, UpkeepError> {
     let listing = [store.list("", None).await?, store.list_log().await?].concat();
     let copies = listing.iter().filter(|listed| Kinship::parse_adopted(&listed.key).is_some());
@@ -57,7 +58,6 @@ pub async fn find_residue(
         unused.remove(&run.contents.object);
     }
     if !unused.is_empty() {
-        let pins = Pins::new(store.clone(), reader.clone());
         pins.check_known(head).await?;
         let unpinned = pins.unpinned(head, unused.into_keys().collect()).await?;
         residue.extend(unpinned.into_iter().map(Residue::Unused));

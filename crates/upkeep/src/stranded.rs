@@ -56,7 +56,7 @@ impl Upkeep {
     }
 
     /// Fails if a listing has any of the segments that reads did not find. The store is then
-    /// failing, and has lost nothing.
+    /// failing, and has lost nothing. Fails too if the whole fast log is missing, since a stalled mount may still have them.
     pub(crate) async fn confirm_loss(
         &self,
         unread: &[(LiveChunk, ReadError)],
@@ -70,7 +70,7 @@ impl Upkeep {
             return Ok(());
         }
         let listing = match self.destination.store.list(ObjectId::LANES, None).await {
-            Err(StoreError::LogLost(_)) => Vec::new(),
+            Err(StoreError::LogLost(_)) => return Err(UpkeepError::LostWithLog(segments)),
             listing => listing?,
         };
         let mut listed = listing.iter().filter_map(|listed| ObjectId::parse(&listed.key));

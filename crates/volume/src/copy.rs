@@ -21,6 +21,7 @@ use tarn_store::Store;
 use tarn_upkeep::{Difference, UpkeepError};
 
 use self::target::Target;
+use crate::destroy::sweep_after;
 use crate::fork::{Moment, Source, uncheckpointed};
 use crate::stored_view::reader_of;
 use crate::{Hold, OnProgress, Progress, VolumeError};
@@ -43,18 +44,18 @@ pub struct Copied {
     pub needs_cleanup: bool,
 }
 
-/// Gives `target` all that was durable in `source` when this was called. It uses the `network` as
+/// Gives the volume in `store` all that was durable in `source` when this was called. It uses the `network` as
 /// [`fork`](crate::fork()) does. Once `stop` is ready, it takes its pin off the source and fails.
 pub async fn copy(
     mut source: Source,
-    target: Store,
+    store: Store,
     network: Option<&dyn Network>,
     stop: impl Future<Output = ()>,
     progress: OnProgress<'_>,
 ) -> Result<Copied, VolumeError> {
     let mut stop = pin!(stop);
     for _ in 0..ATTEMPTS_MAX {
-        let mut target = Target::find(target.clone(), &source).await?;
+        let mut target = Target::find(store.clone(), &source).await?;
         let tails = source.read_tails(network).await?;
         target.claim().await?;
         let (moment, hold) = Hold::take_moment(&mut source, tails, target.id()).await?;
@@ -69,6 +70,7 @@ pub async fn copy(
             Some(hold) => hold.during(work).await,
             None => work.await,
         };
+        sweep_after(&outcome, &store, None).await;
         // Without a pin, or after a long stall, the source's cleanup may have overtaken us.
         let is_missing =
             matches!(outcome, Err(VolumeError::Upkeep(UpkeepError::Read(ReadError::Missing(_)))));

@@ -1,11 +1,12 @@
 //! Deleting a volume, and nothing else that shares its prefix.
 
 use tarn_format::{Head, HeadError, Phase, Stage, StandIn, WriterId};
-use tarn_store::{Object, Store};
+use tarn_store::{Object, Store, StoreError};
 
 use crate::abandonment::check_gone;
 use crate::deletion::{Destroyed, after, list_doomed};
 use crate::head::{read_head, swap_head, writer_of};
+use crate::history::volume_of;
 use crate::pins::check_no_orphans;
 use crate::purge::await_readers_signs;
 use crate::snapshots::free_damaged_name;
@@ -26,16 +27,58 @@ pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
     if stored.is_none() {
         check_no_orphans(&store).await?;
     }
-    let marker = mark(&store, stored).await?;
-    let doomed = list_doomed(&store).await?;
+    destroy_by_marking(&store, stored).await
+}
+
+/// For a command that writes objects without a mount, and so does not keep its volume from being destroyed.
+/// If that has happened, this deletes what it has written since. Beside a later volume, only its `adopted` directory is surely its own.
+pub async fn sweep_after<T>(
+    outcome: &Result<T, VolumeError>,
+    store: &Store,
+    adopted: Option<String>,
+) {
+    // A store that has failed the command would only hold up its error.
+    if outcome.as_ref().is_err_and(|it| {
+        !matches!(it, VolumeError::Store(StoreError::Unavailable(_)) | VolumeError::Interrupted)
+    }) {
+        _ = sweep_if_destroyed(store, adopted).await;
+    }
+}
+
+async fn sweep_if_destroyed(store: &Store, adopted: Option<String>) -> Result<(), VolumeError> {
+    // A store that has read the old head would refuse to show a later volume's.
+    let store = &volume_of(store)?;
+    let Some(stored) = read_head(store).await? else { return Ok(()) };
+    match Head::decode_in_any_phase(&stored.bytes) {
+        Err(HeadError::StandIn(found)) if found.stage != Stage::Creating => {
+            destroy_by_marking(store, Some(stored)).await.map(drop)
+        }
+        Ok(head)
+            if let Some(adopted) = adopted
+                && adopted != head.kinship.clone().unwrap_or_default().adopted_directory() =>
+        {
+            let listing = store.list(&adopted, None).await?;
+            Ok(store.delete(&Vec::from_iter(listing.into_iter().map(|it| it.key))).await?)
+        }
+        _ => retire::reclaim_with_ancestors(store).await.map(drop),
+    }
+}
+
+/// It changes nothing unless the head is still the one that was `stored`.
+async fn destroy_by_marking(
+    store: &Store,
+    stored: Option<Object>,
+) -> Result<Destroyed, VolumeError> {
+    let marker = mark(store, stored).await?;
+    let doomed = list_doomed(store).await?;
     // If a rival has finished the job, the listing may be of the next volume.
-    let Some(head) = read_head(&store).await?.filter(|head| head.bytes == marker.encode()) else {
+    let Some(head) = read_head(store).await?.filter(|head| head.bytes == marker.encode()) else {
         return Ok(Destroyed::default());
     };
     let keys: Vec<_> = doomed.iter().map(|listed| listed.key.clone()).collect();
     store.delete(&keys).await?;
     let finished = StandIn { stage: Stage::Destroyed, ..marker };
-    swap_head(&store, Some(head.version), finished.encode()).await?;
+    swap_head(store, Some(head.version), finished.encode()).await?;
     let mut destroyed = Destroyed::default();
     destroyed.count(&doomed);
     Ok(destroyed)

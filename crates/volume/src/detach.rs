@@ -15,6 +15,7 @@ use tarn_store::{Store, StoreError};
 
 use self::adoption::adopt;
 use self::dependants::{check_dependants, redirect_snapshots};
+use crate::destroy::sweep_after;
 use crate::head::{check_paused, check_same_volume, read_head};
 use crate::stored_view::current_head;
 use crate::{OnProgress, VolumeError, retire};
@@ -33,16 +34,26 @@ pub struct Detached {
 /// Has a volume that is not mounted need nothing of any other.
 pub async fn detach(store: Store, progress: OnProgress<'_>) -> Result<Detached, VolumeError> {
     let head = current_head(&store).await?;
+    let outcome = free(&store, head.clone(), progress).await;
+    sweep_after(&outcome, &store, head.kinship.map(|it| it.adopted_directory())).await;
+    outcome
+}
+
+async fn free(
+    store: &Store,
+    head: Head,
+    progress: OnProgress<'_>,
+) -> Result<Detached, VolumeError> {
     let kinship = head.kinship.clone().unwrap_or_default();
     let Some(parent) = kinship.ancestors.last().cloned() else { return Ok(Detached::default()) };
     let is_adopted = kinship.adopted.is_some();
     let kinship = Kinship { adopted: Some((parent.last_epoch, parent.next_writer)), ..*kinship };
     let mut detached = Detached { parent: Some(parent.url), ..Detached::default() };
     check_paused(&head)?;
-    let snapshots = check_dependants(&store, &kinship).await?;
+    let snapshots = check_dependants(store, &kinship).await?;
     if !is_adopted {
-        detached.sent_bytes = adopt(&store, &head, &snapshots, progress).await?;
-        amend(&store, &head, |next| {
+        detached.sent_bytes = adopt(store, &head, &snapshots, progress).await?;
+        amend(store, &head, |next| {
             // To delete these did nothing until now, so the history has not held them back.
             next.garbage.objects.retain(|object| !head.inherits(*object));
             // This makes a compaction due, which finds those that only the history needs.
@@ -53,8 +64,8 @@ pub async fn detach(store: Store, progress: OnProgress<'_>) -> Result<Detached, 
         })
         .await?;
     }
-    redirect_snapshots(&store, &kinship).await?;
-    match retire::release(&store, &kinship).await {
+    redirect_snapshots(store, &kinship).await?;
+    match retire::release(store, &kinship).await {
         Ok(Some(parent)) => {
             retire::reclaim_with_ancestors(&parent).await.or_else(unless_refused)?;
         }
@@ -66,7 +77,7 @@ pub async fn detach(store: Store, progress: OnProgress<'_>) -> Result<Detached, 
         let kinship = next.kinship.get_or_insert_default();
         (kinship.ancestors, kinship.pin) = (Vec::new(), None);
     };
-    amend(&store, &head, forget_ancestors).await.map(|()| detached)
+    amend(store, &head, forget_ancestors).await.map(|()| detached)
 }
 
 /// A fork's keys need not be able to finish destroying its parent.

@@ -46,7 +46,7 @@ pub use catalogue::{ListedVolume, VolumeState, list_forks, list_volumes};
 pub use copy::{Copied, copy};
 pub use create::{Settings, create};
 pub use deletion::Destroyed;
-pub use destroy::{delete_snapshot, destroy};
+pub use destroy::{delete_snapshot, destroy, sweep_after};
 pub use detach::{Detached, detach};
 pub use diff::{Change, Difference, diff};
 pub use error::VolumeError;
@@ -58,7 +58,7 @@ pub use history::{Points, open_point};
 pub use hold::Hold;
 pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
-pub use purge::{check_purged, release_dead_pins};
+pub use purge::{check_purged, release_dead_pins, shut_out_late_puts};
 pub use recovery::{Stalled, recover};
 pub use rekey::rekey;
 pub use restore::{Existing, Restored, restore};
@@ -71,7 +71,6 @@ pub use snapshots::{
 };
 pub use source::Owner;
 pub use stored_view::current_head;
-pub use tarn_upkeep::list_pins;
 
 /// How far a copy into or out of a volume has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,16 +1,21 @@
 //! Giving a paused volume another fast log, or none.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use tarn_coordination::WINDOW;
 use tarn_format::{Encryption, FastLog, Head, HeadError, ObjectId};
 use tarn_host::HostRef;
 use tarn_store::Store;
-use tarn_upkeep::{UpkeepError, history_of, read_timeline};
+use tarn_upkeep::{UpkeepError, history_of, plug_lanes, read_timeline};
+use tokio::time::timeout;
 
 use crate::abandonment::check_gone;
 use crate::first_contact::first_contact;
 use crate::head::read_head;
 use crate::{VolumeError, retire};
+
+const PLUGGING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What to do if the old log holds commits that have not been checkpointed into the main bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,8 +66,9 @@ pub async fn move_log(
         check_none_stranded(&old)?;
     }
     // A log that is down or lost must not stop the move away from it.
-    let may_hold_data =
-        old.log.is_some() && !delete_spent_segments(&store, &old).await.unwrap_or(false);
+    let may_hold_data = old.log.is_some()
+        && !(delete_spent_segments(&store, &old).await.unwrap_or(false)
+            && shut_out_late_segments(&store, &old).await);
     let (chosen, kept) = (store.chosen_encryption(), store.encryption());
     let encryption = Encryption { log: chosen.log.or(kept.log), objects: kept.objects };
     store.anticipate_encryption(encryption.clone());
@@ -108,7 +114,10 @@ async fn delete_spent_segments(store: &Store, head: &Head) -> Result<bool, Upkee
     let stranded =
         BTreeSet::from_iter(points.iter().flat_map(|it| &it.stranded).chain(&head.stranded));
     let is_spent = |object| {
-        matches!(object, ObjectId::Segment { writer, .. } if writer < head.next_writer)
+        let ObjectId::Segment { writer, slot } = object else { return false };
+        // The head has yet to be swapped, so a suspended member may have resumed, in later slots.
+        writer < head.next_writer
+            && head.member(writer).is_none_or(|member| slot <= member.checkpointed_slot)
             && head.members.iter().all(|member| member.is_checkpointed())
             && !stranded.contains(&object)
     };
@@ -116,6 +125,13 @@ async fn delete_spent_segments(store: &Store, head: &Head) -> Result<bool, Upkee
     let spent = &Vec::from_iter(keys.filter(|key| ObjectId::parse(key).is_some_and(is_spent)));
     first_contact(store, |store| async move { store.delete(spent).await }).await?;
     Ok(spent.len() == segments.len())
+}
+
+/// Plugs the log's slots in which a segment may yet land, since no purge will look there again. Returns whether it could.
+async fn shut_out_late_segments(store: &Store, head: &Head) -> bool {
+    let plugged = timeout(PLUGGING_PATIENCE, plug_lanes(store, head, WINDOW)).await;
+    // A member's lane is not plugged, since it may yet resume.
+    matches!(plugged, Ok(Ok(()))) && !head.members.iter().any(|member| member.may_return())
 }
 
 /// Fails if the volume was closed through `store` while some file still depended on its fast log.

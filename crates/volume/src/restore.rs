@@ -4,6 +4,7 @@
 //! mount like any program's work, under the caller's rights and the quota, and gets new inodes.
 
 mod placing;
+mod scratch;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -17,12 +18,13 @@ use std::pin::pin;
 
 use futures::future::{Either, select};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use rustix::fs::{Mode, OFlags, fsync, mkdirat, openat};
+use rustix::fs::{Mode, OFlags, fsync, openat};
 use rustix::process::{getegid, geteuid};
 use tarn_format::{Attributes, Ino, Key, Kind, Part};
 use tarn_store::Store;
 
 use self::placing::{Destination, remove};
+use self::scratch::Scratch;
 use crate::error::At;
 use crate::export::export_inodes;
 use crate::inode::Inode;
@@ -88,19 +90,20 @@ pub async fn restore(
 
     let mut stop = pin!(stop);
     unless_ended(stop.as_mut())?;
-    let scratch_name = format!(".tarn-restore-{:016x}", source.host().random());
-    mkdirat(&parent, &scratch_name, Mode::RWXU).at(&parent_path)?;
+    scratch::remove_abandoned(&parent);
+    let scratch = Scratch::named_at_random(source.host());
     let destination = Destination { directory: parent, path: parent_path };
     let Destination { directory: parent, path: parent_path } = &destination;
-    let mut unwanted = vec![scratch_name.clone()];
+    let mut unwanted = Vec::from(scratch.names());
     let outcome = async {
-        let scratch = open_directory(parent, scratch_name.as_ref()).at(parent_path)?;
+        let (copies, _lock) = scratch.make(parent).at(parent_path)?;
+        let copying_name = scratch.name_while_copying();
         let copy = async {
             fsync(parent).at(parent_path)?;
             let directory = Ino(parent.metadata().at(parent_path)?.ino());
-            let entry = Key::new(directory, Part::Entry(scratch_name.as_bytes()));
+            let entry = Key::new(directory, Part::Entry(copying_name.as_bytes()));
             witness::check_has(volume, &entry).await?;
-            let (inodes, target) = (inodes.into_values(), guarded_path::path_of(&scratch));
+            let (inodes, target) = (inodes.into_values(), guarded_path::path_of(&copies));
             export_inodes(source.host(), &view, inodes, &target, parent_path, on_progress).await
         };
         let exported = match select(stop.as_mut(), pin!(copy)).await {
@@ -110,7 +113,8 @@ pub async fn restore(
         // The end of the copying does not yield.
         unless_ended(stop)?;
         if exported.problems.is_empty() && exported.refused.is_empty() {
-            unwanted.extend(destination.receive((&scratch, &scratch_name), &names, existing)?);
+            scratch.keep(parent).at(&parent_path.join(copying_name))?;
+            unwanted.extend(destination.receive((&copies, &scratch.name), &names, existing)?);
         }
         Ok::<_, VolumeError>(exported)
     };

@@ -7,20 +7,34 @@ use tempfile::TempDir;
 use crate::{KEYS, Testbed, VOLUME, succeed};
 
 impl Testbed {
-    /// Clears away the last test's volume, so only one test can use the server at a time.
+    /// Clears away the last test's objects, so only one test can use the server at a time.
     pub(crate) fn outside(tarn: &str, endpoint: String) -> Self {
+        let volume = VOLUME.replace("s3:/", &endpoint);
+        empty(volume.rsplit_once('/').unwrap().0);
         let scratch = TempDir::with_prefix("tarn-test-").unwrap();
-        let testbed = Self { tarn: tarn.into(), scratch, store: None, endpoint, log: None };
-        // The head may list mounts that were killed, and `tarn destroy` would wait a minute for them.
-        let head = VOLUME.replace("s3:/", &testbed.endpoint) + "/head";
-        let [(_, user), (_, secret), (_, region)] = KEYS;
-        let mut curl = Command::new("curl");
-        curl.args(["--silent", "--fail", "--noproxy", "*", "--request", "DELETE", &head]);
-        curl.args(["--user", &format!("{user}:{secret}")]);
-        curl.args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
-        succeed(curl.args(["--aws-sigv4", &format!("aws:amz:{region}:s3")]));
-        // It fails if there was no volume.
-        testbed.tarn().args(["destroy", VOLUME, "--yes"]).output().unwrap();
-        testbed
+        Self { tarn: tarn.into(), scratch, store: None, endpoint, log: None }
     }
+}
+
+/// `tarn destroy` would wait for mounts that were killed, and would refuse a volume that has a snapshot.
+fn empty(bucket: &str) {
+    loop {
+        let listing = succeed(curl().arg(bucket));
+        let keys = listing.split("<Key>").skip(1).map(|rest| rest.split_once('<').unwrap().0);
+        let objects = Vec::from_iter(keys.map(|key| format!("{bucket}/{key}")));
+        if objects.is_empty() {
+            return;
+        }
+        succeed(curl().args(["--request", "DELETE"]).args(objects));
+    }
+}
+
+fn curl() -> Command {
+    let [(_, user), (_, secret), (_, region)] = KEYS;
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--fail", "--fail-early", "--noproxy", "*"]);
+    curl.args(["--user", &format!("{user}:{secret}")]);
+    curl.args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
+    curl.args(["--aws-sigv4", &format!("aws:amz:{region}:s3")]);
+    curl
 }

@@ -9,8 +9,8 @@ use super::{Facts, Succession};
 use crate::MountError;
 use crate::head::Versioned;
 use crate::timing::{
-    EXCHANGE, FIRST_CONTACT, FLUSH, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE,
-    PATIENCE, POLLING_PATIENCE, READ_LEASE, RESPITE, TRIP, recovery_allowance,
+    EXCHANGE, EXCLUSION, FIRST_CONTACT, FLUSH, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL,
+    LEASE, PATIENCE, POLLING_PATIENCE, READ_LEASE, RESPITE, TRIP, recovery_allowance,
 };
 
 /// The store's clock counts whole seconds.
@@ -257,6 +257,12 @@ impl Watch {
             && facts.answered_at < self.steward_seen_at
             && self.steward_is_alive()
             && self.connected_at.is_none()
+    }
+
+    /// Whether that has lasted for too long to be a blip, and for all of this steward's term that this mount has seen.
+    pub(super) fn is_shut_out(&self, facts: &Facts, allowance: Duration) -> bool {
+        let since = self.steward_seen_at.max(facts.awake_since);
+        self.is_cut_off(facts) && facts.now - since > EXCLUSION + allowance
     }
 
     /// For how long the head has stood, at least.

@@ -15,7 +15,7 @@
 //! owner waits in the same way. Only an inode that no other mount can ever have opened is exempt.
 //! A new mode, a file's smaller size and its other attributes travel as a new owner does, but only a later close or sync waits for them.
 //!
-//! No close waits for a silent mount beyond its read lease. So a mount keeps a read lease while its
+//! No close waits for a silent mount beyond its read lease, unless that has registered many pages which could be dirty. So a mount keeps a read lease while its
 //! kernel has pages of an open file, and takes them away before that lease runs out. For a mount that
 //! polls, each look stands in for a read lease.
 

@@ -50,7 +50,7 @@ impl Mount {
 
     /// Returns once the [holders](Registration::holders) of `ino` have committed their writes, or those are known
     /// to be lost. One that is suspended, or cannot commit, is passed over unless the call `outwaits_stalls`.
-    /// Fails if the caller is killed.
+    /// Fails if the caller is killed, or its time is up.
     pub async fn have_saved(&self, ino: Ino, outwaits_stalls: bool) -> Result<(), Unavailable> {
         let holders = self.registration().holders(ino);
         if holders.is_empty() {
@@ -63,6 +63,7 @@ impl Mount {
             biased;
             () = self.shared.caller_killed() => Err(Unavailable::Unreachable),
             answers = self.shared.await_patiently(answers) => answers?.map(drop),
+            () = self.shared.deadline_after_outage() => Err(Unavailable::Unreachable),
         }
     }
 

@@ -118,7 +118,7 @@ impl Mount {
     /// has given `ino`, but not until those are durable. Free if there is nobody to tell.
     pub async fn await_alerts(&self, ino: Ino) -> Result<(), Unavailable> {
         self.pass(|state| {
-            if state.is_alone_with(ino) {
+            if state.is_alone_with(ino) && !self.registration().has_many_pages_elsewhere(ino) {
                 return Ok(None);
             }
             let is_changing =

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tarn_format::{Attributes, Ino, Value};
 use tarn_host::Moment;
 use tokio::sync::oneshot;
@@ -70,6 +71,7 @@ impl Mount {
     pub async fn outlast_leaving(&self) {
         let is_leaving = |state: &State| matches!(state.dormancy, Dormancy::Leaving { .. });
         self.shared.until(|state| (!is_leaving(state)).then_some(())).await;
+        self.shared.setup.host.spawn(self.shared.clone().warn_of_late_segments().boxed());
     }
 
     /// Wakes this mount if it is dormant, and waits until it has caught up. Transactions do that by themselves.
@@ -92,12 +94,14 @@ impl Mount {
         let is_shut_out = || setup.store.is_superseded() || shared.state.read().is_turned_away();
         let before = slumber(&shared.state.read());
         let Some(before) = before else { return is_shut_out() };
+        let known = shared.state.read().revision;
         let head = match head::read(setup, Precedence::Last, GRACE).await {
             _ if is_shut_out() => return true,
             Ok((current, _)) => current.head,
             Err(error) => return matches!(error, MountError::NoVolume | MountError::Head(_)),
         };
         shared.with_state(|state| {
+            state.require_revision(&head, known);
             // A glance that began later may have ended sooner.
             if slumber(state) == Some(before) && head.secret == state.secret {
                 let watermarks = Vec::from_iter(head.members.iter().map(Watermark::checkpointed));

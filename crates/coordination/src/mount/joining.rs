@@ -123,6 +123,8 @@ impl Shared {
     ) {
         tracing::info!(epoch = %welcome.epoch, writer = %welcome.writer, "joined the volume");
         state.epoch = welcome.epoch;
+        let has_register = welcome.keeps_register == Some(true);
+        state.unregistered_term = (!has_register).then_some(welcome.epoch);
         state.memoirs.lock().retain(|epoch, _| *epoch >= welcome.epoch);
         // A steward that is still in office has had its offers stored. Otherwise no fsync may say that they were.
         let dropped = std::mem::take(&mut state.dropped);

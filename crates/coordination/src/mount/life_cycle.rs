@@ -82,6 +82,7 @@ impl Mount {
             next_name: AtomicU64::new(host.random() >> 32),
         });
         shared.inherit(had_stakes)?;
+        shared.doubt_inherited_lane();
         if let Some(running_at) = running_at {
             shared.state.write().now = running_at;
         }
@@ -154,7 +155,9 @@ impl Mount {
             }
             has_left
         };
-        if timeout(CLOSE_DEADLINE, has_left).await != Ok(true) {
+        if timeout(CLOSE_DEADLINE, has_left).await == Ok(true) {
+            self.shared.clone().warn_of_late_segments().await;
+        } else {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
             if self.shared.writes_to_fast_log() {
                 tracing::error!(

@@ -154,6 +154,10 @@ impl Liveness {
         self.gave_up_at.is_some_and(|at| at > self.regained_at && now - at <= OPERATION_DEADLINE)
     }
 
+    pub(super) fn regained_at(&self) -> Moment {
+        self.regained_at
+    }
+
     /// A timer that was `due` has gone off late.
     pub(super) fn note_starvation(&mut self, due: Moment, now: Moment) {
         self.delays.note(due, now);

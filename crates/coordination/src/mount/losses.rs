@@ -4,23 +4,28 @@
 //! on keys, and cannot store its changes until it has resumed. If it lapses, it loses those changes,
 //! and with them its right to write.
 
-use tarn_format::{BatchId, Ino, WriterId};
+use std::collections::BTreeMap;
+
+use tarn_format::{BatchId, Epoch, Ino, WriterId};
 use tarn_host::Moment;
 
 use super::deputy::Kept;
 use super::outbox::Loss;
 use super::own_lane::OwnLane;
+use super::registration::Registration;
 use super::shared::Shared;
 use super::state::{Doubt, State};
 use super::writer::Writer;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
+use crate::unsaved::Versions;
 
 impl State {
     fn note_lost_changes(&mut self) {
         let outbox = self.writer.as_ref().map(|writer| &writer.outbox);
         self.lost_changes = outbox.iter().flat_map(|it| it.returned_changes()).collect();
+        self.lost_commits.extend(outbox.iter().flat_map(|it| it.returned_commits()));
         let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch).unwrap_or_default();
         self.doubt = outbox.filter(|_| !self.lost_changes.is_empty()).map(|outbox| {
             let writer = outbox.open_id().writer;
@@ -35,20 +40,30 @@ impl State {
 
     pub(super) fn note_survival(&mut self, batch: BatchId) {
         let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch);
-        if let Some(Doubt { last_returned, carried_in, is_last }) = self.doubt
-            && last_returned == batch
-            && (carried_in.is_none() || carried_in == welcomed_in)
-        {
+        let doubt = self.doubt.filter(|it| it.last_returned == batch);
+        let Some(Doubt { carried_in, is_last, .. }) = doubt else { return };
+        self.lost_commits.clear();
+        if carried_in.is_none() || carried_in == welcomed_in {
             (self.lost_changes, self.doubt) = Default::default();
             if is_last {
                 self.lost.values_mut().for_each(|loss| *loss = Loss::Lock);
             }
-            self.record_standing();
         }
+        self.record_standing();
     }
 
     /// To be called when a steward has answered a heartbeat, since word of a survival comes before that.
-    pub(super) fn end_doubt(&mut self) {
+    pub(super) fn end_doubt(&mut self, registration: &Registration) {
+        if !self.lost_commits.is_empty() {
+            // A later commit builds on a version that may be lost too, and whose count another mount's rewrite may have taken.
+            let mut files = BTreeMap::<Ino, Versions>::new();
+            for (ino, lacking) in self.lost_commits.drain(..) {
+                let earlier = files.entry(ino).or_insert(lacking);
+                *earlier = earlier.and_exactly(lacking.version);
+            }
+            files.into_iter().for_each(|(ino, lacking)| registration.note_loss(ino, lacking));
+            self.record_standing();
+        }
         if self.doubt.take().is_some() {
             tracing::error!(
                 "changes that had returned may be lost, so this mount needs `tarn rejoin`"
@@ -63,6 +78,17 @@ impl State {
 }
 
 impl Shared {
+    /// As in [`Facts`](crate::election::Facts).
+    pub(super) fn unheeding_term(&self, state: &State) -> Option<Epoch> {
+        state.unregistered_term.filter(|_| {
+            self.setup.may_store
+                && !self.setup.is_errand
+                && !state.is_leaving
+                && !self.setup.store.is_cut_off_from_log()
+                && self.in_use.registration.has_any_loss()
+        })
+    }
+
     /// Gives up the link, or stops polling. What is not durable now goes to this mount's own lane.
     pub(super) fn disconnect(&self, state: &mut State) {
         state.view.tell_replica(|replica| replica.void_all());
@@ -144,9 +170,9 @@ impl Shared {
     }
 
     /// Whether this mount has a write lease to lose: it has unsaved changes, locks or files open
-    /// for writing, or it changed something in the lease's length before `as_of`.
+    /// for writing, or it changed something in the lease's length before `as_of`. Expendable changes do not count.
     pub(super) fn holds_write_lease(&self, state: &State, as_of: Moment) -> bool {
-        let has_unsaved = state.writer.as_ref().is_some_and(|it| it.outbox.has_own());
+        let has_unsaved = state.writer.as_ref().is_some_and(|it| it.outbox.has_own_to_lose());
         let has_changed = state.changed_at.is_some_and(|at| as_of - at < LEASE);
         state.lapse.is_none() && (has_unsaved || has_changed || self.in_use.has_stakes())
     }

@@ -20,6 +20,7 @@ use super::record::Record;
 use super::withheld::{Learnt, Mark, Party, Withheld};
 use crate::lease::is_leased;
 use crate::timing::UNSYNCED;
+use crate::unsaved::Versions;
 
 /// The most that is normally offered at once. More would hold up the lease messages that queue
 /// behind it on the link.
@@ -61,6 +62,8 @@ pub(super) struct Outbox {
     pub(super) last_own_ticket: u64,
     /// This writer's last batch that does more than take or give up a lock.
     last_besides_locks: u64,
+    /// This writer's last batch with a change that is not [expendable](Record::is_expendable).
+    last_needed: u64,
     /// This writer's last batch whose call has returned. It and all before it must survive, or the mount lapses.
     pub(super) promised: u64,
     /// How many changes have come, other than those of locks. A carried batch counts as one.
@@ -89,6 +92,9 @@ pub(super) struct Pending {
     /// Whether the batch has been offered to the steward.
     pub(super) offered: bool,
     pub(super) entry: tarn_estate::Entry,
+    /// As in [`Record`], if the batch is this writer's.
+    pub(super) commits: Vec<(Ino, Versions)>,
+    pub(super) commits_entry: tarn_estate::Entry,
     changes_paths: bool,
     /// How many changes are durable once the batches before it are.
     after: u64,
@@ -112,6 +118,7 @@ impl Outbox {
             abandoned_through: 0,
             last_own_ticket: 0,
             last_besides_locks: 0,
+            last_needed: 0,
             promised: 0,
             changes: 0,
             open_after: 0,
@@ -131,6 +138,7 @@ impl Outbox {
         self.closed.iter_mut().for_each(|it| (it.in_lane, it.offered) = (false, true));
         (self.open_id.sequence, self.gathered_from, self.promised) = (last + 1, last + 1, last);
         self.last_besides_locks = self.last_besides_locks.min(last);
+        self.last_needed = self.last_needed.min(last);
         // The batch that told of it may be void.
         self.untold_mark = self.marked;
     }
@@ -147,6 +155,9 @@ impl Outbox {
             self.open_after = self.changes;
         }
         let (party, durable) = (Party::current(), self.durable_changes());
+        if !record.is_expendable {
+            self.last_needed = self.open_id.sequence;
+        }
         if record.changes.keys().any(is_besides_locks) {
             self.last_besides_locks = self.open_id.sequence;
             self.changes += 1;
@@ -158,6 +169,7 @@ impl Outbox {
         self.open_changes_paths |= record.changes.iter().any(|it| waypoint(it).is_some());
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
+        self.open.commits.extend(record.commits);
         self.open.freed_bytes += record.freed_bytes;
         self.close_at.get_or_insert(now + UNSYNCED);
         if self.gathered_bytes >= BATCH_BYTES_MAX {
@@ -179,7 +191,7 @@ impl Outbox {
     pub(super) fn close(&mut self, now: Moment, stamp: u64) -> Option<Arc<Batch>> {
         let due_at = self.close_at.filter(|_| !self.open.changes.is_empty())?;
         let is_marked = std::mem::take(&mut self.untold_mark) > self.durable_changes();
-        let Record { changes, chunks, freed_bytes } = std::mem::take(&mut self.open);
+        let Record { changes, chunks, freed_bytes, commits, .. } = std::mem::take(&mut self.open);
         let (chunks, frames) = chunks.into_iter().unzip();
         let batch = Arc::new(Batch {
             id: self.open_id,
@@ -191,7 +203,8 @@ impl Outbox {
         self.open_id.sequence += 1;
         (self.open_bytes, self.open_changes_paths) = (0, false);
         let loose = LooseBatch { batch: batch.clone(), frames, is_marked };
-        self.push(now, loose, self.open_after).due_at = due_at;
+        let pending = self.push(now, loose, self.open_after);
+        (pending.due_at, pending.commits) = (due_at, commits);
         self.last_own_ticket = self.tickets_issued;
         Some(batch)
     }
@@ -235,7 +248,7 @@ impl Outbox {
     pub(super) fn inherit(&mut self, now: Moment, ticket: u64, loose: LooseBatch) -> &mut Pending {
         let Batch { id, changes, .. } = &*loose.batch;
         if id.writer == self.open_id.writer {
-            self.last_own_ticket = ticket;
+            (self.last_own_ticket, self.last_needed) = (ticket, id.sequence);
             if changes.iter().any(|(key, _)| is_besides_locks(key)) {
                 self.last_besides_locks = id.sequence;
             }
@@ -269,6 +282,8 @@ impl Outbox {
             in_lane: false,
             offered,
             entry: Default::default(),
+            commits: Vec::new(),
+            commits_entry: Default::default(),
             after,
         });
         self.closed.back_mut().expect("just pushed")
@@ -360,6 +375,11 @@ impl Outbox {
         self.last_besides_locks > self.sequence_through(0)
     }
 
+    /// Whether any of them is not [expendable](Record::is_expendable).
+    pub(super) fn has_own_to_lose(&self) -> bool {
+        self.last_needed > self.sequence_through(0)
+    }
+
     /// Whether `range` has a *secret*: a change that is neither durable nor on offer, and so would
     /// not reach the next holder.
     pub(super) fn has_secret_in(&self, range: &KeyRange) -> bool {
@@ -379,6 +399,13 @@ impl Outbox {
         self.open.changes.keys().map(|key| (key, Loss::Own)).chain(closed).map(|(key, loss)| {
             (key.ino(), if key.part() == Some(Part::Locks) { Loss::Lock } else { loss })
         })
+    }
+
+    /// This writer's commits here whose writes are no longer staged, as in [`Record`].
+    pub(super) fn returned_commits(&self) -> impl Iterator<Item = (Ino, Versions)> {
+        let closed = self.closed.iter().map(|it| (it.loose.batch.id, &it.commits));
+        let all = closed.chain([(self.open_id, &self.open.commits)]);
+        all.filter(|(id, _)| id.sequence <= self.promised).flat_map(|(_, it)| it).copied()
     }
 
     /// The keys of the names, and of the inodes' attributes, that have a change here on which a program may have acted.

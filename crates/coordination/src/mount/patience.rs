@@ -12,14 +12,14 @@ use std::time::Duration;
 use tarn_chunks::ReadError;
 use tarn_host::Moment;
 use tarn_store::StoreError;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::bursts::CallerId;
 use super::in_use::Abandonment;
 use super::shared::{Mount, Shared};
 use super::state::State;
 use crate::Unavailable;
-use crate::timing::{LEASE, MOMENT, OPERATION_DEADLINE, RESPITE};
+use crate::timing::{COMPLAINT, LEASE, MOMENT, OPERATION_DEADLINE, RESPITE};
 
 tokio::task_local! {
     static BEGAN: Cell<Began>;
@@ -142,6 +142,24 @@ impl Shared {
         match self.in_use.abandonment.get().zip(CallerId::current()) {
             Some((abandonment, CallerId(thread))) if abandonment(thread).await => {}
             _ => std::future::pending().await,
+        }
+    }
+
+    /// Returns at the running call's deadline, if an outage has used some of its time. A stalled mount's write lease stands
+    /// still during one, so waiting that out afterwards would take too long.
+    pub(super) async fn deadline_after_outage(&self) {
+        let Some(Began::At(began)) = Began::current() else { return std::future::pending().await };
+        // Counting steps means that a pause of this mount does not count.
+        let mut age = self.setup.host.now() - began;
+        loop {
+            let step = OPERATION_DEADLINE.checked_sub(age).filter(|left| !left.is_zero());
+            let step = step.map_or(RESPITE, |left| left.min(RESPITE));
+            sleep(step).await;
+            age += step;
+            // An idle mount regains its read lease as the call begins.
+            if age >= OPERATION_DEADLINE && self.liveness.lock().regained_at() > began + COMPLAINT {
+                return;
+            }
         }
     }
 

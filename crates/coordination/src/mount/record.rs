@@ -3,14 +3,20 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tarn_format::{InlineChunk, Key};
+use tarn_format::{InlineChunk, Ino, Key};
+
+use crate::unsaved::Versions;
 
 /// What one or more operations change.
 #[derive(Clone, Default)]
 pub(super) struct Record {
+    /// Whether no program knows of this change, so that it gives no write lease.
+    pub(super) is_expendable: bool,
     pub(super) changes: BTreeMap<Key, Option<Bytes>>,
     pub(super) chunks: Vec<(InlineChunk, Bytes)>,
     pub(super) freed_bytes: u64,
+    /// The files to which it commits writes, each with the versions that lack them.
+    pub(super) commits: Vec<(Ino, Versions)>,
 }
 
 impl Record {

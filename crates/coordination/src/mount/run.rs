@@ -402,7 +402,9 @@ impl Shared {
         let reversal = (effects.is_reversible && !is_lone)
             .then(|| Reversal::of(&record, new_inode, &state.view))
             .flatten();
-        state.changed_at = Some(state.now);
+        if !record.is_expendable {
+            state.changed_at = Some(state.now);
+        }
         record.changes.keys().for_each(|key| _ = state.watches.remove(key));
         state.view.write(batch, record.changes.clone().into_iter());
         record

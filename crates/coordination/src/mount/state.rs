@@ -28,6 +28,7 @@ use crate::keeper::Deputy;
 use crate::message::{Roster, ToSteward};
 use crate::steward::Memoirs;
 use crate::timing::drift_over;
+use crate::unsaved::Versions;
 
 /// Where a mount is in falling asleep and waking (see `dormancy.rs`).
 #[derive(Clone, Copy)]
@@ -66,8 +67,10 @@ pub(super) struct State {
     /// The time when the lock was taken.
     pub(super) now: Moment,
     pub(super) view: View,
-    /// As in the first head that this mount read, in whichever process.
+    /// As in the first head that this mount read, in whichever process, until [the volume goes back](Self::require_revision).
     pub(super) secret: Secret,
+    /// The highest revision that the head is known to have had.
+    pub(super) revision: u64,
     pub(super) writer: Option<Writer>,
     pub(super) session: Option<Session>,
     /// What a read-only mount has instead of a session while no steward is at work.
@@ -81,6 +84,8 @@ pub(super) struct State {
     pub(super) read_lease_max: Option<(Epoch, Duration)>,
     /// The last revision of that steward's head to have been read, and when the read leases that it allows end.
     pub(super) read_leases_end: Option<(u64, Moment)>,
+    /// The last steward's term, if that keeps no register of unsaved writes.
+    pub(super) unregistered_term: Option<Epoch>,
     pub(super) roster: Roster,
     /// Set while mounts that the roster cannot list may have pages of files older than this writer.
     pub(super) first_new_writer: Option<WriterId>,
@@ -109,6 +114,8 @@ pub(super) struct State {
     pub(super) lost: BTreeMap<Ino, Loss>,
     /// See [`Mount::lost_changes`](super::Mount::lost_changes).
     pub(super) lost_changes: BTreeSet<Key>,
+    /// The commits among them, until the register has them as losses.
+    pub(super) lost_commits: Vec<(Ino, Versions)>,
     /// Set until a steward has had the chance to say that those changes have survived.
     pub(super) doubt: Option<Doubt>,
     pub(super) revives_unasked: bool,
@@ -189,6 +196,7 @@ impl State {
             now,
             view: View::new(reader, &head.manifest),
             secret: head.secret,
+            revision: head.revision,
             writer: None,
             session: None,
             polling: None,
@@ -197,6 +205,7 @@ impl State {
             epoch: head.epoch,
             read_lease_max: None,
             read_leases_end: None,
+            unregistered_term: None,
             roster: Roster::default(),
             first_new_writer: None,
             deputy: Deputy::default(),
@@ -212,6 +221,7 @@ impl State {
             lapse: None,
             lost: BTreeMap::new(),
             lost_changes: BTreeSet::new(),
+            lost_commits: Vec::new(),
             doubt: None,
             revives_unasked: false,
             is_revival_asked: false,
@@ -253,11 +263,25 @@ impl State {
     /// Takes in a `head` that has just been read.
     pub(super) fn note_head(&mut self, head: &Head) {
         self.hear_of(head.epoch);
+        self.note_revision(head.revision);
         if let Some((_, longest)) = self.read_lease_max.filter(|(epoch, _)| *epoch == head.epoch)
             && self.read_leases_end.is_none_or(|(revision, _)| revision < head.revision)
         {
             let longest = longest.max(head.long_read_lease());
             self.read_leases_end = Some((head.revision, self.now + longest + drift_over(longest)));
+        }
+    }
+
+    pub(super) fn note_revision(&mut self, revision: u64) {
+        self.revision = self.revision.max(revision);
+    }
+
+    /// Has this mount and its heirs take the volume for another if `head` is older than a revision that was `known` before it
+    /// was asked for. A copy of the prefix has then been put back, which has the same secret, and gives inode numbers out again.
+    pub(super) fn require_revision(&mut self, head: &Head, known: u64) {
+        if head.revision < known && head.secret == self.secret {
+            self.secret = head.secret.map(|byte| !byte);
+            self.record_standing();
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use tarn_estate::{Estate, Id, Section, Unreadable};
-use tarn_format::{BatchId, Ino, Key, LooseBatch, Seat, WriterId};
+use tarn_format::{BatchId, Epoch, Ino, Key, LooseBatch, Seat, WriterId};
 use tarn_host::{HostRef, Moment, Secret};
 
 use super::in_use::Stake;
@@ -21,10 +21,11 @@ use super::shared::{Mount, Shared};
 use super::state::{EarlierLoss, State};
 use super::writer::{Life, Writer};
 use crate::MountError;
-use crate::head::{self, Precedence};
+use crate::head::{self, Precedence, Versioned};
 use crate::message::{GENERATION_SHIFT, Stored};
 use crate::news::News;
 use crate::timing::{GRACE, HEARTBEAT, LEASE};
+use crate::unsaved::Versions;
 
 /// How often a lapse may end.
 #[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
@@ -52,6 +53,8 @@ struct Standing {
     #[n(9)] secret: Secret,
     #[n(10)] remains: BTreeMap<Ino, Vec<u8>>,
     #[n(11)] lost_changes: Option<Vec<ByteVec>>,
+    #[n(15)] lost_commits: Option<Vec<(Ino, Versions)>>,
+    #[n(16)] unregistered_term: Option<Epoch>,
 }
 
 #[derive(Encode, Decode)]
@@ -125,8 +128,11 @@ impl Mount {
 
     /// Fails if an heir would find another volume than this mount's.
     pub async fn require_same_volume(&self) -> Result<(), MountError> {
+        let known = self.shared.state.read().revision;
         let is_same = match head::read(&self.shared.setup, Precedence::Last, GRACE).await {
-            Ok((current, _)) => current.head.secret == self.shared.state.read().secret,
+            Ok((Versioned { head, .. }, _)) => {
+                head.secret == self.shared.state.read().secret && head.revision >= known
+            }
             Err(_) => !self.shared.setup.store.is_superseded(),
         };
         is_same.then_some(()).ok_or(MountError::Overslept)
@@ -165,7 +171,7 @@ impl Shared {
             return Ok(());
         };
         self.in_use.registration.inherit()?;
-        let (spells, revivals, lost_changes);
+        let (spells, revivals, lost_changes, lost_commits);
         Standing {
             generation: state.generation,
             lapse: state.lapse,
@@ -179,7 +185,10 @@ impl Shared {
             secret: state.secret,
             remains: state.view.remains,
             lost_changes,
+            lost_commits,
+            unregistered_term: state.unregistered_term,
         } = standing;
+        state.lost_commits = lost_commits.unwrap_or_default();
         state.is_revival_asked = revivals == Revivals::Once;
         state.revives_unasked = revivals == Revivals::Always;
         state.lost_changes = match lost_changes {
@@ -210,6 +219,7 @@ impl Shared {
         let (estate, now) = (&state.estate, state.now);
         // All is decoded first, since a failure must remove no entry.
         let batches = estate.take::<LooseBatch>(Section::Batch)?;
+        let mut commits = estate.take(Section::Commits)?;
         let (settled, segments) =
             (estate.take::<Stored>(Section::Stored)?, estate.take::<Contents>(Section::Segment)?);
         let news = estate.take::<News>(Section::News)?;
@@ -225,7 +235,12 @@ impl Shared {
         writer.outbox.promised =
             record.promised_by_suspension.or(record.promised).unwrap_or(writer.inherited_through);
         for (id @ Id(ticket, _), loose) in batches {
-            writer.outbox.inherit(now, ticket, loose).entry = estate.adopt(Section::Batch, id);
+            let pending = writer.outbox.inherit(now, ticket, loose);
+            pending.entry = estate.adopt(Section::Batch, id);
+            if let Some(commits) = commits.remove(&id) {
+                pending.commits = commits;
+                pending.commits_entry = estate.adopt(Section::Commits, id);
+            }
         }
         if !self.setup.may_store {
             writer.outbox.abandon_carried();
@@ -270,9 +285,11 @@ impl State {
             dead: self.dead.clone(),
             secret: self.secret,
             remains: self.view.remains.clone(),
+            unregistered_term: self.unregistered_term,
             lost_changes: Some(
                 self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),
             ),
+            lost_commits: Some(self.lost_commits.clone()).filter(|it| !it.is_empty()),
         });
     }
 
@@ -286,6 +303,10 @@ impl State {
         let closed = self.writer.iter_mut().flat_map(|writer| writer.outbox.closed_mut().rev());
         for pending in closed.take_while(|pending| !pending.entry.is_kept()) {
             pending.entry = estate.hold(Section::Batch, pending.ticket, || &pending.loose);
+            if !pending.commits.is_empty() {
+                pending.commits_entry =
+                    estate.hold(Section::Commits, pending.ticket, || &pending.commits);
+            }
         }
         self.record_writer();
     }

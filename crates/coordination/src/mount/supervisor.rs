@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use tarn_format::{Epoch, Head};
 use tarn_host::{Channel, DialError, Link, Moment, Task};
 use tokio::sync::mpsc;
@@ -12,14 +12,14 @@ use tokio::time::{sleep, timeout};
 
 use super::log_probe::LogProbe;
 use super::shared::{Shared, Signal};
-use super::{polling, will};
-use crate::MountError;
+use super::{outcasts, polling, will};
 use crate::election::{Action, Answer, Claim, Election, Event, Facts, Succession};
 use crate::head::{self, Precedence, Swap, Versioned};
 use crate::keeper::Deputy;
 use crate::message::{Greeting, Whereabouts, split};
 use crate::steward::{self, Applicant, StewardHandle, Term};
 use crate::timing::{COMPLAINT, EXCHANGE, KNOCK, READ_LEASE};
+use crate::{MountError, Setup};
 
 struct Supervisor {
     shared: Arc<Shared>,
@@ -33,8 +33,8 @@ struct Supervisor {
     log_probe: LogProbe,
     /// Mounts that have come to join a steward that may be about to start here.
     early: Vec<(Moment, Applicant)>,
-    /// Whether the mount has slept since it last read the head.
-    has_slept: bool,
+    /// If the mount has slept since it last read the head, the revision that it knew of then.
+    slept_at: Option<u64>,
 }
 
 /// Runs for as long as the mount does. `first` is the head as it was read a moment ago.
@@ -46,9 +46,9 @@ pub(super) async fn supervise(
     let (setup, host) = (&shared.setup, shared.setup.host.clone());
     let election = Election::new(setup.network.address(), setup.may_store, host.now());
     let identity = shared.with_state(|state| state.writer.as_ref().map(|writer| writer.identity()));
-    let (request, link, steward, log_probe, early, has_slept) = Default::default();
+    let (request, link, steward, log_probe, early, slept_at) = Default::default();
     let mut supervisor =
-        Supervisor { shared, election, request, link, steward, log_probe, early, has_slept };
+        Supervisor { shared, election, request, link, steward, log_probe, early, slept_at };
     supervisor.answered(Answer::Head { current: Box::new(first.0), age: first.1, identity });
     loop {
         supervisor.handle(Event::Tick);
@@ -67,6 +67,14 @@ pub(super) async fn supervise(
     }
 }
 
+/// Whether every member's machine answers this one. A member that could not join it would lapse.
+async fn reaches_all(setup: &Setup, head: &Head) -> bool {
+    let here = setup.network.address();
+    let others = head.members.iter().filter(|it| it.end.is_none() && it.address != here);
+    let knocks = try_join_all(others.map(|it| setup.network.knock(&it.address)));
+    timeout(EXCHANGE, knocks).await.is_ok_and(|answers| answers.is_ok())
+}
+
 impl Supervisor {
     fn receive(&mut self, signal: Signal) {
         match (signal, &self.steward) {
@@ -82,7 +90,7 @@ impl Supervisor {
             (Signal::Dormant, _) => {
                 self.election.fall_asleep(self.shared.setup.host.now());
                 (self.request, self.link, self.steward, self.log_probe) = Default::default();
-                self.has_slept = true;
+                self.slept_at = Some(self.shared.state.read().revision);
             }
             (Signal::Steward(event), Some(steward)) => steward.tell(*event),
             (Signal::Steward(event), None) => {
@@ -117,12 +125,15 @@ impl Supervisor {
     /// Fails if this mount must not act on `head`.
     fn take_in(&mut self, head: &Head) -> Result<(), MountError> {
         let shared = &self.shared;
+        if let Some(known) = self.slept_at {
+            shared.with_state(|state| state.require_revision(head, known));
+        }
         if shared.with_state(|state| state.has_woken() && head.secret != state.secret) {
             return Err(MountError::Overslept);
         } else if head.volume != shared.reader.volume() {
             return Err(MountError::NoVolume);
         }
-        let has_slept = std::mem::take(&mut self.has_slept);
+        let has_slept = self.slept_at.take().is_some();
         let missing = has_slept.then(|| will::missing_here(&*shared.setup.network, head));
         shared.with_state(|state| {
             state.missing.extend(missing.into_iter().flatten());
@@ -132,6 +143,9 @@ impl Supervisor {
     }
 
     fn handle(&mut self, event: Event) {
+        if matches!(event, Event::Answered { .. } | Event::Named(_)) {
+            self.election.set_address(self.shared.setup.network.address());
+        }
         let facts = self.shared.with_state(|state| Facts {
             identity: state.writer.as_ref().map(|writer| writer.identity()),
             epoch: state.epoch,
@@ -141,6 +155,7 @@ impl Supervisor {
                 || self.log_probe.is_slow(state.now),
             is_errand: self.shared.setup.is_errand,
             dead_steward: state.dead_steward().filter(|_| !self.log_probe.is_out()),
+            unheeding_term: self.shared.unheeding_term(state),
             is_served: state.is_served(),
             is_leaving: state.is_leaving,
             has_woken: state.has_woken(),
@@ -170,6 +185,11 @@ impl Supervisor {
             }
             Action::Claim { claim, current } => {
                 let swap = async move {
+                    if claim.succession == Succession::Relief
+                        && !reaches_all(&setup, &current.head).await
+                    {
+                        return Answer::Nothing;
+                    }
                     let swap = head::swap(&setup, current.version, current.head, precedence);
                     match timeout(COMPLAINT, swap).await {
                         Ok(Swap::Won { current, sent }) => Answer::Won { claim, current, sent },
@@ -180,6 +200,13 @@ impl Supervisor {
                     }
                 };
                 self.request = Some(swap.boxed());
+            }
+            Action::Count(epoch, members) => {
+                let count = async move {
+                    let count = outcasts::count_answers(&*setup.network, members).await;
+                    shared.tell_election(Event::Counted(epoch, count));
+                };
+                self.shared.setup.host.spawn(count.boxed());
             }
             Action::Cancel => self.request = None,
             Action::Dial(steward) => self.dial(steward, READ_LEASE + facts.allowance),
@@ -249,7 +276,7 @@ impl Supervisor {
             state.shares_lane
         });
         // A steward that resumed the volume may have handed over before its wait was over.
-        if claim.succession == Succession::Vacancy {
+        if matches!(claim.succession, Succession::Vacancy | Succession::Relief) {
             let inherited = shared.with_state(|state| state.first_new_writer);
             claim.first_new_writer = claim.first_new_writer.or(inherited);
         }

@@ -21,6 +21,7 @@ use super::view::{Generation, View};
 use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
 use crate::message::Roster;
+use crate::unsaved::Versions;
 
 /// A scan for no more keys than this is remembered.
 const SHORT_SCAN_KEYS: usize = 8;
@@ -239,6 +240,11 @@ impl Transaction<'_> {
         self.effects.changed_file.is_some()
     }
 
+    /// Notes that this commits writes to `file`, which these `versions` lack. If a lapse takes it, every mount is told.
+    pub fn note_commit(&mut self, file: Ino, versions: Versions) {
+        self.effects.record.commits.push((file, versions));
+    }
+
     /// Whether no other mount can have seen `file` since its bytes last changed.
     pub fn is_private(&self, file: Ino) -> bool {
         self.holdings.is_private(file)
@@ -257,6 +263,11 @@ impl Transaction<'_> {
     pub fn undo_on_failure(&mut self) {
         self.effects.is_reversible = true;
         self.await_outcome();
+    }
+
+    /// Says that no program knows of this change, so a stall may drop it without a lapse. It may change only locks.
+    pub fn allow_loss(&mut self) {
+        self.effects.record.is_expendable = true;
     }
 
     /// Has a program's call wait, beyond its deadline, until it is known whether this change stands.

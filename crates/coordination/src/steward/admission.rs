@@ -145,7 +145,8 @@ impl Steward {
                 .is_some_and(|since| now - since > timing::YIELDING),
             ..Peer::new(peer.record.clone(), now)
         };
-        if std::mem::replace(&mut peer.record.levels, join.levels) != join.levels {
+        if (peer.record.levels, &peer.record.address) != (join.levels, &join.address) {
+            (peer.record.levels, peer.record.address) = (join.levels, join.address);
             self.renewal.record_in_time();
         }
         peer.record.is_read_only = !join.may_store;
@@ -158,7 +159,7 @@ impl Steward {
         self.rounds.note_joined(writer);
         let (register, losses) = join.unsaved.unwrap_or_default();
         for (ino, versions) in losses {
-            self.registrar.enter_loss(ino, versions, &mut self.peers);
+            self.registrar.enter(ino, Some(versions), &mut self.peers);
         }
         self.registrar.admit(writer, register, self.recovery.is_some(), &mut self.peers);
         Ok(())
@@ -192,6 +193,7 @@ impl Steward {
             manifest: head.manifest.clone(),
             watermarks: head.members.iter().map(Watermark::checkpointed).collect(),
             keeps_view,
+            keeps_register: Some(true),
             tail,
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),

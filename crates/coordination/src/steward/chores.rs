@@ -243,18 +243,35 @@ impl Chores {
         self.checkpointing.start(self.manifest.clone(), self.compaction.frozen_runs(), context);
     }
 
+    /// For a steward that does no other chore yet.
+    pub(super) fn checkpoint_if_needed(&mut self, context: &mut Context) {
+        let may_start = self.index_is_settled() && context.now >= self.checkpointing.not_before;
+        if may_start && !context.is_all_checkpointed() {
+            self.start_checkpoint(context);
+        }
+    }
+
     pub(super) fn start_compaction(&mut self, context: &mut Context) {
         self.compaction.start(context);
     }
 
     pub(super) fn finish(&mut self, finished: Finished, context: &mut Context) {
         match finished {
+            // A compaction may delete a stranded segment, which must by then be no part of a lane.
+            Finished::Checkpoint { revision: Ok(revision), watermarks, .. }
+                if !revision.stranded.iter().all(|it| is_within(&watermarks, *it)) =>
+            {
+                self.checkpointing.failed(context.now);
+            }
             Finished::Checkpoint { revision: Ok(revision), batches, watermarks } => {
                 self.checkpointing.succeeded();
                 self.stage(*revision, batches, watermarks, context);
             }
             Finished::Checkpoint { revision: Err(error), .. } => {
                 self.checkpointing.failed(context.now);
+                if let UpkeepError::LostWithLog(segments) = &error {
+                    self.checkpointing.stop_short_of(segments, context.ledger.tail());
+                }
                 self.abandon("checkpoint", &error, context.peers);
             }
             Finished::Survey(Ok(survey)) => self.compaction.surveyed(survey, context),
@@ -362,6 +379,11 @@ impl Chores {
             }
         }
     }
+}
+
+fn is_within(watermarks: &[Watermark], segment: ObjectId) -> bool {
+    let ObjectId::Segment { writer, slot } = segment else { return true };
+    watermarks.iter().all(|it| it.writer != writer || slot <= it.slot)
 }
 
 /// A steward that is leaving records a change with its last swap, and so needs no extra one.

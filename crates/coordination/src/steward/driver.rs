@@ -221,7 +221,8 @@ impl Driver {
                 };
                 Event::LaneRead { writer, slots }
             }
-            Job::Swap { version, next } => {
+            Job::Swap { version, mut next } => {
+                next.steward.iter_mut().for_each(|it| it.address = setup.network.address());
                 let swap = head::swap(setup, version, *next, Precedence::First).await;
                 if let Swap::Won { sent, .. } = swap {
                     self.mandate.renew(sent, setup.host.now());

@@ -10,7 +10,7 @@ use tarn_format::{LaneEnd, WriterId};
 use tarn_host::Moment;
 
 use super::job::{Job, Summoned};
-use super::peer::{Demand, Standing, Survey};
+use super::peer::{Demand, Peer, Standing, Survey};
 use super::receipts::Receipts;
 use super::vacated::Vacated;
 use super::{End, Steward};
@@ -117,6 +117,7 @@ impl Steward {
             }
             _ => timing::GRACE,
         } + self.renewal.slowness();
+        let grace = grace.saturating_sub(self.allowance_used_by(peer));
         let waited = |since| self.renewal.waited(self.now, since);
         // A mount that has been silent for a whole grace already, though nothing was asked of it, does not get another.
         let has_had_grace =
@@ -129,6 +130,14 @@ impl Steward {
             None => return None,
         };
         self.may_blame().then_some(reason)
+    }
+
+    /// How much of the allowance for starved mounts a silent predecessor has had before it was replaced.
+    fn allowance_used_by(&self, peer: &Peer) -> Duration {
+        let is_predecessor = self.succession == Succession::Silence(peer.record.writer);
+        let is_silent = is_predecessor && !peer.accounted_for && !peer.is_coming;
+        let recovery = self.recovery.as_ref().filter(|_| is_silent);
+        recovery.map_or(Duration::ZERO, |it| it.delay().min(self.renewal.allowance()))
     }
 
     /// Each join restarts a mount's grace. So one that has joined with a recall unanswered gets less, unless this steward

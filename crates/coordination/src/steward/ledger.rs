@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tarn_format::{BatchId, DurableBatch, Member, QuotaKey, WriterId};
+use tarn_format::{BatchId, DurableBatch, Member, ObjectId, QuotaKey, WriterId};
 
 use super::omissions::Omissions;
 use crate::message::{Stored, Watermark};
@@ -73,6 +73,19 @@ impl Ledger {
 
     pub(super) fn watermarks(&self) -> Vec<Watermark> {
         self.watermarks.values().copied().collect()
+    }
+
+    /// How far each writer is checkpointed once only the tail's first `count` batches are.
+    pub(super) fn watermarks_after(&self, count: usize) -> Vec<Watermark> {
+        let mut watermarks = self.watermarks.clone();
+        for DurableBatch { batch, segment, .. } in &self.tail[count..] {
+            let BatchId { writer, sequence } = batch.id;
+            watermarks.entry(writer).and_modify(|it| it.sequence = it.sequence.min(sequence - 1));
+            if let ObjectId::Segment { writer, slot } = *segment {
+                watermarks.entry(writer).and_modify(|it| it.slot = it.slot.min(slot - 1));
+            }
+        }
+        watermarks.into_values().collect()
     }
 
     /// Whether the index holds all that is known of `member`'s lane and batches.

@@ -7,7 +7,6 @@ use tarn_host::Moment;
 
 use super::peer::{Peer, Standing};
 use super::recovery::Recovery;
-use super::vacated::changes_quota;
 use super::{End, Steward};
 use crate::election::Succession;
 use crate::message::ToMount;
@@ -46,20 +45,18 @@ impl Steward {
         self.hear_testimony();
     }
 
-    /// Once every lane is known, merges their batches by Lamport stamp, which orders each batch
-    /// after all that its writer had seen.
+    /// Ends the recovery once every lane is known.
     fn advance_recovery(&mut self) -> Result<(), End> {
         let is_complete = self.peers.iter().all(|peer| peer.accounted_for);
-        if let Some(Recovery { mut durable, offers, memoirs, .. }) =
-            self.recovery.take_if(|_| is_complete)
-        {
-            tracing::debug!(batches = durable.len(), "every lane is accounted for");
-            durable.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
+        if let Some(mut recovery) = self.recovery.take_if(|_| is_complete) {
+            tracing::debug!(batches = recovery.durable.len(), "every lane is accounted for");
+            recovery.publish(&mut self.ledger)?;
+            let Recovery { published, changes_quota, offers, memoirs, .. } = recovery;
             // The last steward may not have heard of that.
-            if !changes_quota(&durable) {
+            if !changes_quota {
                 self.read_memoirs(&memoirs);
             }
-            self.registrar.note_published(&self.ledger.publish(durable)?);
+            self.registrar.note_published(&published);
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
             if self.renewal.head().log.is_some() {
                 // Nobody knows how old this tail is, and one short term may follow another.

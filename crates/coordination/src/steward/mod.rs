@@ -15,7 +15,8 @@
 //! | The index | [`chores`] |
 //!
 //! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, [`selection`] decides who hears of it, and
-//! [`authority`] and [`retirement`] keep and end its term. [`membership`] moves each writer through
+//! [`authority`] and [`retirement`] keep and end its term, and [`rescue`] saves what it can of one that cannot begin.
+//! [`membership`] moves each writer through
 //! [`admission`], [`eviction`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`] and [`memoirs`].
 //! The members decide how far the volume's [`level`] can rise.
 
@@ -46,6 +47,7 @@ mod recovery;
 mod registrar;
 mod relay;
 mod renewal;
+mod rescue;
 mod resumption;
 mod retirement;
 mod rounds;
@@ -228,7 +230,7 @@ impl Steward {
             links_opened: 0,
             evictions: Evictions::default(),
             holders: Holders::default(),
-            registrar: Registrar::default(),
+            registrar: Registrar::new(current.head.epoch),
             table: LeaseTable::default(),
             ledger: Ledger::default(),
             offers: Offers::default(),
@@ -390,6 +392,8 @@ impl Steward {
                 self.advance_rounds();
                 self.traffic.advance(self.now, &mut self.peers);
                 self.with_chores(Chores::advance);
+            } else {
+                self.advance_rescue()?;
             }
         }
         // Nothing is deleted while a deposed predecessor may still be reading lanes for mounts that

@@ -11,6 +11,8 @@ use std::time::Duration;
 use tarn_format::{DurableBatch, Epoch, LooseBatch, WriterId};
 use tarn_host::Moment;
 
+use super::ledger::{Gap, Ledger};
+use super::vacated::changes_quota;
 use crate::election::Claim;
 use crate::message::Memoir;
 use crate::timing;
@@ -32,7 +34,13 @@ pub(super) struct Recovery {
     pub(super) last_answered_at: Option<Moment>,
     /// Whether a roll call has gone unanswered, so that this steward may have been the one cut off.
     pub(super) has_been_in_doubt: bool,
+    /// The batches that have been found, and not yet published.
     pub(super) durable: Vec<DurableBatch>,
+    pub(super) published: Vec<DurableBatch>,
+    /// Whether any that is no longer in `durable` changes the quota.
+    pub(super) changes_quota: bool,
+    /// As in [`super::rescue`].
+    pub(super) next_rescue_at: Moment,
     /// What each join brought. Some of it may turn out to be durable, and older than the rest.
     pub(super) offers: Vec<(Option<WriterId>, Vec<LooseBatch>)>,
     pub(super) memoirs: BTreeMap<Epoch, Memoir>,
@@ -41,7 +49,7 @@ pub(super) struct Recovery {
 impl Recovery {
     pub(super) fn new(now: Moment, claim: Claim, first_newcomer: WriterId) -> Self {
         let Claim { silent_since, is_first_successor, allowance, relieved, .. } = claim;
-        let (durable, offers, memoirs) = Default::default();
+        let (durable, published, offers, memoirs) = Default::default();
         Self {
             began: now,
             first_newcomer,
@@ -52,9 +60,26 @@ impl Recovery {
             last_answered_at: None,
             has_been_in_doubt: false,
             durable,
+            published,
+            changes_quota: false,
+            next_rescue_at: now,
             offers,
             memoirs,
         }
+    }
+
+    /// Merges the batches that have been found by Lamport stamp, which orders each after all that its writer had seen.
+    pub(super) fn publish(&mut self, ledger: &mut Ledger) -> Result<(), Gap> {
+        let mut durable = std::mem::take(&mut self.durable);
+        durable.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
+        self.changes_quota |= changes_quota(&durable);
+        self.published.extend(ledger.publish(durable)?);
+        Ok(())
+    }
+
+    /// How much longer than usual the predecessor was silent before this began.
+    pub(super) fn delay(&self) -> Duration {
+        self.began - (self.silent_since + timing::PATIENCE)
     }
 
     /// How long a mount has to answer its summons after the last steward has fallen silent.

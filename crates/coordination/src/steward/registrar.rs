@@ -1,24 +1,27 @@
 //! Keeping the [register of unsaved writes](crate::unsaved), and telling each mount what it must know of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use tarn_format::{Attributes, DurableBatch, Ino, Part, Value, WriterId};
+use tarn_format::{Attributes, DurableBatch, Epoch, Ino, Part, Value, WriterId};
 
 use super::peer::Standing;
 use super::peers::Peers;
 use crate::message::ToMount;
-use crate::unsaved::{Arrears, LOSSES_MAX, Notice, Question, Register, Versions};
+use crate::unsaved::{Arrears, Notice, Question, Register, Serial, Versions};
 
 #[derive(Default)]
 pub(super) struct Registrar {
     register: Register,
     /// The staged writes that their writer's durable batches show to be committed, though it has not said so.
     committed: BTreeMap<(Ino, WriterId), Versions>,
-    /// The files whose losses have ended in this term, which a mount that was away may not have heard.
-    ended: BTreeSet<Ino>,
+    latest: Serial,
 }
 
 impl Registrar {
+    pub(super) fn new(term: Epoch) -> Self {
+        Self { latest: Serial { term, number: 0 }, ..Self::default() }
+    }
+
     /// `copy_links` lead to the mounts that must know the steward's own arrears, in case it stalls.
     pub(super) fn hear(&mut self, notice: Notice, peers: &mut Peers, copy_links: &[u64]) {
         match notice {
@@ -33,14 +36,8 @@ impl Registrar {
                         .for_each(|deputy| deputy.send(&ToMount::Unsaved(notice)));
                 }
             }
-            Notice::Loss(ino, Some(versions)) => self.enter_loss(ino, versions, peers),
-            Notice::Loss(ino, None) => {
-                if self.ended.len() >= LOSSES_MAX {
-                    self.ended.pop_first();
-                }
-                self.ended.insert(ino);
-                self.announce(notice, peers)
-            }
+            Notice::Loss(ino, versions) => self.enter(ino, versions, peers),
+            Notice::Entered(..) => {}
             Notice::Save(Question { holder: to, .. })
             | Notice::Answer(Question { asker: to, .. }, _) => {
                 peers.get_mut(to).into_iter().for_each(|peer| peer.send(&ToMount::Unsaved(notice)))
@@ -59,17 +56,11 @@ impl Registrar {
         for (ino, _) in self.arrears_of(writer) {
             self.expose_file(writer, ino, brought.get(writer, ino), peers);
         }
+        brought.entries().for_each(|entry| self.merge(entry, peers));
         for (holder, files) in brought.arrears {
             let is_unheard = peers.get(holder).is_some_and(|peer| peer.link.is_none());
             if holder == writer || is_beginning && is_unheard {
                 files.into_iter().for_each(|(ino, it)| self.expose_file(holder, ino, it, peers));
-            }
-        }
-        for (ino, versions) in brought.losses {
-            if !self.ended.contains(&ino)
-                && (is_beginning || !self.register.losses.contains_key(&ino))
-            {
-                self.enter_loss(ino, versions, peers);
             }
         }
     }
@@ -80,10 +71,7 @@ impl Registrar {
             let exposed = files.iter().filter(|(_, arrears)| arrears.needs_asking);
             exposed.for_each(|(ino, arrears)| tell(Notice::Arrears(*holder, *ino, *arrears)));
         }
-        self.register
-            .losses
-            .iter()
-            .for_each(|(ino, versions)| tell(Notice::Loss(*ino, Some(*versions))));
+        self.register.entries().for_each(tell);
     }
 
     /// Tells every mount of the arrears of a `writer` that is about to lose its tokens.
@@ -135,9 +123,16 @@ impl Registrar {
         }
     }
 
-    pub(super) fn enter_loss(&mut self, ino: Ino, versions: Versions, peers: &mut Peers) {
-        let versions = versions.on_top_of(self.register.losses.get(&ino));
-        self.announce(Notice::Loss(ino, Some(versions)), peers);
+    /// Enters a new loss or, with `None`, a new end.
+    pub(super) fn enter(&mut self, ino: Ino, versions: Option<Versions>, peers: &mut Peers) {
+        self.latest.number += 1;
+        self.merge(Notice::Entered(ino, versions, self.latest), peers);
+    }
+
+    fn merge(&mut self, entry: Notice, peers: &mut Peers) {
+        if let Some(news) = self.register.news_in(entry) {
+            self.announce(news, peers);
+        }
     }
 
     /// The programs of a writer that `has_lapsed` live on, and others may act on their word. A crash ends them, as on a disk.
@@ -150,10 +145,18 @@ impl Registrar {
                 _ => arrears.staged,
             };
             if let Some(lacking) = arrears.stored.or(staged).filter(|_| has_lapsed) {
-                self.enter_loss(ino, lacking, peers);
+                self.enter(ino, Some(lacking), peers);
             }
             self.expose_file(writer, ino, Arrears::default(), peers);
         }
+    }
+
+    /// The mounts that have many pages of `files` which could be dirty, each with how many.
+    pub(super) fn mappers_of(&self, files: &[Ino]) -> impl Iterator<Item = (WriterId, u32)> {
+        self.register.arrears.iter().filter_map(|(writer, arrears)| {
+            let pages = files.iter().filter_map(|ino| arrears.get(ino)?.pages);
+            Some((*writer, pages.reduce(u32::saturating_add)?))
+        })
     }
 
     fn arrears_of(&self, writer: WriterId) -> Vec<(Ino, Arrears)> {

@@ -17,6 +17,7 @@ struct CommandRecord {
     #[n(3)] has_lost_writes: bool,
     #[n(4)] maker: Option<(u32, u32)>,
     #[n(5)] outer: Option<u64>,
+    #[n(6)] has_untold_loss: Option<bool>,
 }
 
 /// All is recorded under the lock of `running`.
@@ -30,6 +31,7 @@ impl Batches {
             has_lost_writes: batch.has_lost_writes,
             maker: batch.maker.map(|BatchMaker { user, process }| (user, process)),
             outer: batch.outer.map(|BatchTag(tag)| tag),
+            has_untold_loss: Some(batch.has_untold_loss),
         });
     }
 
@@ -75,15 +77,24 @@ impl Batches {
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         let (open, mut batches) = (&self.context.open, self.running.lock());
         let commands = open.estate.take::<CommandRecord>(Section::Command)?;
-        for (&Id(number, _), &CommandRecord { spell, tag, gate, has_lost_writes, maker, outer }) in
-            &commands
-        {
+        for (&Id(number, _), record) in &commands {
+            let &CommandRecord { spell, tag, gate, has_lost_writes, maker, outer, .. } = record;
+            let has_untold_loss = record.has_untold_loss.unwrap_or_default();
             let maker = maker.map(|(user, process)| BatchMaker { user, process });
             let (directory, tag, outer) = (Handle(number), tag.map(BatchTag), outer.map(BatchTag));
             let _slot = Some(self.shares.inherit(maker.map(|it| it.user)));
             batches.insert(
                 directory,
-                Batch { spell, maker, tag, outer, has_lost_writes, _slot, ..Batch::default() },
+                Batch {
+                    spell,
+                    maker,
+                    tag,
+                    outer,
+                    has_lost_writes,
+                    has_untold_loss,
+                    _slot,
+                    ..Batch::default()
+                },
             );
             let gate = gate.filter(|(run, _)| commands.contains_key(&Id::from(*run)));
             let gate = gate.map(|(run, spell)| (Handle(run), spell));

@@ -74,12 +74,23 @@ impl Commits {
         self.ask(ino, !is_writer).await?;
         if has_news {
             return Ok(());
-        } else if self.context.open.losses.is_incomplete(ino) {
+        }
+        self.report_losses_elsewhere(open).await
+    }
+
+    /// Fails the file's first fsync after another mount's loss, and the first through each handle that was open by then.
+    async fn report_losses_elsewhere(&self, open: &OpenHandle) -> Result<()> {
+        let (ino, registration) = (open.file.ino, self.context.mount.registration());
+        if self.context.open.losses.is_incomplete(ino) {
             // This fsync fails for that, and so reports both.
+            open.note_told_through(registration.heard_count());
             return Ok(());
         }
-        self.require_none_lost(ino, self.version_of(ino).await?)
-            .inspect_err(|_| self.context.mount.registration().end_loss(ino))
+        let version = self.version_of(ino).await?;
+        let told_through = open.note_told_through(registration.heard_count());
+        self.require_none_lost(ino, version).inspect_err(|_| registration.end_loss(ino))?;
+        let untold = registration.heard_since(ino, told_through);
+        require(!untold.is_some_and(|lacking| lacking.include(version)), libc::EIO)
     }
 
     /// Collects what no recall reaches.

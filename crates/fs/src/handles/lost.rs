@@ -29,6 +29,12 @@ impl Handles {
         has_just_lost || context.open.losses.is_incomplete(ino)
     }
 
+    /// Whether `ino` may lack writes that any mount has lost, so that it cannot be renamed.
+    pub fn may_lack_writes(&self, ino: Ino) -> bool {
+        self.context.update_losses();
+        self.context.open.incomplete().contains(&ino.0)
+    }
+
     /// Those of `inodes` that lack writes, though no `syncfs` here and no fsync anywhere has said so.
     pub fn with_unreported_losses(&self, inodes: impl Iterator<Item = Ino>) -> BTreeSet<Ino> {
         self.context.update_losses();
@@ -56,6 +62,12 @@ impl Handles {
     pub fn lost_for_good(&self, ino: Ino) -> Vec<Handle> {
         let handles = self.context.open.handles_of(ino).into_iter().map(|open| open.handle);
         handles.filter(|handle| self.has_lost_for_good(*handle)).collect()
+    }
+
+    /// Whether `ino` is open, and only through such handles.
+    pub fn have_all_lost(&self, ino: Ino) -> bool {
+        let handles = self.context.open.handles_of(ino);
+        !handles.is_empty() && handles.iter().all(|open| self.has_lost_for_good(open.handle))
     }
 
     /// Whether a daemon's death or a lapse has taken writes of `handle`, which then never works again.

@@ -21,6 +21,8 @@ enum Attempt {
     Done(Option<Ino>),
     Declined,
     NeedsCommit(Ino),
+    /// A directory moves, and writes that an outage has kept may be beneath it.
+    NeedsKeptWrites,
     NeedsSearch(Search),
 }
 
@@ -78,6 +80,9 @@ impl Names {
                 let directories = moving.clone().filter(|entry| entry.kind == Kind::Directory);
                 let directories = Vec::from_iter(directories.map(|entry| entry.ino));
                 if !directories.is_empty() {
+                    if !self.context.open.being_saved().is_empty() {
+                        return Ok(Attempt::NeedsKeptWrites);
+                    }
                     let search = Search { directories, incomplete: self.context.open.incomplete() };
                     if !search.incomplete.is_empty() && search != searched {
                         return Ok(Attempt::NeedsSearch(search));
@@ -112,6 +117,7 @@ impl Names {
                     self.commits.publish(ino).await?;
                     committed.push(ino);
                 }
+                Attempt::NeedsKeptWrites => Box::pin(self.context.await_kept_writes()).await?,
                 Attempt::NeedsSearch(search) => {
                     Box::pin(self.require_complete_beneath(caller, &search)).await?;
                     searched = search;

@@ -37,6 +37,7 @@ struct HandleRecord {
     #[n(7)] read_unsaved: Option<(u64, Option<u64>)>,
     #[n(8)] has_written: Option<bool>,
     #[n(9)] payer: Option<u32>,
+    #[n(10)] told_through: Option<u64>,
 }
 
 /// The handles that a predecessor had.
@@ -68,6 +69,15 @@ impl OpenFile {
 }
 
 impl OpenHandle {
+    /// Notes that it has been told of the first `count` losses of other mounts. Returns the count until now.
+    pub(crate) fn note_told_through(&self, count: u64) -> u64 {
+        let earlier = self.told_through.swap(count, Relaxed);
+        if earlier != count {
+            self.record();
+        }
+        earlier
+    }
+
     /// Every field is named, so that a new one cannot be forgotten.
     pub(crate) fn record(&self) {
         let Self {
@@ -77,6 +87,7 @@ impl OpenHandle {
             is_directory,
             wrote_in,
             synced_in: _,
+            told_through,
             read_unsaved,
             losses,
             spell,
@@ -110,6 +121,7 @@ impl OpenHandle {
             read_unsaved: *read_unsaved.lock(),
             has_written: Some(wrote_in.load(Relaxed) != 0),
             payer: slot.payer,
+            told_through: Some(told_through.load(Relaxed)),
         });
     }
 }
@@ -172,6 +184,7 @@ impl OpenFiles {
                 read_unsaved,
                 has_written,
                 payer,
+                told_through,
             } = record;
             let stake = |life| is_writable.then(|| mount.inherit_stake(life, None));
             let opening = Opening {
@@ -190,6 +203,7 @@ impl OpenFiles {
             }
             *open.losses.lock() = losses;
             *open.read_unsaved.lock() = read_unsaved;
+            told_through.inspect(|count| open.told_through.store(*count, Relaxed));
             if has_written == Some(true) {
                 open.wrote_in.store(EARLIER_ROUND, Relaxed);
             }

@@ -172,10 +172,14 @@ impl EntryTable {
             (key, self.names.entries.get(key).copied().filter(|old| Some(*old) != new), new)
         });
         let mut changes = self.name_changes(decoded);
+        // A directory that gets a name while none is lost is new, even if the table has it already.
+        let has_only_made = changes.iter().all(|it| it.event == EntryEvent::Created);
+        let made = changes.iter().filter(|it| has_only_made && it.entry.kind == Kind::Directory);
+        let made = BTreeSet::from_iter(made.map(|it| it.entry.ino));
 
         let (mut written, mut altered) = (BTreeSet::new(), BTreeSet::new());
         for change @ (key, _) in &batch.changes {
-            let old = self.digest(key.ino());
+            let old = self.digest(key.ino()).filter(|_| !made.contains(&key.ino()));
             self.set(change);
             let (is_written, is_altered) = match (key.part(), self.digest(key.ino())) {
                 (Some(Part::Attributes), Some(new)) if old == Some(new) => (true, true),

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use tarn_format::Ino;
 use tarn_fs::{Alert, Alerts};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::sentinel::REVOCATION_TIME;
@@ -106,10 +107,20 @@ impl Watch {
         });
         let open = files.into_iter().filter(|ino| cache.nodes.may_be_open(*ino));
         tokio::join!(
-            join_all(open.map(|ino| cache.mirror.pass_on(ino, move || _ = cache.revoke([ino])))),
+            join_all(open.map(|ino| self.pass_on(ino, move || _ = cache.revoke([ino])))),
             join_all(given_away.map(|node| cache.mirror.impose_owner(node))),
         );
+        cache.outlast_abort().await;
         drop(alert);
+    }
+
+    /// A file whose handles have all lost writes for good keeps its size in the kernel, until it is next looked at.
+    /// `sendfile` and its like end at that size without asking, so a smaller one would hide the loss from them.
+    async fn pass_on(&self, ino: Ino, fall_behind: impl FnOnce()) {
+        match self.cache.filesystem.handles.have_all_lost(ino) {
+            true => _ = self.cache.revoke([ino]),
+            false => self.cache.mirror.pass_on(ino, fall_behind).await,
+        }
     }
 
     /// Notes that anything may have changed. No other mount waits for the kernel to be told.
@@ -151,7 +162,7 @@ impl Watch {
         let task = tokio::spawn(async move {
             loop {
                 let (mirror, ino) = (&this.cache.mirror, this.cache.nodes.ino(node));
-                let pass_on = mirror.pass_on(ino, || mirror.nodes.note_stale(ino));
+                let pass_on = this.pass_on(ino, || mirror.nodes.note_stale(ino));
                 join(mirror.impose_missed_owner(node), pass_on).await;
                 let mut under_way = this.under_way.lock();
                 if under_way.remove(&node) != Some(true) {

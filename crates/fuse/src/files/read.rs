@@ -124,6 +124,7 @@ impl Reads {
             return Ok(bytes);
         }
         let _holding = self.notifier.holding(ino);
+        self.nodes.note_refilling(ino, read.bytes());
         let fill = async {
             // A fault that fails kills its program, so it does not share another request's deadline.
             if matches!(Began::current(), Some(Began::Since(_)))
@@ -211,15 +212,18 @@ impl Reads {
             }
             if bytes.len().next_multiple_of(page_size()) >= length as usize {
                 if !self.filesystem.handles.admit_pages(ino, read.bytes(), discards) {
+                    self.nodes.note_refilling(ino, read.bytes());
                     continue;
                 }
                 let twinned = self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));
                 self.room.make_if_crowded();
                 twinned.transpose()?;
+                self.cache.register_pages(ino);
                 self.buffers.note_pages_read(ino);
                 self.cache.mirror.note_pages_read(ino, offset, &bytes, size);
                 return Ok(bytes);
             }
+            self.nodes.note_refilling(ino, read.bytes());
             // The file has shrunk, and after a short reply the kernel would fill the remaining
             // pages with zeros. So we lower the kernel's size and return an error. The kernel then
             // asks for the pages one by one, and gives a mapping SIGBUS. A `sendfile` returns what

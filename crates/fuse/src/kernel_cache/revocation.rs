@@ -3,18 +3,22 @@
 //! Catching up needs a lease, and can need a lock that a program holds. Other mounts wait for that only
 //! so long. The notifications here need neither, and leave the kernel to ask for every page again.
 
+use std::collections::BTreeSet;
 use std::future::pending;
+use std::thread;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
+use tarn_linux::aborted;
+use tarn_linux::mount_table::MountEntry;
 use tarn_linux::sentinel::REVOCATION_TIME;
 use tarn_linux::threads::Thread;
 use tarn_mirror::Driver;
 use tarn_mirror::timing::LOOK_INTERVAL;
-use tokio::sync::oneshot::Receiver;
+use tokio::sync::oneshot::{self, Receiver};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -46,12 +50,41 @@ impl KernelCache {
         Revocation(Some(task))
     }
 
+    /// Tells the other mounts how many pages of `ino` a revocation may have to write back, one at a time.
+    pub(crate) fn register_pages(&self, ino: Ino) {
+        if let Some(count) = self.files.twins(ino, |twins| twins.count()) {
+            self.filesystem.handles.register_pages(ino, count);
+        }
+    }
+
     /// Takes the pages of `files` away for good, since no close will wait for a mount that has left.
     pub(crate) async fn withdraw(&self, files: impl IntoIterator<Item = Ino>) {
         if self.sentinel.guards_pages() {
             let _ = self.withdrawal.set(());
             let dropped = async { join_all(self.revoke(files).begun().await).await };
             let _ = timeout(WITHDRAWAL_PATIENCE, dropped).await;
+        }
+    }
+
+    /// Does what it can of that if the connection has ended while files had pages.
+    pub(crate) async fn withdraw_if_aborted(&self, mount: MountEntry) {
+        let paged = self.files.being_read().into_iter().filter(|it| self.nodes.may_have_pages(*it));
+        let paged = BTreeSet::from_iter(paged.map(|ino| ino.0));
+        if self.sentinel.guards_pages() && !self.notifier.is_connected() && !paged.is_empty() {
+            let (end, ended) = oneshot::channel();
+            // The daemon's end would wait for one of the runtime's threads.
+            let _ = thread::Builder::new().spawn(move || {
+                aborted::drop_pages(&mount, paged);
+                end.send(())
+            });
+            let _ = timeout(WITHDRAWAL_PATIENCE, ended).await;
+        }
+    }
+
+    /// If the connection has ended, no notification has had any effect. This then waits for [`Self::withdraw_if_aborted`].
+    pub(crate) async fn outlast_abort(&self) {
+        if !self.notifier.is_connected() {
+            self.withdrawal.wait().await;
         }
     }
 

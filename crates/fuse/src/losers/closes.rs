@@ -1,7 +1,7 @@
 //! Who has let go of a handle whose writes were not saved, and whether anybody has heard of that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -128,9 +128,15 @@ impl FailedCloses {
 
     /// The files that lack writes, though no call has told anybody so.
     pub(super) fn untold(&self) -> BTreeSet<Ino> {
+        self.untold_among(..)
+    }
+
+    /// The same, for the losses of some handles.
+    pub(super) fn untold_among(&self, ids: impl RangeBounds<Id>) -> BTreeSet<Ino> {
         let (table, excused) = (self.table.lock(), self.excused.lock());
-        let unheard =
-            table.iter().filter(|(id, it)| !matches!(it, Closes::Heard) && !excused.contains(id));
+        let unheard = table
+            .range(ids)
+            .filter(|(id, it)| !matches!(it, Closes::Heard) && !excused.contains(id));
         self.filesystem.handles.with_unreported_losses(unheard.map(|(id, _)| Ino(id.0)))
     }
 

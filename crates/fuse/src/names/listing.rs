@@ -127,6 +127,9 @@ impl Listings {
             // A seek far ahead repeats this loop many times, so it must let other tasks run.
             tokio::task::coop::consume_budget().await;
         }
+        if offset < DOTS as u64 {
+            listing.parent = self.filesystem.names.parent_of(ino).await?.unwrap_or(listing.parent);
+        }
         let dot = |name: &str, ino| Listed { name: name.into(), ino, kind: Kind::Directory };
         let dots = [dot(".", ino), dot("..", listing.parent)];
         let names = listing.names.iter().skip(passed - listing.forgotten);

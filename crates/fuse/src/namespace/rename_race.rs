@@ -7,7 +7,8 @@
 //! So we keep *sightings*: which inode each recent lookup found under which name. If a caller may
 //! be holding the inode that it finds under another name, and that name is not a hard link, its
 //! lookup fails with ESTALE and the kernel restarts the call. The kernel restarts a call only once,
-//! so a caller that is known to be in a rename is shown a decoy node instead.
+//! so a caller that is known to be in a rename is shown a decoy node instead. With `RENAME_NOREPLACE` the kernel
+//! would answer EEXIST for that by itself, so such a caller is told that its target is absent, and the RENAME decides.
 //!
 //! An unseen caller has no sightings. Its rename must only fail, which `namespace/unseen_renames.rs` sees to.
 
@@ -18,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tarn_estate::{Estate, Unreadable};
 use tarn_format::Ino;
 use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::threads::Thread;
+use tarn_linux::threads::{Looks, SystemCall, Thread};
 
 use self::trails::Trails;
 
@@ -29,6 +30,8 @@ pub(crate) enum Verdict {
     /// Show the file under this unused node id. The kernel then takes the two names for different
     /// files and sends the RENAME, which we carry out by names alone.
     Disguise(NodeId),
+    /// Say that there is no such name, to the same end.
+    Hide,
 }
 
 /// What the lookups just before a GETATTR suggest of its call. A change checks a directory after it has looked its names up.
@@ -62,11 +65,26 @@ impl Sightings {
         self.trails.other_name(thread, dentry, found)
     }
 
-    /// Judges a lookup whose caller may still be holding what it has found, under a name that has gone.
-    pub(crate) async fn judge(&self, thread: Thread) -> Verdict {
+    /// Judges a lookup of `name`, whose caller may still be holding what it has found, under a name that has `gone`.
+    pub(crate) async fn judge(
+        &self,
+        looks: &Looks,
+        thread: Thread,
+        [gone, name]: [&[u8]; 2],
+    ) -> Verdict {
+        let is_target = async |call: &SystemCall| {
+            let Some(paths) = call.paths_of_exclusive_rename() else { return false };
+            let read = move || Some(paths.map(|path| thread.last_name_at(path)));
+            let Some([Some(source), Some(target)]) = looks.at(thread, read).await else {
+                return false;
+            };
+            // If they are alike, this may be the lookup of the source, which must not be hidden.
+            source != target && source == gone && target == name
+        };
         match thread.waiting_call().await {
             // The kernel would not restart some of these after ESTALE.
             Some(call) if call.is_surely_no_rename() => Verdict::Answer,
+            Some(call) if is_target(&call).await => Verdict::Hide,
             Some(call) if call.renames() => {
                 Verdict::Disguise(NodeId(self.decoys.fetch_sub(1, Ordering::Relaxed)))
             }

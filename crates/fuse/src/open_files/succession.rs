@@ -34,6 +34,7 @@ pub(crate) struct FileRecord {
     /// A thread that has written through it.
     #[n(13)] writer: Option<u32>,
     #[n(14)] lmdb_version: Option<u64>,
+    #[n(15)] is_lmdb_lock_file: Option<bool>,
 }
 
 impl FileRecord {
@@ -57,6 +58,7 @@ impl OpenFiles {
             has_read_header,
             is_locked_as_database,
             lmdb_version,
+            is_lmdb_lock_file,
             named_after,
             access,
             is_synchronous,
@@ -97,6 +99,7 @@ impl OpenFiles {
             user,
             lock_owners: owners.keys().copied().collect(),
             lmdb_version: lmdb_version.get().copied(),
+            is_lmdb_lock_file: Some(is_lmdb_lock_file.load(Relaxed)),
             named_after: *named_after,
             has_read_header: has_read_header.load(Relaxed),
             is_locked_as_database: is_locked_as_database.load(Relaxed),
@@ -155,6 +158,7 @@ impl OpenFiles {
         record.writer.inspect(|id| _ = holders.note_bytes(Thread(*id)));
         let file = Arc::new(OpenFile {
             lmdb_version: record.lmdb_version.map(Into::into).unwrap_or_default(),
+            is_lmdb_lock_file: record.is_lmdb_lock_file.unwrap_or_default().into(),
             has_read_header: record.has_read_header.into(),
             is_locked_as_database: record.is_locked_as_database.into(),
             is_polled_by_ring: record.is_polled_by_ring.unwrap_or_default().into(),

@@ -9,6 +9,7 @@
 mod lockless;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tarn_format::{Ino, LockFamily};
@@ -76,6 +77,9 @@ impl Lmdb {
         if !filesystem.reads.is_start_ours(ino).await? {
             return Err(Errno(libc::EBUSY));
         }
+        let file = self.cache.files.get(handle)?;
+        file.is_lmdb_lock_file.store(true, Ordering::Relaxed);
+        self.cache.files.record(handle, &file);
         Ok(())
     }
 }

@@ -7,10 +7,14 @@
 
 use std::iter::successors;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::{io, thread};
 
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat, openat2};
+use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat, openat2};
+use rustix::process::{chdir, fchdir};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::dentry::{Dentry, NodeId};
+use crate::threads::Thread;
 
 /// The length of a made-up name.
 pub const NAME_BYTES: usize = 256;
@@ -23,9 +27,6 @@ const PATH_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLO
 pub enum Target {
     /// A file of which only the node is known.
     File(NodeId),
-    /// A file that is to be locked. Nobody who holds the root's lock waits for that, so it needs no
-    /// other way in than its made-up name.
-    FileToLock(NodeId),
     /// A file, with a dentry that it has had, and those of the directories above.
     FileAt(NodeId, Vec<Dentry>),
     /// A file of which the caller has a descriptor.
@@ -37,7 +38,6 @@ pub enum Target {
 impl Target {
     pub(super) fn node(&self) -> NodeId {
         let (Self::File(node)
-        | Self::FileToLock(node)
         | Self::FileAt(node, _)
         | Self::HeldFile(node)
         | Self::Directory(node, _)) = self;
@@ -51,7 +51,6 @@ impl Target {
             Self::File(node) => {
                 open_by_number(start.as_fd(), *node).or_else(|| open_by_name(start, *node))
             }
-            Self::FileToLock(node) => open_by_name(start, *node),
             Self::FileAt(node, dentries) => walk(start, *node, dentries),
             Self::HeldFile(_) => None,
             Self::Directory(node, dentries) => {
@@ -102,15 +101,41 @@ pub fn node_of(opened: &OwnedFd) -> Option<NodeId> {
     (outcome == 0).then(|| NodeId(u64::from(handle[2]) << 32 | u64::from(handle[3])))
 }
 
-/// Opens an inode by its node id, which needs `CAP_DAC_READ_SEARCH`.
-pub fn open_by_number(start: BorrowedFd<'_>, NodeId(number): NodeId) -> Option<OwnedFd> {
-    let start = openat(start, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
+/// Whether an inode can surely be opened by its node id. That takes `CAP_DAC_READ_SEARCH` in the first user namespace, and no filter.
+pub fn may_open_by_number() -> bool {
+    // A filter could kill the daemon for trying.
+    if Thread::current().read("status").is_none_or(|status| !status.contains("\nSeccomp:\t0")) {
+        return false;
+    }
+    // No handle is good in `/proc`, and only those who may use handles are told so.
+    let probe = || {
+        let elsewhere = open("/proc", PATH_ONLY, Mode::empty())?;
+        try_to_open_by_number(elsewhere.as_fd(), NodeId::ROOT)
+    };
+    let outcome = thread::Builder::new().spawn(probe).map(|thread| thread.join());
+    matches!(outcome, Ok(Ok(Err(error))) if error.raw_os_error() == Some(libc::ESTALE))
+}
+
+/// Opens an inode by its node id, which needs [privilege](may_open_by_number). The thread is left with a working directory of its own.
+pub fn open_by_number(start: BorrowedFd<'_>, node: NodeId) -> Option<OwnedFd> {
+    try_to_open_by_number(start, node).ok()
+}
+
+fn try_to_open_by_number(start: BorrowedFd<'_>, NodeId(number): NodeId) -> io::Result<OwnedFd> {
+    // The kernel takes no `O_PATH` descriptor for the mount, and a watch would hear of any other.
+    // SAFETY: the thread still shares its descriptors.
+    unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+    fchdir(start)?;
     let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
     let flags = (OFlags::PATH | OFlags::CLOEXEC).bits();
     // SAFETY: `handle` is a `struct file_handle` of 12 bytes, and the descriptor is a new one.
-    unsafe {
-        let opened =
-            libc::syscall(libc::SYS_open_by_handle_at, start.as_raw_fd(), &raw const handle, flags);
-        (opened >= 0).then(|| OwnedFd::from_raw_fd(opened as RawFd))
-    }
+    let opened = unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, &raw const handle, flags) {
+            ..0 => Err(io::Error::last_os_error()),
+            opened => Ok(OwnedFd::from_raw_fd(opened as RawFd)),
+        }
+    };
+    // It would keep the mount busy.
+    let _ = chdir("/");
+    opened
 }

@@ -3,6 +3,7 @@
 //! Everything here can block for as long as another thread of that process is in `mmap` or `munmap`,
 //! which may be waiting for this daemon. Call it only within [`Looks::at`](super::Looks::at).
 
+use std::ffi::CStr;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -175,6 +176,18 @@ impl Thread {
     /// Reads `count` 64-bit words of its process's memory.
     pub fn read_words(self, address: u64, count: usize) -> Option<Vec<u64>> {
         self.words_in("mem", address, count)
+    }
+
+    /// The last name in the path at `address` in its process's memory.
+    pub fn last_name_at(self, address: u64) -> Option<Vec<u8>> {
+        let memory = self.path_of("mem")?;
+        let (length, path) = look(|| {
+            let mut path = vec![0; libc::PATH_MAX as usize];
+            // This is short if the memory ends soon after the path.
+            File::open(&memory)?.read_at(&mut path, address).map(|length| (length, path))
+        })?;
+        let path = CStr::from_bytes_until_nul(&path[..length]).ok()?.to_bytes();
+        path.rsplit(|byte| *byte == b'/').next().map(<[u8]>::to_vec)
     }
 
     fn words_in(self, name: &str, offset: u64, count: usize) -> Option<Vec<u64>> {

@@ -49,6 +49,18 @@ impl SystemCall {
         }
     }
 
+    /// Whether it is known to be an `fstat`, in any of its forms.
+    pub fn is_fstat(&self) -> bool {
+        let has_no_path = |flags: usize| self.arguments[flags] as c_int & AT_EMPTY_PATH != 0;
+        self.is_known()
+            && match self.number {
+                SYS_fstat => true,
+                SYS_newfstatat => has_no_path(3),
+                SYS_statx => has_no_path(2),
+                _ => false,
+            }
+    }
+
     /// Whether it is a `rename` or its like.
     pub fn renames(&self) -> bool {
         match self.number {
@@ -115,6 +127,13 @@ impl SystemCall {
     /// Whether it is a rename with no flags.
     pub fn replaces(&self) -> bool {
         self.renames() && (self.number != SYS_renameat2 || self.arguments[4] as u32 == 0)
+    }
+
+    /// The addresses of its two paths, if it is a rename with `RENAME_NOREPLACE`.
+    pub fn paths_of_exclusive_rename(&self) -> Option<[u64; 2]> {
+        let [_, source, _, target, flags, _] = self.arguments;
+        let is_exclusive = self.number == SYS_renameat2 && flags as u32 == RENAME_NOREPLACE;
+        (self.is_known() && is_exclusive).then_some([source, target])
     }
 
     /// Whether it is a `bind`, which makes a name and is not restarted after ESTALE.

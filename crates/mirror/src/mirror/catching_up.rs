@@ -46,6 +46,7 @@ impl<D: Driver> Mirror<D> {
         drop(holding);
         let Told { mut change, is_overshot, .. } = nodes.tell_since(node, &stat, mark);
         self.drop_old_pages(&stat).await;
+        self.drop_padding(ino, stat.attributes.size).await;
         if is_overshot {
             self.until(|| {
                 !nodes.copy(node, |copy| copy.is_being_raised_beyond(stat.attributes.size))

@@ -17,12 +17,12 @@ use crate::timing::RAISING_PATIENCE;
 impl<D: Driver> Mirror<D> {
     /// Runs `work` for a request whose caller has the file's lock, and is not writing through its pages.
     pub async fn under_lock<T>(&self, ino: Ino, work: impl Future<Output = T>) -> T {
-        let held = self.nodes.with_open(ino, |open| {
-            open.has_paged_writer().then(|| open.lock_held.get_or_insert_default().clone())
-        });
+        // Such a handle may be opened meanwhile, and `work` would then wait for its own caller's lock.
+        let held =
+            self.nodes.with_open(ino, |open| Some(open.lock_held.get_or_insert_default().clone()));
         let outcome = work.await;
-        if let Some(held) = held {
-            drop(held);
+        drop(held);
+        if self.has_paged_writer(ino) {
             self.stop_rising(ino).await;
         }
         outcome

@@ -21,8 +21,10 @@ impl<D: Driver> Mirror<D> {
             pages.version != Some(attributes.version) && open.as_deref().is_some_and(Open::reads)
         });
         if has_old_pages {
+            let began = self.nodes.order.next();
             self.driver.carry_out(Action::DropPages((*ino).into())).await;
             self.nodes.with(*ino, |node| node.pages.renew(attributes));
+            self.nodes.note_dropped(*ino, 0..u64::MAX, began);
         }
     }
 
@@ -33,6 +35,7 @@ impl<D: Driver> Mirror<D> {
     /// that fill the last one. A reply with a smaller size must not wait for pages to be dropped,
     /// since a READ that holds one may need that reply.
     pub async fn drop_outgrown_pages(&self, stat: &Stat) {
+        self.drop_padding(stat.ino, stat.attributes.size).await;
         let outgrown = self.nodes.with(stat.ino, |Node { pages, open, .. }| {
             let padded = Some(pages.end..stat.attributes.size).filter(|it| !it.is_empty())?;
             Some((padded, RangeSet::from_iter(open.iter().flat_map(|it| it.awaiting_size.clone()))))
@@ -53,10 +56,11 @@ impl<D: Driver> Mirror<D> {
     /// would lower its size to `end` again, so the bytes must be read afresh.
     #[must_use]
     pub fn note_short_page(&self, ino: Ino, end: u64, mark: ReplyMark) -> bool {
-        let is_outgrown = self.nodes.with(ino, |Node { pages, copy, .. }| {
+        let is_outgrown = self.nodes.with(ino, |Node { pages, copy, open, .. }| {
             let is_outgrown = copy.may_have_told_since(mark, |size| size > end);
             if !is_outgrown {
                 pages.end = pages.end.min(end);
+                open.iter_mut().for_each(|open| _ = open.padding.insert(end, mark));
                 copy.read_short(end, mark);
             }
             is_outgrown

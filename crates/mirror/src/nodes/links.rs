@@ -38,6 +38,9 @@ impl Nodes {
     pub fn note_moved(&self, ino: Ino, dentry: &Dentry) {
         self.with(ino, |node| {
             node.place.shown_in = node.place.shown_in.map(|sole| sole.map(|_| dentry.directory));
+            if !node.is_directory() {
+                node.place.last_name.iter_mut().for_each(|name| **name = dentry.clone());
+            }
         });
         if self.settings.needs_names {
             self.with(ino, |node| (!node.is_directory()).then(|| node.links.cache_as(dentry)));

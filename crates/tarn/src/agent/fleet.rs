@@ -155,7 +155,7 @@ impl Fleet {
             };
             last_pid = pid.filter(|_| is_ours);
             // With no deadline, since each new connection would add to a paused daemon's backlog.
-            let ask = |daemon: Daemon| daemon.follow(Question::Sample).ok()?.next();
+            let ask = |daemon: Daemon| daemon.follow(Question::Sample).next();
             if let Some(sample) = daemon.filter(|_| is_ours).and_then(ask) {
                 self.update(record, |watched| watched.hear(sample));
             } else if entry.as_ref().is_some_and(mount_point::is_dead) {

@@ -78,8 +78,12 @@ async fn create(
     let keep = keep.unwrap_or(History::DEFAULT_WINDOW);
     let settings =
         Settings { log_url: log.as_deref(), quota: quota.has_limit().then_some(quota), keep };
-    let created = tarn_volume::create(host, store, from.as_deref(), owner, settings, &show).await;
+    let created =
+        tarn_volume::create(host, store.clone(), from.as_deref(), owner, settings, &show).await;
     bar.finish_and_clear();
+    if matches!(created, Err(tarn_volume::VolumeError::Destroyed)) {
+        tarn_volume::sweep_after(&created, &store, None).await;
+    }
     let (inodes, bytes) = (created?.manifest.totals.inodes, bar.position());
     let text = match from {
         Some(_) => format!("Created {url}: {} inodes, {}.", HumanCount(inodes), HumanBytes(bytes)),

@@ -85,7 +85,8 @@ async fn change(args: &Args) -> Result<Option<usize>, Failure> {
         purges: old.purges + u64::from(args.purge),
         spared: Some((args.keep.is_none(), args.limit.is_none())),
     };
-    let setup = volume.setup(&args.network, None).await?;
+    let mut setup = volume.setup(&args.network, None).await?;
+    setup.store = setup.store.noting_deletions();
     let store = setup.store.clone();
     if args.purge {
         tarn_volume::release_dead_pins(&store).await?;
@@ -100,8 +101,8 @@ async fn change(args: &Args) -> Result<Option<usize>, Failure> {
     let Some(next_writer) = changed.and_then(|purged| left.map(|()| purged))? else {
         return Ok(None);
     };
-    tarn_volume::check_purged(&store, next_writer).await?;
-    Ok(Some(tarn_volume::list_pins(&store).await?.len()))
+    tarn_volume::shut_out_late_puts(&store).await?;
+    Ok(Some(tarn_volume::check_purged(&store, next_writer).await?))
 }
 
 /// Another mount may have a removed file open, and one that is silent has them all kept. So `mount`, which is at `address`, must be alone.
@@ -173,7 +174,7 @@ fn show(args: &Args, points: &Points, pins: Option<usize>, now: u64) -> Result<(
     }));
     text.extend(pins.filter(|count| *count > 0).map(|count| {
         format!(
-            "The purge has left what snapshots, forks and mounts of points need. There are {count}."
+            "The purge has left what snapshots, forks and mounts of points need. There were {count}. Purge again once they have gone."
         )
     }));
     args.format.report(json, text)

@@ -25,7 +25,6 @@ use tarn_estate::Estate;
 use tarn_format::{Head, Level, tagged};
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Bequest, Deposit, Mount, MountOptions};
-use tarn_host::Network;
 use tarn_s3::{S3Config, VolumeUrl};
 use tarn_store::{Store, StoreError};
 use tarn_system::TlsNetwork;
@@ -443,7 +442,7 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
         volume.store = volume.store.frugal();
     }
     let executor = crate::will::executor(mount.will()?, volume.url.clone());
-    let address = network.address();
+    let address = network.first_address();
     let mut setup = volume.setup_on(network, cache_dir.map(|path| (path, args.cache_bytes())));
     setup.is_errand = false;
     let (mut hold, mut snapshot) = (None, None);

@@ -57,7 +57,8 @@ async fn move_log(Args { url, to, accept_loss, format, .. }: &Args) -> Result<()
         );
     }
     text.extend(old_log.iter().map(|old| format!("Nothing needs {old}/ any more.")));
-    if may_hold_data && old_log.is_some() {
+    let may_hold_data = may_hold_data && old_log.is_some();
+    if may_hold_data {
         text.push(
             "If that still exists, it may hold files' bytes, which no purge will remove.".into(),
         );
@@ -66,6 +67,7 @@ async fn move_log(Args { url, to, accept_loss, format, .. }: &Args) -> Result<()
         "url": url.to_string(),
         "fast_log": to,
         "old_log": old_log,
+        "old_log_may_hold_data": may_hold_data,
         "abandoned_lanes": abandoned_lanes,
     });
     format.confirm(json, text)

@@ -46,11 +46,11 @@ fn watch(directory: &Path, json: bool) -> Result<(), Failure> {
         std::thread::sleep(RECONNECTION_PAUSE);
         mount_point::find(directory).ok().filter(|present| *present == mount)?;
         check().ok()?;
-        Daemon::connect(&mount).and_then(|daemon| daemon.follow(Question::Watch)).ok()
+        Some(Daemon::connect(&mount).ok()?.follow(Question::Watch))
     });
     let later =
         heirs.flatten().map(|it| if matches!(it, Notice::Ready) { Notice::Rescan } else { it });
-    for notice in Daemon::connect(&mount)?.follow(Question::Watch)?.chain(later) {
+    for notice in Daemon::connect(&mount)?.follow(Question::Watch).chain(later) {
         let line = match json {
             true => serde_json::to_string(&notice).expect("a notice serialises"),
             false => describe(&notice),

@@ -73,23 +73,24 @@ impl Daemon {
     /// The one answer to `question`.
     pub(crate) fn ask<T: DeserializeOwned>(self, question: Question) -> Result<T, Failure> {
         self.stream.set_read_timeout(Some(ANSWER_PATIENCE))?;
-        self.follow(question)?.next().ok_or_else(silence)
+        self.follow(question).next().ok_or_else(silence)
     }
 
     /// Whether it says that a program has a file open. One that is paused says nothing.
     pub(crate) fn has_open_files(self) -> Option<bool> {
         let _ = self.stream.set_read_timeout(Some(IDLENESS_PATIENCE));
-        self.follow::<bool>(Question::IsIdle).ok()?.next().map(|is_idle| !is_idle)
+        self.follow::<bool>(Question::IsIdle).next().map(|is_idle| !is_idle)
     }
 
     /// The answers to `question`, for as long as they come.
     pub(crate) fn follow<T: DeserializeOwned>(
         mut self,
         question: Question,
-    ) -> Result<impl Iterator<Item = T>, Failure> {
-        writeln!(self.stream, "{}", serde_json::json!(question))?;
+    ) -> impl Iterator<Item = T> {
+        // A daemon that has hung up already gives none, like one that does so a moment later.
+        let _ = writeln!(self.stream, "{}", serde_json::json!(question));
         let lines = io::BufReader::new(self.stream).lines();
-        Ok(lines.map_while(|line| serde_json::from_str(&line.ok()?).ok()))
+        lines.map_while(|line| serde_json::from_str(&line.ok()?).ok())
     }
 
     /// Whether SIGKILL has been sent to it or its main thread has ended, if we can see that.

@@ -60,7 +60,7 @@ fn a_file_takes_a_million_scattered_writes_before_its_first_sync() {
 /// One batch could list neither what goes nor what stays, and no reader could decode it.
 #[test]
 #[ignore = "long"]
-fn too_many_fragments_to_cut_off_at_once_give_efbig_and_go_in_steps() {
+fn a_file_in_millions_of_fragments_is_halved_at_once_and_shortened_in_steps() {
     const WRITES: u64 = 2_600_000;
     let testbed = testbed();
     let mount = testbed.mount();
@@ -69,9 +69,13 @@ fn too_many_fragments_to_cut_off_at_once_give_efbig_and_go_in_steps() {
     file.sync_all().unwrap();
     drop(file);
     let file = open(mount.join("file"));
-    assert_eq!(file.set_len(WRITES).unwrap_err().kind(), ErrorKind::FileTooLarge);
     assert_eq!(file.metadata().unwrap().len(), 2 * WRITES);
-    for size in (4..2 * WRITES).step_by(500_000).collect::<Vec<_>>().into_iter().rev() {
+    file.set_len(WRITES).and_then(|()| file.sync_all()).unwrap();
+    drop(file);
+    let mount = testbed.start_cold([mount]);
+    assert!(fs::read(mount.join("file")).unwrap() == b"\0x".repeat(WRITES as usize / 2));
+    let file = open(mount.join("file"));
+    for size in (4..WRITES).step_by(500_000).collect::<Vec<_>>().into_iter().rev() {
         file.set_len(size).and_then(|()| file.sync_all()).unwrap();
     }
     drop(file);

@@ -3,6 +3,7 @@
 mod bounds;
 mod damage;
 mod model;
+mod plugs;
 mod purge;
 mod space;
 mod world;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tarn_format::{ChunkId, Extent, History, Ino, Key, ObjectId, Purge, Value};
-use tarn_upkeep::{Difference, Residue, find_residue};
+use tarn_upkeep::{Difference, Pins, Residue, find_residue};
 
 use crate::world::{WRITER, World, attributes, reader};
 
@@ -17,7 +17,9 @@ async fn purge(world: &mut World) -> Vec<Residue> {
 }
 
 async fn residue(world: &World) -> Vec<Residue> {
-    find_residue(&world.store, &reader(&world.host, &world.store), &world.head).await.unwrap()
+    let reader = reader(&world.host, &world.store);
+    let pins = Pins::new(world.store.clone(), reader.clone());
+    find_residue(&world.store, &reader, &world.head, &pins).await.unwrap()
 }
 
 fn is_stored(world: &World, secret: &[u8]) -> bool {

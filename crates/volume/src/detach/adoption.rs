@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tarn_chunks::Reader;
-use tarn_format::{Head, Manifest, ObjectId};
-use tarn_store::Store;
-use tarn_upkeep::packs_of;
+use tarn_format::{Epoch, Head, Manifest, ObjectId};
+use tarn_store::{Store, StoreError};
+use tarn_upkeep::{history_of, packs_of};
 
 use super::dependants::Snapshot;
 use crate::chunk_check::{Chunks, blame};
 use crate::head::swap;
-use crate::stored_view::reader_of;
+use crate::stored_view::{current_head, reader_of};
 use crate::{OnProgress, Points, Problem, Progress, VolumeError};
 
 /// Each is in memory twice, and most are packs of 8 MiB.
@@ -28,10 +29,30 @@ pub(super) async fn adopt(
     let mut objects = used_objects(store, head, snapshots).await?;
     objects.retain(|object| head.inherits(*object));
     check_chunks(store, head, snapshots).await?;
-    let (count, directory) =
-        (objects.len() as u64, head.kinship.clone().unwrap_or_default().adopted_directory());
+    let directory = head.kinship.clone().unwrap_or_default().adopted_directory();
+    // A purge fails if it finds any copy. So this empty one warns those that are to come, and the head shows the others.
+    let notice = format!("{directory}/{}", ObjectId::hint(Epoch(0), store.host().random()));
+    swap(store, &notice, None, Bytes::new()).await?;
+    let outcome = match history_of(&current_head(store).await?).purges == history_of(head).purges {
+        true => copy_all(store, objects, &directory, show).await,
+        false => Err(VolumeError::Overtaken),
+    };
+    // One that stays is an unused hint once the copies have been adopted.
+    if !matches!(outcome, Err(VolumeError::Store(StoreError::Unavailable(_)))) {
+        _ = store.delete(&[notice]).await;
+    }
+    outcome
+}
+
+async fn copy_all(
+    store: &Store,
+    objects: BTreeSet<ObjectId>,
+    directory: &str,
+    show: OnProgress<'_>,
+) -> Result<u64, VolumeError> {
+    let count = objects.len() as u64;
     let mut copies = stream::iter(objects)
-        .map(|it| copy(store, it, &directory))
+        .map(|it| copy(store, it, directory))
         .buffer_unordered(OBJECTS_AT_ONCE);
     let (mut progress, mut done, mut sent_bytes) = (Progress::default(), 0, 0);
     while let Some((size, sent)) = copies.try_next().await? {

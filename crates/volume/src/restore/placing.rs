@@ -3,6 +3,8 @@
 //! Only a directory that the caller may write can change its parent. So each copy first moves to a spare name beside
 //! its place, and is exchanged from there, which asks nothing of either tree.
 
+mod losses;
+
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -12,6 +14,7 @@ use std::path::PathBuf;
 use rustix::fs::{Mode, OFlags, RenameFlags, openat, renameat_with};
 use rustix::io::Errno;
 
+use self::losses::Accepted;
 use super::Existing;
 use crate::VolumeError;
 use crate::error::At;
@@ -44,9 +47,12 @@ impl Destination {
             let ino = found.at(&self.path.join(name))?.ino();
             arrivals.push(Arrival { name, spare_name: format!("{scratch_name}-{number}"), ino });
         }
+        let mut accepted = Accepted::default();
         for (number, arrival) in arrivals.iter().enumerate() {
-            let Err(error) = self.place(scratch, arrival, existing) else { continue };
-            let error = VolumeError::Local(self.path.join(arrival.name), error);
+            let Err(error) = self.place(scratch, arrival, existing, &mut accepted) else {
+                continue;
+            };
+            let error = VolumeError::Local(self.path.join(arrival.name), accepted.report_in(error));
             let stuck = arrivals[..=number].iter().filter(|it| self.take_back(it).is_err());
             return Err(match stuck.count() {
                 0 => error,
@@ -56,7 +62,13 @@ impl Destination {
         Ok(arrivals.into_iter().map(|it| it.spare_name).collect())
     }
 
-    fn place(&self, scratch: &File, arrival: &Arrival<'_>, existing: Existing) -> io::Result<()> {
+    fn place(
+        &self,
+        scratch: &File,
+        arrival: &Arrival<'_>,
+        existing: Existing,
+        accepted: &mut Accepted,
+    ) -> io::Result<()> {
         let (Arrival { name, spare_name, .. }, here) = (arrival, &self.directory);
         let copy = find(scratch, name)?;
         let found = copy.metadata()?;
@@ -67,7 +79,14 @@ impl Destination {
         }
         let rename = |flags| renameat_with(here, spare_name, here, *name, flags);
         match rename(RenameFlags::NOREPLACE) {
-            Err(Errno::EXIST) if existing == Existing::Replace => rename(RenameFlags::EXCHANGE)?,
+            Err(Errno::EXIST) if existing == Existing::Replace => {}
+            outcome => return Ok(outcome?),
+        }
+        match rename(RenameFlags::EXCHANGE) {
+            Err(Errno::IO) => {
+                accepted.add(find(here, name)?, &self.path.join(name), scratch)?;
+                rename(RenameFlags::EXCHANGE)?;
+            }
             outcome => outcome?,
         }
         Ok(())

@@ -7,3 +7,4 @@ mod fixture;
 mod forks;
 mod fsck;
 mod lanes;
+mod moved_logs;

@@ -8,8 +8,8 @@ use tarn_volume::{Uncheckpointed, destroy, move_log};
 use tokio::time::{Instant, sleep};
 
 use super::{assert_sound, harm, make_file, mount, mounts, root};
-use crate::client::Client;
-use crate::history::Call;
+use crate::client::{Client, Finish};
+use crate::history::{Call, Edit};
 use crate::machine::network::CutKind;
 use crate::machine::store::Outage;
 use crate::run::{enact, simulate};
@@ -126,6 +126,30 @@ fn a_mount_that_has_lost_the_store_in_its_sleep_works_through_its_last_steward()
     }));
 }
 
+#[test]
+fn a_loss_that_only_a_sleeper_knows_of_outlasts_its_steward() {
+    for (seed, dies) in (0..4).zip([false, true].into_iter().cycle()) {
+        assert_sound(&simulate(&Plan::calm(), seed, async |world| {
+            let clients = mounts(world, 3).await;
+            let [steward, loser] = [0, 1].map(|it| world.node(clients[it].process.id).unwrap());
+            let file = make_file(&clients[1], "file").await;
+            let lapse = world.inflict(&loser, Fault::Pause, Duration::from_secs(40));
+            clients[1].edit(file, vec![Edit::Truncate(5)], lapse, Finish::Close).await.unwrap_err();
+            world.leave(&loser).await;
+            put_to_sleep(&clients[2]).await;
+            sleep(UNUSED).await;
+            assert!(clients[2].filesystem.vitals().is_dormant);
+            if dies {
+                world.kill(&steward);
+            } else {
+                world.leave(&steward).await;
+            }
+            let link = mount(world).await.call(Call::Link(file, root("link"))).await;
+            assert_eq!(link.err(), Some(Errno(libc::EIO)));
+        }));
+    }
+}
+
 /// The judge is not asked, since it knows of no such commands.
 #[test]
 fn a_mount_that_has_overslept_fails_at_once_and_writes_nothing() {
@@ -159,6 +183,25 @@ fn a_mount_that_has_overslept_fails_at_once_and_writes_nothing() {
         });
         assert!(has_ended);
     }
+}
+
+#[test]
+fn a_mount_does_not_wake_into_an_earlier_copy_of_its_prefix() {
+    let mut has_ended = false;
+    enact(HOUR, &Plan::calm(), 0, async |world| {
+        let (objects, backup) = (&world.bucket.objects, world.bucket.objects.snapshot());
+        let client = mount(world).await;
+        make_file(&client, "file").await;
+        put_to_sleep(&client).await;
+        backup.into_iter().for_each(|(key, body)| objects.overwrite(&key, body));
+        let before = objects.snapshot();
+        for call in [Call::Lookup(root("file")), Call::Make(root("new"), Kind::File)] {
+            assert_eq!(client.call(call).await.err(), Some(Errno(libc::EIO)));
+        }
+        assert!(objects.snapshot() == before);
+        has_ended = true;
+    });
+    assert!(has_ended);
 }
 
 #[test]

@@ -262,9 +262,7 @@ fn a_stall_does_not_keep_an_emptied_logs_commits_from_their_checkpoint() {
         let outcome = simulate(&plan, seed, async |world| {
             let clients = mounts(world, 2 + seed as usize % 2).await;
             for (number, client) in clients.iter().enumerate() {
-                let ino = make_file(client, &number.to_string()).await;
-                let edits = vec![Edit::Append(Data("entry".into()))];
-                client.edit(ino, edits, async {}, Finish::Close).await.unwrap();
+                save_file(client, &number.to_string()).await;
             }
             empty_log(world).await;
             let first = seed as usize / 2 % 2;
@@ -275,5 +273,63 @@ fn a_stall_does_not_keep_an_emptied_logs_commits_from_their_checkpoint() {
             is_saved = world.head().await.members.iter().all(|it| it.checkpointed_sequence >= 2);
         });
         assert!(is_saved, "{}seed {seed}", outcome.transcript());
+    }
+}
+
+async fn save_file(client: &Client, name: &str) {
+    let (ino, edits) = (make_file(client, name).await, vec![Edit::Append(Data("entry".into()))]);
+    client.edit(ino, edits, async {}, Finish::Close).await.unwrap();
+}
+
+/// The last mount dies with the log, and the steward stalls. What the others have saved after that mount's last
+/// commit may depend on it, and so must stay out of the index.
+#[test]
+fn a_recovery_that_cannot_end_checkpoints_only_what_needs_no_unread_lane() {
+    let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    for seed in 0..24 {
+        let (has_written, mut sequences) = (seed % 3 == 0, Vec::new());
+        let outcome = simulate(&plan, seed, async |world| {
+            let [steward, other, last] = &mounts(world, 3).await[..] else { unreachable!() };
+            if has_written {
+                save_file(last, "last").await;
+            }
+            save_file(steward, "first").await;
+            save_file(other, "second").await;
+            empty_log(world).await;
+            world.crash(last);
+            let node = world.node(steward.process.id).unwrap();
+            let stall = world.inflict(&node, Fault::Pause, Duration::from_secs(8));
+            let _ = join(stall, timeout(Duration::from_secs(30), denies(other, 0))).await;
+            sleep(Duration::from_secs(20)).await;
+            let members = world.head().await.members;
+            sequences.extend(members.iter().map(|it| it.checkpointed_sequence >= 2));
+        });
+        let expected = [!has_written, !has_written, false];
+        assert_eq!(sequences, expected, "{}seed {seed}", outcome.transcript());
+    }
+}
+
+/// The second mount has the only copy of its file's bytes. It dies, or stalls through a checkpoint.
+#[test]
+fn a_checkpoint_stops_short_of_bytes_that_went_with_the_log() {
+    let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    for seed in 0..16 {
+        let (dies, mut found) = (seed % 2 == 0, None);
+        let outcome = simulate(&plan, seed, async |world| {
+            let [steward, other] = &mounts(world, 2).await[..] else { unreachable!() };
+            save_file(steward, "first").await;
+            save_file(other, "second").await;
+            empty_log(world).await;
+            let node = world.node(other.process.id).unwrap();
+            match dies {
+                true => world.crash(other),
+                false => world.inflict(&node, Fault::Pause, Duration::from_secs(20)).await,
+            }
+            sleep(Duration::from_secs(30)).await;
+            let head = world.head().await;
+            let saved = Vec::from_iter(head.members.iter().map(|it| it.checkpointed_sequence >= 2));
+            found = Some((saved, head.stranded.len()));
+        });
+        assert_eq!(found, Some((vec![true, !dies], 0)), "{}seed {seed}", outcome.transcript());
     }
 }

@@ -10,7 +10,7 @@ use super::{assert_sound, make_file, mount};
 use crate::client::Finish;
 use crate::history::{Call, Data, Edit, Fact};
 use crate::run::simulate;
-use crate::{Plan, chronicle, workload};
+use crate::{Fault, Plan, chronicle, workload};
 
 #[test]
 fn a_newcomer_is_not_sealed_over_an_orphan_poll_that_it_never_got() {
@@ -33,6 +33,26 @@ fn a_newcomer_is_not_sealed_over_an_orphan_poll_that_it_never_got() {
         assert_eq!(outcome.mentions("sparing an orphan"), 1);
         assert_eq!(outcome.mentions("suspending a mount"), 0, "{}", outcome.transcript());
     }
+}
+
+#[test]
+fn a_lapsed_mounts_fsync_of_a_reclaimed_file_gives_eio() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim) = (mount(world).await, mount(world).await);
+        let ino = make_file(&steward, "file").await;
+        let file = victim.open(ino, true).await.unwrap();
+        let removal = async {
+            sleep(Timing::LEASE * 2).await;
+            steward.call(Call::Unlink((Ino::ROOT, "file".into()))).await.unwrap();
+            workload::sync(&steward).await.unwrap();
+            steward.call(Call::CollectGarbage).await.unwrap();
+        };
+        futures::join!(world.stall(&victim, Fault::Pause, Timing::LEASE * 3), removal);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(victim.call(Call::Stat(ino)).await, Err(Errno(libc::ESTALE)));
+        assert_eq!(victim.sync(file, 0).await, Err(Errno(libc::EIO)));
+    });
+    assert_sound(&outcome);
 }
 
 /// A mount whose lease has run out is not asked which orphans it has open, and so may find one half

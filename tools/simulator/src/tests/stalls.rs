@@ -40,7 +40,7 @@ async fn append(client: &Client, ino: Ino, finish: Finish) -> Result<()> {
 }
 
 impl World {
-    async fn stall(self: &Arc<Self>, client: &Client, fault: Fault, duration: Duration) {
+    pub(super) async fn stall(self: &Arc<Self>, client: &Client, fault: Fault, duration: Duration) {
         self.inflict(&self.node(client.process.id).unwrap(), fault, duration).await;
     }
 }
@@ -215,6 +215,19 @@ fn a_long_pause_lapses_a_mount_only_if_it_holds_a_write_lease() {
             assert_sound(&outcome);
         }
     }
+}
+
+#[test]
+fn a_lock_that_was_just_given_up_leaves_a_write_lease() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim) = (mount(world).await, mount(world).await);
+        let ino = make_file(&steward, "file").await;
+        victim.call(Call::Lock(ino, 1)).await.unwrap();
+        victim.call(Call::Unlock(ino, 1)).await.unwrap();
+        world.stall(&victim, Fault::Pause, seconds(40)).await;
+        assert_eq!(workload::sync(&victim).await, Err(EIO));
+    });
+    assert_sound(&outcome);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! When to checkpoint the lanes into the index.
 
-use tarn_format::Manifest;
+use std::collections::BTreeSet;
+
+use tarn_format::{DurableBatch, Manifest, ObjectId};
 use tarn_host::Moment;
 
 use super::context::Context;
@@ -18,11 +20,19 @@ pub(super) struct Checkpointing {
     pub(super) is_wanted: bool,
     /// No checkpoint starts by itself before this.
     pub(super) not_before: Moment,
+    /// How many of the tail's batches the next takes, if not all.
+    limit: Option<usize>,
 }
 
 impl Checkpointing {
     pub(super) fn new(now: Moment) -> Self {
-        Self { running: None, uncheckpointed_since: None, is_wanted: false, not_before: now }
+        Self {
+            running: None,
+            uncheckpointed_since: None,
+            is_wanted: false,
+            not_before: now,
+            limit: None,
+        }
     }
 
     pub(super) fn is_running(&self) -> bool {
@@ -53,12 +63,20 @@ impl Checkpointing {
     /// Adds the ledger's tail to `manifest`, leaving alone the runs that a compaction has frozen.
     pub(super) fn start(&mut self, manifest: Manifest, frozen_runs: usize, context: &mut Context) {
         (self.uncheckpointed_since, self.is_wanted) = (None, false);
+        let tail = context.ledger.tail();
+        let count = self.limit.take().unwrap_or(tail.len());
         self.running = Some(context.actions.start(Job::Checkpoint {
             manifest,
-            tail: context.ledger.tail().to_vec(),
-            watermarks: context.ledger.watermarks(),
+            tail: tail[..count].to_vec(),
+            watermarks: context.ledger.watermarks_after(count),
             frozen_runs,
         }));
+    }
+
+    /// Has the next checkpoint end before the first batch whose bytes were in the `lost` segments. Any later one may depend on that.
+    pub(super) fn stop_short_of(&mut self, lost: &BTreeSet<ObjectId>, tail: &[DurableBatch]) {
+        let is_lost = |it: &DurableBatch| !it.batch.chunks.is_empty() && lost.contains(&it.segment);
+        self.limit = tail.iter().position(is_lost).filter(|count| *count > 0);
     }
 
     pub(super) fn succeeded(&mut self) {

@@ -3,6 +3,8 @@
 //! The last unmapping of a file that has been closed sends only a RELEASE, as does the close of one of io_uring's
 //! direct descriptors. The kernel does not wait for that. So such a change is committed before its own request is answered.
 
+use std::sync::atomic::Ordering;
+
 use tarn_fs::{Handle, unless_left_in_flight};
 use tarn_linux::sentinel::REVOCATION_TIME;
 
@@ -16,7 +18,9 @@ impl Logs {
     /// cannot be committed now, they are as soon as they can be.
     pub(crate) async fn commit_stores(&self, handle: Handle, file: &OpenFile) {
         let KernelCache { nodes, filesystem, .. } = &*self.cache;
-        if nodes.may_be_stored_to_after_close(file.ino)
+        // Nobody syncs LMDB's lock file. If a kill lost its page, a dying holder's mutex could wake no waiter.
+        let is_never_synced = file.is_lmdb_lock_file.load(Ordering::Relaxed);
+        if (is_never_synced || nodes.may_be_stored_to_after_close(file.ino))
             && Box::pin(self.try_to_commit_stores(file)).await.is_none()
             && !filesystem.writes.is_file_emptied(file.ino)
         {

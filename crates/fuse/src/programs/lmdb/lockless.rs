@@ -1,8 +1,9 @@
 //! LMDB on a read-only mount.
 //!
 //! It cannot open its lock file there, takes that to mean that nobody can write, and reads with no lock at all. A writer on
-//! another mount would reuse the pages that it is reading. So it is refused while another mount has the database open.
-//! Nothing can keep a later writer out, so it gets no more pages once the file has changed.
+//! another mount would reuse the pages that it is reading. So it is refused while another mount has the database open,
+//! and its mount posts a sign that has later writers refused. That takes keys that may write, and a daemon of f13bc70f
+//! ignores it, so the reader also gets no more pages once the file has changed.
 
 use tarn_format::{Ino, LockFamily};
 use tarn_fs::{Errno, Handle, LockRequest, Result};
@@ -30,8 +31,15 @@ impl Lmdb {
             Some((_, magic)) if self.has_no_locks() => {
                 Box::pin(self.admit_reader(handle, *magic)).await
             }
-            _ => Ok(()),
+            Some((_, magic)) => Box::pin(self.admit_writer(handle, *magic)).await,
+            None => Ok(()),
         }
+    }
+
+    /// Lets writers in again after the reader that had `handle`. Returns false if an outage has kept it from that.
+    pub(crate) async fn note_reader_gone(&self, handle: Handle, ino: Ino) -> bool {
+        let filesystem = &self.cache.filesystem;
+        filesystem.locks.remove_sign(ino, handle).await.is_ok() || !filesystem.is_in_outage()
     }
 
     /// Fails if a reader began at another `version` of the file. All mappings share their pages, so this goes for any handle.
@@ -55,20 +63,40 @@ impl Lmdb {
     }
 
     async fn admit_reader(&self, handle: Handle, magic: u64) -> Result<()> {
-        let (filesystem, file) = (&self.cache.filesystem, self.cache.files.get(handle)?);
-        let start = filesystem.reads.read(handle, magic, MAGIC.len() as u32).await?;
-        if start.bytes != MAGIC[..] {
-            return Ok(());
-        }
+        let (locks, file) = (&self.cache.filesystem.locks, self.cache.files.get(handle)?);
+        let Some(version) = self.version_of_database(handle, magic).await? else { return Ok(()) };
         // With none, its users have locks of their own.
         let Some(lock_file) = self.lock_file_of(file.ino).await? else { return Ok(()) };
-        if filesystem.locks.lasting_conflict(lock_file, SOLE_USE).await?.is_some() {
-            return Err(Errno(libc::EBUSY));
-        }
-        self.admit_pages(file.ino, start.version)?;
-        let _ = file.lmdb_version.set(start.version);
+        let require_unused = async || match locks.lasting_conflict(lock_file, SOLE_USE).await? {
+            Some(_) => Err(Errno(libc::EBUSY)),
+            None => Ok(()),
+        };
+        // The sign of a reader that is refused would turn that mount's next writer away.
+        require_unused().await?;
+        self.admit_pages(file.ino, version)?;
+        // An heir knows by this that there may be a sign to remove.
+        let _ = file.lmdb_version.set(version);
         self.cache.files.record(handle, &file);
-        Ok(())
+        if locks.post_sign(file.ino, handle).await.is_ok() {
+            // A writer takes its lock before it looks for a sign, so one of the two sees the other.
+            require_unused().await?;
+        }
+        let version = self.version_of_database(handle, magic).await?;
+        self.admit_pages(file.ino, version.ok_or(Errno(libc::EBUSY))?)
+    }
+
+    async fn admit_writer(&self, handle: Handle, magic: u64) -> Result<()> {
+        let file = self.cache.files.get(handle)?;
+        let is_refused = file.access.writes
+            && self.version_of_database(handle, magic).await?.is_some()
+            && self.cache.filesystem.locks.has_sign(file.ino, handle).await?;
+        if is_refused { Err(Errno(libc::EBUSY)) } else { Ok(()) }
+    }
+
+    /// `None` unless the file has the magic number at `magic`.
+    async fn version_of_database(&self, handle: Handle, magic: u64) -> Result<Option<u64>> {
+        let start = self.cache.filesystem.reads.read(handle, magic, MAGIC.len() as u32).await?;
+        Ok((start.bytes == MAGIC[..]).then_some(start.version))
     }
 
     async fn lock_file_of(&self, ino: Ino) -> Result<Option<Ino>> {

@@ -38,11 +38,12 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
     if let Some(pid_file) = pid_file.as_ref().filter(|_| is_retry && mount.place().is_connected()) {
         _ = pid_file.write();
     }
+    let address = (particulars.address, args.network.advertise.is_some());
     Ok(Prepared {
         control: Control::serve(bequest.take(CONTROL)?, mount.place())?,
         metrics: bequest.take(METRICS).ok().map(TcpListener::from_std).transpose()?,
         pid_file,
-        network: TlsNetwork::inherit(volume.url.clone(), particulars.address, sockets)?,
+        network: TlsNetwork::inherit(volume.url.clone(), address, sockets)?,
         may_store: Some(particulars.may_store),
         splits_truncating_opens: particulars.splits_truncating_opens,
         snapshot: particulars.snapshot,
