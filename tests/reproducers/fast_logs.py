@@ -17,3 +17,12 @@ def empty(rig, log, outage):
     time.sleep(outage)
     subprocess.Popen([rig.binary, "store", "--dir", rig.home / "empty", "--listen", log.removeprefix("http://"), "--no-sync"],
                      stdout=subprocess.PIPE, env=rig.env).stdout.readline()
+
+
+def accept_loss(rig, names):
+    """Kills those of these mounts that are alive, takes the log away, and returns a new mount."""
+    for name in rig.pids.keys() & set(names):
+        rig.kill(name)
+    while rig.tarn("move-log", rig.url, "--remove", "--accept-loss").returncode:
+        time.sleep(5)  # It takes a dead mount for a live one for a minute.
+    return rig.mount("later")

@@ -6,7 +6,7 @@ import sys
 import time
 
 SERVER = """
-import os, sys
+import contextlib, os, sys
 
 def forked(work):
     if not (child := os.fork()):
@@ -17,7 +17,7 @@ def forked(work):
 def look(*descriptors):
     descriptors += os.open("table", os.O_RDONLY),
     ways = [lambda it: os.lseek(it, 0, os.SEEK_END), lambda it: os.lseek(it, 0, os.SEEK_HOLE), lambda it: len(os.pread(it, 99, 0)),
-            lambda it: os.fstat(it).st_size, lambda it: os.stat("table").st_size]
+            lambda it: os.fstat(it).st_size]
     sizes = set()
     for descriptor in descriptors:
         for way in ways:
@@ -25,6 +25,12 @@ def look(*descriptors):
                 sizes.add(way(descriptor))
             except OSError:
                 pass
+    # Unless it is asked for, the size by name counts only where another way gives one. Then it must not fail.
+    if sizes:
+        sizes.add(os.stat("table").st_size)
+    elif "by-name" in sys.argv:
+        with contextlib.suppress(OSError):
+            sizes.add(os.stat("table").st_size)
     print(sorted(sizes), flush=True)
 
 def work():
@@ -42,9 +48,9 @@ while True:
 """
 
 
-def check(rig, point, lose_writes):
+def check(rig, point, lose_writes, *flags):
     (point / "table").write_bytes(b"saved")
-    server = subprocess.Popen([sys.executable, "-c", SERVER], cwd=point, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    server = subprocess.Popen([sys.executable, "-c", SERVER, *flags], cwd=point, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 
     def expect(sizes, who):
         server.stdin.write(b"\n")
@@ -60,6 +66,16 @@ def check(rig, point, lose_writes):
     expect([], "a new worker, after an upgrade,")
     rig.expect(subprocess.run(["sync", point / "table"], check=False).returncode != 0, "no fsync has told of the loss")
     expect([5], "a new worker, after an fsync had failed,")
+
+
+def check_lapse(rig, *flags):
+    def lapse():
+        rig.pause("a"), time.sleep(34), rig.resume("a")
+        rig.tarn("rejoin", rig.home / "a", check=True)
+
+    rig.start(latency="2")
+    rig.mount("b")
+    check(rig, rig.mount("a"), lapse, *flags)
 
 
 LOOKER = """

@@ -1,12 +1,4 @@
-"""A segment's PUT is held up on its way, and its repeat succeeds. The secret in it is removed and purged. The first PUT then lands, and the secret is stored again until a later `tarn gc`.
-
-Kind: security
-Needs: one request that is delayed by some seconds, across a clean unmount and the purge
-Promise: 175.
-Cause: the unmount's own checkpoint deletes the segment, so nothing stops its PUT, and the purge never learns its key. A later mount does not sweep it.
-Fix: leave an empty object at each key whose PUT went unanswered, or wait until such a request's signature has expired.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A segment's PUT is held up on its way, and its repeat succeeds. Its secret is removed and purged. When the first PUT then lands, it stores nothing."""
 import os
 import threading
 

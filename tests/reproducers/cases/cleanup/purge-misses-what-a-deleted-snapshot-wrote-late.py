@@ -12,14 +12,17 @@ def run(rig):
     a, secret = rig.mount("a"), os.urandom(3000)
     rig.refuse("operator")
     (a / "secret").write_bytes(secret)
-    is_paused = threading.Event()
+    is_paused, first = threading.Event(), threading.Lock()
 
     def hook(method, path, headers, forward):
         reply = forward()
         if method == "PUT" and "/v/pin/" in path and not is_paused.is_set():
-            time.sleep(0.3)
-            command.send_signal(signal.SIGSTOP)
-            is_paused.set()
+            # A spare copy of the PUT must not stop the command again, after it has been resumed.
+            if first.acquire(blocking=False):
+                time.sleep(0.3)
+                command.send_signal(signal.SIGSTOP)
+                is_paused.set()
+            is_paused.wait()
         return reply
 
     command = subprocess.Popen([*rig.host("operator"), rig.binary, "snapshot", rig.url, "s"], env=rig.env | rig.proxy(hook))

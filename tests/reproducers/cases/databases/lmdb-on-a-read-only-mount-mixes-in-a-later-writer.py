@@ -1,4 +1,4 @@
-"""LMDB reads an idle database on a mount with `--read-only`. If another mount then writes to it, even after an upgrade, the reader gets SIGBUS and no mixed answer."""
+"""LMDB reads an idle database on a mount with read-only keys, which can keep no writer out. If another mount then writes to it, even after an upgrade, the reader gets SIGBUS and no mixed answer."""
 import runpy
 import signal
 import subprocess
@@ -9,7 +9,7 @@ SOURCE = runpy.run_path(Path(__file__).with_name("lmdb-on-a-read-only-mount-read
 
 def run(rig):
     rig.start(latency="5")
-    program, a, b = rig.compile(SOURCE, "-llmdb"), rig.mount("a"), rig.mount("b", "--read-only")
+    program, a, b = rig.compile(SOURCE, "-llmdb"), rig.mount("a"), rig.mount("b", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
 
     def use(*arguments, rounds=1):
         return subprocess.run([program, *arguments], input="\n" * (rounds - 1), capture_output=True, text=True, check=True).stdout

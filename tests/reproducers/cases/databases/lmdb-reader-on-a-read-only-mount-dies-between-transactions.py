@@ -1,9 +1,4 @@
-"""An LMDB reader on a mount with `--read-only` dies of SIGBUS if another mount commits between its transactions.
-
-Kind: broken-promise
-Promise: 64, and docs/semantics.md: it is the second mount's `mdb_env_open` that fails.
-Cause: see journal/bugs/lmdb-on-a-read-only-mount-reads-mixed-transactions.md, whose fix this is the price of.
-"""
+"""An LMDB reader on a mount with `--read-only` outlives another mount's attempt to commit between its transactions. That writer is refused, or its commit is seen."""
 import subprocess
 
 SOURCE = r"""
@@ -27,9 +22,9 @@ int main(int count, char **words) {
 """
 
 
-def run(rig):
+def run(rig, env=None):
     rig.start(latency="5")
-    program, a, b = rig.compile(SOURCE, "-llmdb"), rig.mount("a"), rig.mount("b", "--read-only")
+    program, a, b = rig.compile(SOURCE, "-llmdb"), rig.mount("a"), rig.mount("b", "--read-only", env=env)
     subprocess.run([program, a, "old"], check=True)
     reader = subprocess.Popen([program, b], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert reader.stdout.readline() == "old\n"

@@ -1,10 +1,4 @@
-"""A rename waits for a stalled mount's unsaved file, during an outage that ends within the deadline. It returns only after about a minute.
-
-Kind: hang-or-lapse
-Promise: 67. The call begins after the outage has, so that row's exception does not apply.
-Cause: the stalled mount's 30 s do not run during the outage, and `have_saved` waits patiently once the store is back.
-Possible fix: end that wait at the call's deadline.
-"""
+"""A rename that waits out an outage, and then waits for a stalled mount's unsaved file, returns by its deadline."""
 import contextlib
 import os
 import threading

@@ -1,10 +1,4 @@
-"""A mount loses a file's writes and falls asleep. The steward unmounts with status 0, and a new mount's rename replaces a saved file with the empty one.
-
-Kind: lost-data
-Promise: 20 and 117. Such a rename gives `EIO` on every mount until an fsync has failed.
-Cause: only the steward stays awake over a loss, and the register ends with it.
-Possible fix: store the losses, or keep the losing mount awake too.
-"""
+"""A mount loses a file's writes and falls asleep, and the steward unmounts. A new mount's rename does not replace a saved file with that one."""
 import contextlib
 import os
 import signal

@@ -1,8 +1,4 @@
-"""A mapping shows an old byte after another mount's close, if its own mount is cut off with tens of thousands of scattered pages dirty.
-
-Kind: wrong-answer
-Cause: the kernel drops pages in order, and writes each dirty one back first. So the later ones outlive the read lease.
-"""
+"""A mapping shows no old byte after another mount's close, even if its own mount is cut off with tens of thousands of scattered pages dirty."""
 import mmap
 import os
 import subprocess

@@ -1,9 +1,4 @@
-"""`tarn umount` ends a mount of which a program in another mount namespace holds an `O_PATH` descriptor.
-
-Promise: 125, and docs/operations.md: it "refuses while any program uses the mount, even in a container".
-Cause: the daemon never hears of such an open, and `has_occupants` looks only at working directories and roots.
-Fix: look at descriptors too, but for those of the daemon, its sentinel, the agent and the command itself.
-"""
+"""`tarn umount` refuses a mount of which a program in another mount namespace holds an `O_PATH` descriptor."""
 import subprocess
 
 USER = """

@@ -1,11 +1,4 @@
-"""A lone mount lapses with a commit unstored. It rejoins and knows of the loss, yet another mount's rename replaces a saved file with the empty one.
-
-Kind: lost-data
-Promise: 20, and docs/semantics.md: after a loss, "a `rename`, a `link` and a grant of access to the file give `EIO` on every mount".
-Cause: `Context::update_losses` enters the commits that a lapse has taken only in the mount's own record. They have left the register with
-their commit, and nothing calls `Registration::note_loss`. Unlike the known gap during a lone writer's stall, this one lasts after the mount is back.
-Possible fix: register those losses as the mount lapses, so that its next join brings them.
-"""
+"""A lone mount lapses with a commit unstored. Once it is back, no mount's rename replaces a saved file with the one that lacks it."""
 import contextlib
 import os
 import subprocess

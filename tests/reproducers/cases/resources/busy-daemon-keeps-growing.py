@@ -1,4 +1,4 @@
-"""A busy daemon's memory does not level off. Three mounts keep replacing the same 200 MB of files, for an hour."""
+"""A busy daemon's memory levels off. Three mounts keep replacing the same 200 MB of files, for an hour."""
 import contextlib
 import multiprocessing
 import os

@@ -1,10 +1,4 @@
-"""`sync FILE` has reported a loss, and the file has been mended and synced. A third mount, which only stalled for some seconds while the steward unmounted, brings the loss back, so the file's rename and fsync give `EIO`.
-
-Kind: broken-promise
-Promise: docs/semantics.md says that the bar lasts "until an `fsync` has failed".
-Cause: `Registrar::admit` now believes a late joiner's copy of other mounts' losses, and `ended` covers only the present term.
-Possible fix: have each mount bring the ends that it has heard of to the next steward too.
-"""
+"""A loss that `sync FILE` has ended stays so, though a third mount was cut off over that and the steward's unmount."""
 import os
 import signal
 import subprocess

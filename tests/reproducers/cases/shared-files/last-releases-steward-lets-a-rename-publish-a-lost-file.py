@@ -1,10 +1,4 @@
-"""While a daemon of f13bc70f is the steward, one mount of this release loses writes. Another's rename then replaces a saved file with the empty one.
-
-Kind: lost-data
-Promise: 20 and 117. The changelog says that the releases can share a volume, and that such a rename gives `EIO` on any mount.
-Cause: the register of unsaved writes goes through the steward, and that release's keeps none. Any failover during a rolling upgrade can make it the steward.
-Possible fix: have a mount of this release take over from such a steward, or store losses with their files.
-"""
+"""While a daemon of f13bc70f is the steward, one mount of this release loses writes. Another's rename does not replace a saved file with that one."""
 import contextlib
 import os
 import signal

@@ -1,10 +1,4 @@
-"""After four pauses of all mounts, each under a second, a steward that is cut off holds up a healthy mount's save for over 10 s.
-
-Kind: hang-or-lapse
-Promise: 65, and the 10 s that journal/bugs/starved-mounts-fail-writes.md gives as its cost. The control has no pauses.
-Cause: not traced. The allowance lengthens the wait before a takeover, and probably also the new steward's grace for the old one.
-Fix: count the allowance once, from when the old steward was last heard.
-"""
+"""After four brief pauses of all mounts, a steward that is cut off holds up a save for one long read lease, and not for two."""
 import os
 import threading
 import time

@@ -1,10 +1,4 @@
-"""A restore that was started with SIGINT ignored, as by `trap '' INT` or a script's `&`, is ended by Ctrl-C all the same. It says so, and changes nothing.
-
-Kind: broken-promise
-Promise: none in writing. A program leaves an ignored signal ignored, as a restore used to.
-Cause: `interruption` asks only of SIGHUP whether it is ignored.
-Possible fix: ask of each signal.
-"""
+"""A restore that was started with SIGINT ignored, as by `trap '' INT` or a script's `&`, goes on through a Ctrl-C."""
 import os
 import signal
 import subprocess

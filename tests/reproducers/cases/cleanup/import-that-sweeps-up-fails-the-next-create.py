@@ -1,0 +1,44 @@
+"""`tarn destroy` ends an import that is still sending, and the user runs `tarn create` at that URL again.
+
+If the first import ends while the second is still reading its tree or probing the store, the second fails, and says that its volume
+was destroyed, though the only `tarn destroy` had ended before it began. Nothing is lost, and a third try succeeds.
+
+Cause: the first import's sweep replaces the marker, which the second has read at its start and expects to find when it claims the URL.
+Possible fix: have `create` check again that the URL is vacant when its claim loses to a marker. CONTROL=1 lets the first import end last.
+"""
+import os
+import subprocess
+import threading
+
+
+def run(rig):
+    rig.start(latency="2")
+    source, url = rig.home / "source", "s3://b/new"
+    source.mkdir()
+    (source / "file").write_bytes(os.urandom(1 << 20))
+
+    def create_until(is_wanted):
+        held, released = threading.Event(), threading.Event()
+
+        def hold(method, path, headers, forward):
+            if method == "PUT" and is_wanted(path, int(headers["Content-Length"])):
+                held.set()
+                released.wait()
+            return forward()
+
+        process = subprocess.Popen([rig.binary, "create", url, "--from", source], env=rig.env | rig.proxy(hold), stderr=subprocess.PIPE, text=True)
+        assert held.wait(30)
+
+        def finish():
+            released.set()
+            return process.communicate()[1].strip(), process.returncode
+
+        return finish
+
+    first = create_until(lambda _path, size: size > 100_000)
+    rig.tarn("destroy", url, "--yes", check=True)
+    second = create_until(lambda path, _size: "/probe/" in path)
+    if not os.environ.get("CONTROL"):
+        assert first()[1]
+    said, status = second()
+    rig.expect(status == 0, f"a create that began after the destroy fails: {said}")

@@ -1,0 +1,33 @@
+"""A kill loses the write of `command > tmp`. On another mount a service's `shutil.move` of it rightly fails, and the service removes `tmp`.
+
+From then on that process cannot open the healthy target for writing: each open gives EIO, though no file lacks writes any more.
+
+Cause: `Movers::admit_open` keeps a refusal for as long as `may_lack_writes(source)`, and another mount's loss outlasts the file's removal.
+A possible fix: forget a refusal once it has refused one open, or once the process has closed the source.
+"""
+import contextlib
+import shutil
+import subprocess
+import time
+
+from lost_extensions import kill_daemon
+
+GENERATOR = """python3 -uc 'import sys; print("new"); print(file=sys.stderr); input()' >tmp"""
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a", "--restart")
+    (a / "settings").write_text("old\n")
+    job = subprocess.Popen(["bash", "-c", GENERATOR], cwd=a, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    job.stderr.readline()
+    kill_daemon(rig)
+    job.communicate(b"\n", timeout=60)
+    with contextlib.suppress(OSError):
+        shutil.move(b / "tmp", b / "settings")
+    (b / "tmp").unlink(missing_ok=True)
+    time.sleep(5)
+    try:
+        (b / "settings").write_text("from memory\n")
+    except OSError as error:
+        rig.expect(False, f"a later write of the target gave {error.strerror}")

@@ -1,0 +1,29 @@
+"""A program that has lost an append asks whether its file is there, and would have a background job make it. The saved file stays (promise 1)."""
+import os
+import subprocess
+
+from lost_extensions import kill_daemon
+
+SERVER = """
+import os
+if not os.fork():
+    os.write(os.open("ledger", os.O_WRONLY | os.O_APPEND), b"unsaved row")
+    print(flush=True), os.read(0, 1), os._exit(0)
+os.wait()
+if not os.path.exists("ledger"):
+    os.system("(sleep 0.3; cp template ledger) &")
+"""
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a", "--restart")
+    (a / "ledger").write_text("confirmed rows")
+    (a / "template").write_text("header")
+    server = subprocess.Popen(["python3", "-c", SERVER], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    server.stdout.readline()
+    kill_daemon(rig)
+    os.stat(a)
+    server.communicate(b"\n", timeout=60)
+    found = (b / "ledger").read_text()
+    rig.expect(found.startswith("confirmed rows"), f"the saved file now holds {found!r}, and the program ended with {server.returncode}")

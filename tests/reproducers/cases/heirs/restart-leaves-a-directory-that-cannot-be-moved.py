@@ -1,0 +1,49 @@
+"""A daemon with `--restart` is killed just as it ends a directory's rename, which gives EIO and has taken effect, as it may.
+Every later move of that directory to another parent then gives ESTALE, though nobody else is using it, until a program looks it up (promise 48).
+
+It is a race, and is tried for up to a minute.
+Cause, by reading: the estate has the node at its new place, but the kernel, which got an error, has it at the old one. So the heir shows it the same node,
+which the kernel cannot move under the lock that a rename between directories holds.
+Fix: when an heir fails a rename that was under way, have it doubt the places of the nodes under both names.
+CONTROL=1 kills the daemon between renames.
+"""
+import contextlib
+import errno
+import itertools
+import os
+import random
+import threading
+import time
+
+from lost_extensions import kill_daemon
+
+
+def run(rig):
+    rig.start(latency="5")
+    rig.mount("b")
+    point, names = rig.mount("a", "--restart"), itertools.count(1)
+
+    def move():
+        (source,) = *(top / "p").iterdir(), *(top / "q").iterdir()
+        source.rename(top / ("q" if source.parent.name == "p" else "p") / str(next(names)))
+
+    end = time.monotonic() + 60
+    while time.monotonic() < end and not rig.findings:
+        top = point / str(next(names))
+        (top / "p/0").mkdir(parents=True), (top / "q").mkdir()
+        rig.pids["a"] = int((rig.home / "a.pid").read_text())
+        (killer := threading.Timer(random.uniform(0.03, 0.06), kill_daemon, [rig])).start()
+        with contextlib.suppress(OSError):
+            while killer.is_alive() and not os.environ.get("CONTROL"):
+                move()
+        killer.join()
+        os.stat(top)
+        time.sleep(0.1)
+        try:
+            move()
+        except OSError:
+            time.sleep(2)
+            try:
+                move()
+            except OSError as error:
+                rig.expect(error.errno != errno.ESTALE, "two seconds after the restart, a directory's rename still gives ESTALE")

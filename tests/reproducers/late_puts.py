@@ -1,0 +1,40 @@
+"""A PUT with a secret in it, which is held up on its way until after a purge."""
+import os
+import threading
+
+
+class LatePut:
+    """The first PUT through `env` to a key under `directory` that is large enough to hold `secret`."""
+
+    def __init__(self, rig, directory, size=20000):
+        self.rig, self.directory, self.secret = rig, directory, os.urandom(size)
+        self.first, self.held, self.released, self.landed = threading.Lock(), *(threading.Event() for _ in range(3))
+
+    def delay(self, method, path, headers, forward):
+        is_wanted = method == "PUT" and f"/{self.directory}/" in path and int(headers["Content-Length"]) > 20000
+        if is_wanted and self.first.acquire(blocking=False):
+            self.held.set()
+            self.released.wait()
+            print(path, forward()[0])
+            self.landed.set()
+            return None
+        return forward()
+
+    def holders(self):
+        pieces = [self.secret[at:at + 64] for at in range(0, len(self.secret), 1 << 19)]
+        stored = [path for name in ("store", "log") for path in (self.rig.home / name).rglob("*.o")]
+        return [str(path.relative_to(self.rig.home)) for path in stored if any(piece in path.read_bytes() for piece in pieces)]
+
+    def check_purge(self):
+        """It lands after a purge, another mount and a cleanup, and stores nothing."""
+        rig = self.rig
+        assert self.held.is_set(), "no PUT was held up"
+        rig.tarn("history", rig.url, "--purge", "--yes", check=True)
+        rig.expect(not self.holders(), f"the purge left the secret in {self.holders()}")
+        (rig.mount("later") / "other").write_text("other")
+        rig.umount("later").check_returncode()
+        rig.tarn("gc", rig.url, check=True)
+        self.released.set()
+        assert self.landed.wait(10)
+        rig.expect(not self.holders(), f"after a purge, the secret is in {self.holders()}")
+        rig.tarn("fsck", rig.url, "--data", check=True)
