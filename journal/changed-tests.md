@@ -675,3 +675,33 @@ These were judged by reading alone.
 | `an_isolated_steward_does_not_blame_a_mount_that_has_just_joined_again` | **Stricter:** it was expected to fail, and must now pass with the same seeds. |
 | The tests of the estate and of the progress judge, and the simulator's of dormancy, freezes, history and the fast log | **Stricter:** tests were added, and the old ones assert the same. |
 | The steward's rig and the specimens of messages | **As strict:** their new fields are zero or absent. |
+
+## The changes since 8ceece68
+
+A reader who had written none of them judged these, by reading alone.
+
+| Test | Verdict |
+| --- | --- |
+| The simulator's `Fact::Sealing` | **As strict.** Only empty objects from slot 2^63 on are left out, and none existed before. Every real seal still reaches both judges. Counting a warning would have widened the sharing judge's excuses. |
+| The long test of millions of fragments | **As strict.** It asserted an `EFBIG` that had been cured. It now demands success and checks every byte on a cold mount, with the same file and final check. |
+| The testbed's `outside.rs` | **As strict.** Only the clearing up changed, and its failure is no longer ignored. It now empties the whole bucket. |
+| `scripts/test-stores.sh` | **Two tests fewer on other stores.** Both call `set_store`, which only `tarn store` has, and both still run there. |
+| `lmdb-on-a-read-only-mount-mixes-in-a-later-writer` | **Same assertions, other scene.** Its reader has read-only keys, since the writer is now refused otherwise. A new case demands that refusal. No case has `SIGBUS` after a sign has expired. |
+| `lmdb-reader-on-a-read-only-mount-dies-between-transactions` | **As strict.** It gained only a parameter. |
+| The other cases that left `expected-failures.txt` | **Stricter.** At most their descriptions changed. |
+| Three of those that went to `long-cases.txt` | **Stricter in the long run, and outside CI as before.** Only the sleeper's loss has a quick test, in the simulator. |
+| `golden.txt` and the specimens | **As strict.** Every line of f13bc70f is unchanged. The two changed lines are of the unreleased register. |
+| The simulator's `fast_log.rs` and `dormancy.rs`, upkeep's `purge.rs`, `fast_logs.py` | **As strict.** They gained tests, a shared function or an argument. |
+| `lost_extensions.py` and its two cases, judged by a second reader | **Weaker as first changed**, when [a refusal was withdrawn](bugs/refused-stat-has-a-saved-file-started-afresh.md). As that reader asked, the size by name is checked again before the loss and after its report, and each case has a twin with every old assertion, which is expected to fail. |
+| `table-shows-a-server-its-file-without-its-writes` | **The same assertions, but expected to fail again**, by that withdrawal. |
+
+## The changes since 169b1bbc
+
+Each was judged by somebody who had not written it.
+
+| Test | Verdict |
+| --- | --- |
+| `a_daemon_can_be_killed_while_it_waits_for_a_call_of_its_own` | **As strict.** Its daemon may not open by number, and so waits in the same lookup as before. No test kills one that waits in a call by number. |
+| `purge-misses-what-a-deleted-snapshot-wrote-late` | **As strict.** Its hook stops the command once, where a spare PUT could stop it again for good. |
+| `swamped.rs`, whose text is unchanged | **As strict, with another fault.** [The local store answers 500](bugs/local-store-hangs-up-for-want-of-a-timer.md) where it hung up. |
+| `lost_extensions.py`, read again | **Weaker in CI than at 8ceece68.** The size by name after a loss is checked only by cases that are expected to fail. |

@@ -27,5 +27,6 @@ What this does not reach:
 
 - Processes of another `exec` that share only messages with the writer, or have outlived it. Their next fsync fails, as before.
 - An orphan, if the daemon may not see where its stack begins.
-- `stat`, if the daemon cannot inspect the call, since an open asks in the same way. Nor does it reach the preloaded library's `stat`, but a run fails as a whole.
+- A `stat` by name, whose refusal [lost data and was withdrawn](bugs/refused-stat-has-a-saved-file-started-afresh.md). Nor `fstat`, if the daemon cannot inspect the call.
+- `sendfile` and its like [beyond the committed size](bugs/restart-ends-a-copy-of-lost-writes-as-if-complete.md), once the file has been looked up.
 - A mapping of pages that another program has read in since.

@@ -34,8 +34,7 @@ An fsync of a file that another mount has mapped for writing takes a round trip 
 - An fsync on a mount that has itself written to the file does not wait for a suspended one (`writers-fsync-skips-a-stalled-mounts-writes`). One stalled mount would otherwise stop every writer of a shared log for 30 s.
 - A rename [waits under the kernel's locks](bugs/waiting-rename-holds-up-a-mounts-other-renames.md).
 - A mapping that was read-only at its faults is [not waited for](bugs/stores-after-an-mprotect-are-published-as-zeros.md). Otherwise every stalled reader would hold up a saved file, and its lapse would condemn it.
-- From reading the code: a mount that is away while another accepts its loss with `sync FILE` announces it again.
-- Likewise, the register ends with the last mount that knows of an entry. So it is lost if a writer stalls together with the steward, or while it is alone. A firewall that rejects passes for a crash. A steward of f13bc70f keeps none.
+- From reading the code: the register ends with the last mount that knows of an entry. So it is lost if a writer stalls together with the steward, or while it is alone. A firewall that rejects passes for a crash. A steward of f13bc70f keeps none, and is [replaced only for a loss](bugs/last-releases-steward-lets-a-rename-publish-a-lost-file.md).
 
 ## Changed tests
 

@@ -18,7 +18,7 @@ These were judged by reading, but for X14 and X19, which were run.
 | X11 | Rows 10, 68, 102 and 128 | The rows stand, and **still disagree** with the manual over a newcomer after an outage, and with the changelog over a cut-off create. |
 | X12 | Deleting a pod | The row stands. One failure is fixed, and one has not come again. |
 | X13 | A rollback's undo | Fixed: it stays for its day. |
-| X14 | What stops `tarn umount` | A bug: `umount-overlooks-a-containers-path-descriptor`. |
+| X14 | What stops `tarn umount` | Fixed: `umount-overlooks-a-containers-path-descriptor`. |
 | X15 | An emptied fast log | The code keeps the manual's word, since it reads the anchor after every create. |
 | X16 | What a restart loses | The manual stands. The four minutes are in the known issues. The lapse and the mapped descriptors were not settled. |
 | X17 | Stores through a passed descriptor | No difference that harms: they are saved for the program that opened the file. |

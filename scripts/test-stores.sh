@@ -92,6 +92,8 @@ make_bucket() {
 # Runs in a network of its own. The tests share the one bucket, so they take turns.
 try_store() {
     local selection='package(=tarn) & (binary(=posix) | binary(=programs))'
+    # These change the store's latency, which only `tarn store` lets them do.
+    selection+=' - test(leaves_a_parent_which_is_being_synced) - test(linked_just_before_a_crash)'
     # moto checks no keys, so it cannot make a mount read-only.
     [[ $1 != moto ]] || selection+=' - test(read_only_mounts::)'
     ip link set lo up

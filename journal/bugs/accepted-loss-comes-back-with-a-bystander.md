@@ -6,6 +6,8 @@
 
 **Cause.** Since [a fix](stalled-steward-forgets-a-departed-mounts-loss.md), a steward believes the losses that a latecomer brings.
 
-**Still open.** The fix stays, since its bug lost data. Losses would need numbers, by which an end could outlive a term.
+**Fix.** The steward numbers each loss and each end, within its term. Every mount keeps both, and brings them to the next steward, where the later of the two counts. A mount's own loss is treated in the same way once a steward has entered it, so a loser that was away no longer brings it back either.
+
+**Cost.** Each mount keeps up to 65,536 ends, and each join and welcome carries them.
 
 **Test.** `accepted-loss-comes-back-with-a-bystander`.

@@ -10,6 +10,6 @@
 
 **Cost.** The command ends only once it has removed the copy.
 
-**Still open.** `SIGKILL` or a crash leaves the copy (`killed-restore-keeps-the-quota-full`). Nothing was built. A lock alone would not make it safe to remove: a restore of f13bc70f holds none, and a stalled one can lose its own, and either would then put a tree with holes in place. So the owner and the remover would each have to win a rename of the directory first.
+`SIGKILL` has [an entry of its own](killed-restore-keeps-the-quota-full.md).
 
 **Test.** `interrupted-restore-keeps-the-quota-full`.

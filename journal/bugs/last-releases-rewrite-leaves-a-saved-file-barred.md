@@ -6,6 +6,6 @@
 
 **Cause.** Since [a fix](truncation-during-a-stall-hides-the-loss-it-causes.md), a loss ends by a count that f13bc70f does not keep.
 
-**Still open.** The fix stays, since its bug lost data.
+**Still open.** The fix stays, since its bug lost data. f13bc70f raises the same count for a rewrite as for any other truncation, so to count rewrites in that part would let its `truncate -s +1` end a loss. Nothing was built.
 
 **Test.** `last-releases-rewrite-leaves-a-saved-file-barred`.

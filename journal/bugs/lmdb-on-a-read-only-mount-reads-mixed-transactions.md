@@ -9,9 +9,8 @@
 **Fix.** A read-only mount knows such a reader by the length and the magic number of its first read, and by the lock file beside the data (`fuse/src/programs/lmdb/lockless.rs`).
 That read gives `EBUSY` while the lock file is locked. If the data changes later, the mount refuses its pages until that reader has closed it, which brings `SIGBUS`.
 
-**What is left.** A later writer should be the one to be refused. That needs a lock in the reader's name, which read-only keys cannot take. A read-only bind mount of a writable mount is not covered.
+**What is left.** A later writer [is now refused](lmdb-reader-on-a-read-only-mount-dies-between-transactions.md), unless the reader has read-only keys. A read-only bind mount of a writable mount is not covered.
 
-**Cost.** A reader is killed by a later commit even between its transactions. A read-only mount keeps each file's name, and looks through its handles for each READ of pages.
+**Cost.** With those, a reader is killed by a later commit even between its transactions. A read-only mount keeps each file's name, and looks through its handles for each READ of pages.
 
 **Tests.** `lmdb-on-a-read-only-mount-reads-mixed-transactions` and `lmdb-on-a-read-only-mount-mixes-in-a-later-writer`.
-`lmdb-reader-on-a-read-only-mount-dies-between-transactions` shows that cost, and is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** A restore now takes itself back at a signal, and `interruption` asks only of `SIGHUP` whether it is ignored.
 
-**Still open.** To ask of each would change the other commands that share it, and was not tried.
+**Fix.** It asks of each signal. `tarn copy` shares that code, and so leaves an ignored signal ignored too.
+
+**Cost.** None.
 
 **Test.** `restore-heeds-an-ignored-interrupt`.

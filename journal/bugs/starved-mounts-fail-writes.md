@@ -10,7 +10,7 @@ Read leases ran out on their way. Each round added a recovery to the load, and a
 **Fix.** Each mount records how late its own timers go off (`mount/delays.rs`). Ten times the third longest delay of the last 30 s is its *allowance*, so one or two pauses give none. It waits that much longer before it takes over or dials again.
 It also tells the steward. If the steward's own mount and most mounts ask for one, the median lengthens the read leases, as a slow store does, and every grace. A healthy mount is as prompt as before, so the office moves to it.
 
-**Cost.** While most mounts are starved, and for 30 s after, a stalled or crashed one can hold the rest up for 10 s, and a cut-off steward [for longer](brief-pauses-lengthen-the-wait-for-a-cut-off-steward.md). Heartbeats have one more field. A daemon of f13bc70f passes over it, and counts as healthy.
+**Cost.** While most mounts are starved, and for 30 s after, a stalled or crashed one can hold the rest up for about 10 s, [the steward too](brief-pauses-lengthen-the-wait-for-a-cut-off-steward.md). Heartbeats have one more field. A daemon of f13bc70f passes over it, and counts as healthy.
 
 **What failed.**
 

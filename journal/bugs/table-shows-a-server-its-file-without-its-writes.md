@@ -8,6 +8,6 @@
 
 **Fix.** Both leave out a file that lacks writes, so the real call is made.
 
-**Cost.** None is known.
+**Open again.** The real call [now gives the old size too](restart-shows-a-server-its-old-size-by-name.md).
 
 **Test.** `table-shows-a-server-its-file-without-its-writes`. The bulk `stat` has no test of this.

@@ -1,0 +1,11 @@
+# Purges that fail on objects of an epoch that has not ended (open)
+
+**Found by** a tester of the operator's tools.
+
+**How it shows.** The first purge after a killed rollback fails. So does every purge of a volume under which a destroyed volume's PUT has landed, until it has had more stewards than that had.
+
+**Cause.** Cleanup spares an object whose epoch is not over, and a purge reports it. A rollback writes under the next epoch without committing that, and a new volume's epochs begin again.
+
+**Fix.** None was built, for lack of time. A rollback could commit its epoch first, and a destroyed head could carry its epoch on.
+
+**Tests.** `purge-fails-after-a-killed-rollback`, `late-put-of-a-destroyed-volume-fails-the-next-ones-purges`.

@@ -1,0 +1,17 @@
+# A slow store keeps small writes in memory
+
+**Found by** a run of the POSIX tests on moto, where `small_writes_to_very_many_open_files_do_not_stay_in_memory` saw a peak of 407 MiB against its bound of 350.
+
+**How it showed.** A program wrote 60 kB to each of 7,000 files, and kept them open. About 100 MiB of uncommitted writes should stay in memory. No call failed.
+
+| The store's latency in ms | 1 | 100 | 400 |
+| --- | --- | --- | --- |
+| A debug build's peak, in MiB | 185 | 181 | 338, and still rising |
+
+At 400 ms, release builds of 8ceece68 and of f13bc70f both reach 250 MiB of anonymous memory after about 5,700 files.
+
+**Cause.** It has not been traced. One guess is in `fs/src/spill.rs`, which lets 192 MiB wait for upload, in place of 8, whenever the files themselves hold under 60 MiB.
+
+**Still open.** No fix was tried.
+
+**Test.** `slow-store-keeps-small-writes-in-memory`.
