@@ -44,14 +44,14 @@ fn asynchronous_close_is_still_seen_at_once_and_saved_by_fsync_or_unmounting() {
 }
 
 #[test]
+#[ignore = "needs a machine whose /dev/fuse is open to all users, as udev makes it"]
 fn an_ordinary_user_mounts_through_fusermount3() {
     let testbed = testbed();
     let mut command = std::process::Command::new("unshare");
     command.envs(testbed.tarn().get_envs().filter_map(|(name, value)| Some((name, value?))));
-    // The namespace gets what udev gives a real machine, a /dev/fuse for all, and a home.
+    // The namespace gives the user a home.
     let script = r#"
         mount -t tmpfs home /home; cd /home; chown nobody .
-        mknod -m 666 fuse c 10 229; mount --bind fuse /dev/fuse
         cp "$0" tarn
         setpriv --reuid nobody --regid nogroup --clear-groups env HOME=/home bash -euc "
             mkdir tree; ./tarn mount $1 tree --listen 127.0.0.1:0
