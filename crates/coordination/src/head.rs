@@ -160,7 +160,7 @@ pub(crate) async fn swap(
     precedence: Precedence,
 ) -> Swap {
     let Setup { host, store, .. } = setup;
-    next.level = next.written_level();
+    next.level = next.raised_level();
     next.revision += 1;
     next.nonce = host.random();
     // A fork could find no gap between a steward's swaps in which to set this itself.

@@ -267,15 +267,15 @@ impl Head {
         self.kinship.as_ref().is_some_and(|kinship| kinship.holder_of(object).is_some())
     }
 
-    /// The level that it has once this build has written it.
-    pub fn written_level(&self) -> Level {
-        self.level.max(Level::FIRST)
+    /// Its level under a steward of this build, which is also that of a new fork or copy.
+    pub fn raised_level(&self) -> Level {
+        self.level.max(Levels::SPOKEN.lowest)
     }
 
     /// The stored form: a magic number, the format version, and a frame.
     pub fn encode(&self) -> Bytes {
-        if self.level != self.written_level() {
-            return Self { level: self.written_level(), ..self.clone() }.encode();
+        if self.level == Level::POSITIONAL {
+            return Self { level: Level::FIRST, ..self.clone() }.encode();
         }
         let body = frame::encode(Identity::Head, &tagged::encode(self));
         [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &body].concat().into()
@@ -312,7 +312,7 @@ impl Head {
         struct Opening(#[n(0)] Level);
 
         let Opening(level) = tagged::decode(content).ok_or(UNDECODABLE)?;
-        if !Levels::SPOKEN.contains(level) {
+        if !(Level::FIRST..=Levels::SPOKEN.highest).contains(&level) {
             return Err(HeadError::UnspokenLevel(level));
         }
         let head: Self = tagged::decode(content).ok_or(UNDECODABLE)?;

@@ -12,6 +12,13 @@ impl Level {
     pub const POSITIONAL: Self = Self(0);
     /// The tagged head and messages.
     pub const FIRST: Self = Self(1);
+    /// No build of an earlier level shares a volume with one of this. `docs/format.md` lists what it adds.
+    pub const SECOND: Self = Self(2);
+
+    /// Whether this build only reads such a volume, and raises it before it serves as its steward.
+    pub fn is_outdated(self) -> bool {
+        self < Levels::SPOKEN.lowest
+    }
 }
 
 /// The levels that a build speaks.
@@ -26,7 +33,7 @@ pub struct Levels {
 
 impl Levels {
     /// This build's.
-    pub const SPOKEN: Self = Self { lowest: Level::FIRST, highest: Level::FIRST };
+    pub const SPOKEN: Self = Self { lowest: Level::SECOND, highest: Level::SECOND };
     /// Those of a build that has no tagged messages.
     pub const POSITIONAL: Self = Self { lowest: Level::POSITIONAL, highest: Level::POSITIONAL };
 

@@ -146,7 +146,7 @@ impl Source {
         let kinship = Kinship { id, phase: Phase::Forking, ancestors, ..Kinship::default() };
         let empty = Head::new(self.head.volume, new_secret(&self.store), Manifest::default());
         let encryption = self.store.encryption();
-        let level = self.head.written_level();
+        let level = self.head.raised_level();
         Ok(Head { level, next_writer, encryption, kinship: Some(Box::new(kinship)), ..empty })
     }
 
@@ -382,7 +382,7 @@ impl Claim {
         let horizon = Horizon::before(Epoch(epoch.0 + 1), next_writer);
         let history = History::new(History::DEFAULT_WINDOW, wall_clock(self.store.host()), horizon);
         let head = Head {
-            level: moment.head.written_level(),
+            level: moment.head.raised_level(),
             epoch,
             next_writer,
             history: Some(Box::new(history)),

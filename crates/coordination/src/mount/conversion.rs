@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tarn_format::{Head, Level, Levels};
+use tarn_format::{Head, Levels};
 use tarn_host::{Channel, DialError};
 use tokio::time::{sleep, timeout};
 
@@ -28,7 +28,7 @@ pub(super) async fn read_usable_head(
     let (mut seen, mut stood, mut versions) = (None, Duration::ZERO, 0);
     loop {
         let (current, age) = head::read_patiently(setup).await?;
-        if current.head.level != Level::POSITIONAL || !setup.may_store {
+        if !current.head.level.is_outdated() || !setup.may_store {
             return Ok((current, age));
         }
         if seen.replace(current.version.clone()).as_ref() != Some(&current.version) {
@@ -36,14 +36,15 @@ pub(super) async fn read_usable_head(
         }
         // One renewal proves nothing: a steward may die with a swap on its way.
         if versions > 2 {
-            return Err(MountError::OtherProtocol(Levels::POSITIONAL));
+            let level = current.head.level;
+            return Err(MountError::OtherProtocol(Levels { lowest: level, highest: level }));
         }
         let next_look = sleep(RESPITE);
         let needed = silence_needed(setup, &current.head).await?;
         if stood >= needed {
             tracing::info!(
                 "converting the volume to level {}, which the release that wrote it cannot read",
-                Level::FIRST
+                current.head.raised_level()
             );
             return Ok((current, age));
         }

@@ -22,7 +22,7 @@ use sd_notify::NotifyState;
 use serde_json::json;
 use tarn_api::{Agent, MountRequest, RootOptions};
 use tarn_estate::Estate;
-use tarn_format::{Head, Level, tagged};
+use tarn_format::{Head, tagged};
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Bequest, Deposit, Mount, MountOptions};
 use tarn_s3::{S3Config, VolumeUrl};
@@ -483,8 +483,7 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
 async fn may_store(store: Store) -> Result<bool, StoreError> {
     let (may_write, head) = tokio::try_join!(store.may_write(), store.read_if_present(Head::KEY))?;
     // A steward would convert the volume, which merely reading it must not do.
-    if head.is_some_and(|it| Head::decode(&it.bytes).is_ok_and(|it| it.level == Level::POSITIONAL))
-    {
+    if head.is_some_and(|it| Head::decode(&it.bytes).is_ok_and(|it| it.level.is_outdated())) {
         return Ok(false);
     }
     // Only the head could say that there is a second bucket to ask, or an encryption that a policy demands.

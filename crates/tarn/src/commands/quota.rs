@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
 use tarn_api::Kind;
-use tarn_format::{Level, Quota, RequestCap};
+use tarn_format::{Quota, RequestCap};
 use tarn_fs::{Errno, Filesystem, Options, Setup, Space, Timing};
 use tarn_s3::VolumeUrl;
 
@@ -108,8 +108,7 @@ async fn visit(args: &Args) -> Result<Limits, Failure> {
         volume.store.fix_head();
     }
     // A steward would convert the volume, which merely looking at it must not do.
-    let may_store =
-        is_change || !volume.is_snapshot && volume.head().await?.level != Level::POSITIONAL;
+    let may_store = is_change || !volume.is_snapshot && !volume.head().await?.level.is_outdated();
     let setup = Setup { may_store, ..volume.setup(&args.network, None).await? };
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
     let outcome = update(&filesystem, args).await;

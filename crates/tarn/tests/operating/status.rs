@@ -20,7 +20,7 @@ fn a_paused_volume_stays_paused() {
     let text = succeed(testbed.tarn().args(["status", "s3://b/v"]));
     assert_snapshot!(text.replace(&format!("Stored    {stored} B"), "Stored    [the index]"), @"
     Volume    s3://b/v
-    Level     1
+    Level     2
     Steward   none: the volume is paused
     Files     2 with directories, 0 B (0 B as stored), at the last checkpoint
     Stored    [the index] under its prefix

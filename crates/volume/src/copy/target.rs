@@ -78,7 +78,7 @@ impl Target {
             ..Kinship::default()
         };
         let head = Head {
-            level: source.head.written_level(),
+            level: source.head.raised_level(),
             next_writer,
             encryption: store.encryption(),
             kinship: Some(Box::new(kinship)),
@@ -162,7 +162,7 @@ impl Target {
         history.horizon = Horizon::before(Epoch(head.epoch.0 + 1), head.next_writer);
         (head.manifest, head.history) = (manifest, Some(Box::new(history)));
         (head.level, head.secret) =
-            (head.level.max(source.written_level()), new_secret(&self.store));
+            (head.level.max(source.raised_level()), new_secret(&self.store));
         (head.members, head.testimony, head.rolled_back_in) = (Vec::new(), None, Some(head.epoch));
         head.kinship.get_or_insert_default().phase = Phase::Live;
         let garbage =
