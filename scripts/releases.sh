@@ -2,7 +2,7 @@
 # Sourced by the scripts that need the build of another release.
 
 earlier_release=a8b8603e
-last_release=f13bc70f
+last_release=8ceece68
 work=$PWD/target/releases
 
 # build NAME: builds the sources in $work/source, as $work/NAME.

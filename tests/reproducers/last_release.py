@@ -1,87 +1,133 @@
-"""The volumes of f13bc70f open whole, paused or crashed. Its daemons share a volume with this build's, and are upgraded under load.
+"""No daemon or command of the last release is harmed while it is at work, and none can harm a volume once that has been raised.
 
 `scripts/test-releases.sh` runs this.
 """
-import itertools
+import json
 import os
+import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
+from sleepers import await_sleep
 from upgrade import change, fill
 
-TIMEOUT = 900
+TIMEOUT = 600
 
 
 def run(rig):
     last, this = os.environ["LAST_TARN"], rig.binary
 
+    def tarn(binary, *argv, **more):
+        rig.binary = binary
+        return rig.tarn(*argv, prefix=rig.host("operator"), **more)
+
     def mount(binary, name, *flags, **more):
         rig.binary = binary
         return rig.mount(name, *flags, **more)
 
-    def create(name, *flags):
-        rig.binary, rig.url = last, f"s3://b/{name}"
-        rig.tarn("create", rig.url, *flags, check=True)
+    def create(name):
+        rig.url = f"s3://b/{name}"
+        tarn(last, "create", rig.url, "--keep", "off", check=True)
 
-    def check(point, files, when):
-        wrong = [name for name, content in files.items() if (point / name).read_bytes() != content]
-        rig.expect(not wrong, f"{rig.url}, {when}: {wrong} are wrong")
+    def check(when, url=None, expected=None):
+        point = mount(this, "check", "--cache-size", "0", url=url)
+        found = {path.name: path.read_bytes() for path in point.iterdir()}
+        rig.expect(found == (expected or files), f"{url or rig.url}, {when}: the files are wrong")
+        rig.umount("check").check_returncode()
+        rig.expect(tarn(this, "fsck", url or rig.url, "--data").returncode == 0, f"{url or rig.url}, {when}: it is not sound")
 
-    def finish(*names):
-        for name in names:
-            rig.umount(name).check_returncode()
-        rig.binary = this
-        rig.expect(rig.tarn("fsck", rig.url, "--data").returncode == 0, f"{rig.url} is not sound")
+    def check_shut_out(point):
+        saved = subprocess.run(["dd", "if=/dev/zero", "count=1", "conv=fsync", f"of={point}/rewritten"], capture_output=True, check=False)
+        read = subprocess.run(["cat", point / "log"], capture_output=True, check=False)
+        rig.expect(saved.returncode and read.returncode, f"{point.name} still serves a raised volume")
+        rig.expect("it is at level 2" in rig.log(point.name), f"{point.name} does not say why it has stopped")
 
     rig.start(latency="2")
-    for (ending, end), flags in itertools.product([("paused", rig.umount), ("crashed", rig.kill)], [["--quota", "1GB"], ["--log", "s3://logs/v"]]):
-        create(ending + flags[0], *flags)
-        files = fill(mount(last, "a"), mount(last, "b"))
-        rig.tarn("snapshot", rig.url, "then", check=True, prefix=rig.host("operator"))
-        then = dict(files)
-        change(rig.home / "a", files)
-        end("b"), end("a")
-        check(mount(this, "a"), files, "as it was left")
-        check(mount(this, "b", url=f"{rig.url}@then"), then, "in its snapshot")
-        change(rig.home / "a", files)
-        rig.tarn("gc", rig.url, check=True, prefix=rig.host("operator"))
-        finish("b", "a")
-        check(mount(last, "a"), files, "back in the last release")
-        finish("a")
 
-    for name, steward, member in ("old-steward", last, this), ("new-steward", this, last):
-        create(name)
-        a, b = mount(steward, "a"), mount(member, "b")
-        files = fill(a, b)
-        change(a, files), change(b, files)
-        check(a, files, "shared"), check(b, files, "shared")
-        files["records"] = upgrade_under_load(rig, this, a if steward == last else b, [a, b])
-        check(a, files, "upgraded"), check(b, files, "upgraded")
-        finish("b", "a")
+    create("at-work")
+    files = fill(a := mount(last, "a", "--restart"), b := mount(last, "b"))
+    with open(a / "log", "ab", buffering=0) as file:
+        done = tarn(this, "upgrade", a)
+        rig.expect(done.returncode and "unmount the volume everywhere" in done.stderr, f"an upgrade was not clearly refused: {done.stderr}")
+        file.write(b"more")
+        files["log"] += b"more"
+    change(b, files)
+    tarn(this, "snapshot", rig.url, "beside", check=True)
+    tarn(this, "fork", rig.url, "s3://b/fork", check=True)
+    forked = dict(files)
+    rig.expect(json.loads(tarn(this, "level", "s3://b/fork", "--json").stdout)["level"] == 2, "a new fork is not at level 2")
+    (a / "large").unlink(), files.pop("large")
+    rig.umount("b").check_returncode(), rig.umount("a").check_returncode()
+    # Its cleanup cannot read the heads of the fork and the snapshot, and must not take them for gone.
+    for command in ["gc"], ["history", "--purge"], ["destroy", "--yes"], ["snapshot", "beside", "--delete"], ["destroy", "--yes"], ["gc"]:
+        tarn(last, command[0], rig.url, *command[1:])
+        check(f"after its parent's {command}", "s3://b/fork", forked)
 
+    create("stalled")
+    files = fill(a := mount(last, "stalled-a"), b := mount(last, "stalled-b"))
+    rig.pause(a.name), rig.pause(b.name)
+    change(new := mount(this, "new"), files)
+    rig.resume(a.name), rig.resume(b.name)
+    check_shut_out(a), check_shut_out(b)
+    change(new, files)
+    rig.umount("new").check_returncode()
+    check("after stalled daemons had woken")
+    done = tarn(last, "upgrade", new := mount(this, "new"))
+    rig.expect(done.returncode and "it is at level 2" in done.stderr, f"the last release was not kept from a mount: {done.stderr}")
+    rig.umount("new").check_returncode()
+    for command in ["gc"], ["history", "--purge"], ["rollback", "--to", "now"], ["fork", "s3://b/never"], ["quota", "--inodes", "9"], ["destroy", "--yes"]:
+        done = tarn(last, command[0], rig.url, *command[1:])
+        rig.expect(done.returncode and "it is at level 2" in done.stderr, f"its {command} was not clearly refused: {done.stderr}")
+    check("after its commands")
 
-def upgrade_under_load(rig, binary, upgraded, points):
-    """Each mount appends numbered records to one file, through a descriptor that stays open. It returns what that holds."""
-    def write(point):
-        with open(point / "records", "ab", buffering=0) as file:
-            for number in itertools.count():
-                if ended.is_set():
-                    return number
-                file.write(f"{point.name} {number}\n".encode())
-                os.fsync(file.fileno())
+    create("dormant")
+    files = fill(a := mount(last, "dormant"), a)
+    await_sleep(rig, a)
+    change(mount(this, "new"), files)
+    rig.umount("new").check_returncode()
+    check_shut_out(a)
+    check("after a dormant daemon had woken")
 
-    ended = threading.Event()
-    with ThreadPoolExecutor() as pool:
-        counts = pool.map(write, points)
-        time.sleep(1)
-        rig.binary = binary
-        done = rig.tarn("upgrade", upgraded)
-        time.sleep(1)
-        ended.set()
-    rig.expect(done.returncode == 0, f"{rig.url}: the upgrade failed: {done.stderr}")
-    content = (upgraded / "records").read_bytes()
-    for point, count in zip(points, counts, strict=True):
-        numbers = [int(line.split()[1]) for line in content.decode().splitlines() if line.startswith(point.name)]
-        rig.expect(count and numbers == list(range(count)), f"{rig.url}: {point.name} synced {count} records, and {len(numbers)} are there")
-    return content
+    create("collected")
+    files = fill(a := mount(last, "a"), a)
+    (a / "large").unlink(), files.pop("large")
+    rig.kill("a")
+    is_deleting, may_delete = threading.Event(), threading.Event()
+
+    def hold_deletes(method, path, headers, forward):
+        if method == "DELETE" or "delete" in path:
+            is_deleting.set()
+            may_delete.wait()
+        return forward()
+
+    cleanup = subprocess.Popen([*rig.host("a"), last, "gc", rig.url], env=rig.env | rig.proxy(hold_deletes))
+    assert is_deleting.wait(90)
+    rig.pids["cleanup"] = cleanup.pid
+    rig.pause("cleanup")
+    change(mount(this, "new"), files)
+    rig.umount("new").check_returncode()
+    may_delete.set(), rig.resume("cleanup")
+    time.sleep(10)
+    cleanup.kill()
+    check("after its stalled cleanup had woken")
+
+    # It mounts between this build's look at the paused volume and the swap that would raise it.
+    create("raced")
+    is_swapping, may_swap = threading.Event(), threading.Event()
+
+    def hold_swap(method, path, headers, forward):
+        if method == "PUT" and path.endswith("/head"):
+            is_swapping.set()
+            may_swap.wait()
+        return forward()
+
+    (rig.home / "late").mkdir()
+    late = subprocess.Popen([*rig.host("late"), this, "mount", rig.url, rig.home / "late", "--cache-size", "0"],
+                            env=rig.env | rig.proxy(hold_swap), stderr=subprocess.PIPE, text=True)
+    assert is_swapping.wait(30)
+    a = mount(last, "a")
+    rig.pause("a")
+    may_swap.set()
+    rig.expect("another release" in late.communicate(timeout=60)[1], "a mount that had lost the race was not refused")
+    rig.resume("a")
+    (a / "file").write_text("saved")

@@ -1,12 +1,17 @@
 """A volume that an earlier build wrote mounts, reads and can be written right, whether it was unmounted or crashed.
 
-That build is a8b8603e, which has no levels, so each must refuse to mount beside the other. `scripts/test-releases.sh` runs this.
+Each must refuse to mount beside the other. `scripts/test-releases.sh` runs this with each earlier release as EARLIER_TARN.
 """
 import os
 import random
+import subprocess
 
 TIMEOUT = 300
 dice = random.Random(1)
+
+
+def has_levels(binary):
+    return subprocess.run([binary, "level", "--help"], capture_output=True, check=False).returncode == 0
 
 
 def fill(here, there):
@@ -50,6 +55,7 @@ def run(rig):
         rig.binary = present
 
     earlier, later = os.environ["EARLIER_TARN"], rig.binary
+    too_new = "it is at level 2" if has_levels(earlier) else "it has format 9"
     (rig.home / "refused").mkdir()
     rig.start(latency="2")
     for ending, end in ("unmounted", rig.umount), ("crashed", rig.kill):
@@ -61,7 +67,7 @@ def run(rig):
 
         rig.binary = later
         a, b = map(rig.mount, names)
-        check_refusal(earlier, "it has format 9")
+        check_refusal(earlier, too_new)
         check(a, "as it was left"), check(b, "as it was left")
         for name in "log", "much-rewritten":
             rewrite = os.open(a / name, os.O_WRONLY | os.O_TRUNC)
@@ -74,6 +80,6 @@ def run(rig):
         list(map(rig.umount, reversed(names)))
         rig.expect(rig.tarn("fsck", rig.url).returncode == 0, f"{ending}: the volume is not sound")
 
-        check_refusal(earlier, "it has format 9")
+        check_refusal(earlier, too_new)
         check(rig.mount(names[0]), "after the earlier build was refused")
         rig.umount(names[0])

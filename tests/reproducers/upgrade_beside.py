@@ -1,23 +1,26 @@
-"""No mount of a8b8603e is deposed by this build, and whatever only reads its volume leaves that as it was. Run it as upgrade.py is."""
+"""No mount of an earlier release is deposed by this build, and whatever only reads its volume leaves that as it was. Run it as upgrade.py is."""
 import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from upgrade import has_levels
+
 TIMEOUT = 300
+READER = {"AWS_ACCESS_KEY_ID": "reader"}
 
 
 def run(rig):
-    def later(*argv, host="later"):
+    def later(*argv, host="later", env=None):
         rig.binary = binaries[1]
-        return rig.tarn(*argv, prefix=rig.host(host))
+        return rig.tarn(*argv, prefix=rig.host(host), env=env)
 
     def mount_earlier(name, *flags):
         rig.binary = binaries[0]
         return rig.mount(name, *flags)
 
-    def check_refusal(when, *flags, host="later"):
-        done = later("mount", rig.url, rig.home / "refused", "--cache-size", "0", *flags, host=host)
+    def check_refusal(when, *flags, host="later", env=None):
+        done = later("mount", rig.url, rig.home / "refused", "--cache-size", "0", *flags, host=host, env=env)
         rig.expect(done.returncode and "another release of Tarn has it mounted" in done.stderr, f"{when}: {done.stderr}")
 
     def check_unharmed(mount, when):
@@ -34,10 +37,11 @@ def run(rig):
     status = later("status", rig.url).stdout
     rig.expect("of another release" in status and "NOT ANSWERING" not in status, f"the status is wrong: {status}")
     check_refusal("at work")
-    check_refusal("read-only", "--read-only")
-    for command in ["gc"], ["level", "--raise", "1"], ["quota", "--inodes", "9"]:
+    check_refusal("read-only", "--read-only", env=READER)
+    for command in ["gc"], ["level", "--raise", "2"], ["quota", "--inodes", "9"]:
         rig.expect("another release" in later(command[0], rig.url, *command[1:]).stderr, f"tarn {command[0]} was not refused")
-    for command in ["fork", rig.url, "s3://b/fork"], ["snapshot", rig.url, "first"]:
+    level = int(has_levels(binaries[0]))
+    for command in [] if level else (["fork", rig.url, "s3://b/fork"], ["snapshot", rig.url, "first"]):
         done = later(*command)
         rig.expect(done.returncode and "Unmount it everywhere" in done.stderr, f"a first {command[0]} was not refused: {done.stderr}")
     check_unharmed(a, "at work")
@@ -69,10 +73,10 @@ def run(rig):
         for command in ["status"], ["level"], ["quota"], ["fsck"], ["export", rig.home / f"export-{end.__name__}"]:
             done = later(command[0], rig.url, *command[1:])
             rig.expect(done.returncode == 0, f"tarn {command[0]} failed: {done.stderr}")
-        rig.expect((rig.mount("reader", "--read-only") / "file").read_text() == "left alone", "a read-only mount is wrong")
+        rig.expect((rig.mount("reader", "--read-only", env=READER) / "file").read_text() == "left alone", "a read-only mount is wrong")
         rig.umount("reader")
         check_unharmed(mount_earlier("b"), "left alone")
 
     rig.umount("b")
-    levels = [json.loads(later("level", rig.url, "--json", *flags).stdout)["level"] for flags in ([], ["--raise", "1"])]
-    rig.expect(levels == [0, 1], f"its levels were {levels}")
+    levels = [json.loads(later("level", rig.url, "--json", *flags).stdout)["level"] for flags in ([], ["--raise", "2"])]
+    rig.expect(levels == [level, 2], f"its levels were {levels}")

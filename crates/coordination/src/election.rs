@@ -108,6 +108,8 @@ struct Link {
 pub(crate) struct Facts {
     pub(crate) now: Moment,
     pub(crate) identity: Option<Identity>,
+    /// As in [`Member::namespace`].
+    pub(crate) namespace: u64,
     /// The highest epoch that the mount has heard of.
     pub(crate) epoch: Epoch,
     /// How long the read leases of this epoch last, if its steward has said.
@@ -514,6 +516,8 @@ impl Election {
             {
                 self.fail(now, MountError::StewardUnreachable(steward.address))
             }
+            // The steward is on another machine, and this mount would only reach itself.
+            (_, Some(steward)) if facts.is_mounting && steward.address == self.address => {}
             (_, Some(steward)) if self.should_dial(facts, &steward) => {
                 self.silent_links += u32::from(facts.heard_at.is_some());
                 self.dial(now, steward)
@@ -541,6 +545,7 @@ impl Election {
             && self.may_store
             && !self.has_held_office
             && let Some(current) = watch.may_have_crashed(ended.steward.epoch)
+            && current.head.has_steward_in(facts.namespace)
         {
             self.claim(facts, Box::new(current.clone()), watch.first_seen(), Succession::Crash);
         }
@@ -559,7 +564,12 @@ impl Election {
         let first_new_writer = may_be_deserted.then_some(head.next_writer);
         let writer = facts.identity.map(|it| it.writer).or_else(|| {
             let taken = head.members.iter().map(|member| member.seat);
-            head.members.push(enrol(head.next_writer, self.address.clone(), taken)?);
+            head.members.push(enrol(
+                head.next_writer,
+                self.address.clone(),
+                facts.namespace,
+                taken,
+            )?);
             head.next_writer.0 += 1;
             head.members.last().map(|member| member.writer)
         });
@@ -672,6 +682,7 @@ fn ending(head: &Head, identity: Option<Identity>) -> Option<Action> {
 pub(crate) fn enrol(
     writer: WriterId,
     address: String,
+    namespace: u64,
     taken: impl Iterator<Item = Seat>,
 ) -> Option<Member> {
     let taken = std::collections::BTreeSet::from_iter(taken);
@@ -685,5 +696,6 @@ pub(crate) fn enrol(
         end: None,
         levels: Levels::SPOKEN,
         is_read_only: false,
+        namespace: Some(namespace),
     })
 }

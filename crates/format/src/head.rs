@@ -113,6 +113,9 @@ pub struct Member {
     /// Whether its keys may not write, so that it never has a change to store.
     #[serde(skip)]
     #[n(7)] pub is_read_only: bool,
+    /// A digest of its kernel's boot and its network namespace. Only a process with the same can see that it has ended.
+    #[serde(skip)]
+    #[n(8)] pub namespace: Option<u64>,
 }
 
 /// What a steward tells its successor about the suspended writers.
@@ -222,6 +225,12 @@ impl Head {
     /// The entry for `writer`, if it is listed.
     pub fn member(&self, writer: WriterId) -> Option<&Member> {
         self.members.iter().find(|member| member.writer == writer)
+    }
+
+    /// Whether its steward has this [`Member::namespace`].
+    pub fn has_steward_in(&self, namespace: u64) -> bool {
+        let member = self.steward.as_ref().and_then(|steward| self.member(steward.writer));
+        member.is_some_and(|member| member.namespace == Some(namespace))
     }
 
     /// The members whose lanes have not ended.

@@ -84,7 +84,12 @@ pub trait Network: Send + Sync + 'static {
         self.dial(address, Channel::Control).await.map(drop)
     }
 
-    /// Whether the peer at `address` ran on this machine, and its process has ended. A refusal cannot show
+    /// A digest of the kernel's boot and the network namespace. Two machines may advertise one host.
+    fn namespace(&self) -> u64 {
+        0
+    }
+
+    /// Whether the process at `address` has ended, provided that it had this [`Self::namespace`]. A refusal cannot show
     /// that, since a firewall or a wrong address refuses too.
     fn has_died(&self, _address: &str) -> bool {
         false

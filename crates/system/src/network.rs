@@ -16,13 +16,14 @@ use tokio::task::AbortHandle;
 use crate::advertisement::Advertisement;
 use crate::annex::Annex;
 use crate::identity::{Identity, protocol, server_name};
-use crate::presence::Presence;
+use crate::presence::{self, Presence};
 use crate::{SystemHost, address, framing, listener};
 
 /// A mount's endpoint: TCP, with TLS that only holders of the volume's secret can complete.
 pub struct TlsNetwork {
     volume: String,
     advertisement: Advertisement,
+    namespace: u64,
     identity: watch::Sender<Option<Identity>>,
     control: Mutex<UnboundedReceiver<Link>>,
     bulk: Mutex<UnboundedReceiver<Link>>,
@@ -81,6 +82,7 @@ impl TlsNetwork {
         socket: TcpListener,
         presence: Presence,
     ) -> io::Result<Self> {
+        let namespace = presence::namespace()?;
         let may_move = !is_chosen && socket.local_addr()?.ip().is_unspecified();
         let advertisement = Advertisement::new(address, presence, may_move);
         let socket = Arc::new(socket);
@@ -96,7 +98,17 @@ impl TlsNetwork {
         });
         let (control, bulk) = (Mutex::new(control), Mutex::new(bulk));
         let listening = listening.abort_handle();
-        Ok(Self { volume, advertisement, identity, control, bulk, listening, socket, annex })
+        Ok(Self {
+            volume,
+            advertisement,
+            namespace,
+            identity,
+            control,
+            bulk,
+            listening,
+            socket,
+            annex,
+        })
     }
 
     async fn connect(&self, address: &str, channel: Channel) -> io::Result<Link> {
@@ -163,6 +175,10 @@ impl Network for TlsNetwork {
 
     async fn knock(&self, address: &str) -> Result<(), DialError> {
         open_socket(address).await.map(drop).map_err(dial_error)
+    }
+
+    fn namespace(&self) -> u64 {
+        self.namespace
     }
 
     fn has_died(&self, address: &str) -> bool {

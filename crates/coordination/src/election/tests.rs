@@ -23,7 +23,7 @@ impl Rig {
         let mut head = Head::new(VolumeId::default(), [0; 32], Manifest::default());
         for (writer, address) in [(WriterId(1), "steward"), (ME, "me")] {
             let taken = head.members.iter().map(|member| member.seat);
-            head.members.push(enrol(writer, address.into(), taken).unwrap());
+            head.members.push(enrol(writer, address.into(), 0, taken).unwrap());
         }
         head.steward =
             Some(Steward { address: "steward".into(), writer: WriterId(1), is_brisk: true });

@@ -173,7 +173,8 @@ impl Watch {
         }
         let Some(steward) = &head.steward else { return Some(Succession::Vacancy) };
         let awaits_successor = facts.epoch > head.epoch;
-        if steward.address == address && !awaits_successor {
+        let is_here = !facts.is_mounting || head.has_steward_in(facts.namespace);
+        if steward.address == address && is_here && !awaits_successor {
             // The head names this mount's own address. So the steward was this mount, or a mount
             // that has died and whose port this one now has.
             return Some(if facts.is_mounting { Succession::Crash } else { Succession::Vacancy });

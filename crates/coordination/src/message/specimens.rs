@@ -105,6 +105,7 @@ pub(super) fn greetings() -> Vec<Greeting> {
         read_leases_left: Some((42, Duration::new(1, 2))),
         resumption: Some(Resumption { slot: 299, carried: vec![BATCH], outbox: Vec::new() }),
         levels: LEVELS,
+        namespace: 19,
         doubted,
         memoirs: None,
         unsaved: None,

@@ -2,15 +2,15 @@
 //!
 //! The log may have been lost without anybody knowing yet. That process's memory then has the only copy.
 
-use tarn_format::{Head, ObjectId};
+use tarn_format::Head;
 use tokio::time::sleep;
 
 use super::shared::{Mount, Shared};
 use super::state::State;
-use crate::head::{self, Precedence, Versioned};
+use crate::Unavailable;
+use crate::head::{self, Precedence};
 use crate::message::{ToSteward, Watermark};
-use crate::timing::{COMPLAINT, EXCHANGE, MOMENT};
-use crate::{Unavailable, request_checkpoint};
+use crate::timing::{COMPLAINT, EXCHANGE};
 
 impl Mount {
     /// Whether the fast log answers, if there is one.
@@ -37,32 +37,11 @@ impl Mount {
             state.ask_for_checkpoint();
             None
         };
-        tokio::select! { biased; outcome = shared.wait(check) => outcome, never = shared.ask_as_a_fork_does(stored) => never }
+        shared.wait(check).await
     }
 }
 
 impl Shared {
-    /// A steward of f13bc70f passes over [`ToSteward::Checkpoint`].
-    async fn ask_as_a_fork_does(&self, Watermark { writer, slot, .. }: Watermark) -> ! {
-        loop {
-            if let Ok((Versioned { head, .. }, _)) =
-                head::read(&self.setup, Precedence::Last, COMPLAINT).await
-            {
-                let own = ObjectId::Segment { writer, slot };
-                // Whatever else the index lacks has been stored in the steward's lane.
-                let stewards = head.steward.as_ref().and_then(|it| {
-                    Some(ObjectId::Segment {
-                        writer: it.writer,
-                        slot: head.member(it.writer)?.checkpointed_slot + 1,
-                    })
-                });
-                let wanted = head.is_in_tail(own).then_some(own).or(stewards);
-                request_checkpoint(&*self.setup.network, &head, Vec::from_iter(wanted)).await;
-            }
-            sleep(MOMENT).await;
-        }
-    }
-
     /// Waits until the head shows that no lane which this mount has left without a goodbye needs the fast log.
     pub(super) async fn outlast_abandoned_lanes(&self) {
         let lanes = self.with_state(|state| state.abandoned_lanes.clone());

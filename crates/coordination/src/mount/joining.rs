@@ -104,6 +104,7 @@ impl Shared {
             heartbeat,
             resumption,
             levels: Levels::SPOKEN,
+            namespace: self.setup.network.namespace(),
             memoirs: Some(state.memoirs.lock().clone()).filter(|it| !it.is_empty()),
             doubted: state.doubt.map(|doubt| doubt.last_returned),
             read_leases_left: state

@@ -20,7 +20,7 @@ use super::shared::{Mount, Shared};
 use super::state::{Dormancy, State};
 use super::succession::{is_heir, record_attempt};
 use super::ticker;
-use super::{callers, conversion, supervisor, will};
+use super::{callers, raising, supervisor, will};
 use crate::message::{GENERATION_SHIFT, ToSteward};
 use crate::timing::{
     CLOSE_DEADLINE, LEASE, LEAVE_DEADLINE, MOUNT_DEADLINE, OPERATION_DEADLINE, READ_LEASE, TURN,
@@ -40,7 +40,7 @@ impl Mount {
         estate: Estate,
         had_stakes: bool,
     ) -> Result<Self, MountError> {
-        let contact = conversion::read_usable_head(&setup);
+        let contact = raising::read_usable_head(&setup);
         let (sighting, running_at) = record_attempt(&estate, &setup.host, contact).await;
         let sighting = sighting?;
         let head = &sighting.0.head.clone();

@@ -7,12 +7,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use tarn_format::{Epoch, Head};
 use tarn_host::{Channel, DialError, Link, Moment, Task};
+use tarn_store::Version;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::log_probe::LogProbe;
 use super::shared::{Shared, Signal};
-use super::{outcasts, polling, will};
+use super::{outcasts, polling, raising, will};
 use crate::election::{Action, Answer, Claim, Election, Event, Facts, Succession};
 use crate::head::{self, Precedence, Swap, Versioned};
 use crate::keeper::Deputy;
@@ -35,6 +36,8 @@ struct Supervisor {
     early: Vec<(Moment, Applicant)>,
     /// If the mount has slept since it last read the head, the revision that it knew of then.
     slept_at: Option<u64>,
+    /// The version of the head with which the mount began.
+    first_version: Version,
 }
 
 /// Runs for as long as the mount does. `first` is the head as it was read a moment ago.
@@ -47,8 +50,18 @@ pub(super) async fn supervise(
     let election = Election::new(setup.network.address(), setup.may_store, host.now());
     let identity = shared.with_state(|state| state.writer.as_ref().map(|writer| writer.identity()));
     let (request, link, steward, log_probe, early, slept_at) = Default::default();
-    let mut supervisor =
-        Supervisor { shared, election, request, link, steward, log_probe, early, slept_at };
+    let first_version = first.0.version.clone();
+    let mut supervisor = Supervisor {
+        shared,
+        election,
+        request,
+        link,
+        steward,
+        log_probe,
+        early,
+        slept_at,
+        first_version,
+    };
     supervisor.answered(Answer::Head { current: Box::new(first.0), age: first.1, identity });
     loop {
         supervisor.handle(Event::Tick);
@@ -104,10 +117,12 @@ impl Supervisor {
     fn answered(&mut self, mut answer: Answer) {
         self.request = None;
         if let Answer::Head { current, .. } = &answer {
-            answer = self.take_in(&current.head).map_or_else(Answer::Unreadable, |()| answer);
+            answer = self.take_in(current).map_or_else(Answer::Unreadable, |()| answer);
         }
         self.shared.with_state(|state| match &answer {
-            Answer::Unreadable(error) if state.is_waking() => {
+            Answer::Unreadable(error)
+                if state.is_waking() || matches!(error, MountError::OtherProtocol(_)) =>
+            {
                 state.mount_failure = Some(error.clone());
                 self.shared.progress.notify_waiters();
             }
@@ -122,9 +137,10 @@ impl Supervisor {
         self.handle(Event::Answered { answer, pause });
     }
 
-    /// Fails if this mount must not act on `head`.
-    fn take_in(&mut self, head: &Head) -> Result<(), MountError> {
-        let shared = &self.shared;
+    /// Fails if this mount must not act on this head.
+    fn take_in(&mut self, current: &Versioned) -> Result<(), MountError> {
+        let (shared, head) = (&self.shared, &current.head);
+        raising::check_still_usable(&shared.setup, current, &self.first_version)?;
         if let Some(known) = self.slept_at {
             shared.with_state(|state| state.require_revision(head, known));
         }
@@ -148,6 +164,7 @@ impl Supervisor {
         }
         let facts = self.shared.with_state(|state| Facts {
             identity: state.writer.as_ref().map(|writer| writer.identity()),
+            namespace: self.shared.setup.network.namespace(),
             epoch: state.epoch,
             read_lease_max: state.read_lease_max,
             is_cut_off_from_log: self.shared.setup.store.is_cut_off_from_log(),

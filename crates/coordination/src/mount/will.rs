@@ -87,11 +87,15 @@ pub async fn execute_will(network: &dyn Network, will: &[u8]) {
     let _ = timeout(FIRST_CONTACT, join_all(others.into_iter().map(tell))).await;
 }
 
-/// The members that advertised this machine, and whose processes have ended. If all died at once, no will reached anybody.
+/// The members that ran beside this mount, and whose processes have ended. If all died at once, no will reached anybody.
 pub(super) fn missing_here(network: &dyn Network, head: &Head) -> BTreeSet<WriterId> {
-    let is_missing =
-        |it: &&Member| it.address == network.address() || network.has_died(&it.address);
-    head.members.iter().filter(is_missing).map(|member| member.writer).collect()
+    head.members.iter().filter(|it| is_missing(network, it)).map(|it| it.writer).collect()
+}
+
+/// The same for one member, which is not this mount.
+pub(super) fn is_missing(network: &dyn Network, member: &Member) -> bool {
+    member.namespace == Some(network.namespace())
+        && (member.address == network.address() || network.has_died(&member.address))
 }
 
 #[cfg(test)]

@@ -68,8 +68,8 @@ impl Steward {
         }
         while let Some(applicant) = self.lobby.front() {
             let taken = self.peers.iter().map(|peer| peer.record.seat);
-            let Some(member) = enrol(self.next_writer, applicant.join.address.clone(), taken)
-            else {
+            let (address, namespace) = (applicant.join.address.clone(), applicant.join.namespace);
+            let Some(member) = enrol(self.next_writer, address, namespace, taken) else {
                 self.turn_newcomers_away();
                 break;
             };

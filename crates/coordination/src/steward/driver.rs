@@ -192,10 +192,10 @@ impl Driver {
                 }
                 Event::Heard { writer, link, message: None }
             }
-            Job::Knock { writer, address } => loop {
+            Job::Knock { writer, address, namespace } => loop {
                 let outcome = match timeout(timing::RESPITE, setup.network.knock(&address)).await {
                     Ok(Ok(())) => Summoned::Reachable,
-                    Ok(Err(DialError::Refused)) => self.refusal(&address),
+                    Ok(Err(DialError::Refused)) => self.refusal(&address, namespace),
                     Ok(Err(DialError::Unreachable(_))) | Err(_) => {
                         sleep(timing::TRIP).await;
                         continue;
@@ -203,9 +203,9 @@ impl Driver {
                 };
                 break Event::Summoned { writer, outcome };
             },
-            Job::Summon { writer, address } => loop {
+            Job::Summon { writer, address, namespace } => loop {
                 if let Ok(Some(outcome)) =
-                    timeout(timing::RESPITE, self.summon(writer, &address)).await
+                    timeout(timing::RESPITE, self.summon(writer, &address, namespace)).await
                 {
                     break Event::Summoned { writer, outcome };
                 }
@@ -270,19 +270,28 @@ impl Driver {
 
     /// Makes one attempt to summon `writer`. Returns `None` if that does not show whether it is
     /// alive.
-    async fn summon(&self, writer: WriterId, address: &str) -> Option<Summoned> {
+    async fn summon(
+        &self,
+        writer: WriterId,
+        address: &str,
+        namespace: Option<u64>,
+    ) -> Option<Summoned> {
         let network = &self.setup.network;
         let (sender, mut receiver) = match network.dial(address, Channel::Control).await {
             Ok(link) => split(link),
-            Err(error) => return (error == DialError::Refused).then(|| self.refusal(address)),
+            Err(error) => {
+                return (error == DialError::Refused).then(|| self.refusal(address, namespace));
+            }
         };
         let steward = Whereabouts { epoch: self.epoch, address: network.address() };
         sender.send(&Greeting::Summons { writer, steward });
         Some(if receiver.next().await? { Summoned::Coming } else { Summoned::Gone })
     }
 
-    fn refusal(&self, address: &str) -> Summoned {
-        if self.setup.network.has_died(address) { Summoned::Died } else { Summoned::Refused }
+    fn refusal(&self, address: &str, namespace: Option<u64>) -> Summoned {
+        let network = &self.setup.network;
+        let has_died = namespace == Some(network.namespace()) && network.has_died(address);
+        if has_died { Summoned::Died } else { Summoned::Refused }
     }
 
     fn lane(&self, writer: WriterId) -> Lane {

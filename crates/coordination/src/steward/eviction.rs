@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
-use tarn_format::{LaneEnd, WriterId};
+use tarn_format::{LaneEnd, Member, WriterId};
 use tarn_host::Moment;
 
 use super::job::{Job, Summoned};
@@ -22,10 +22,10 @@ use crate::timing;
 impl Steward {
     /// Tells an absent writer where to join, and finds out whether it is there at all.
     pub(super) fn summon(&mut self, writer: WriterId, delay: Duration) {
-        let address = self.peers[writer].record.address.clone();
+        let Member { address, namespace, .. } = self.peers[writer].record.clone();
         let job = match self.peers[writer].is_long_silent || self.peers[writer].is_unreached {
-            true => Job::Knock { writer, address },
-            false => Job::Summon { writer, address },
+            true => Job::Knock { writer, address, namespace },
+            false => Job::Summon { writer, address, namespace },
         };
         let job = self.actions.start_after(delay, job);
         let now = self.now;
@@ -166,7 +166,7 @@ impl Steward {
         }
     }
 
-    /// Another machine may advertise the same host. So this is believed only of a writer that has also closed its port, and
+    /// A clone of a machine has its boot id. So this is believed only of a writer that has also closed its port, and
     /// left the volume to a newcomer.
     pub(super) fn handle_missing(&mut self, writer: WriterId) {
         if let Some(peer) = self.peers.get_mut(writer).filter(|peer| peer.last_join == 0) {

@@ -104,11 +104,13 @@ pub(super) enum Job {
     Knock {
         writer: WriterId,
         address: String,
+        namespace: Option<u64>,
     },
     /// Tell a writer where to join, until it answers or its port is found closed.
     Summon {
         writer: WriterId,
         address: String,
+        namespace: Option<u64>,
     },
     /// Read what a lane holds from slot `first`, which does its writer no harm.
     SurveyLane {

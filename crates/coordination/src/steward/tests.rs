@@ -48,7 +48,7 @@ impl Rig {
         let mut head = Head::new(VolumeId::default(), [0; 32], Manifest::default());
         for writer in [PREDECESSOR, HOST, PROMPT, LATE] {
             let taken = head.members.iter().map(|member| member.seat);
-            head.members.push(enrol(writer, writer.to_string(), taken).unwrap());
+            head.members.push(enrol(writer, writer.to_string(), 0, taken).unwrap());
         }
         (head.epoch, head.revision) = (Epoch(2), 1);
         head.steward =
@@ -124,6 +124,7 @@ impl Rig {
             resumption,
             read_leases_left: None,
             levels: self.levels,
+            namespace: 0,
             doubted: None,
             memoirs: None,
             unsaved: None,

@@ -114,6 +114,15 @@ fn a_head_with_every_field_of_level_1() {
 }
 
 #[test]
+fn a_head_with_a_members_namespace_at_level_2() {
+    let mut head = Head { level: Level(2), ..samples::head() };
+    head.members[1].namespace = Some(0x0102_0304_0506_0708);
+    let [stored, current] = golden("head-with-namespace", head.encode());
+    assert_eq!(Head::decode(&stored).unwrap(), head);
+    assert_eq!(samples::head_content(&current), samples::head_content(&stored));
+}
+
+#[test]
 fn an_archive() {
     let timeline = samples::history().recent;
     assert_eq!(ObjectId::parse("history/00000011/0000000000000abc"), Some(samples::ARCHIVE));
@@ -139,7 +148,8 @@ fn a_head_of_a_later_level_is_refused_whatever_else_it_holds() {
 
 #[test]
 fn a_head_with_a_field_that_this_build_would_drop_is_refused() {
-    let head = samples::full_head();
+    let mut head = samples::full_head();
+    head.members[0].namespace = Some(1);
     let content = tagged::encode(&head);
     let parts =
         [content.clone(), tagged::encode(&head.members[0]), tagged::encode(&head.testimony)];

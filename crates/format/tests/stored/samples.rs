@@ -27,6 +27,7 @@ pub(crate) fn head() -> Head {
         end,
         levels: Levels { lowest: Level(1), highest: Level(2) },
         is_read_only: false,
+        namespace: None,
     };
     let run = Run {
         contents: Place { object: run, offset: 5000, length: 60 },

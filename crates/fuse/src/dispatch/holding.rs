@@ -28,7 +28,7 @@ use crate::timing::{
 
 /// After so many attempts, a rewrite that has only just begun no longer makes the daemon try again.
 const COURTEOUS_ATTEMPTS: usize = 2;
-/// After so many, nor does a long `read`. The heir gets its layout instead, which f13bc70f would pass over.
+/// After so many, nor does a long `read`. The heir gets its layout instead.
 const ATTEMPTS_FOR_READS: usize = 8;
 
 #[derive(Default)]

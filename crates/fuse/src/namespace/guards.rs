@@ -23,7 +23,7 @@ const TRIES_MAX: usize = 32;
 const LOANS_MAX: usize = 16;
 
 impl Namespace {
-    /// Whether any node is guarded. An earlier release's heir would let the guard go, and a waiter would get a lock that is held.
+    /// Whether any node is guarded. An heir would let the guard go, and a waiter would get a lock that is held.
     pub(crate) fn has_guard(&self) -> bool {
         self.nodes.has_guard(OnceCell::<Guard>::initialized)
     }

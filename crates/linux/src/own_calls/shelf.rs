@@ -43,7 +43,7 @@ impl Shelf {
         Ok(Self::of(sender, receiver))
     }
 
-    /// The one in `bequest`. That of an earlier release has none, and then this one is empty.
+    /// The one in `bequest`. If that has none, this one is empty.
     pub fn inherit(mut bequest: Bequest) -> io::Result<&'static Self> {
         let [Ok(sender), Ok(receiver)] = END_NAMES.map(|name| bequest.take(name)) else {
             return Self::new();

@@ -12,7 +12,8 @@ use crate::{output, runtime};
 #[derive(clap::Args)]
 #[command(after_help = "\
 Each release speaks a range of levels, which `tarn --version` shows, and can use a volume at any of
-them. A level rises only by this command, once every mount of the volume speaks the new one. It
+them. A volume of an earlier level is raised to the lowest by its first writable mount. Otherwise a
+level rises only by this command, once every mount of the volume speaks the new one. It
 never falls, so raise it only when no machine will go back to a release that does not speak it.
 
 Examples:

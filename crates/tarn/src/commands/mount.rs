@@ -20,6 +20,7 @@ use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
 use sd_notify::NotifyState;
 use serde_json::json;
+use tarn_api::Kind;
 use tarn_api::{Agent, MountRequest, RootOptions};
 use tarn_estate::Estate;
 use tarn_format::{Head, tagged};
@@ -354,8 +355,6 @@ struct Prepared {
     estate: Estate,
     /// What an earlier daemon has found.
     may_store: Option<bool>,
-    /// See [`Particulars::splits_truncating_opens`].
-    splits_truncating_opens: Option<bool>,
     snapshot: Option<MountedSnapshot>,
 }
 
@@ -415,7 +414,6 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
         parking,
         estate,
         may_store,
-        splits_truncating_opens: Some(true),
         snapshot,
     })
 }
@@ -458,20 +456,21 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     } else if let Some(may_store) = prepared.may_store {
         setup.may_store = may_store;
     } else if read_only {
-        setup.may_store = first_contact(&setup.store, may_store).await?;
+        let (may_store, head) = first_contact(&setup.store, may_store).await?;
+        // Its locks need a steward, which would raise the level. Merely reading a volume must not do that.
+        if let Some(head) = head.filter(|head| may_store && head.level.is_outdated()) {
+            let (level, raised) = (head.level, head.raised_level());
+            return Err(Failure::of(Kind::Refused, format!("it is at level {level}, and a read-only mount does not raise it"))
+                .hint(format!("Once no earlier release needs it, run `tarn level URL --raise {raised}`. Or use keys that may only read.")));
+        }
+        setup.may_store = may_store;
     }
     let options =
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
     let store = setup.store.clone();
     let pid_path = pid_file.as_ref().map(|PidFile(path)| &**path);
-    let particulars = Particulars::new(
-        mount.identity(),
-        pid_path,
-        address,
-        setup.may_store,
-        snapshot,
-        prepared.splits_truncating_opens,
-    );
+    let particulars =
+        Particulars::new(mount.identity(), pid_path, address, setup.may_store, snapshot);
     bequest.particulars = tagged::encode(&particulars);
     let filesystem = Filesystem::mount_with(setup, options, prepared.estate).await?;
     filesystem.leave_will_with(executor);
@@ -479,17 +478,14 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     Ok(Started { mount, filesystem, store, control, metrics, pid_file, hold, bequest })
 }
 
-/// Whether a read-only mount could serve as steward. If not, it needs no more than it reads.
-async fn may_store(store: Store) -> Result<bool, StoreError> {
+/// Whether a read-only mount could serve as steward, and the head. If not, it needs no more than it reads.
+async fn may_store(store: Store) -> Result<(bool, Option<Head>), StoreError> {
     let (may_write, head) = tokio::try_join!(store.may_write(), store.read_if_present(Head::KEY))?;
-    // A steward would convert the volume, which merely reading it must not do.
-    if head.is_some_and(|it| Head::decode(&it.bytes).is_ok_and(|it| it.level.is_outdated())) {
-        return Ok(false);
-    }
     // Only the head could say that there is a second bucket to ask, or an encryption that a policy demands.
     let has_learnt = (may_write && store.fast_log().is_some())
         || store.encryption() != store.chosen_encryption();
-    if has_learnt { store.may_write().await } else { Ok(may_write) }
+    let may_write = if has_learnt { store.may_write().await? } else { may_write };
+    Ok((may_write, head.and_then(|it| Head::decode(&it.bytes).ok())))
 }
 
 /// Listens from now on, so that a signal during start-up still ends in an orderly unmount.

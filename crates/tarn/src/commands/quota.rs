@@ -107,7 +107,7 @@ async fn visit(args: &Args) -> Result<Limits, Failure> {
     if volume.is_snapshot {
         volume.store.fix_head();
     }
-    // A steward would convert the volume, which merely looking at it must not do.
+    // A steward would raise the level, which merely looking at it must not do.
     let may_store = is_change || !volume.is_snapshot && !volume.head().await?.level.is_outdated();
     let setup = Setup { may_store, ..volume.setup(&args.network, None).await? };
     let filesystem = Filesystem::mount(setup, Options::default()).await?;

@@ -6,10 +6,14 @@ use std::path::{Path, PathBuf};
 
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
+use tarn_format::tagged;
 use tarn_fuse::MountEntry;
 
 use crate::failure::Failure;
 use crate::volume::{MountedSnapshot, Volume};
+
+/// It rises if a build cannot carry on from its predecessors. Format 1 was that of the releases of level 1.
+pub(super) const ESTATE_FORMAT: u32 = 2;
 
 /// What the first daemon has made of its arguments. An heir could come to other answers, or need its own mount to find them.
 #[derive(Encode, Decode)]
@@ -25,8 +29,8 @@ pub(crate) struct Particulars {
     #[n(6)] pub(crate) address: String,
     #[n(7)] pub(crate) may_store: bool,
     #[n(8)] pub(crate) snapshot: Option<MountedSnapshot>,
-    /// Set if the connection brings `O_TRUNC` as a separate truncation. f13bc70f would commit that at once.
-    #[n(9)] pub(crate) splits_truncating_opens: Option<bool>,
+    /// The [`ESTATE_FORMAT`] of whoever wrote these.
+    #[n(10)] estate_format: u32,
 }
 
 impl Particulars {
@@ -36,7 +40,6 @@ impl Particulars {
         address: String,
         may_store: bool,
         snapshot: Option<MountedSnapshot>,
-        splits_truncating_opens: Option<bool>,
     ) -> Self {
         let bytes = |path: &Path| OsString::from(path).into_vec().into();
         let (directory, pid_file, mount_id) =
@@ -51,8 +54,18 @@ impl Particulars {
             address,
             may_store,
             snapshot,
-            splits_truncating_opens,
+            estate_format: ESTATE_FORMAT,
         }
+    }
+
+    /// Reads what a daemon has left, if this build can carry on from it.
+    pub(crate) fn inherit(bytes: &[u8]) -> Result<Self, Failure> {
+        let particulars = tagged::decode::<Self>(bytes);
+        particulars.filter(|it| it.estate_format == ESTATE_FORMAT).ok_or_else(|| {
+            Failure::new(
+                "this release cannot take over a mount of that one: unmount the volume everywhere, and mount it again",
+            )
+        })
     }
 
     pub(crate) fn identity(&self) -> (MountEntry, Option<Vec<u8>>) {

@@ -98,7 +98,7 @@ fn a_build_that_passes_its_trial_and_then_fails_gives_way_to_the_old_one() {
     let mut mount = testbed.mount();
     run_script(
         testbed.scratch(),
-        r#"cc -xc -include stdio.h -o broken - <<<'int main() { return puts("inherits 1\njoins truncating opens"); }'"#,
+        r#"cc -xc -include stdio.h -o broken - <<<'int main() { return puts("inherits 2"); }'"#,
     );
     let text = format!(
         "

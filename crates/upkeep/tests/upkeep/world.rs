@@ -50,6 +50,7 @@ impl World {
             checkpointed_sequence: 0,
             end: None,
             is_read_only: false,
+            namespace: None,
         });
         let upkeep = Upkeep::new(host.clone(), store.clone(), reader(&host, &store), head.epoch);
         let (files, uncheckpointed, counter, frozen_runs) = Default::default();

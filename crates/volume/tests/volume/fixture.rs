@@ -106,6 +106,7 @@ impl Fixture {
                 checkpointed_sequence: 0,
                 end: None,
                 is_read_only: false,
+                namespace: None,
             });
         });
         writer

@@ -1,6 +1,7 @@
 //! Connections that delay, stall and break as TCP's do, and never reorder or skip a message.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -290,6 +291,10 @@ impl Network for Port {
 
     async fn knock(&self, address: &str) -> Result<(), DialError> {
         self.reach(address, |_| true).await.map(drop)
+    }
+
+    fn namespace(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(machine_of(&self.address))
     }
 
     fn has_died(&self, address: &str) -> bool {

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::mem::ManuallyDrop;
 
 use tarn_estate::Estate;
-use tarn_format::tagged;
 use tarn_fuse::{Bequest, Deposit, Mount, Testator, Vigil};
 use tarn_system::{SystemHost, TlsNetwork};
 use tarn_volume::guarded_path;
@@ -21,7 +20,7 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
         || Failure::new("the last daemon has left nothing that this one can carry on from");
     let mut bequest = deposit.read()?.ok_or_else(nothing)?;
     bequest.stand_behind_sockets();
-    let particulars: Particulars = tagged::decode(&bequest.particulars).ok_or_else(nothing)?;
+    let particulars = Particulars::inherit(&bequest.particulars)?;
     let estate = Estate::inherit(bequest.take(Testator::ESTATE)?)?;
     let (device, is_retry) = (bequest.take::<File>(Bequest::DEVICE)?, deposit.has_seen_failure());
     let vigil = Vigil::begin(SystemHost::current(), device.try_clone()?, estate.clone(), is_retry)?;
@@ -45,7 +44,6 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
         pid_file,
         network: TlsNetwork::inherit(volume.url.clone(), address, sockets)?,
         may_store: Some(particulars.may_store),
-        splits_truncating_opens: particulars.splits_truncating_opens,
         snapshot: particulars.snapshot,
         mount,
         volume,
