@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tarn_format::{ChunkId, Damaged, Epoch, Identity, ObjectId, Place, VolumeId, WriterId, frame};
 use tarn_host::{HostRef, Network};
 use tarn_store::{Store, Urgency};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -34,6 +35,8 @@ use crate::{CacheConfig, Counters, Peer, ReadError, peer_server};
 const GATHERED_GAP_SPANS: u64 = 4;
 const GATHERED_SPANS_MAX: u64 = 32;
 const GATHERED_REQUESTS_MAX: usize = 32;
+/// Readers overtake the queue for the processors, so without a bound it would come to hold all that they read.
+const DECODES_AHEAD_MAX: usize = 16;
 
 /// One mount's reader. Cheap to clone.
 #[derive(Clone)]
@@ -50,6 +53,7 @@ struct Shared {
     /// The kernel reads a chunk in pieces. This is by id and stored length, so it outlives a move
     /// by upkeep, yet never gives a hollowed chunk, whose length differs, to a reader of the whole one.
     decoded: Mutex<Lru<(ChunkId, u32)>>,
+    decodes_ahead: Arc<Semaphore>,
     peeks: Peeks,
     read_ahead: Mutex<ReadAhead>,
     recorder: Mutex<Recorder>,
@@ -86,6 +90,7 @@ impl Reader {
             volume,
             fetcher,
             decoded: Mutex::new(Lru::new(decoded_bytes)),
+            decodes_ahead: Arc::new(Semaphore::new(DECODES_AHEAD_MAX)),
             peeks: Peeks::default(),
             read_ahead: Mutex::default(),
             recorder: Mutex::new(Recorder::new(host.random() as u8)),
@@ -191,6 +196,7 @@ impl Reader {
     }
 
     /// Starts decoding a chunk that has been prefetched and is about to be read, so that its reader need not.
+    /// It does nothing while enough others are being decoded so.
     pub fn decode_ahead(&self, id: ChunkId, place: Place) {
         let (shared, stretch) = (self.shared.clone(), Stretch::covering(place));
         if u64::from(place.length) < SPAN_BYTES
@@ -199,6 +205,7 @@ impl Reader {
         {
             return;
         }
+        let Ok(permit) = shared.decodes_ahead.clone().try_acquire_owned() else { return };
         let claim =
             shared.fetcher.claim(stretch, &Advice::only(stretch), Urgency::Guess, Route::Shared);
         // A failure is left for the read that meets it.
@@ -212,6 +219,7 @@ impl Reader {
                 shared.fetcher.counters.lock().note_read(place, true);
                 shared.keep_decoded(id, place, content);
             }
+            drop(permit);
         });
     }
 
@@ -400,6 +408,7 @@ const _: fn(Shared) = |it| {
         // They are made afresh.
         host: _,
         volume: _,
+        decodes_ahead: _,
         fetcher: _,
         waits: _,
         tasks: _,
