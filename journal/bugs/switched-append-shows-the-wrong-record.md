@@ -36,7 +36,10 @@ Our first try took a piece that ends on a page's boundary to have no locked page
 **Cost.** An append that ends in a locked page waits about a millisecond for the drop to be seen held up. Beside any such handle, another mount's growth of the file costs a SETATTR, and waits for a `write` that is under way, for
 up to 0.3 s unless the handle has appended. We did not time those. A daemon that may not trace its callers cannot tell that an `fsetxattr` or `futimens` has the lock, so one that races with that growth can fail with `ESTALE`.
 
-**What is left**, by reasoning. After a stall, or 0.3 s without the lock, a notification raises the size, lest `sendfile` cut another mount's closed bytes off. That is barred only once an append has been seen, since nothing shows
-the switch before. So the first append can still meet it. So can any append meet the reply to a CREATE that finds the file, which cannot be voided.
+**After a stall** a notification raises the size, lest `sendfile` cut another mount's closed bytes off. That was barred only once an append had been seen, since nothing shows the switch before. A first append met it in 3 of 72 tries
+(`append-switched-after-a-stall-shows-the-wrong-record`). Now the lock is tried first beside any such handle, for 250 ms.
+
+**What is left**, by reasoning. If the lock is not to be had in that time, the notification goes ahead, unless an append has been seen. So a first append that is held up for that long before it sends its WRITE can still meet it.
+To bar it then too would hide another mount's close from `sendfile` whenever a plain synchronous write is held up. Any append can also meet the reply to a CREATE that finds the file, which cannot be voided.
 
 **Test.** `switched-append-shows-the-wrong-record` and `switched-appends-on-two-mounts`. Both failed before. `queued-synchronous-write-is-short` guards what the trial broke.

@@ -46,9 +46,9 @@ impl<D: Driver> Mirror<D> {
         }
     }
 
-    /// Tries to bring about a moment at which a notification may raise the size to `size`.
+    /// Tries to raise the size to `size` under the lock, so that no notification has to. A first append may be on its way.
     pub(super) async fn exclude_appends(&self, ino: Ino, size: u64) {
-        let may_raise = || !self.nodes.with(ino, |node| node.bars_raising_to(size));
+        let may_raise = || !self.nodes.with(ino, |node| node.needs_lock_for(size));
         if !may_raise() {
             drop(self.start(Action::Impose(self.locking(ino.into(), None))));
             self.within(RAISING_PATIENCE, self.until(may_raise)).await;
