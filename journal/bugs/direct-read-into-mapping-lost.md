@@ -91,4 +91,6 @@ A page that was read again before the bytes came shows its old bytes to a mappin
 
 A second attempt must tell a dropped page from a living one without dropping it. Only a later READ of its place proves that, so it could stage only those, and ask `cachestat` about the rest.
 
+[Another entry](unseen-read-into-mapping-lost.md) shows why no such attempt can be complete.
+
 **Tests.** `direct-read-into-mapping-lost` and `read-into-another-mounts-mapping-outlasts-every-drop` hold, as do the two above. `unseen-read-into-mapping-lost` is expected to fail.

@@ -11,12 +11,23 @@ The next use of a mapping then gives `SIGBUS`, as after a kill. The daemon ackno
 
 **What is left.** A file of which no program has a readable descriptor, or only one that the daemon may not trace or cannot find within 1.6 s. Also an abort whose daemon is killed or paused before it has acted, and before its sentinel has.
 
-| Option for those | Why not |
+**Why no daemon can drop those pages**, from the source of Linux 6.12.124. No second reader has checked this.
+
+1. It cannot prevent or delay the abort. `fuse_umount_begin` spares only a connection with `no_force_umount`, which only virtiofs sets, and sends nothing first.
+2. Afterwards the kernel takes no notification, and fails every request. Of the places in `fs/fuse` that drop a living inode's pages, only two come before a request has succeeded: `fuse_file_mmap`, and a write in `fuse_direct_io`. Both need an open file.
+3. It can get none afterwards. An open, by `/proc/PID/map_files` too, sends an OPEN, and `pidfd_getfd` needs a descriptor.
+4. It can borrow none before. The program's descriptor does not exist yet during the OPEN, `mmap` sends nothing, and the descriptor has gone by the FLUSH.
+5. An open file of its own, from before, would count in `check_conflicting_open`. So no program could have a write lease on a file that has pages, and one that had it already [died of `SIGIO`](direct-read-into-mapping-lost.md).
+
+What remains is to act on the programs, and none of that is both complete and safe:
+
+| Option | Why not |
 | --- | --- |
-| Open the file again, by `/proc/PID/map_files` | That sends an OPEN, which fails. |
-| Keep a descriptor of every file that has pages | Such an open [broke its program's lease](direct-read-into-mapping-lost.md), and the file's release would never come. |
-| `process_madvise` with `MADV_PAGEOUT` | It passes over pages that two processes map, and those that are cached but not yet mapped. Not built. |
-| Signal whoever maps the mount | It would kill programs that never touch their mapping again. Not built. |
+| `process_madvise` with `MADV_PAGEOUT` | It would pass this case. But it passes over pages that two processes map (`folio_likely_mapped_shared`), that are locked, or that are cached and not yet mapped. |
+| Kill whoever maps the file | It would destroy the unsaved work of programs that never touch their mapping again. A signal that can be handled would not stop the others. |
+| Have each call `mprotect`, by `ptrace` | A program that is being debugged cannot be traced, and a seccomp filter may kill one for that call. |
+
+A daemon that is paused or killed at that moment can do none of these.
 
 **Cost.** One look through all processes' descriptors when a connection ends while files have pages.
 

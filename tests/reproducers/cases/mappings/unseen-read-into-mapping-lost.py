@@ -3,7 +3,7 @@
 The source's daemon may not trace its callers, and stands for `O_DIRECT` from a disk, another FUSE filesystem, AIO and io_uring.
 
 Kind: lost-data
-Cause: the kernel drops a file's pages at each mmap of a direct handle, even those that a read has pinned (journal/bugs/direct-read-into-mapping-lost.md).
+Cause: the kernel drops a file's pages at each mmap of a direct handle, even those that a read has pinned (journal/bugs/unseen-read-into-mapping-lost.md).
 """
 import runpy
 from pathlib import Path

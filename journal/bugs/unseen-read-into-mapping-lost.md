@@ -1,0 +1,60 @@
+# A read that no daemon serves is lost if its buffer's pages are dropped (open)
+
+**The problem.** `O_DIRECT` from a disk, AIO, io_uring or another FUSE filesystem reads into a shared mapping of a Tarn file. The kernel pins the pages, something drops them, and the bytes land in pages of no file.
+The read and `fsync` succeed. [The first entry](direct-read-into-mapping-lost.md) has the measurements, and an attempt that was undone.
+
+**The claim.** While mappings use the FUSE inode's own pages, no daemon with bounded memory can prevent this, or refuse it without also refusing programs that only store. One design lies outside that condition, and is [at the end](#the-design-that-is-not-excluded).
+The source that we read is Linux 6.12.124. Nothing here was built, and no second reader has checked it.
+
+## 1. A drop cannot be prevented
+
+We had hoped to never drop the pages of a file that is mapped for writing. But these drops are the kernel's own:
+
+| Drop | Where | Could a daemon avoid it? |
+| --- | --- | --- |
+| All pages, at any `mmap` of a direct handle, even a private one | `fuse_file_mmap`. It sends no request, and heeds neither `FOPEN_KEEP_CACHE` nor `FUSE_DIRECT_IO_ALLOW_MMAP`. | Only with no direct handle on the file. That is settled at each open, before any mapping, so no file could have one. `read` would then [return zeros that nobody wrote](../telling-the-kernel.md). |
+| The pages that a direct `write` touches | `fuse_direct_io` | The same. |
+| All pages, when a reply shows another size or time | `fuse_change_attributes_i` | Yes, with `FUSE_EXPLICIT_INVAL_DATA`. |
+| All pages, when `ftruncate` changes the size, **even upwards** | The end of `fuse_do_setattr`, for any handle and any flags | Only by failing the call. LMDB and SQLite extend files that they have mapped. |
+
+The daemon must also drop pages itself. A notification that drops them is its only means to unmap them, as it must before others go on without a mount that is cut off.
+
+## 2. A drop heeds no pin
+
+All of those are `invalidate_inode_pages2_range`. It unmaps the page, has it written back if it is dirty, and removes it. `invalidate_complete_folio2`, now `folio_unmap_invalidate`, spares only a page that is dirty again or has private data.
+It does not look at the count of references, as `mapping_evict_folio` does. A daemon cannot make the page dirty again, since it is locked and unmapped. When the read ends, `set_page_dirty_lock` finds no file.
+
+## 3. A pin cannot be refused or seen
+
+`writable_file_mapping_allowed` refuses only long-term pins. Any other is a write fault, and `fuse_page_mkwrite` sends nothing. If the page is dirty already, there is not even a fault. So take two histories of a page that is mapped already:
+
+- **S.** The program stores the value that a byte has. The page is dropped. An hour later the program calls `fsync`.
+- **R.** The program begins a read into the page. The page is dropped. The read ends within that hour, and the program calls `fsync`.
+
+The daemon gets the same WRITE, with the same bytes, and the same FSYNC. In S that must succeed, and in R it must fail or save bytes that the daemon was never sent. What else could tell them apart?
+
+| Means | Why not |
+| --- | --- |
+| Look at the program during the WRITE, which always comes between the pin and the drop | With AIO or io_uring no thread is in a call, and the request's description has been copied and may be overwritten. `/proc` shows no buffer of a request in flight. Nor does it show the call of a running thread. |
+| Refuse every program that *could* have such a read | That is any with a ring, a context of AIO or an `O_DIRECT` descriptor, at each write-back. It fails their plain stores, and reads that work today (`msync-spoils-a-direct-read-into-its-mapping`). |
+| Hold the WRITE back until no pin is left | Nothing shows when that is. |
+| Ask the kernel about the page | `/proc/kpagecount` counts mappings, and not references. `POSIX_FADV_DONTNEED` does test those, but also keeps any page that is mapped, and cannot reach one that has been dropped. `nr_foll_pin_acquired` is one sum for the machine. |
+| Keep a reference to the page, and compare it later | This does get the bytes, and was the attempt. See the next step. |
+
+## 4. A page that is kept can never be let go
+
+The kept page looks the same in S as in R before the read has ended, and a read may take any time. Stealing it from its pipe would test its references, but `page_cache_pipe_buf_try_steal` fails for a page of no file,
+and buffers from `/dev/fuse` have `nosteal_pipe_buf_ops`. So every page that was ever written back must stay, once for each time that it was dropped, until its program has ended. The kernel can neither reclaim nor swap those.
+
+A program that fills a file larger than memory through a mapping, or that stores and is revoked for days, passes any bound. The daemon must then let a page go, which loses R, or refuse, which fails S.
+A bound by time or size would make the loss rarer, at the price of [that attempt](direct-read-into-mapping-lost.md#reads-that-no-daemon-inspects), and would not end it.
+
+## The design that is not excluded
+
+With `FOPEN_PASSTHROUGH` and `FOPEN_DIRECT_IO` together, calls still come to the daemon, but `fuse_file_mmap` maps a *backing file*. That could be a file on a second, hidden FUSE connection, whose handles are not direct and whose size only notifications raise.
+None of the four drops would reach its pages. The daemon would bring every write to them in place, by `FUSE_NOTIFY_STORE`. It would keep them through a stall, while all other mounts' changes to the file wait, and report a loss if it ever had to drop them.
+
+It needs Linux 6.9 and `CAP_SYS_ADMIN`, and a backing file at every open that can read, since an inode's handles cannot mix the two modes. Twins could not be shed. `sendfile` would miss stores on a kernel that serves it from the first inode's pages.
+It would replace most of `mirror`, and all that rests on dropping a page: revocation, withholding, and the write-back before a close. We have neither built nor probed it.
+
+**Test.** `unseen-read-into-mapping-lost` is expected to fail.
