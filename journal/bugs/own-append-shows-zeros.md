@@ -24,4 +24,4 @@ found [an older hang](synchronous-open-hangs-an-append.md). The first version of
 **What is left**, by reading the kernel, and never seen. A thread that takes a larger size from a reply goes on to zero the rest of that size's page in place. If it is held up in between for as long as another append and a READ take, it zeros
 that append's bytes, for the moment until it drops the page.
 
-**Still open, and caused by this fix.** An append counts as reaching every padded page, and so drops a former last page that a read has pinned (`append-loses-a-read-into-a-former-last-page`). Its range could begin at the page of the old size. That was not built, for want of time to show that no zeros return. The fix stays, since the zeros needed only `sendfile` beside an append, and this needs an unseen read into a mapping.
+This fix also [lost a read into a former last page](append-loses-a-read-into-a-former-last-page.md).

@@ -22,7 +22,12 @@ If such a call is taken back from beneath stores, or has too many among it, `msy
 
 **Cost.** Such a fault, and each `read` of withheld bytes, waits up to 20 ms. A thread waits for the file's lock meanwhile.
 
-**What is left.** If such a call ends at a bad address that the daemon had not foreseen, it returns a moment before that thread gets the lock. Until then the mapping shows the old bytes, and a store there can mix with the call's.
-Appends are not withheld. A page that shows one commits it first, unless the file has been truncated since its last commit, and there a store over a killed append can still be saved in part. Both were reasoned, and not seen.
+**Two gaps** were at first only reasoned. Each then showed at the first try of its case.
 
-**Tests.** Those two cases, and `stores-amid-a-stalled-write-are-whole-or-reported`.
+- *A call that ends at a bad address* sends no last piece, and returns a moment before the daemon's thread gets the file's lock. Its own program then faulted the page in, still without the call's bytes.
+  Such a fill now first looks at the writer, and ends the call if that has left it. It cannot just wait for the lock, whose next holder may be waiting for the page. A writer that runs for half a second without
+  sleeping, while another call has the lock, is still taken to be in its call.
+- *An append to a file that has just been truncated* was not committed by a fault, as other appends are. A store then gave it its offsets, which ended its savepoint. So it was worse than we had reasoned: the killed call left 2 MiB.
+  A staged truncation fixes where the file ends, so such an append is now staged as a write at that offset, and the rules above apply.
+
+**Tests.** Those two cases, `stores-amid-a-stalled-write-are-whole-or-reported`, `mapping-lacks-a-write-that-met-a-bad-address` and `store-over-a-killed-append-is-saved-in-part`.

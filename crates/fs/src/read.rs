@@ -325,7 +325,7 @@ impl Reads {
             fills.push((shown.start, Fill::part_of(piece, at, length)));
         }
         let is_floating = !fits
-            || staged.has_floating_appends()
+            || staged.has_appends()
                 && range.end > range.start.max(staged.appends_start(committed_size));
         let manner = match is_fragmented {
             false => Manner::Whole,

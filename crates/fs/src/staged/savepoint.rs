@@ -28,6 +28,8 @@ pub(crate) enum Savepoint {
 pub(crate) struct Overlay {
     /// Where the whole call goes.
     range: Range<u64>,
+    /// Whether it is an append that [`Staged::resolve`] has given an offset.
+    appends: bool,
     /// Where it has written, less what a mapping has stored since.
     written: RangeSet<u64>,
     /// What had been staged where the call has written.
@@ -47,15 +49,21 @@ pub(crate) struct Overlay {
 impl Staged {
     /// Notes that a call is about to write `length` bytes, in several pieces.
     pub(crate) fn set_savepoint(&mut self, position: Position, length: u64) {
-        self.savepoint = Some(match position {
+        self.savepoint = None;
+        self.savepoint = Some(match self.resolve(position) {
             Position::End => Savepoint::Appending(self.appended_length),
             Position::At(start) | Position::InDoubt(start) => {
                 Savepoint::Overlaying(Box::new(Overlay {
                     range: start..start.saturating_add(length),
+                    appends: matches!(position, Position::End),
                     ..Overlay::default()
                 }))
             }
         });
+    }
+
+    pub(super) fn is_in_resolved_append(&self) -> bool {
+        self.overlay().is_some_and(|call| call.appends && call.range.contains(&self.least_size))
     }
 
     /// Saves what `edit` is about to replace, if it is part of the call.

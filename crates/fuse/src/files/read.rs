@@ -178,6 +178,9 @@ impl Reads {
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let (mut has_size_risen, mut has_awaited_call) = (false, false);
         loop {
+            if let Some(calls) = self.files.write_calls(ino) {
+                calls.before_filling(read.bytes()).await;
+            }
             let (mark, discards) = (self.nodes.mark(), self.filesystem.handles.discards(ino));
             let Excerpt { bytes, version, .. } = self.excerpt(handle, read).await?;
             self.lmdb.admit_pages(ino, version)?;

@@ -78,6 +78,12 @@ impl Unfinished {
         tokio::spawn(async move { notifier.drop_pages(self.ino.into()).await });
     }
 
+    /// Whether `writer` is seen to have left the call.
+    pub(super) async fn has_returned(self, oversight: &Oversight, writer: Thread) -> bool {
+        let look = move || Some(SystemCall::parse(&call_of(writer)?) != Some(self.source.call));
+        oversight.looks.for_user(self.user, look).await == Some(true)
+    }
+
     /// Keeps what the call has written.
     pub(super) fn keep(self, oversight: &Arc<Oversight>) {
         oversight.late_looks.lock().remove(&self.ino);

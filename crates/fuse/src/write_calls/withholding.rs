@@ -10,7 +10,8 @@ use tarn_linux::threads::Thread;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::WriteCalls;
+use super::piece::{Piece, Sequel};
+use super::{Proof, WriteCalls};
 use crate::timing::{CALL_PATIENCE, LOOK_INTERVAL};
 
 /// What a file's pages may lack.
@@ -24,6 +25,41 @@ pub(super) struct Withheld {
 }
 
 impl WriteCalls {
+    /// Call this before reading the bytes for `pages`, in case a call that they would lack has returned without a word.
+    ///
+    /// Waiting for the file's lock would not do, since its next holder may be waiting for these pages.
+    pub(crate) async fn before_filling(&self, pages: Range<u64>) {
+        if !self.may_lack(&pages) {
+            return;
+        }
+        let writes = &self.oversight.filesystem.writes;
+        let await_watcher = async {
+            while !writes.stop_withholding(self.ino).await {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        let ask_writer = async {
+            // The turn keeps the writer's next call from being taken for this one.
+            let mut turn = self.progress.lock().await;
+            if let Some(Piece { writer, sequel: Sequel::More(call), .. }) = turn.last_piece()
+                && call.has_returned(&self.oversight, writer.thread).await
+            {
+                turn.conclude(&self.oversight, Proof::Thread(writer.thread)).await;
+            }
+            drop(turn);
+            writes.stop_withholding(self.ino).await;
+        };
+        Box::pin(async {
+            tokio::select! { biased; () = await_watcher => {}, () = ask_writer => {} }
+        })
+        .await;
+    }
+
+    fn may_lack(&self, bytes: &Range<u64>) -> bool {
+        let is_among = |span: &Range<u64>| span.start < bytes.end && bytes.start < span.end;
+        self.withheld.lock().span.as_ref().is_some_and(is_among)
+    }
+
     /// Call this after reading the bytes for `pages`, which a mapping could store to. Returns whether they must be read again.
     pub(crate) async fn withhold_from(
         self: &Arc<Self>,
@@ -74,13 +110,11 @@ impl WriteCalls {
 
     /// Call this before `reader` reads `bytes`, in case a call that they lack has returned without a word.
     pub(crate) async fn before_reading(&self, reader: Thread, bytes: Range<u64>) {
-        let is_among = |span: &Range<u64>| span.start < bytes.end && bytes.start < span.end;
-        let are_lacking = || self.withheld.lock().span.as_ref().is_some_and(is_among);
-        if !are_lacking() {
+        if !self.may_lack(&bytes) {
             return;
         }
         let await_watcher = async {
-            while are_lacking() {
+            while self.may_lack(&bytes) {
                 sleep(LOOK_INTERVAL).await;
             }
         };

@@ -1,12 +1,4 @@
-"""A read into a mapping is kept, though its file is appended to just before or meanwhile, pages away from the buffer.
-
-If the buffer's page was the file's last when it was mapped, the read returns its count and `msync` succeeds, but the bytes reach neither the mapping nor
-the file. That takes io_uring or an untraced caller, but no fault. It breaks promises 25 and 31, and is a new way into `unseen-read-into-mapping-lost`.
-
-Cause: a write beyond that page, or `fallocate`, leaves its padding on record. An append notes `0..u64::MAX` as overwritten, and so drops that page. Either it
-is pinned then, or the next read faults it in, which commits the append, so that the READ finds a new version and drops its own buffer. The latter is reasoned.
-Possible fix: begin that range at the page of the file's size before the append, since an append cannot land below that.
-"""
+"""A read into a mapping is kept, though its file is appended to just before or meanwhile, pages away from the buffer. That goes for io_uring and untraced callers too."""
 import ctypes
 import mmap
 import os
