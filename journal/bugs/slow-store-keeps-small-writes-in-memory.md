@@ -12,6 +12,8 @@ At 400 ms, release builds of 8ceece68 and of f13bc70f both reach 250 MiB of anon
 
 **Cause.** It has not been traced. One guess is in `fs/src/spill.rs`, which lets 192 MiB wait for upload, in place of 8, whenever the files themselves hold under 60 MiB.
 
+On three cores the case held in three runs, with about 165 MiB at most in the samples. With `MALLOC_ARENA_MAX=1` that was 133, and rose smoothly. So a second guess is that glibc's heaps, one for each thread, keep what has been uploaded.
+
 **Still open.** No fix was tried.
 
 **Test.** `slow-store-keeps-small-writes-in-memory`.
