@@ -252,7 +252,7 @@ We did not run that commit on eight, so we cannot say how much of the difference
 
 ### `git status` with its hook
 
-[The hook](../docs/operations.md#a-quick-git-status) is a setting of git's, so it has columns of its own. These are of c57a38a on
+[The hook](fsmonitor.md) is a setting of git's, so it has columns of its own. These are of c57a38a on
 the 20-80 ms store, on a machine with other work (a load of 40 to 58 on 32 cores): the median and range of 15 resumes.
 
 | Django, ms | local disk, no hook | Tarn with the hook | and `GIT_OPTIONAL_LOCKS=0` |

@@ -83,3 +83,11 @@ The manual now advises the hook for `git status` alone, through an alias, and ne
 
 The price is that `git status` in a run looks at every file and lists every directory, and a checkout has one worker. A prompt's `git status` therefore holds `index.lock`
 for longer, unless it has `GIT_OPTIONAL_LOCKS=0`.
+
+## Removed
+
+The hook is gone, with the bulk `stat` behind it, about 900 lines. It had eight bugs after f13bc70f. Git trusts any hook for the whole of a command, so `git am` could overwrite a save, and the hook had come to inspect
+and end its own caller. By reasoning it could also miss a file when the index was rewritten twice. Runs had already stopped using it.
+
+A stub that tells git to look at everything was considered, so that aliases would stay quiet. But git trusts that just as far, and a stub would leave a harmful setting in place unnoticed.
+With no such command, git prints the error and looks at everything, so `git status` stays right and the setting gets removed.

@@ -86,7 +86,6 @@ measure() {
         bench drift resume --resumes $runs --drift 100
         ;;
     projects)
-        bench tools.hook tools git-status-hook --target tarn,disk --runs $((runs * 3))
         tools projects git-status rg eslint pytest import-pandas cargo-build
         ;;
     files) tools files stat walk small-reads scattered ;;

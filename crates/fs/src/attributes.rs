@@ -1,7 +1,6 @@
 //! Reading and setting an inode's attributes.
 
 pub(crate) mod at_hand;
-mod paths;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

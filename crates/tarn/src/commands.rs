@@ -12,7 +12,6 @@ mod diff;
 mod export;
 mod fork;
 mod fsck;
-mod fsmonitor;
 mod gc;
 mod history;
 mod level;
@@ -89,8 +88,6 @@ pub(crate) enum Command {
     Top(top::Args),
     /// Print the paths that any mount of a volume changes
     Watch(watch::Args),
-    /// Tell git which paths have changed, as its core.fsmonitor hook
-    Fsmonitor(fsmonitor::Args),
     /// Compact a volume and delete what it no longer needs, as its mounts do by themselves
     Gc(gc::Args),
     /// Check a volume from the store alone, changing nothing
@@ -140,7 +137,6 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Top(args) => top::run(args),
             Self::Watch(args) => watch::run(args),
-            Self::Fsmonitor(args) => fsmonitor::run(args),
             Self::Gc(args) => gc::run(args),
             Self::Fsck(args) => fsck::run(args),
             Self::Export(args) => export::run(args),

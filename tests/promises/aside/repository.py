@@ -1,4 +1,4 @@
-"""106 and 107: git commits from each mount in turn, with `tarn fsmonitor`, while idle mounts are killed."""
+"""107: git commits from each mount in turn, while idle mounts are killed."""
 import os
 import random
 import subprocess
@@ -11,7 +11,7 @@ def run(rig):
 
     def git(top, *argv):
         return subprocess.run(["git", "-c", "user.name=a", "-c", "user.email=a@b", *argv], cwd=top, check=True, stdout=subprocess.PIPE, text=True).stdout
-    git(tops["a"], "init", "-q"), git(tops["a"], "config", "core.fsmonitor", f"{rig.binary} fsmonitor"), git(tops["a"], "config", "core.untrackedCache", "true")
+    git(tops["a"], "init", "-q")
     while time.monotonic() < end:
         one, other, third = random.sample(list(tops), 3)
         for _ in range(3):
@@ -21,7 +21,7 @@ def run(rig):
         if random.random() < .2:
             rig.kill(victim := random.choice([one, third])), rig.mount(victim)
         quick = git(tops[other], "status", "--porcelain")
-        rig.expect(quick == git(tops[third], "--no-optional-locks", "-c", "core.fsmonitor=false", "-c", "core.untrackedCache=false", "status", "--porcelain"), "fsmonitor hid a change")
+        rig.expect(quick == git(tops[third], "--no-optional-locks", "status", "--porcelain"), "two mounts differ")
         if random.random() < .5:
             git(tops[other], "add", "-A"), git(tops[other], "commit", "-qm.", "--allow-empty")
     git(tops["a"], "gc", "-q"), git(tops["b"], "fsck", "--full")

@@ -233,11 +233,6 @@ impl Testbed {
         self.scratch.join("tarn.log")
     }
 
-    /// The binary of the target `tarn`.
-    pub(crate) fn tarn_binary(&self) -> Result<PathBuf> {
-        Ok(self.options.binary(Target::Tarn)?.canonicalize()?)
-    }
-
     /// This program, as `target` runs its commands on the mount at `root`.
     pub(crate) fn this_program(&self, target: Target, root: &Path) -> Result<Command> {
         let mut words = self.wrapper(target, root)?;

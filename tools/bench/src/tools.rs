@@ -102,9 +102,6 @@ impl Trial<'_> {
         if let Some(settle) = self.plan.settle {
             let mount = self.testbed.mount_alone(&volume)?;
             settle(&mount.root)?;
-            if self.plan.has_git_hook && target == Target::Tarn {
-                row::install_git_hook(&mount.root, &self.testbed.tarn_binary()?)?;
-            }
             mount.unmount()?;
         }
         Ok(volume)

@@ -5,12 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Result};
 use tarn_inotify::Replay;
-use tarn_linux::dentry::NodeId;
-use tarn_linux::mount_table::MountEntry;
-use tarn_mirror::Nodes;
 use tokio::time::sleep;
 
-use crate::bulk_stat::{self, BULK_STAT, BULK_STAT_WITH_MODES};
 use crate::caller::Caller;
 use crate::ioctls::{BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, SETTLE_RUN};
 use crate::kernel_cache::KernelCache;
@@ -23,8 +19,6 @@ use crate::write_calls::Proof;
 /// Answers IOCTL.
 pub(crate) struct Ioctls {
     filesystem: Arc<Filesystem>,
-    mount: MountEntry,
-    nodes: Arc<Nodes>,
     files: Arc<OpenFiles>,
     replay: Arc<Replay>,
     pub(crate) waits: LockWaits,
@@ -34,8 +28,6 @@ impl Ioctls {
     pub(super) fn new(cache: &Arc<KernelCache>, replay: &Arc<Replay>) -> Self {
         Self {
             filesystem: cache.filesystem.clone(),
-            mount: cache.own_calls.mount.clone(),
-            nodes: cache.nodes.clone(),
             files: cache.files.clone(),
             replay: replay.clone(),
             waits: LockWaits::default(),
@@ -43,13 +35,7 @@ impl Ioctls {
     }
 
     /// Returns what the kernel is to copy back to the caller.
-    pub(crate) async fn ioctl(
-        &self,
-        caller: Caller,
-        (node, handle): (NodeId, Handle),
-        number: u32,
-        argument: Bytes,
-    ) -> Result<Bytes> {
+    pub(crate) async fn ioctl(&self, caller: Caller, handle: Handle, number: u32) -> Result<Bytes> {
         match number {
             BEGIN_BATCH | BEGIN_RUN => {
                 // If we cannot see the caller's limits, we could recognise none of the batch's members,
@@ -79,17 +65,6 @@ impl Ioctls {
             COUNT_LOSSES => {
                 let count = self.filesystem.batches.count_losses();
                 return Ok(Bytes::copy_from_slice(&count.to_ne_bytes()));
-            }
-            BULK_STAT | BULK_STAT_WITH_MODES => {
-                let directory = self.nodes.ino(node);
-                return bulk_stat::answer(
-                    &self.filesystem,
-                    &self.mount,
-                    caller,
-                    directory,
-                    &argument,
-                )
-                .await;
             }
             _ => return Err(Errno(libc::ENOTTY)),
         }

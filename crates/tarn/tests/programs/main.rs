@@ -2,7 +2,6 @@
 
 mod archives;
 mod builds;
-mod fsmonitor;
 mod git;
 mod packages;
 mod sqlite;

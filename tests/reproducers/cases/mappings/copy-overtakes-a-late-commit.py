@@ -1,4 +1,4 @@
-"""After the last unmapping of a closed file, another mount's `copy_file_range`, `SEEK_HOLE` and Tarn's hook for git all see its stores."""
+"""After the last unmapping of a closed file, another mount's `copy_file_range`, `SEEK_HOLE` and `git status` all see its stores."""
 import os
 import subprocess
 import threading
@@ -23,7 +23,6 @@ def run(rig):
 
     (a / "tracked").write_bytes(b"o" * SIZE)
     git("init"), git("add", "tracked"), git("commit", "-m", "start")
-    git("config", "core.fsmonitor", f"{rig.binary} fsmonitor")
     for _ in range(3):
         time.sleep(1.1)
         git("status")

@@ -96,10 +96,9 @@ fn others(results: &Results) -> String {
     table.0
 }
 
-/// The first six are real programs, which the README shows too.
-const TOOLS: [(&str, &str); 11] = [
+/// The first five are real programs, which the README shows too.
+const TOOLS: [(&str, &str); 10] = [
     ("git-status", "`git status` in Django's 6,800 files"),
-    ("git-status-hook", "The same, with Tarn's hook for git"),
     ("rg", "`rg` over Django"),
     ("eslint", "eslint"),
     ("pytest", "pytest"),
@@ -133,7 +132,7 @@ fn tools_in_brief(results: &Results) -> String {
         ("Tarn, just resumed", "cold", "tarn"),
         ("JuiceFS, just resumed", "cold", "juicefs"),
     ];
-    tool_table(results, "Seconds", &TOOLS[..6], &columns, |samples| number(samples.median()))
+    tool_table(results, "Seconds", &TOOLS[..5], &columns, |samples| number(samples.median()))
 }
 
 fn installers(results: &Results) -> String {

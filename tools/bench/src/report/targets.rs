@@ -56,12 +56,6 @@ pub(super) fn table(results: &Results) -> Option<String> {
         5.0..=f64::MAX,
         &["stat", "walk", "git-status", "rg"].map(gain),
     );
-    add(
-        "`git status` with the hook, warm, over a local disk's",
-        0.0..=2.0,
-        &loss("git-status-hook"),
-    );
-    add("The same, just after a resume, s", 0.0..=0.5, &seconds("git-status-hook", "cold"));
     add("eslint, warm, over a local disk's", 0.0..=2.0, &loss("eslint"));
     add("pytest, warm, over a local disk's", 0.0..=2.0, &loss("pytest"));
     add("`import pandas`, warm, over a local disk's", 0.0..=2.0, &loss("import-pandas"));

@@ -19,8 +19,6 @@ use crate::workspace::{git, walk};
 pub(crate) enum Row {
     /// `git status` in Django
     GitStatus,
-    /// The same, with `tarn fsmonitor` on the target `tarn`
-    GitStatusHook,
     /// `rg` over Django
     Rg,
     /// eslint on the source of Express
@@ -62,7 +60,6 @@ pub(super) struct Plan {
     pub(super) usage: Usage,
     /// Untimed work on a new volume, that makes it like a project in use.
     pub(super) settle: Option<fn(&Path) -> Result<()>>,
-    pub(super) has_git_hook: bool,
     work: Work,
 }
 
@@ -99,7 +96,6 @@ impl Row {
             usage: Usage::Habit,
             also_needs: None,
             settle: None,
-            has_git_hook: false,
         };
         let install =
             |project, script| Plan { usage: Usage::Install, ..habit(project, Script(script)) };
@@ -108,7 +104,6 @@ impl Row {
                 settle: Some(refresh_git_index),
                 ..habit(Project::Django, Script("git status --porcelain"))
             },
-            Self::GitStatusHook => Plan { has_git_hook: true, ..Self::GitStatus.plan() },
             Self::Rg => habit(Project::Django, Query("rg --no-config --count 'def get_\\w+' .")),
             Self::Eslint => habit(Project::Npm, Script("node_modules/.bin/eslint src")),
             Self::Pytest => habit(
@@ -256,12 +251,6 @@ fn refresh_git_index(root: &Path) -> Result<()> {
     let tracked: Vec<_> = tracked.split_terminator('\0').collect();
     parallel::map(&tracked, 64, |path| Ok(fs::read(root.join(path)).is_ok()))?;
     git(root, &["update-index", "-q", "--refresh"]).map(drop)
-}
-
-pub(super) fn install_git_hook(root: &Path, tarn: &Path) -> Result<()> {
-    git(root, &["config", "core.fsmonitor", &format!("{} fsmonitor", tarn.display())])?;
-    git(root, &["config", "core.untrackedCache", "true"])?;
-    git(root, &["status"]).map(drop)
 }
 
 fn read_in_small_pieces(root: &Path) -> Result<u64> {
