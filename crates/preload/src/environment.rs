@@ -4,6 +4,8 @@ use core::ffi::{CStr, c_char, c_int};
 use core::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use core::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
 
+use crate::imports;
+
 /// A copy of `TARN_TABLE`, since programs overwrite their environment to set their titles.
 static ROOT: [AtomicU8; 512] = [const { AtomicU8::new(0) }; _];
 static ROOT_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -18,6 +20,9 @@ unsafe extern "C" {
 static AT_LOAD: unsafe extern "C" fn(c_int, usize, *const *mut c_char) = note_root;
 
 unsafe extern "C" fn note_root(_: c_int, _: usize, variables: *const *mut c_char) {
+    if !imports::are_bound() {
+        return;
+    }
     // SAFETY: glibc passes the environment.
     let Some(root) = (unsafe { value(variables, b"TARN_TABLE=") }) else { return };
     if root.starts_with(b"/") && root.len() < ROOT.len() {

@@ -14,6 +14,7 @@
 //! | `sandbox` | Whether the program could suffer for our system calls. |
 //! | `mounts` | What is mounted inside the tree. |
 //! | `environment` | Which mount it serves. |
+//! | `imports` | What it takes from the C library, which a program may lack. |
 //! | `next` | Finding the real functions. |
 //! | `kernel` | System calls that leave `errno` alone. |
 
@@ -23,6 +24,7 @@
 mod attachment;
 mod calls;
 mod environment;
+mod imports;
 mod kernel;
 mod mounts;
 mod next;
