@@ -23,7 +23,7 @@ Descendants inherit that limit as they do the rules. If a process cannot be mark
 **Cost.** Other calls on ports wait for a marked member's `bind`, for two clock ticks if it is refused and then never sleeps. `ulimit -q` shows the mark.
 A socket outside is refused even if the member's rules allow that one.
 
-**Not tested.** Labels, since the machine had no policy loaded. Such a module still judges the keeper for a TCP `listen` and a Unix socket's `accept`.
+**Labels.** A module would judge the keeper for a TCP `listen` and a Unix socket's `accept`, so a member with its own label is refused those. `keeper-listens-for-a-program-with-its-own-label` feigns the labels, since the machine had no policy loaded.
 A sandboxed program that keeps the machine's `CAP_SYS_RESOURCE` can remove its mark.
 
 **Tests.** `keeper-binds-a-port-that-landlock-forbids`, and `landlock-rules-hold-in-a-run`, which compares 257 answers with those outside.

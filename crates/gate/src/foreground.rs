@@ -1,8 +1,9 @@
 //! Running a command with no gate, so that whoever started us can treat this process as that command.
 //!
-//! The command stays in our process group, so it has the terminal, and job control stops and continues
-//! both of us. Signals that are sent to this process alone are passed on.
+//! On a terminal the command stays in our process group, so that it has the keyboard, and job control stops and
+//! continues both of us. Otherwise it has its own, and so gets each signal through this process alone.
 
+use std::fs::File;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{self, Command, ExitStatus};
 use std::{io, mem};
@@ -18,6 +19,9 @@ use crate::witnesses::Witnesses;
 pub fn run(mut command: Command) -> io::Result<ExitStatus> {
     let blocked = Blocked::new(&[])?;
     let witnesses = Witnesses::start(&mut command)?;
+    if File::open("/dev/tty").is_err() {
+        witnesses.guard(command.process_group(0))?;
+    }
     // SAFETY: it makes two system calls.
     let child = Pid::from_child(&unsafe { command.pre_exec(move || blocked.restore()) }.spawn()?);
     loop {
@@ -33,15 +37,9 @@ pub fn run(mut command: Command) -> io::Result<ExitStatus> {
                     return Ok(ExitStatus::from_raw(status.as_raw()));
                 }
             }
-        } else if signal > 0
-            && !witnesses.has_reached(
-                nix::unistd::Pid::from_raw(child.as_raw_pid()),
-                signal,
-                sender,
-            )
-        {
-            // SAFETY: it touches no memory. The child has not been reaped, so the id is still its own.
-            unsafe { libc::kill(child.as_raw_pid(), signal) };
+        } else if let Ok(signal) = Signal::try_from(signal) {
+            // The child has not been reaped, so the id is still its own.
+            witnesses.pass_on(nix::unistd::Pid::from_raw(child.as_raw_pid()), signal, sender);
         }
     }
 }

@@ -52,7 +52,7 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
     let blocked = Blocked::new(if terminal.is_some() { &job_control } else { &[] })?;
     let flags = SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK;
     let signals = SignalFd::with_flags(&blocked.awaited, flags).map_err(io::Error::from)?;
-    // With a terminal, the command has a process group of its own.
+    // With a terminal, the signals that end a job always go to the whole of it.
     let witnesses = terminal.is_none().then(|| Witnesses::start(&mut plan.command)).transpose()?;
     let in_foreground = terminal.as_mut().is_some_and(Terminal::take);
     let may_ask_for_keyboard =
@@ -216,9 +216,8 @@ impl Front {
         }
         if let (Some(witnesses), Stage::Running(command)) = (&self.witnesses, self.stage)
             && signal != SIGCHLD
-            && witnesses.has_reached(command, signal as i32, details.ssi_pid as i32)
         {
-            return;
+            return witnesses.pass_on(command, signal, details.ssi_pid as i32);
         }
         match (signal, &self.terminal, self.stage) {
             // As the first process of a container, this one also inherits its orphans.
@@ -226,12 +225,8 @@ impl Front {
             (SIGCONT, ..) => self.resume(),
             (SIGWINCH, Some(terminal), _) => terminal.copy_size(),
             (SIGUSR1 | SIGUSR2 | SIGALRM, _, Stage::Running(command)) => _ = kill(command, signal),
-            // Nothing says whether it was sent to our whole group, as these usually are. A command with no
-            // terminal has been left in that group, where its children get their own.
-            (_, _, Stage::Running(command)) => {
-                let has_own_job = getsid(Some(command)) == Ok(self.keeper);
-                _ = if has_own_job { killpg(command, signal) } else { kill(command, signal) };
-            }
+            // Nothing says whether it was sent to our whole group, as these usually are.
+            (_, _, Stage::Running(command)) => _ = killpg(command, signal),
             _ => {}
         }
     }

@@ -80,6 +80,7 @@ impl Launch {
         let network = Network::start(gate.clone(), options).await.map_err(not_entered)?;
         let mut channels = stand_ins.install()?;
         channels.extend(screen);
+        command.process_group(0);
         if let Some(session) = &session {
             session.begin(&mut command)?;
         }
@@ -109,7 +110,7 @@ impl Launch {
         // Only now, so that a command which does not start leaves the caller's sockets untouched.
         let relays = Relays::start(gate, channels)?;
         if session.is_none() {
-            // The command stays in the caller's process group. The keeper must survive that group, to end the rest.
+            // The keeper must survive a SIGKILL to the caller's process group, to end the members.
             _ = setsid();
         }
         _ = std::env::set_current_dir("/");
@@ -121,7 +122,6 @@ impl Session {
     fn begin(&self, command: &mut Command) -> io::Result<()> {
         setsid()?;
         ioctl_tiocsctty(&self.terminal)?;
-        command.process_group(0);
         if self.in_foreground {
             let terminal = self.terminal.try_clone()?;
             // SAFETY: it makes two system calls.

@@ -1,6 +1,6 @@
-//! Whether a signal was sent to this whole process group, and so has reached the command already.
+//! Passes a signal on to the command, or to its whole process group if it was sent to the whole of ours.
 //!
-//! The kernel does not say, so an idle child stays in the group. Another stays outside it, since whoever picks
+//! The kernel does not say which, so an idle child stays in the group. Another stays outside it, since whoever picks
 //! processes by their name or their program, as `pkill` does, signals both of them and not the command.
 
 use std::io::{self, Read, Write};
@@ -10,8 +10,8 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
-use nix::sys::signal::{SigSet, Signal};
-use nix::unistd::{ForkResult, Pid, fork, getpgid, getpgrp, setpgid};
+use nix::sys::signal::{SigSet, Signal, kill, killpg};
+use nix::unistd::{ForkResult, Pid, fork, getpgid, getpgrp, getpid, setpgid};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{PidfdFlags, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid};
 
@@ -19,6 +19,8 @@ use rustix::process::{PidfdFlags, WaitId, WaitIdOptions, pidfd_open, pidfd_send_
 const PATIENCE: Duration = Duration::from_secs(2);
 /// In the place of a signal, this has a witness forget all that it has had, and answer nothing.
 const FORGET: u8 = 0;
+/// This is followed by a process group, which the outside witness kills if its parent dies together with the other witness.
+const GUARD: u8 = u8::MAX;
 const NO_SENDER: i32 = -1;
 
 pub(crate) struct Witnesses {
@@ -29,7 +31,8 @@ pub(crate) struct Witnesses {
 impl Witnesses {
     /// This process must have one thread, and have blocked the signals that it will ask about.
     pub(crate) fn start(command: &mut Command) -> io::Result<Self> {
-        let (outside, in_group) = (Witness::start(false)?, Witness::start(true)?);
+        let in_group = Witness::start(None)?;
+        let outside = Witness::start(Some(&in_group.line))?;
         let line = in_group.line.try_clone()?;
         // What came before there was a command has not reached it. The question only waits for the witness.
         let forget = move || {
@@ -41,11 +44,27 @@ impl Witnesses {
         Ok(Self { in_group, outside })
     }
 
-    /// Call this once for each signal that comes.
-    pub(crate) fn has_reached(&self, command: Pid, signal: i32, sender: i32) -> bool {
-        let senders = [&self.in_group, &self.outside].map(|it| sender_of(&it.line, signal));
-        matches!(senders, [Ok(in_group), Ok(outside)] if in_group == sender && outside != sender)
-            && getpgid(Some(command)) == Ok(getpgrp())
+    /// Has the command's own group die with ours, since a SIGKILL cannot be passed on.
+    pub(crate) fn guard(&self, command: &mut Command) -> io::Result<()> {
+        let line = self.outside.line.try_clone()?;
+        let announce = move || {
+            (&line).write_all(&[GUARD])?;
+            (&line).write_all(&getpid().as_raw().to_ne_bytes())
+        };
+        // SAFETY: it only makes system calls.
+        unsafe { command.pre_exec(announce) };
+        Ok(())
+    }
+
+    /// Call this once for each signal that comes. A command with a group of its own gets each exactly once.
+    pub(crate) fn pass_on(&self, command: Pid, signal: Signal, sender: i32) {
+        let senders = [&self.in_group, &self.outside].map(|it| sender_of(&it.line, signal as i32));
+        let was_to_group = matches!(senders, [Ok(in_group), Ok(outside)] if in_group == sender && outside != sender);
+        _ = match getpgid(Some(command)) {
+            Ok(group) if was_to_group && group == getpgrp() => Ok(()),
+            Ok(group) if was_to_group => killpg(group, signal),
+            _ => kill(command, signal),
+        };
     }
 }
 
@@ -55,12 +74,13 @@ struct Witness {
 }
 
 impl Witness {
-    fn start(stays_in_group: bool) -> io::Result<Self> {
+    /// One that is given the line of the witness `in_group` leaves the group.
+    fn start(in_group: Option<&UnixStream>) -> io::Result<Self> {
         let (line, its_line) = UnixStream::pair()?;
         line.set_read_timeout(Some(PATIENCE))?;
         // SAFETY: the child only makes system calls.
-        let ForkResult::Parent { child } = unsafe { fork() }? else { testify(&its_line) };
-        if !stays_in_group {
+        let ForkResult::Parent { child } = unsafe { fork() }? else { testify(&its_line, in_group) };
+        if in_group.is_some() {
             setpgid(child, child)?;
         }
         let child = rustix::process::Pid::from_raw(child.as_raw()).expect("a child has an id");
@@ -91,23 +111,31 @@ fn sender_of(mut line: &UnixStream, signal: i32) -> io::Result<i32> {
     Ok(i32::from_ne_bytes(sender))
 }
 
-fn testify(mut line: &UnixStream) -> ! {
+fn testify(mut line: &UnixStream, in_group: Option<&UnixStream>) -> ! {
     _ = SigSet::all().thread_block();
     _ = nix::sys::prctl::set_name(c"tarn-witness");
     _ = rustix::process::chdir(c"/");
-    let kept = line.as_raw_fd() as u32;
-    for (first, last) in [(0, kept - 1), (kept + 1, u32::MAX)] {
+    let mut kept = [line, in_group.unwrap_or(line)].map(|it| it.as_raw_fd() as u32);
+    kept.sort_unstable();
+    // The kernel refuses a range that is empty.
+    for (first, last) in [(0, kept[0] - 1), (kept[0] + 1, kept[1] - 1), (kept[1] + 1, u32::MAX)] {
         // SAFETY: it uses none of them again.
         unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) };
     }
-    let mut asked = [0];
+    let (mut asked, mut guarded) = ([0], [0; 4]);
     while line.read_exact(&mut asked).is_ok() {
         match Signal::try_from(i32::from(asked[0])) {
             Ok(signal) => {
                 _ = line.write_all(&take(signal.into()).unwrap_or(NO_SENDER).to_ne_bytes())
             }
+            Err(_) if asked == [GUARD] => _ = line.read_exact(&mut guarded),
             Err(_) => while take(SigSet::all()).is_some() {},
         }
+    }
+    if let group @ 1.. = i32::from_ne_bytes(guarded)
+        && in_group.is_some_and(|it| sender_of(it, libc::SIGCHLD).is_err())
+    {
+        _ = killpg(Pid::from_raw(group), Signal::SIGKILL);
     }
     // SAFETY: it only ends this process.
     unsafe { libc::_exit(0) }

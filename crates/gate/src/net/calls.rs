@@ -31,7 +31,7 @@ use super::policy;
 use super::sides::Sides;
 use super::sockets::{canonical, local_address, loopback_like};
 use super::unix::{UnixSockets, refuse_descriptors};
-use confinement::{Confinement, Rules};
+use confinement::{Confinement, Rules, has_own_label};
 pub(super) use entrance::Entrance;
 
 pub(super) struct Supervisor {
@@ -237,6 +237,8 @@ impl Supervisor {
                 self.confinement.note(&call);
                 Ok(Answer::GoAhead)
             }
+            // The keeper makes these two for the member, so a security module would judge the wrong one.
+            Work::Listen(_) | Work::Accept if has_own_label(&call) => Err(Errno::ACCESS.into()),
             Work::Listen(socket) => self.inbound.listen(&socket).await.map(|()| Answer::Done),
             // An outsider's `connect` succeeds from then on, and that is how it waits for a server to be ready.
             Work::ListenAtPath => self.sides.pass().await.map(|()| Answer::GoAhead),

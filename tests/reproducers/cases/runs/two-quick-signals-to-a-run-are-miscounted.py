@@ -1,12 +1,4 @@
-"""A command under `tarn run` or `tarn batch` takes a signal to its group, and a second is sent at once. It gets one in all if that went to the job's pid, or three if it went to the group.
-
-Kind: broken-promise
-Needs: plain use, with no terminal; a race
-Promise: 147, and gate/README.md: a signal to the group reaches the command once.
-Cause: `has_reached` in crates/gate/src/witnesses.rs needs the wrapper and the witness to get equally many, but either's pending signals can merge. Read.
-Fix: take the command out of the group. Having the witness take signals as they come did not help.
-Seen: 3 of 3 runs; the control held in 1 of 1.
-"""
+"""A command under `tarn run` or `tarn batch`, with no terminal, takes a signal to its group, and a second is sent at once. It gets both, and no more."""
 import collections
 import os
 import select

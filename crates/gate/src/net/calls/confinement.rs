@@ -95,7 +95,7 @@ fn limits(call: &Call) -> Option<[u64; 2]> {
 }
 
 /// Whether AppArmor, SELinux or Smack holds it to another policy than the keeper.
-fn has_own_label(call: &Call) -> bool {
+pub(super) fn has_own_label(call: &Call) -> bool {
     let label = |thread| fs::read_to_string(format!("/proc/{thread}/attr/current")).ok();
     let Some(keepers) = label(std::process::id() as i32) else { return false };
     let is_free = |label: &str| ["(unconfined)", "(complain)"].iter().any(|it| label.contains(it));
