@@ -1,41 +1,61 @@
 #!/usr/bin/env bash
 # Runs all that CI runs, having installed what they need. Real mounts need root, or sudo.
+# Each step's output is printed as it ends, and stays in target/steps. The last lines name what has failed.
+# shellcheck disable=SC2317 # Its functions are called through `step`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/require.sh
 source scripts/isolate.sh
+source scripts/steps.sh
 
-step() { printf '\n== %s (at %d s)\n' "$1" "$SECONDS"; }
+# Many are races, and were tuned on a release build. Fewer run at once on fewer cores, and each still has its own time limit.
+reproducers() {
+    isolate "$(($(nproc) >= 4 ? 40 : 160))m" tests/reproducers/run --only unlisted --pool "$1" target/release/tarn
+}
 
-step "Tools"
+checker() {
+    local limit=$1
+    shift
+    isolate "$limit" target/debug/tarn-checker run --tarn target/debug/tarn "$@"
+}
+
+# The lints have a directory of their own, as each build has, so that none waits for another's lock.
+lints() { CARGO_TARGET_DIR=target/lint scripts/lint.sh; }
+release_build() { step release-build tail cargo build --locked --release; }
+test_build() { step test-build tail cargo build --locked --workspace --all-targets; }
+waiting_reproducers() { step waiting-reproducers failed_cases reproducers waiting; }
+
+rust_tests() {
+    step tests failed_tests isolate 45m cargo nextest run --locked --workspace
+    step documentation-tests tail cargo test --locked --workspace --doc --quiet
+}
+
 require_for_tests
+begin_steps
 
-step "Lints and builds"
-# The release build has a directory of its own, and so goes on beside the rest.
-cargo build --locked --release &
-release=$!
-scripts/lint.sh
-cargo build --locked --workspace --all-targets
-wait "$release"
+step lints tail lints &
+release_build &
+test_build
+wait
+# A build that has failed leaves nothing to test.
+has_passed release-build test-build || end_steps
 
-step "Tests"
-isolate 45m cargo nextest run --locked --workspace
-cargo test --locked --workspace --doc --quiet
-
-step "Reproducers"
-# Many are races, and were tuned on a release build.
-# Fewer run at once on fewer cores, and each still has its own time limit.
-isolate "$(($(nproc) >= 32 ? 60 : 60 * 32 / $(nproc)))m" tests/reproducers/run --only unlisted target/release/tarn
-
-step "Promises, under load and faults"
-checker=(target/debug/tarn-checker run --tarn target/debug/tarn)
 if (($(nproc) >= 16)); then
-    isolate 15m "${checker[@]}"
+    # The cases that mostly sleep share a few cores, on which nothing else runs.
+    mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
+    few=$((${#cores[@]} / 6))
+    on_cores "${cores[*]::few}" waiting_reproducers &
+    on_cores "${cores[*]:few}" rust_tests
+    wait
+    step busy-reproducers failed_cases reproducers busy
+    step checker broken_promises checker 15m
 else
+    rust_tests
+    waiting_reproducers
+    step busy-reproducers failed_cases reproducers busy
     # Side by side they would starve each other, which is not the fault that they are about.
     for scenario in calm kills zombie pauses cuts store damage readers variety flags handovers imports blackouts batches logs stalls fast-log runs tables history upgrades replacements; do
-        isolate 10m "${checker[@]}" --mounts 4 "$scenario"
+        step "checker-$scenario" broken_promises checker 10m --mounts 4 "$scenario"
     done
 fi
-
-step "All passed"
+end_steps
