@@ -58,11 +58,12 @@ echo "$AWS_ENDPOINT_URL"
 heading "Importing a sample workspace, and mounting it three times"
 tarn-bench workspace --size small .state/source
 show "tarn create $volume --from .state/source"
+# The last flag lets the demo run in a container, and before Linux 6.18.
 for name in editor builder tester; do
     mkdir "$name"
     mounted+=("$name")
     show "tarn mount $volume $name --cache-dir .state/$name --pid-file .state/$name.pid" \
-        --log-file .state/tarn.log
+        --log-file .state/tarn.log --best-effort
 done
 
 heading "Each mount is a process with its own cache, and sees the others' work at once"

@@ -57,6 +57,8 @@ pub struct Options {
     pub rejoin: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub id_mapped: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub best_effort: bool,
 }
 
 /// Those that name the machine's files and addresses, or spend its resources.

@@ -28,12 +28,13 @@ pub(crate) fn options(capability: &VolumeCapability) -> Result<Options, Status> 
             "frugal" => options.frugal = true,
             "rejoin" => options.rejoin = true,
             "id-mapped" => options.id_mapped = true,
+            "best-effort" => options.best_effort = true,
             "rw" | "nosuid" | "nodev" | "noatime" => {}
             _ => {
                 // The specification counts an option's value as a secret.
                 let name = flag.split('=').next().unwrap_or_default();
                 return Err(Status::invalid_argument(format!(
-                    "the mount option {name:?} is not one of ro, async-close, frugal, rejoin and id-mapped"
+                    "the mount option {name:?} is not one of ro, async-close, frugal, rejoin, id-mapped and best-effort"
                 )));
             }
         }

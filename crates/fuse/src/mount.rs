@@ -127,7 +127,13 @@ impl Mount {
         let adapter = Adapter::new(Arc::new(cache), mappable);
         let mut inherited = adapter.inherit()?;
         let abandoned = std::mem::take(&mut inherited.abandoned);
-        let dispatcher = Arc::new(Dispatcher::new(adapter, entry.clone(), device, inherited)?);
+        let dispatcher = Arc::new(Dispatcher::new(
+            adapter,
+            entry.clone(),
+            device,
+            inherited,
+            options.is_strict(),
+        )?);
         dispatcher.report_releases();
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.

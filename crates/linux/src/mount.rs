@@ -2,6 +2,7 @@
 
 mod connection;
 mod place;
+mod requirements;
 
 use std::fs::File;
 use std::io;
@@ -11,6 +12,8 @@ use std::sync::Arc;
 
 pub use self::connection::MountOptions;
 pub use self::place::Place;
+pub use self::requirements::Lack;
+use self::requirements::lack_for_inspecting;
 use crate::bequest::Deposit;
 use crate::mount_lock::MountLock;
 use crate::mount_table::{MountEntry, Unmount};
@@ -36,6 +39,11 @@ pub struct Attachment {
 impl Attachment {
     /// Mounts on `directory`, whose [`MountLock`] the caller holds. It also returns the connection.
     pub fn new(directory: &Path, options: &MountOptions) -> io::Result<(Self, File)> {
+        if options.is_strict()
+            && let Some(lack) = lack_for_inspecting()?
+        {
+            return Err(io::Error::other(lack));
+        }
         let device = connection::open(directory, options)?;
         let entry = MountEntry::at(directory)?
             .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
@@ -72,11 +80,7 @@ impl Attachment {
     pub fn post_sentinel(&self, options: &MountOptions) -> io::Result<Sentinel> {
         let mut sentinel = Sentinel::new(!options.is_snapshot)?;
         if let Err(error) = sentinel.post(&self.entry, self.notifier.device(), Deposit::new()?) {
-            tracing::warn!(
-                %error,
-                "there is no sentinel, so if this daemon is paused or killed, mappings may show old bytes \
-                 and its mount may need `tarn umount`"
-            );
+            options.do_without(Lack::Sentinel(error))?;
         }
         Ok(sentinel)
     }

@@ -125,6 +125,7 @@ pub(crate) fn play(
         let mut mount_flags = vec!["--listen".into(), format!("{}:0", network::address(node))];
         let flags = if node < writers { scenario.writer_flags } else { scenario.reader_flags };
         mount_flags.extend(flags[node as usize % flags.len()].split_whitespace().map(String::from));
+        mount_flags.extend(scenario.untraced.then(|| "--best-effort".into()));
         let machine = Machine { node, launcher, mount_flags, ..surveyor.clone() };
         nodes.push(Node {
             machine,

@@ -12,7 +12,7 @@ use rustix::thread::{
 /// kernel then gives it 0 as the id of every caller, and those may only read.
 pub fn in_container(mount: &mut Command) -> &mut Command {
     // SAFETY: it makes one system call, which leaves the file table alone.
-    unsafe { mount.pre_exec(|| Ok(unshare_unsafe(UnshareFlags::NEWPID)?)) }
+    unsafe { best_effort(mount).pre_exec(|| Ok(unshare_unsafe(UnshareFlags::NEWPID)?)) }
 }
 
 /// Keeps the daemon from reading its callers' calls, memory and descriptors, as Yama does to one
@@ -20,7 +20,7 @@ pub fn in_container(mount: &mut Command) -> &mut Command {
 pub fn without_tracing(mount: &mut Command) -> &mut Command {
     let give_up = || Ok(remove_capability_from_bounding_set(CapabilitySet::SYS_PTRACE)?);
     // SAFETY: it makes one system call.
-    unsafe { mount.pre_exec(give_up) }
+    unsafe { best_effort(mount).pre_exec(give_up) }
 }
 
 /// Keeps the daemon from opening a directory by its number.
@@ -48,5 +48,10 @@ pub fn unprivileged(mount: &mut Command) -> &mut Command {
         }
     };
     // SAFETY: it makes one system call.
-    unsafe { without_handles(mount).pre_exec(refuse) }
+    unsafe { without_handles(best_effort(mount)).pre_exec(refuse) }
+}
+
+fn best_effort(mount: &mut Command) -> &mut Command {
+    const FLAG: &str = "--best-effort";
+    if mount.get_args().any(|it| it == FLAG) { mount } else { mount.arg(FLAG) }
 }

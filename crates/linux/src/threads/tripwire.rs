@@ -1,12 +1,13 @@
 //! Whether a thread has come back from its system call, even after that thread has ended.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use perf_event::events::Breakpoint;
 use perf_event::{Builder, Counter};
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use rustix::process::{Pid, WaitId, WaitIdOptions, getpid, waitid};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -22,6 +23,17 @@ enum Kind {
 }
 
 impl Tripwire {
+    /// Whether this process may make the system call for at least one kind.
+    pub fn can_be_laid() -> bool {
+        // No process is its own tracee, so only a filter gives another error.
+        let may_trace = !ptrace(libc::PTRACE_INTERRUPT as _, getpid())
+            && io::Error::last_os_error().raw_os_error() == Some(libc::ESRCH);
+        may_trace
+            || Builder::new(Breakpoint::execute(Self::can_be_laid as *const () as u64))
+                .build()
+                .is_ok()
+    }
+
     /// Lays one for `thread`, which must be waiting for our reply. This can block. It uses one of the processor's
     /// breakpoints, which neither stops the thread nor changes its memory.
     ///

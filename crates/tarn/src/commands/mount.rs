@@ -25,7 +25,7 @@ use tarn_api::{Agent, MountRequest, RootOptions};
 use tarn_estate::Estate;
 use tarn_format::{Head, tagged};
 use tarn_fs::{Filesystem, Options};
-use tarn_fuse::{Bequest, Deposit, Mount, MountOptions};
+use tarn_fuse::{Bequest, Deposit, Lack, Mount, MountOptions};
 use tarn_s3::{S3Config, VolumeUrl};
 use tarn_store::{Store, StoreError};
 use tarn_system::TlsNetwork;
@@ -123,6 +123,12 @@ pub(crate) struct Args {
     /// Allow id-mapped mounts to be made of this one, which takes Linux 6.15
     #[arg(long)]
     id_mapped: bool,
+    // Gains a mount for writing without root, in a plain container, or before Linux 6.18. It is off because a killed
+    // write can then be torn, and `sync` can return with nothing saved. Turn it on only where the mount is otherwise
+    // refused. See `journal/best-effort-mounts.md`.
+    /// Mount even without root or Linux 6.18; a killed write may then be torn, and sync() save nothing
+    #[arg(long)]
+    best_effort: bool,
     // Gains figures to alert on; neither gain nor cost was measured. It is off because the port has
     // no authentication, and each mount needs its own. Turn it on where Prometheus collects, at an
     // address that tenants cannot reach. No journal entry covers it; see `docs/operations.md`.
@@ -142,7 +148,13 @@ impl Args {
     fn mount_options(&self, volume: &Volume) -> MountOptions {
         let (source, is_snapshot) = (volume.url.clone(), volume.is_snapshot);
         let (read_only, allows_id_maps) = (self.read_only || is_snapshot, self.id_mapped);
-        MountOptions { source, read_only, is_snapshot, allows_id_maps }
+        MountOptions {
+            source,
+            read_only,
+            is_snapshot,
+            allows_id_maps,
+            is_best_effort: self.best_effort,
+        }
     }
 
     fn cache_bytes(&self) -> u64 {
@@ -152,7 +164,9 @@ impl Args {
 
 /// The same mount, for the agent to make.
 fn request(args: &Args) -> Result<MountRequest, Failure> {
-    let Args { read_only, async_close, frugal, rejoin, id_mapped, metrics_listen, .. } = *args;
+    let Args {
+        read_only, async_close, frugal, rejoin, id_mapped, best_effort, metrics_listen, ..
+    } = *args;
     let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
     let mut variables = S3Config::from_env().into_variables();
     variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));
@@ -160,7 +174,14 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
         url: args.url.to_string(),
         directory: mount_point::for_agent(&args.dir)?,
         variables,
-        options: tarn_api::Options { read_only, async_close, frugal, rejoin, id_mapped },
+        options: tarn_api::Options {
+            read_only,
+            async_close,
+            frugal,
+            rejoin,
+            id_mapped,
+            best_effort,
+        },
         root_options: RootOptions {
             cache_dir: absolute(&args.cache_dir)?,
             cache_size: args.cache_size.map(|size| size.0),
@@ -395,9 +416,15 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
     env::set_current_dir("/")?;
 
     let mount = Mount::attach(&directory, options, twins).map_err(|error| {
-        Failure::at(&directory, error).hint(
-            "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",
-        )
+        match Lack::behind(&error) {
+            Some(lack) => Failure::new(lack.to_string()).hint(
+                "Mount as root on the host, with Linux 6.18 or later. Or pass --read-only, or --best-effort, \
+                 with which a killed write may be torn and only fsync and close are sure to save.",
+            ),
+            None => Failure::at(&directory, error).hint(
+                "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",
+            ),
+        }
     })?;
     let control = Control::listen(mount.place())?;
     drop(lock);

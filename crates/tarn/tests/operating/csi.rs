@@ -212,7 +212,7 @@ fn bad_requests_are_refused_and_no_name_leaves_the_prefix() {
         assert_code(driver.create(request), Code::InvalidArgument);
     }
     assert_eq!(succeed(driver.testbed.tarn().args(["list", "s3://bucket/claims"])), "");
-    assert!(driver.validate(VOLUME, shared(&["id-mapped"])).unwrap());
+    assert!(driver.validate(VOLUME, shared(&["id-mapped", "best-effort"])).unwrap());
     assert!(!driver.validate(VOLUME, shared(&["suid"])).unwrap());
 
     for name in ["../volume", "a/b", "a@b", "--help", "2027-01-01", &"long".repeat(32)] {

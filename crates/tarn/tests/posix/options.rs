@@ -54,7 +54,7 @@ fn an_ordinary_user_mounts_through_fusermount3() {
         mount -t tmpfs home /home; cd /home; chown nobody .
         cp "$0" tarn
         setpriv --reuid nobody --regid nogroup --clear-groups env HOME=/home bash -euc "
-            mkdir tree; ./tarn mount $1 tree --listen 127.0.0.1:0
+            mkdir tree; ./tarn mount $1 tree --listen 127.0.0.1:0 --best-effort
             trap './tarn umount tree' EXIT
             cat tree/open/greeting; echo hello root > tree/open/reply
             test -s .local/state/tarn.log"
