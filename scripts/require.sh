@@ -35,6 +35,7 @@ require_for_tests() {
     require cc:build-essential make:make fusermount3:fuse3 unshare:util-linux \
         git:git npm:npm rsync:rsync sqlite3:sqlite3 /usr/share/doc/python3-venv:python3-venv \
         /usr/sbin/ip:iproute2 /usr/sbin/nft:nftables curl:curl /usr/share/doc/libfaketime:libfaketime \
-        inotifywait:inotify-tools watchman:watchman python3:python3 valgrind:valgrind /usr/include/lmdb.h:liblmdb-dev
+        inotifywait:inotify-tools watchman:watchman python3:python3 valgrind:valgrind /usr/include/lmdb.h:liblmdb-dev \
+        runsc:runsc
     require_crate cargo-nextest@0.9.143
 }

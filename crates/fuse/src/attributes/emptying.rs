@@ -18,12 +18,12 @@ impl InodeAttributes {
     ) -> Result<(Stat, ReplyMark)> {
         let (file, thread) = (self.files.get(handle)?, caller.thread);
         let mut closing = *file.closing.lock();
-        if closing != Closing::Expected {
+        if matches!(closing, Closing::InDoubt | Closing::Unexpected) {
             // A ring leaves such an open to a worker, which the OPEN did not show.
             closing = Closing::at_open(thread, thread.waiting_call().await, false);
             *file.closing.lock() = closing;
         }
-        let is_unattended = closing.may_open_directly(self.cache.looks(), thread).await;
+        let is_unattended = closing.may_never_come(self.cache.looks(), thread).await;
         let lost = set_id::drop_known_bits(&self.cache, caller, file.ino, drops_privileges).await?;
         let turn = file.write_calls.while_locked().await;
         self.filesystem.commits.commit_before_emptying(file.ino).await?;

@@ -1,4 +1,5 @@
-//! Whether a close will follow a handle's changes. None follows those through one of io_uring's direct descriptors.
+//! Whether a close will follow a handle's changes. None follows those through one of io_uring's direct descriptors,
+//! or those of a program in a sandbox that keeps its descriptors.
 
 use std::sync::atomic::Ordering;
 
@@ -15,6 +16,8 @@ pub(crate) enum Closing {
     /// io_uring has opened it, or a descriptor has been closed, so that only a ring may have it.
     InDoubt,
     Unexpected,
+    /// A sandbox has opened it for a program. The closes that come are the sandbox's own, and say nothing of that program's.
+    Withheld,
 }
 
 impl Closing {
@@ -34,16 +37,23 @@ impl Closing {
         if thread.is_kernel_worker() == Some(true) { Self::Unexpected } else { Self::Expected }
     }
 
-    /// Whether the open that `opener` is waiting for may give a direct descriptor. No OPEN says, but only a ring
-    /// that has a table for those can.
-    pub(crate) async fn may_open_directly(self, looks: &Looks, opener: Thread) -> bool {
+    /// Whether no close may follow the open that `opener` is waiting for. No OPEN says that it gives a direct
+    /// descriptor, but only a ring that has a table for those can.
+    pub(crate) async fn may_never_come(self, looks: &Looks, opener: Thread) -> bool {
         match self {
             Self::Expected => false,
             Self::InDoubt => {
                 looks.at(opener, move || Some(opener.has_only_plain_rings())).await != Some(true)
             }
-            Self::Unexpected => true,
+            Self::Unexpected | Self::Withheld => true,
         }
+    }
+}
+
+impl OpenFile {
+    /// Whether each of its changes must be saved as its program's close would save it.
+    pub(crate) fn is_in_sandbox(&self) -> bool {
+        *self.closing.lock() == Closing::Withheld
     }
 }
 
@@ -100,5 +110,5 @@ pub(crate) async fn has_no_descriptor(
         };
         *file.closing.lock() = closing;
     }
-    closing == Closing::Unexpected
+    matches!(closing, Closing::Unexpected | Closing::Withheld)
 }

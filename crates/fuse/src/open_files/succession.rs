@@ -35,6 +35,7 @@ pub(crate) struct FileRecord {
     #[n(13)] writer: Option<u32>,
     #[n(14)] lmdb_version: Option<u64>,
     #[n(15)] is_lmdb_lock_file: Option<bool>,
+    #[n(16)] is_in_sandbox: Option<bool>,
 }
 
 impl FileRecord {
@@ -64,6 +65,7 @@ impl OpenFiles {
             is_synchronous,
             is_polled_by_ring,
             opened_by,
+            closing,
             // They are about staged writes, which are committed first or else fail this handle.
             left_open: _,
             is_commit_due: _,
@@ -79,7 +81,6 @@ impl OpenFiles {
             unfinished_unlocks: _,
             // An heir starts them from the value that trusts least.
             has_read_start: _,
-            closing: _,
             open_since: _,
             opened_after: _,
         } = file;
@@ -100,6 +101,7 @@ impl OpenFiles {
             lock_owners: owners.keys().copied().collect(),
             lmdb_version: lmdb_version.get().copied(),
             is_lmdb_lock_file: Some(is_lmdb_lock_file.load(Relaxed)),
+            is_in_sandbox: Some(*closing.lock() == Closing::Withheld),
             named_after: *named_after,
             has_read_header: has_read_header.load(Relaxed),
             is_locked_as_database: is_locked_as_database.load(Relaxed),
@@ -164,7 +166,10 @@ impl OpenFiles {
             is_polled_by_ring: record.is_polled_by_ring.unwrap_or_default().into(),
             named_after: record.named_after,
             is_synchronous: record.is_synchronous,
-            closing: Closing::InDoubt.into(),
+            closing: match record.is_in_sandbox {
+                Some(true) => Closing::Withheld.into(),
+                _ => Closing::InDoubt.into(),
+            },
             opened_by: record.opening.map(Thread),
             ..OpenFile::new(ino, access, holders, nodes.open(ino, access), self.open(ino, access))
         });

@@ -1,6 +1,6 @@
-"""Where the daemon can have no loop device, `syncfs` and `sync` return without saving a file that is still open. A crash then loses its writes.
+"""On a best-effort mount that has no loop device, `syncfs` and `sync` return without saving a file that is still open. A crash then loses its writes.
 
-Cause: the kernel passes them on only for a mount of a block device, or if it offers `FUSE_HAS_SYNCFS`, which Linux 7.3 does not (journal/syncfs.md).
+Cause: the kernel passes them on only for a mount of a block device (journal/syncfs.md).
 """
 import ctypes
 import os

@@ -11,9 +11,9 @@ def run(rig):
     rig.start(latency="5")
     a, b, program, size = rig.mount("a"), rig.mount("b"), rig.compile(WRITER), 32 * MIB
     for has_vectors in 0, 1:
-        for length, good in (size, size), (size, 3 * MIB), (2 * MIB, 2 * MIB):
+        for good in size, 3 * MIB:
             (a / "f").write_bytes(b"")
-            writer = subprocess.Popen([program, a / "f", *map(str, (has_vectors, length, good, size, size))])
+            writer = subprocess.Popen([program, a / "f", *map(str, (has_vectors, size, good, size, size))])
             while (a / "f").stat().st_size <= good and writer.poll() is None:
                 time.sleep(0.001)
             writer.kill(), writer.wait()

@@ -20,21 +20,20 @@ impl Writes {
         meaning: Meaning,
         calls_before: u64,
     ) -> Result<u32> {
-        let (piece, thread) = (meaning.piece, first.caller.thread);
-        let open_flags = first.open_flags & !libc::O_DSYNC;
-        let template = Write { data: Bytes::new().into(), open_flags, ..first };
+        let piece = meaning.piece;
+        let template = Write { data: Bytes::new().into(), ..first };
         let length = self.write_piece((handle, file), first, meaning).await?;
         let (mut end, mut is_whole) = (piece.bytes().end, !piece.may_have_sequel());
         while let Some(data) = file.write_calls.fetch_sequel().await {
             let next = Write { offset: end, data: data.into(), ..template };
-            let meaning = self.meaning_of((handle, file), &next).await;
+            let meaning = self.meaning_of((handle, file), &next, true).await;
             let piece = meaning.piece;
             if self.write_piece((handle, file), next, meaning).await.is_err() {
                 break;
             }
             (end, is_whole) = (piece.bytes().end, !piece.may_have_sequel());
         }
-        self.sync(handle, thread).await?;
+        self.save_change((handle, file), template.caller).await?;
         file.write_calls.note_saved(piece, calls_before, end, is_whole);
         Ok(length)
     }

@@ -7,14 +7,11 @@
 //! Only AIO's are believed about a call's length. A program may reuse a ring's entry as soon as it has
 //! been submitted, and a wrong length could have a finished call taken back.
 
-mod completions;
-
 use std::collections::HashMap;
 use std::ops::Range;
 
 use tarn_linux::threads::{Buffers, SystemCall, Thread, field};
 
-pub(crate) use self::completions::{NextEvent, Verdict};
 use super::{Intent, Placement, Sought, Source, length_of};
 
 /// Both kinds of description are this many 64-bit words long.
@@ -64,43 +61,40 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
             *descriptors.entry(number).or_insert_with(|| Opened::by(piece.thread, number))
         });
         let (placement, buffers) = (description.placement_of(piece, opened)?, description.buffers);
+        // A vector's length is not in its description.
+        if is_aio && length_of(piece.thread, buffers).is_some_and(|it| it < piece.bytes.end - piece.bytes.start) {
+            return None;
+        }
         let is_first = match placement {
             Placement::AtOffset => description.offset == Some(piece.bytes.start),
             Placement::AtEnd | Placement::Unknown => !piece.may_continue,
         };
-        let appends = placement == Placement::AtEnd;
-        let source = (is_aio && is_first).then_some(Source { appends, ..Source::new(buffers, call) });
+        let source = (is_aio && is_first).then_some(Source::new(buffers, call));
         let seems_to_go_on = placement == Placement::AtOffset
             && matches!((description.offset, buffers), (Some(start), Buffers::One { length, .. }) if start.saturating_add(length) > piece.bytes.end);
-        Some(Intent { placement, buffers: Some(buffers.count()), seems_to_go_on, call: None, source })
+        Some(Intent { placement, buffers: Some(buffers.count()), seems_to_go_on, source, ..Intent::default() })
     });
-    let either = |(one, other): (Source, Source)| {
-        if one.buffers == other.buffers {
-            return Some(one);
+    let length = |it: Source| length_of(piece.thread, it.buffers);
+    candidates.reduce(|one, other| {
+        let twins =
+            one.source.zip(other.source).filter(|(one, other)| one.buffers != other.buffers);
+        let are_unequal = twins.is_some_and(|(one, other)| length(one) != length(other));
+        Intent {
+            placement: if one.placement == other.placement {
+                one.placement
+            } else {
+                Placement::Unknown
+            },
+            buffers: one.buffers.max(other.buffers),
+            seems_to_go_on: one.seems_to_go_on && other.seems_to_go_on,
+            has_unequal_twins: one.has_unequal_twins || are_unequal,
+            call: None,
+            source: match twins {
+                Some(_) if are_unequal || descriptions.len() > TWINS_MAX => None,
+                Some((one, _)) => Some(Source { has_twins: true, ..one }),
+                None => other.source.and(one.source),
+            },
         }
-        if descriptions.len() > TWINS_MAX {
-            return None;
-        }
-        let length = |it: Source| length_of(piece.thread, it.buffers);
-        let order = length(one)?.cmp(&length(other)?);
-        let shorter = if order.is_le() { one } else { other };
-        Some(Source {
-            has_twins: true,
-            may_be_longer: one.may_be_longer || order.is_ne(),
-            appends: one.appends && other.appends,
-            ..shorter
-        })
-    };
-    candidates.reduce(|one, other| Intent {
-        placement: if one.placement == other.placement {
-            one.placement
-        } else {
-            Placement::Unknown
-        },
-        buffers: one.buffers.max(other.buffers),
-        seems_to_go_on: one.seems_to_go_on && other.seems_to_go_on,
-        call: None,
-        source: one.source.zip(other.source).and_then(either),
     })
 }
 
