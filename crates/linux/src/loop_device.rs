@@ -49,19 +49,21 @@ impl LoopDevice {
         Err(Errno::BUSY.into())
     }
 
-    /// Runs `work` on a thread from whose working directory the device's name leads to it.
+    /// Runs `work` on a thread from whose working directory the device's name leads to it. The outer error says that no
+    /// thread may have such a directory.
     pub(crate) fn while_named<T: Send>(
         &self,
         work: impl FnOnce() -> io::Result<T> + Send,
-    ) -> io::Result<T> {
+    ) -> io::Result<io::Result<T>> {
         let run = || {
             // SAFETY: the thread still shares our descriptors.
             unsafe { unshare_unsafe(UnshareFlags::FS) }?;
             rustix::process::fchdir(&self.nodes)?;
-            work()
+            Ok(work())
         };
-        thread::scope(|scope| {
-            thread::Builder::new().spawn_scoped(scope, run)?.join().expect("it does not panic")
+        thread::scope(|scope| match thread::Builder::new().spawn_scoped(scope, run) {
+            Ok(thread) => thread.join().expect("it does not panic"),
+            Err(error) => Ok(Err(io::Error::other(format!("cannot start a thread: {error}")))),
         })
     }
 }
