@@ -107,3 +107,13 @@ We have not run 1,000 mounts, or a machine with udev. The device is empty, so th
 
 **One wait has no bound.** A machine's `sync` waits for as long as a daemon is paused. The sentinel could answer SYNCFS only by reading every request before it, and could give those back only by RESEND, which also repeats
 those that the daemon has begun. The kernel's own timeout aborts the connection, and would do so for a long wait for a lock. `sync` has no way to fail, so a bound would also bring the false success back.
+
+## Which kernels pass it on
+
+Two things above were wrong.
+
+- **`FUSE_HAS_SYNCFS` is not bit 43.** That was its number in an early patch. Bit 43 became `FUSE_HAS_IO_URING_BUFPOOL`, and the patch that was applied for protocol 7.47 has bit 44. So we were asking for another feature, wherever it was offered.
+- **`fuseblk` has not always been enough.** The kernel's commit d3906d8f3cee, "fuse: enable FUSE_SYNCFS for all fuseblk servers", came with Linux 6.18. Before that a mount with a loop device saved nothing either, and its log did not say so.
+
+We could have asked for bit 44. But we found it in no released kernel, so it can move again and cannot be tested, and it needs much the same privilege as a loop device. So Tarn asks for no flag.
+A mount counts as hearing of `syncfs` only if it is a `fuseblk` one and the kernel speaks protocol 7.45, as 6.18 is the first to do. A vendor's older kernel that has the commit is taken not to, which costs only [a flag](best-effort-mounts.md).
