@@ -105,6 +105,8 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What becomes of a node that cannot follow?](ends-of-moved-directories.md) | It keeps its true name, and its watches are told by the replay. |
 | [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. **Partly replaced:** [the write token](write-token.md) now orders truncations. |
 | [Can `syncfs` be made to save?](syncfs.md) | Yes, by posing as a disk, where a loop device can be had. |
+| [What if a daemon cannot inspect its callers, or hear of `syncfs`?](best-effort-mounts.md) | It does not mount for writing, unless it is told to. |
+| [Should large writes through a queue be refused?](what-a-queue-hides.md) | Only AIO appends that cannot be told apart. The rest would break Node. |
 | [When is a log that stays open committed?](open-logs.md) | A second after an append, between two calls. |
 
 ## Running it

@@ -1,5 +1,7 @@
 # A killed append was torn from its first piece on, beside a longer or shorter one
 
+**Replaced:** such appends are now [refused](../what-a-queue-hides.md), and this fix and its first two tests are deleted.
+
 **Found by** going through what [the fix for equal lengths](killed-batch-of-aio-appends-is-torn.md) had left.
 
 **How it showed.** A program submitted appends of 32 and 48 MiB to Linux's AIO together, and was killed. The file kept 1 MiB.

@@ -3,7 +3,7 @@ kind: StorageClass
 metadata: {name: tarn}
 provisioner: csi.tarn
 allowVolumeExpansion: true
-# Pods with `hostUsers: false` need `id-mapped` here.
+# Pods with `hostUsers: false` need `id-mapped` here, and nodes before Linux 6.18 need `best-effort`.
 mountOptions: []
 parameters:
   # Each volume is made under this.
