@@ -1,5 +1,6 @@
 //! The main job: resume a paused workspace on cold mounts, and finish a round of work in it.
 
+mod activity;
 mod gated;
 mod round;
 mod saved;
@@ -9,11 +10,12 @@ use std::ops::Add;
 
 use anyhow::{Context, Result};
 
+use self::activity::Activity;
 pub(crate) use self::gated::{Agent, serve};
 pub(crate) use self::round::{Round, Worker};
 pub(crate) use self::saved::{Saved, Step};
 use self::session::{Session, Timings};
-use crate::figures::Column;
+use crate::figures::{Column, percentile};
 use crate::parallel;
 use crate::testbed::{Target, Testbed, Traffic, Volume};
 use crate::workspace::git;
@@ -56,10 +58,15 @@ pub(crate) struct Job {
     /// Pause after the cold round, without the warm one. A p99 then takes half as long to measure.
     #[arg(long)]
     cold_only: bool,
+    /// Also show when the workers finished each phase of the cold round, and what their tools waited for.
+    // It is off because its sampler takes about a core. See `journal/where-the-time-goes.md`.
+    #[arg(long)]
+    breakdown: bool,
 }
 
 impl Job {
-    pub(crate) const USUAL: Self = Self { drift: 20, archives: 1, cold_only: false };
+    pub(crate) const USUAL: Self =
+        Self { drift: 20, archives: 1, cold_only: false, breakdown: false };
 
     /// How many rounds the `session`th session plays. The first use of a volume always has both.
     fn rounds_in(self, session: usize) -> usize {
@@ -101,6 +108,9 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
                     let what = format!("{} on {mounts}, resume {n}", volume.target.name());
                     if let Some(timings) = session.run().context(what)? {
                         record(testbed, volume.target, mounts, &timings);
+                        if options.job.breakdown {
+                            record_breakdown(testbed, volume.target, mounts, &timings.cold);
+                        }
                     }
                     Ok(())
                 })?;
@@ -170,5 +180,21 @@ fn record_round(column: &Column, phases: &[session::Phase]) {
     column.add("total without link", "s", total(phases, "link"));
     if let Some(traffic) = phases.iter().filter_map(|phase| phase.traffic).reduce(Traffic::add) {
         traffic.report(column, "");
+    }
+}
+
+fn record_breakdown(testbed: &Testbed, target: Target, mounts: usize, phases: &[session::Phase]) {
+    for phase in phases {
+        let column = testbed.figures.column(&format!("{} on {mounts}", phase.name), target.name());
+        for (row, percent) in [("half done", 50), ("90% done", 90), ("all done", 100)] {
+            column.add(row, "s", percentile(&phase.finishes, percent));
+        }
+        column.add("the last worker", "", phase.last as f64);
+        column.add("the machine's processor time", "s", phase.cpu_seconds);
+        phase.traffic.inspect(|traffic| traffic.report(&column, ""));
+        for (activity, row) in Activity::ALL {
+            let count = phase.activities.iter().filter(|it| **it == activity).count();
+            column.add(row, "%", 100.0 * count as f64 / phase.activities.len().max(1) as f64);
+        }
     }
 }

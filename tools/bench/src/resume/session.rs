@@ -5,11 +5,13 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 
+use super::activity::{Activity, Sampler};
 use super::gated::Agent;
 use super::round::{Round, Step, Worker};
 use super::saved::Saved;
 use super::{Job, total};
 use crate::crew::Meeting;
+use crate::figures::percentile;
 use crate::parallel;
 use crate::process::machine_cpu_seconds;
 use crate::testbed::{Mount, Target, Testbed, Traffic, Volume};
@@ -41,6 +43,12 @@ pub(super) struct Phase {
     /// The whole machine's.
     pub(super) cpu_seconds: f64,
     pub(super) traffic: Option<Traffic>,
+    /// The seconds of each worker that had work, in ascending order.
+    pub(super) finishes: Vec<f64>,
+    /// Which worker finished last.
+    pub(super) last: usize,
+    /// What this host's tools were seen doing until 90% of those workers had finished.
+    pub(super) activities: Vec<Activity>,
 }
 
 impl Session<'_> {
@@ -63,7 +71,7 @@ impl Session<'_> {
         let rounds = (0..self.job.rounds_in(self.number)).map(round).collect::<Result<Vec<_>>>()?;
 
         clock.restart_count()?;
-        let ((mount, mut agent), mounting) = clock.time("mount", || {
+        let ((mount, mut agent), mounting) = clock.time("mount", true, || {
             let mount = self.testbed.mount_worker(self.volume, index)?;
             let is_gated = self.volume.target == Target::Run;
             let agent = is_gated.then(|| Agent::start(self.testbed, &mount.root)).transpose()?;
@@ -87,7 +95,7 @@ impl Session<'_> {
                         None => saved.step(name, &root).perform_in_batch(self.testbed),
                     }
                 };
-                Ok(clock.time(name, perform)?.1)
+                Ok(clock.time(name, round.has_work_in(name), perform)?.1)
             };
             Round::STEPS.iter().map(time).collect()
         };
@@ -108,12 +116,15 @@ impl Session<'_> {
         let cpu = cpu_when_warm.zip(mount.cpu_seconds()?).map(|(cold, both)| [cold, both - cold]);
 
         agent.map(Agent::finish).transpose()?;
-        clock.time("audit", || rounds.iter().rev().try_for_each(|round| round.audit(&root)))?;
-        clock.time("tidy", || rounds.iter().rev().try_for_each(|round| round.uninstall(&root)))?;
+        clock
+            .time("audit", true, || rounds.iter().rev().try_for_each(|round| round.audit(&root)))?;
+        clock.time("tidy", true, || {
+            rounds.iter().rev().try_for_each(|round| round.uninstall(&root))
+        })?;
         let mount_seconds = clock.meeting.gather(&mount.took.as_secs_f64())?;
         let cpu_seconds = clock.meeting.gather(&cpu)?.into_iter().flatten();
         let cpu_seconds = cpu_seconds.reduce(|sum, one| [sum[0] + one[0], sum[1] + one[1]]);
-        let ((), pause) = clock.time("pause", || mount.unmount())?;
+        let ((), pause) = clock.time("pause", true, || mount.unmount())?;
         Ok(Timings { cold, warm, pause, mount_seconds, cpu_seconds })
     }
 
@@ -149,19 +160,26 @@ impl Clock<'_> {
     fn time<T>(
         &mut self,
         name: &'static str,
+        has_work: bool,
         work: impl FnOnce() -> Result<T>,
     ) -> Result<(T, Phase)> {
         // The first barrier absorbs any untimed work. Nobody passes the second before worker 0 has
         // started its clock, however late that thread is scheduled.
         self.meeting.wait()?;
         let cpu_so_far = || if self.keeps_count { machine_cpu_seconds() } else { Ok(0.0) };
+        let sampler = (self.keeps_count && self.session.job.breakdown).then(Sampler::start);
         let (cpu_before, start) = (cpu_so_far()?, Instant::now());
         self.meeting.wait()?;
         let result = work().context(name)?;
-        self.meeting.wait()?;
+        let all = self.meeting.gather(&has_work.then(|| start.elapsed().as_secs_f64()))?;
         let seconds = start.elapsed().as_secs_f64();
         let cpu_seconds = cpu_so_far()? - cpu_before;
-        Ok((result, Phase { name, seconds, cpu_seconds, traffic: self.restart_count()? }))
+        let mut finishes = Vec::from_iter(all.iter().flatten().copied());
+        finishes.sort_by(f64::total_cmp);
+        let last = all.iter().position(|it| it.as_ref() == finishes.last()).unwrap_or(0);
+        let activities = sampler.map(|it| it.stop(percentile(&finishes, 90))).unwrap_or_default();
+        let traffic = self.restart_count()?;
+        Ok((result, Phase { name, seconds, cpu_seconds, traffic, finishes, last, activities }))
     }
 
     /// Returns the traffic since the last call, so that no request falls between two phases.
