@@ -14,7 +14,7 @@ Patching had made more bugs than it mended, so these remove causes first, and th
 | Aim | Start with | Then |
 | --- | --- | --- |
 | End whole classes of bugs | [The write token](write-token.md), [the second copy](second-copy.md) | [Unseen callers](unseen-callers.md), [the split of `fuse`](split-of-fuse.md), [the mirror](mirror.md), [what no daemon can mend](verdicts.md) |
-| Closes that do not wait | [`tarn run`](run.md) | Its [volume](run-volume.md), [network](run-network.md), [test](run-observer.md) and [speed](run-waits.md), and [`stat` without a request](stat-table.md) |
+| Closes that do not wait | [`tarn run`](run.md) | Its [volume](run-volume.md), [losses](runs-that-lose-work.md), [network](run-network.md), [test](run-observer.md) and [speed](run-waits.md), and [`stat` without a request](stat-table.md) |
 | A large fleet | [Dying workers](deaths.md), [silent idle mounts](dormancy.md) | [Busy volumes](fan-out.md), [large ones](large-volumes.md), [many forks](many-forks.md), [a cap on requests](request-cap.md) |
 | Running it as a platform | [Replacing a daemon](replacing-a-daemon.md) | [Two releases on one volume](tagged-format.md), [the agent](agent.md) |
 | Looking after data | [History](history.md) | [Remembered encryption](remembered-encryption.md) |

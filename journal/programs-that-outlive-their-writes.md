@@ -4,6 +4,8 @@ On a disk, whatever loses unsynced writes also ends the programs that made them.
 PostgreSQL then [counted 1,130 of 10,000 committed rows](bugs/restart-makes-postgres-drop-committed-rows.md), and a vacuum lost the rest.
 Failing the descriptor that had written was not enough: its other processes have their own, and open more.
 
+## Who is refused
+
 Only the last two of these options were built. The others were rejected by reasoning.
 
 | Option | Why not |
@@ -12,21 +14,41 @@ Only the last two of these options were built. The others were rejected by reaso
 | Refuse opens for writing while such a descriptor is open. | The writer can exit, and nobody hears of that close. |
 | Refuse them until an fsync has reported the loss. | PostgreSQL opens a file for writing in order to sync it, so it would never recover. |
 | Fail everybody's reads until then. | SQLite reads its log in order to recover, and syncs nothing first. A program that starts after the loss is entitled to the state of a crash. |
-| Fail the reads of every program that was running at the loss. | A program that ships a log would get `EIO` for good, for writes that it never made. It needs no guess at who belongs to the writer, and made `restart-shows-a-told-worker-its-file-without-its-writes` hold. But 3 of 10 other cases then refused a bystander, and a worker that had started later was shown the file, though it shared the server's memory. |
-| **Fail the reads, seeks and `stat`s of the program that wrote.** | Chosen. |
+| Fail those of the program that wrote, of processes that had read its writes, and of those that share its memory. | It was built, and kept for a time. Each hunt found another kind of kin, and a worker that has only been told through a pipe is just like a bystander. |
+| **Fail those of everybody while a descriptor that lost writes is open, and then of every program that had started before its close.** | Chosen. It guesses at no kinship. A bystander, such as a program that ships a log, gets `EIO` for writes that it never made. |
 
-A program is here one `exec` and all that has been forked from it, since those may share its memory or have a copy. The kernel's flag `PF_FORKNOEXEC` shows that, to any user.
-It has been told once any fsync of the file has failed, or the writer's own `close`. The close must count, or a long-lived program could not open its SQLite database again.
+A forked process is as old as the `exec` whose memory it has a copy of, which the flag `PF_FORKNOEXEC` shows to any user. Otherwise PostgreSQL's next worker would pass for a new program.
+An orphan is as old as its own fork, or a database that puts itself in the background could never recover.
 
-Two more kinds of process are refused while that program runs, since they are seen to rely on its writes: those that have read the file while it had uncommitted writes, and those that map the same shared memory.
+The line is drawn at the close, and not at the loss. A close is a request that its program waits for, whereas a release is not, and a lapse has no moment that a daemon sees.
+The kernel dates processes in ticks of 10 ms, so that close is answered only in the next tick. A command that follows it is then surely later.
 
-No rule can do without such evidence while other programs are promised the last commit. In `lost_extensions.py` a program hears of the writes through a pipe and must then be shown the last commit, and a told worker does just the same.
+The refusal ends when any fsync of the file has failed, or the writer's own `close`, or when the file is written afresh. The close must count, or a long-lived program could not open its SQLite database again.
+A conflict after a short stall now counts as a kill does. Stores that a quota has refused do not: nothing that was staged has gone.
+
+## Which calls are refused
+
+| Call | What it gets, and why |
+| --- | --- |
+| `read`, `lseek`, `fstat` | `EIO`. |
+| An open for reading alone | `EIO`. `shutil.copyfile` empties its target before it reads, and its `sendfile` ends at the kernel's size with no request. `sync FILE` opens with `O_NONBLOCK`, which passes. |
+| `stat` by name | The size that the lost writes had given the file, as on a disk with a bad sector. A refusal [passes for a missing file, and lost data](bugs/refused-stat-has-a-saved-file-started-afresh.md), and the saved size is a wrong answer. The kernel is made to discard that reply, and still hands it to the caller. |
+
+For that size, each write that extends a file updates one entry of the estate. Its cost has not been measured.
+
+A copy that follows a refused rename may be a new program, as in `mv a b || cp a b`, or on another mount. So the target cannot be opened for writing while anybody reads the source.
+The earlier rule followed the one process that had been refused. It missed `cp`, and barred that process for good.
+
+## A large read
+
+The kernel turns an error in a later piece of a `read` into a short count, so no daemon can fail such a call. One that cannot keep its commit therefore ends short, and the read that carries on from there gives `EIO`.
+Our first try remembered the thread. Its own test read on from another thread, as Node does, and was given the mixed bytes. It now goes by the handle.
+
+## What this does not reach
+
+- `sendfile` and its like [beyond the committed size](bugs/restart-ends-a-copy-of-lost-writes-as-if-complete.md), through a descriptor that was open already or can write. The kernel has one size for all programs, and a new one is owed the committed size.
+- A mapping of pages that a new program has read in since.
+- A new program that is told of the writes, such as the `cp` in `job > a && cp a b`. [A run](runs-that-lose-work.md) ends first.
+- Changes that a lapse has lost after their commit, once their descriptors are closed. `tarn rejoin` lists those.
+
 The way out would be to lose no write at a kill, by keeping staged bytes in the estate. That has not been built, and would not help a lapse.
-
-What this does not reach:
-
-- Processes of another `exec` that share only messages with the writer, or have outlived it. Their next fsync fails, as before.
-- An orphan, if the daemon may not see where its stack begins.
-- A `stat` by name, whose refusal [lost data and was withdrawn](bugs/refused-stat-has-a-saved-file-started-afresh.md). Nor `fstat`, if the daemon cannot inspect the call.
-- `sendfile` and its like [beyond the committed size](bugs/restart-ends-a-copy-of-lost-writes-as-if-complete.md), once the file has been looked up.
-- A mapping of pages that another program has read in since.

@@ -10,6 +10,6 @@
 
 **Cost.** A member that has been told through another descriptor has its run ended as it lets go of the first.
 
-**Undone.** A tester showed that [this fix lost data](ended-run-empties-a-file-that-it-was-rewriting.md), so the bug is open.
+**Undone.** A tester showed that [this fix lost data](ended-run-empties-a-file-that-it-was-rewriting.md). [A later rule](../runs-that-lose-work.md) has ended the bug.
 
 **Test.** `outsiders-syncfs-lets-a-run-tell-of-lost-work`.

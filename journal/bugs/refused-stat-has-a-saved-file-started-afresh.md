@@ -12,6 +12,6 @@ To refuse only a truncation was rejected, since the program can also rename over
 
 **Fix: that refusal is withdrawn.** A `stat` by name is answered, as f13bc70f answers it. Reads, seeks and `fstat` still fail, and nobody takes those for a missing file.
 
-**Cost.** [An old wrong answer](restart-shows-a-server-its-old-size-by-name.md) is back. It is the lesser bug, since it destroys nothing that was confirmed.
+**Cost.** [An old wrong answer](restart-shows-a-server-its-old-size-by-name.md) came back, as the lesser bug, until that `stat` was [given the written size](../programs-that-outlive-their-writes.md#which-calls-are-refused).
 
 **Tests.** `refused-stat-has-a-saved-file-started-afresh`, `refused-stat-hides-a-hot-journal` and `refused-stat-lets-a-background-job-start-a-file-afresh`.

@@ -10,6 +10,6 @@
 
 **Cost.** A child's exit can end the run before the writer has been told, and has said so. The status would have been 125 anyway.
 
-**Undone.** A tester showed that [this fix lost data](ended-run-empties-a-file-that-it-was-rewriting.md), so the bug is open.
+**Undone.** A tester showed that [this fix lost data](ended-run-empties-a-file-that-it-was-rewriting.md). [A later rule](../runs-that-lose-work.md) has ended the bug.
 
 **Test.** `run-tells-of-lost-work-whose-file-is-still-open`.

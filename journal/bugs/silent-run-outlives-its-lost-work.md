@@ -10,6 +10,6 @@
 
 **Cost.** Once a mount has had such a loss, each change beside a run looks at its caller once more.
 
-**Undone.** A tester showed that [this fix lost data](ended-run-empties-a-file-that-it-was-rewriting.md), so the bug is open.
+**Undone.** A tester showed that [this fix lost data](ended-run-empties-a-file-that-it-was-rewriting.md). [A later rule](../runs-that-lose-work.md) has ended the bug.
 
 **Test.** `silent-run-outlives-its-lost-work`.

@@ -15,7 +15,9 @@ def forked(work):
     return child
 
 def look(*descriptors):
-    descriptors += os.open("table", os.O_RDONLY),
+    for access in os.O_RDONLY, os.O_RDONLY | os.O_NONBLOCK, os.O_RDWR:
+        with contextlib.suppress(OSError):
+            descriptors += os.open("table", access),
     ways = [lambda it: os.lseek(it, 0, os.SEEK_END), lambda it: os.lseek(it, 0, os.SEEK_HOLE), lambda it: len(os.pread(it, 99, 0)),
             lambda it: os.fstat(it).st_size]
     sizes = set()
@@ -25,13 +27,8 @@ def look(*descriptors):
                 sizes.add(way(descriptor))
             except OSError:
                 pass
-    # Unless it is asked for, the size by name counts only where another way gives one. Then it must not fail.
-    if sizes:
-        sizes.add(os.stat("table").st_size)
-    elif "by-name" in sys.argv:
-        with contextlib.suppress(OSError):
-            sizes.add(os.stat("table").st_size)
-    print(sorted(sizes), flush=True)
+    # This must not fail, which would pass for a missing file.
+    print(sorted(sizes), os.stat("table").st_size, flush=True)
 
 def work():
     own = os.open("table", os.O_RDWR)
@@ -48,34 +45,37 @@ while True:
 """
 
 
-def check(rig, point, lose_writes, *flags):
+def check(rig, point, lose_writes):
     (point / "table").write_bytes(b"saved")
-    server = subprocess.Popen([sys.executable, "-c", SERVER, *flags], cwd=point, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    server = subprocess.Popen([sys.executable, "-c", SERVER], cwd=point, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 
-    def expect(sizes, who):
+    def expect(sizes, by_name, who):
         server.stdin.write(b"\n")
         seen = server.stdout.readline().decode().strip()
-        rig.expect(seen == str(sizes), f"of 14 bytes, 5 were saved, and {who} saw the sizes {seen}")
+        rig.expect(seen == f"{sizes} {by_name}", f"of 14 bytes, 5 were saved, and {who} saw these sizes, and then by name: {seen}")
 
-    assert server.stdout.readline() == b"[14]\n"
+    assert server.stdout.readline() == b"[14] 14\n"
     lose_writes()
-    rig.expect((point / "table").read_bytes() == b"saved", "another program does not see the saved bytes")
-    expect([], "their writer")
-    expect([], "a new worker, after the writer's exit,")
+    rig.expect(start_looker(point)() == "EIO", "a new program was shown the file while its writer had it open")
+    expect([], 14, "their writer")
+    expect([], 14, "a new worker, after the writer's exit,")
+    rig.expect(start_looker(point)() == "saved", "a new program does not see the saved bytes")
+    size = subprocess.run(["stat", "--format", "%s", point / "table"], check=True, capture_output=True).stdout
+    rig.expect(size == b"5\n", f"a new program saw the size {size}")
     rig.tarn("upgrade", point, check=True)
-    expect([], "a new worker, after an upgrade,")
+    expect([], 14, "a new worker, after an upgrade,")
     rig.expect(subprocess.run(["sync", point / "table"], check=False).returncode != 0, "no fsync has told of the loss")
-    expect([5], "a new worker, after an fsync had failed,")
+    expect([5], 5, "a new worker, after an fsync had failed,")
 
 
-def check_lapse(rig, *flags):
+def check_lapse(rig):
     def lapse():
         rig.pause("a"), time.sleep(34), rig.resume("a")
         rig.tarn("rejoin", rig.home / "a", check=True)
 
     rig.start(latency="2")
     rig.mount("b")
-    check(rig, rig.mount("a"), lapse, *flags)
+    check(rig, rig.mount("a"), lapse)
 
 
 LOOKER = """
@@ -115,3 +115,8 @@ def kill_daemon(rig):
     os.kill(rig.pids["a"], signal.SIGKILL)
     while rig.alive("a"):
         time.sleep(0.01)
+
+
+def saved_bytes(path):
+    """What a new program reads. This one has outlived the file's lost writes, and is refused."""
+    return subprocess.run(["cat", path], check=True, stdout=subprocess.PIPE).stdout

@@ -68,12 +68,12 @@ pub enum Section {
     Told = 29,
     /// What its owner has given up and is still locked, by the inode and the owner.
     GivenUp = 30,
-    /// Who has closed a handle that has lost writes, by the inode and the handle.
-    Losers = 31,
     /// The last lookups of a thread that found a file, by that thread.
     Sighting = 32,
-    /// A process that has read uncommitted writes of others, by the inode and the process.
-    Witness = 37,
+    /// When a handle whose writes were not saved was last closed, or that its writer has heard, by the inode and the handle.
+    FailedClose = 35,
+    /// The size that uncommitted writes have given a file, by its inode.
+    WrittenSize = 36,
     /// The request that one of the latest inodes was made for, by that inode.
     Making = 38,
     /// Whether a file that has lost writes has been written afresh, by its inode.

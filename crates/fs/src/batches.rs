@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::{Mutex, RwLock};
 use tarn_coordination::Spell;
 use tarn_estate::{Id, Section};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::context::Context;
@@ -74,9 +75,19 @@ struct Batch {
     /// mapping are refused, the kernel fails the close by itself, and this mount never hears of it.
     opened: BTreeSet<Handle>,
     has_lost_writes: bool,
-    /// Whether a member has let go of lost writes without hearing of that, as by an exit.
+    /// Whether a member has let go of lost writes without hearing of that, as by an exit. That ends a run.
     has_untold_loss: bool,
     _slot: Option<Slot>,
+}
+
+impl Batch {
+    fn answers_for(&self, handle: Handle) -> bool {
+        self.unreleased.contains(&handle) || self.opened.contains(&handle)
+    }
+
+    fn is_ended_run(&self) -> bool {
+        self.has_untold_loss && self.spell.is_some()
+    }
 }
 
 /// The commands that are running under `tarn batch` or `tarn run`.
@@ -88,13 +99,15 @@ pub struct Batches {
     gated: RwLock<BTreeMap<BatchTag, (Handle, Spell)>>,
     /// How many those are. It spares a mount with no run the lock.
     gated_count: AtomicUsize,
+    /// How many runs an untold loss has ended, which spares the lock too.
+    ended_count: watch::Sender<usize>,
     shares: Shares,
 }
 
 impl Batches {
     pub(crate) fn new(context: Arc<Context>) -> Self {
-        let (running, gated, gated_count, shares) = Default::default();
-        Self { context, running, gated, gated_count, shares }
+        let (running, gated, gated_count, ended_count, shares) = Default::default();
+        Self { context, running, gated, gated_count, ended_count, shares }
     }
 
     /// Begins a batch, which lasts until it is ended or `directory` is released. `outer` is the batch that its `maker` is in.
@@ -189,19 +202,63 @@ impl Batches {
         self.running.lock().get(&run).is_some_and(|it| it.has_untold_loss)
     }
 
-    /// Fails the later barriers of the runs that answer for `handle`, which is being released with a loss that no call has reported.
+    /// Ends the runs that answer for `handle`, which has been let go of with a loss that no call has reported.
     pub fn note_untold_loss(&self, handle: Handle) {
-        for (directory, batch) in &mut *self.running.lock() {
-            if batch.unreleased.contains(&handle) || batch.opened.contains(&handle) {
+        let mut batches = self.running.lock();
+        for (directory, batch) in &mut *batches {
+            if batch.answers_for(handle) {
                 batch.has_untold_loss = true;
                 self.record(*directory, batch);
             }
         }
+        self.count_ended(&batches);
     }
 
-    /// Fails as soon as [`Self::barrier`] would, unless that is for an untold loss. It may be dropped.
+    fn count_ended(&self, batches: &BTreeMap<Handle, Batch>) {
+        let count = batches.values().filter(|it| it.is_ended_run()).count();
+        self.ended_count.send_if_modified(|earlier| std::mem::replace(earlier, count) != count);
+    }
+
+    /// Whether a process is in a run that an untold loss has ended. `tag` is called only while there is such a run.
+    pub fn has_ended_for(&self, tag: impl FnOnce() -> Option<BatchTag>) -> bool {
+        let mut has_ended = false;
+        if let Some(tag) = self.has_ended_run().then(tag).flatten() {
+            self.for_each_around(tag, |_, batch| has_ended |= batch.is_ended_run());
+        }
+        has_ended
+    }
+
+    fn has_ended_run(&self) -> bool {
+        self.has_run() && *self.ended_count.borrow() > 0
+    }
+
+    /// The handles that have been opened for writing in any such run that answers for `handle`, or whose member is closing it.
+    pub fn ended_beside(
+        &self,
+        handle: Handle,
+        closer: impl FnOnce() -> Option<BatchTag>,
+    ) -> Vec<Handle> {
+        if !self.has_ended_run() {
+            return Vec::new();
+        }
+        let (is_member, batches) = (self.has_ended_for(closer), self.running.lock());
+        let ended = batches
+            .values()
+            .filter(|it| it.is_ended_run() && (is_member || it.answers_for(handle)));
+        ended.flat_map(|it| &it.opened).copied().collect()
+    }
+
+    /// The handles, open for writing, that members of `run` have closed and the kernel has not released.
+    pub fn unreleased(&self, run: Handle) -> Vec<Handle> {
+        self.running.lock().get(&run).into_iter().flat_map(|it| &it.unreleased).copied().collect()
+    }
+
+    /// Fails as soon as [`Self::barrier`] would. It may be dropped.
     pub async fn await_failure(&self, run: Handle) -> Result<()> {
-        self.context.mount.outlast(self.spell_of(run)?).await;
+        let (spell, mut ended) = (self.spell_of(run)?, self.ended_count.subscribe());
+        let untold_loss =
+            async { while !self.has_untold_loss(run) && ended.changed().await.is_ok() {} };
+        tokio::select! { biased; () = self.context.mount.outlast(spell) => {}, () = untold_loss => {} }
         Err(Errno(libc::EIO))
     }
 
@@ -312,6 +369,7 @@ impl Batches {
         let ended = batches.remove(&handle).inspect(|batch| self.record_end(handle, batch));
         if let Some(Batch { tag: Some(ended), outer, .. }) = ended {
             self.unnest(&mut batches, ended, outer);
+            self.count_ended(&batches);
             self.change_gated(|gated| {
                 gated.retain(|tag, (run, _)| *tag != ended && *run != handle)
             });

@@ -31,6 +31,17 @@ impl Outsiders {
         Ok(self.context.mount.await_mark(mark).await?)
     }
 
+    /// The same for a call that has taken effect, and so must not fail for its deadline.
+    pub async fn await_mark_through_outage(&self, mark: Mark) -> Result<()> {
+        let mount = &self.context.mount;
+        let mut waited = mount.await_mark(mark).await;
+        while waited.is_err() && mount.is_out_of_reach() && mount.outlast_outage_for_caller().await
+        {
+            waited = mount.await_mark(mark).await;
+        }
+        Ok(waited?)
+    }
+
     /// The mark of the last close in a run, unless it is durable.
     pub fn last_close(&self) -> Option<Mark> {
         self.context.mount.deferred()

@@ -139,16 +139,12 @@ impl Reads {
             return Ok(first);
         }
         let (mut bytes, mut is_floating) = (Vec::from(first.bytes), first.is_floating);
-        let mut is_mixed = false;
         while has_more {
             yield_now().await;
             let rest = range.start + bytes.len() as u64..range.end;
             let (page, is_cut) = Box::pin(self.read_page(open, rest, None)).await?;
-            if page.version != first.version && !is_mixed {
-                match Box::pin(self.read_afresh(open, range.clone())).await? {
-                    Some(excerpt) => return Ok(excerpt),
-                    None => is_mixed = true,
-                }
+            if page.version != first.version {
+                return Box::pin(self.read_afresh(open, range)).await?.ok_or(Errno(libc::EIO));
             }
             bytes.extend_from_slice(&page.bytes);
             (has_more, is_floating) = (is_cut, is_floating || page.is_floating);

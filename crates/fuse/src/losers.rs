@@ -1,30 +1,28 @@
-//! Keeps a program from taking a file's saved state for what it has written, after a kill or a lapse has lost that.
+//! Keeps programs from taking a file's saved state for what has been written, after a kill, a lapse or a conflict has lost that.
 //!
-//! On a disk, whatever loses unsynced writes also ends the programs that made them. Here they go on, and may look at the
-//! file through another descriptor, or from another process of their [`Family`]. So their reads, seeks and `fstat`s of
-//! it fail until they have been told: by any fsync of the file, or by the writer's own `close`. While such a program
-//! runs, so do those of a process that shares memory with it, or has read the file's uncommitted writes. Other programs see
-//! the file as after a crash.
+//! On a disk, whatever loses unsynced writes also ends every program. Here they go on, and any of them may have been told of
+//! the writes. So the file cannot be read while a descriptor that has lost writes is open, nor afterwards by a program that was
+//! running by then. That lasts until an fsync or the writer's own `close` has failed, or the file is written afresh.
+//! Later programs see the file as after a crash.
 
 mod closes;
 mod movers;
-mod witnesses;
+mod sizes;
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, poll_immediate};
-use tarn_estate::{Id, Unreadable};
+use tarn_estate::Unreadable;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Handle, Result};
-use tarn_linux::threads::{Acquaintance, Family, Thread};
+use tarn_fs::{Errno, Filesystem, Handle, Result, Stat};
+use tarn_linux::threads::Thread;
 
 use self::closes::FailedCloses;
 use self::movers::Movers;
-use self::witnesses::Witnesses;
+use self::sizes::WrittenSizes;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFile;
@@ -32,7 +30,7 @@ use crate::open_files::OpenFile;
 pub(crate) struct Losers {
     cache: Arc<KernelCache>,
     closes: Arc<FailedCloses>,
-    witnesses: Witnesses,
+    pub(crate) sizes: WrittenSizes,
     /// An heir is not told of them.
     pub(crate) movers: Movers,
 }
@@ -42,137 +40,184 @@ impl Losers {
         Self {
             cache: cache.clone(),
             closes: FailedCloses::new(cache.filesystem.clone()),
-            witnesses: Witnesses::new(cache.filesystem.clone()),
-            movers: Movers::new(cache.filesystem.clone()),
+            sizes: WrittenSizes::new(cache.filesystem.clone()),
+            movers: Movers::new(cache),
         }
     }
 
-    /// Runs `look`, which shows `caller` something of `ino`, through `handle` or else for a GETATTR.
+    /// Runs `look`, which shows `caller` something of `ino` through `handle`.
     pub(crate) async fn guard<T, F: Future<Output = Result<T>>>(
         &self,
         caller: Caller,
-        target: (Ino, Option<Handle>),
+        target: (Ino, Handle),
         look: impl FnOnce() -> F,
     ) -> Result<T> {
         self.admit(caller, target).await?;
         let mut look = pin!(look());
-        let seen = match poll_immediate(look.as_mut()).await {
-            Some(seen) => seen,
+        match poll_immediate(look.as_mut()).await {
+            Some(seen) if !self.cache.filesystem.handles.has_discarded(target.1) => seen,
+            // The look itself may have found a conflict.
+            Some(seen) => self.admit(caller, target).await.and(seen),
+            // A lapse may come while it waits.
             None => {
-                // A lapse may come while it waits.
                 let seen = look.await;
                 self.admit(caller, target).await.and(seen)
             }
-        };
-        let filesystem = &self.cache.filesystem;
-        if let (Ok(_), (ino, Some(handle))) = (&seen, target)
-            && let Some(unsaved) = filesystem.succession.unsaved_of(ino)
-            && filesystem.handles.life_of(handle).is_none()
-            && !caller.is_own()
-        {
-            self.witnesses.note(unsaved, caller.thread);
         }
-        seen
     }
 
     /// Fails if `caller` must not be shown that.
-    pub(crate) async fn admit(
-        &self,
-        caller: Caller,
-        (ino, handle): (Ino, Option<Handle>),
-    ) -> Result<()> {
-        let handles = &self.cache.filesystem.handles;
-        let is_barred = !caller.is_own()
-            && (handle.is_some_and(|it| handles.has_lost_for_good(it))
-                || handles.lacks_writes(ino)
-                    && Box::pin(self.would_mislead(caller, ino, handle)).await);
+    pub(crate) async fn admit(&self, caller: Caller, (ino, handle): (Ino, Handle)) -> Result<()> {
+        let is_barred = !caller.is_own() && self.cache.filesystem.handles.has_lost_for_good(handle)
+            || self.bars(caller, ino).await;
         if is_barred { Err(Errno(libc::EIO)) } else { Ok(()) }
     }
 
-    async fn would_mislead(
+    /// Fails an open with these `flags` that could only serve a read which must fail. A copy would empty its target first.
+    /// `releases` waits for those that the kernel has queued.
+    pub(crate) async fn admit_open(
         &self,
-        Caller { thread, .. }: Caller,
-        ino: Ino,
-        handle: Option<Handle>,
-    ) -> bool {
-        let (mut families, writers) = (self.closes.unaware_of(ino), self.unaware_writers_of(ino));
-        if families.is_empty() && writers.is_empty() || !thread.is_visible() {
-            return false;
+        caller: Caller,
+        (ino, flags): (Ino, i32),
+        releases: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let writes = flags & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;
+        let lacks_writes = self.cache.filesystem.handles.lacks_writes(ino);
+        if lacks_writes || writes && self.movers.is_target(ino) {
+            Box::pin(releases).await;
         }
-        // An open must pass, or nothing could sync the file. So must a `stat` by name: programs take its failure to mean
-        // that the file is missing, and start it afresh.
-        if handle.is_none() && !thread.waiting_call().await.is_some_and(|call| call.is_fstat()) {
-            return false;
+        match writes {
+            true => self.movers.admit_writer(ino),
+            // `sync FILE` opens with this flag, and must pass to end the loss.
+            false if flags & libc::O_NONBLOCK != 0 => Ok(()),
+            false if lacks_writes && self.bars(caller, ino).await => Err(Errno(libc::EIO)),
+            false => Ok(()),
         }
-        let witnesses = self.witnesses.of(ino);
-        let look = move || {
-            let writers = writers
-                .iter()
-                .filter_map(|users| users.iter().find_map(|user| Some((user.family()?, *user))));
-            let mut running = Vec::new();
-            for (family, writer) in writers {
-                families.insert(family);
-                running.push(writer);
-            }
-            running.extend(families.iter().filter_map(|it| it.founder()));
-            let own = thread.family()?;
-            let is_kin = |family: Family| family.is_kin_of(own);
-            let has_read = || witnesses.into_iter().filter_map(Acquaintance::family).any(is_kin);
-            Some(
-                families.into_iter().any(is_kin)
-                    || !running.is_empty() && (has_read() || shares_memory(thread, &running)),
-            )
-        };
-        self.cache.looks().at(thread, look).await != Some(false)
     }
 
-    /// [Who may be using](users_of) each open handle that has lost writes to `ino`, and has not told of that.
-    fn unaware_writers_of(&self, ino: Ino) -> Vec<Vec<Thread>> {
-        let handles = self.cache.filesystem.handles.lost_for_good(ino).into_iter();
-        let unheard = handles.filter(|handle| !self.closes.was_heard(ino, *handle));
-        unheard.filter_map(|it| Some(users_of(&*self.cache.files.get(it).ok()?))).collect()
+    /// What a GETATTR without a handle may show `caller` in place of `stat`.
+    ///
+    /// A `stat` by name must not fail: programs take that to mean that the file is missing, and start it afresh. So it shows
+    /// the file as they left it, like one on a disk that cannot be read.
+    pub(crate) async fn screen(&self, caller: Caller, mut stat: Stat) -> Result<Stat> {
+        if !self.bars(caller, stat.ino).await {
+            return Ok(stat);
+        }
+        if Box::pin(caller.thread.waiting_call()).await.is_some_and(|call| call.is_fstat()) {
+            return Err(Errno(libc::EIO));
+        }
+        if let Some(size) = self.sizes.of(stat.ino).filter(|it| *it != stat.attributes.size) {
+            // The kernel has one size for all programs, and must not keep this one.
+            self.cache.notifier.void_replies(stat.ino.into());
+            stat.attributes.size = size;
+            stat.attributes.allocated = stat.attributes.allocated.max(size);
+        }
+        Ok(stat)
+    }
+
+    /// Whether `ino` lacks writes that `caller` may be relying on.
+    async fn bars(&self, caller: Caller, ino: Ino) -> bool {
+        let KernelCache { filesystem, files, .. } = &*self.cache;
+        if caller.is_own() || !filesystem.handles.lacks_writes(ino) {
+            return false;
+        }
+        let mut unheard = filesystem.handles.with_discarded(ino);
+        unheard.retain(|handle| !self.closes.was_heard(ino, *handle));
+        // A release that is under way has been noted already.
+        if unheard.into_iter().any(|handle| files.get(handle).is_ok()) {
+            return true;
+        }
+        let Some(closed) = self.closes.last_unheard(ino) else { return false };
+        let thread = caller.thread;
+        let started = Box::pin(self.cache.looks().at(thread, move || thread.program_started()));
+        started.await.is_none_or(|started| started <= closed)
     }
 
     /// Call it before `closer` is told that its close has failed.
     pub(crate) async fn note_failed_close(&self, handle: Handle, closer: Thread) {
-        let handles = &self.cache.filesystem.handles;
+        let filesystem = &self.cache.filesystem;
         let Ok(file) = self.cache.files.get(handle) else { return };
-        let is_for_good = handles.has_lost_for_good(handle);
-        if !is_for_good && handles.life_of(handle).is_none() {
+        let has_lost = filesystem.handles.has_lost(handle);
+        if !has_lost && !filesystem.handles.may_have_written(handle) {
             return;
         }
-        if closer.is_between_programs() {
-            return self.closes.note_unheard(file.ino, handle, None);
-        }
-        let user = users_of(&file).into_iter().find_map(Thread::leader);
-        let is_heard = !is_for_good && file.has_close_failed.load(Relaxed)
-            || user.is_none_or(|process| closer.belongs_to(process))
-                && closer.is_living()
-                && closer.waiting_call().await.is_none_or(|call| call.number == libc::SYS_close);
+        let is_writer = writer_of(&file).is_none_or(|process| closer.belongs_to(process));
+        let is_heard = !closer.is_between_programs()
+            && (!has_lost && file.has_close_failed.load(Relaxed)
+                || is_writer
+                    && closer.is_living()
+                    && closer.waiting_call().await.is_none_or(|it| it.number == libc::SYS_close));
         if is_heard {
-            return self.closes.note_heard(file.ino, handle);
+            return self.closes.note_heard(file.ino, handle, has_lost);
         }
-        let family = self.cache.looks().at(closer, move || closer.family()).await;
-        self.closes.note_unheard(file.ino, handle, family);
-        if is_for_good && file.has_write_failed.load(Relaxed) {
+        if is_writer && !filesystem.handles.has_discarded(handle) {
+            // It has gone on since any earlier failure, which Python's `mmap` for one ignores.
+            self.closes.note_heard(file.ino, handle, false);
+        }
+        let closed = self.closes.note_unheard(file.ino, handle);
+        if has_lost && file.has_write_failed.load(Relaxed) {
             self.note_failed_write(file.ino, handle);
         }
+        // A run's barriers commit what an outage has kept.
+        let is_refused = file.has_failed_unheard.load(Relaxed) && !filesystem.is_in_outage();
+        if is_writer && (has_lost || is_refused) {
+            self.end_runs_unless_told(file.ino, handle);
+        }
+        closed.outlast().await;
     }
 
-    /// A run must let nothing more out once a member has left lost writes behind, and taken them to be saved.
-    pub(crate) fn note_release(&self, ino: Ino, handle: Handle) {
-        let filesystem = &self.cache.filesystem;
-        if filesystem.batches.has_run()
-            && filesystem.handles.has_lost_for_good(handle)
-            && self.closes.untold_among(Id(ino.0, handle.0)..=Id(ino.0, handle.0)).contains(&ino)
-        {
-            filesystem.batches.note_untold_loss(handle);
+    /// Notes that an fsync through `handle` has failed.
+    pub(crate) fn note_failed_sync(&self, ino: Ino, handle: Handle) {
+        let handles = &self.cache.filesystem.handles;
+        if handles.has_lost_for_good(handle) {
+            self.closes.note_heard(ino, handle, true);
+        } else if !self.cache.filesystem.commits.has_staged(handle) {
+            // It may write again, and lose that too.
+            self.closes.note_heard(ino, handle, false);
         }
     }
 
     /// Notes that a `write` through `handle` has failed because of its loss.
     pub(crate) fn note_failed_write(&self, ino: Ino, handle: Handle) {
-        self.closes.excuse(Id(ino.0, handle.0)..=Id(ino.0, handle.0));
+        self.closes.excuse_handle(ino, handle);
+    }
+
+    /// Runs the `release` of `handle`, which may have had no close since its loss, or may itself lose writes.
+    pub(crate) async fn releasing(
+        &self,
+        (handle, file): (Handle, &OpenFile),
+        release: impl Future<Output = ()>,
+    ) {
+        let (Filesystem { handles, commits, .. }, ino) = (&*self.cache.filesystem, file.ino);
+        if !file.access.writes {
+            release.await;
+            return self.forget_size_if_unused(ino);
+        }
+        let has_lost = handles.has_lost(handle);
+        if handles.has_discarded(handle) && !self.closes.knows(ino, handle) {
+            self.closes.note_unheard(ino, handle);
+        }
+        if has_lost {
+            self.end_runs_unless_told(ino, handle);
+        }
+        let may_lose =
+            !has_lost && commits.has_staged(handle) && !file.has_close_failed.load(Relaxed);
+        release.await;
+        if may_lose && handles.lacks_writes(ino) {
+            self.closes.note_unheard(ino, handle);
+        }
+        self.forget_size_if_unused(ino);
+    }
+
+    fn forget_size_if_unused(&self, ino: Ino) {
+        self.sizes.forget_if(ino, || self.cache.files.write_calls(ino).is_none());
+    }
+
+    /// Ends the runs in which `handle` has been let go of as if its writes were saved. Only a call through it counts as having told.
+    fn end_runs_unless_told(&self, ino: Ino, handle: Handle) {
+        if !self.closes.has_told(ino, handle) {
+            self.cache.filesystem.batches.note_untold_loss(handle);
+        }
     }
 
     /// Takes the files that have been removed, on any mount, out of [`Self::untold`].
@@ -180,7 +225,7 @@ impl Losers {
         let excuse = async |ino| {
             let links = self.cache.filesystem.inodes.stat(ino).await.map(|it| it.attributes.links);
             if matches!(links, Ok(0) | Err(Errno(libc::ESTALE | libc::ENOENT))) {
-                self.closes.excuse(ids_of(ino));
+                self.closes.excuse_file(ino);
             }
         };
         let all = join_all(self.closes.untold().into_iter().map(excuse));
@@ -195,7 +240,7 @@ impl Losers {
 
     pub(crate) fn bequeath(&self) {
         self.closes.bequeath();
-        self.witnesses.bequeath();
+        self.sizes.bequeath();
     }
 
     /// Call it once all the handles that have failed are known.
@@ -206,24 +251,18 @@ impl Losers {
         for handle in filesystem.succession.handles() {
             if let (true, Ok(file)) = (filesystem.succession.has_failed(handle), files.get(handle))
             {
-                self.closes.note_unheard(file.ino, handle, None);
+                self.closes.note_unheard(file.ino, handle);
             }
         }
-        self.witnesses.inherit()
+        self.sizes.inherit()
     }
 }
 
-fn shares_memory(thread: Thread, others: &[Thread]) -> bool {
-    let own = thread.shared_memory();
-    !own.is_empty() && others.iter().any(|other| !other.shared_memory().is_disjoint(&own))
-}
-
-fn ids_of(ino: Ino) -> RangeInclusive<Id> {
-    Id(ino.0, 0)..=Id(ino.0, u64::MAX)
-}
-
-/// The first of these that still runs stands for the program that has written through `file`.
-fn users_of(file: &OpenFile) -> Vec<Thread> {
-    let holders = file.holders.lock();
-    holders.last_writer().into_iter().chain(holders.opener()).collect()
+/// The process that has written through `file`, or else its opener, if that still runs.
+fn writer_of(file: &OpenFile) -> Option<Thread> {
+    let users = {
+        let holders = file.holders.lock();
+        [holders.last_writer(), holders.opener()]
+    };
+    users.into_iter().flatten().find_map(Thread::leader)
 }

@@ -92,9 +92,10 @@ fn without_the_flag_a_lapse_is_for_good() {
     fs::write(zombie.join("file"), [b's'; 4096]).unwrap();
     let old = open_to_write(&zombie, "file").unwrap();
     lapse(&testbed, &steward, &zombie, || old.write_all_at(&[b'l'; 4096], 0));
-    assert!(zombie.run("cat file").as_bytes() == [b's'; 4096], "the lost write shows");
+    assert_eq!(zombie.run("cat file 2>/dev/null || echo refused"), "refused");
     assert_eio(fs::read(zombie.join("file")));
     drop(old);
+    assert!(zombie.run("cat file").as_bytes() == [b's'; 4096], "the lost write shows");
     assert_eio(fs::write(zombie.join("new"), "new"));
 }
 
@@ -171,7 +172,7 @@ fn new_descriptors_work_and_old_ones_only_if_they_have_lost_nothing() {
 
         fs::write(zombie.join(round), round).unwrap();
         assert_eq!(fs::read_to_string(steward.join(round)).unwrap(), round);
-        assert!(zombie.run("cat dirty").as_bytes() == saved, "the lost write shows");
+        assert_eq!(zombie.run("cat dirty 2>/dev/null || echo refused"), "refused");
         assert_eio(fs::read(zombie.join("dirty")));
         for old in [&dirty, &reader, &directory] {
             assert_eio(old.sync_all());
@@ -186,6 +187,7 @@ fn new_descriptors_work_and_old_ones_only_if_they_have_lost_nothing() {
 
         // The kernel releases a file some time after it is closed. The reader keeps it known.
         wait_until("it has rejoined", || open_to_write(&zombie, "dirty").is_ok());
+        assert!(zombie.run("cat dirty").as_bytes() == saved, "the lost write shows");
         let new = open_to_write(&zombie, "dirty").unwrap();
         new.write_all_at(b"new", 8192).unwrap();
         close(new).unwrap();

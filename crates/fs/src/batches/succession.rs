@@ -108,6 +108,7 @@ impl Batches {
                 if is_closed { unreleased } else { opened }.insert(Handle(handle));
             }
         }
+        self.count_ended(&batches);
         Ok(())
     }
 }

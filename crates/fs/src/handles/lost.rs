@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use tarn_coordination::Life;
 use tarn_format::Ino;
 
 use super::Handles;
@@ -48,20 +47,47 @@ impl Handles {
         self.context.mount.settle_own(ino).await.is_ok() && !self.lacks_writes(ino)
     }
 
-    /// The life in which `handle` writes, if it may have written.
-    pub fn life_of(&self, handle: Handle) -> Option<Life> {
-        self.context.open.handle(handle).ok().filter(|it| it.may_have_written()).map(|it| it.life())
+    /// Whether `handle` has ever written, or can have stored through a mapping.
+    pub fn may_have_written(&self, handle: Handle) -> bool {
+        self.context.open.handle(handle).is_ok_and(|open| open.may_have_written())
     }
 
-    /// Whether this mount has lapsed since the start of `life`.
-    pub fn has_ended(&self, life: Life) -> bool {
-        self.context.require_writer(life).is_err()
+    /// The file that `handle` is open on.
+    pub fn ino_of(&self, handle: Handle) -> Option<Ino> {
+        Some(self.context.open.handle(handle).ok()?.file.ino)
     }
 
-    /// The handles on `ino` that [have lost writes for good](Self::has_lost_for_good).
-    pub fn lost_for_good(&self, ino: Ino) -> Vec<Handle> {
+    /// The size of `ino` with its staged writes, if it has any.
+    pub fn staged_size(&self, ino: Ino) -> Option<u64> {
+        let file = self.context.open.file(ino)?;
+        let staged = file.staged.lock();
+        (!staged.is_empty()).then(|| staged.size(file.seen.lock().size))
+    }
+
+    /// The handles on `ino` whose writes [have been thrown away](Self::has_discarded).
+    pub fn with_discarded(&self, ino: Ino) -> Vec<Handle> {
         let handles = self.context.open.handles_of(ino).into_iter().map(|open| open.handle);
-        handles.filter(|handle| self.has_lost_for_good(*handle)).collect()
+        handles.filter(|handle| self.has_discarded(*handle)).collect()
+    }
+
+    /// Whether `handle` has lost writes for good, or has had some thrown away that no fsync through it has reported.
+    pub fn has_discarded(&self, handle: Handle) -> bool {
+        self.has_lost_for_good(handle)
+            || self
+                .context
+                .open
+                .handle(handle)
+                .is_ok_and(|it| it.losses.lock().check_write().is_err())
+    }
+
+    /// The same, or else stores to its mapping may have been refused.
+    pub fn has_lost(&self, handle: Handle) -> bool {
+        self.has_lost_for_good(handle)
+            || self
+                .context
+                .open
+                .handle(handle)
+                .is_ok_and(|it| it.losses.lock().check_close().is_err())
     }
 
     /// Whether `ino` is open, and only through such handles.

@@ -1,6 +1,7 @@
 //! The daemon's side of the requests in `ioctls.rs`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Result};
@@ -75,11 +76,43 @@ impl Ioctls {
     pub(crate) async fn wait(&self, id: u64, run: Handle, number: u32) -> Result<Bytes> {
         let wait = async {
             match number {
-                BARRIER => self.filesystem.batches.barrier(run).await,
+                BARRIER => {
+                    self.commit_kept(run).await;
+                    self.filesystem.batches.barrier(run).await
+                }
                 _ => self.filesystem.batches.await_failure(run).await,
             }
         };
         self.waits.interruptibly(id, wait).await.map(|()| Bytes::new())
+    }
+
+    /// Commits the writes that an outage has kept from a close in `run`, and that no release will while a program has their descriptor.
+    async fn commit_kept(&self, run: Handle) {
+        if !self.filesystem.handles.has_kept() {
+            return;
+        }
+        for handle in self.filesystem.batches.unreleased(run) {
+            while let Ok(file) = self.files.get(handle)
+                && file.has_failed_unheard.load(Relaxed)
+            {
+                self.filesystem.outlast_outage().await;
+                let filesystem = self.filesystem.clone();
+                // A task of its own, since a signal can end this wait at any point.
+                let commit = tokio::spawn(async move {
+                    let commit = file.committing(Proof::Nothing, filesystem.commits.commit(handle));
+                    match filesystem.begin_waiting().run(commit).await {
+                        Err(Errno(libc::EIO)) if filesystem.is_in_outage() => return false,
+                        Ok(()) => file.has_failed_unheard.store(false, Relaxed),
+                        Err(Errno(libc::EBADF)) => {}
+                        Err(_) => filesystem.batches.note_untold_loss(handle),
+                    }
+                    true
+                });
+                if commit.await.unwrap_or(true) {
+                    break;
+                }
+            }
+        }
     }
 
     /// Commits what the members of the batch on `directory` have left in the handles that they have closed.

@@ -104,6 +104,11 @@ impl Heading {
         }
     }
 
+    /// Whether its success has changed something that a failure would leave changed.
+    pub(super) fn has_lasting_effect(self) -> bool {
+        self.is_change && self.kind != Ok(fuse_opcode::FUSE_OPEN)
+    }
+
     /// Whether it makes, moves or removes a name, and so holds a directory's lock exclusively.
     pub(super) fn changes_names(self) -> bool {
         use fuse_opcode::*;

@@ -7,8 +7,9 @@
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
 use tarn_format::Ino;
-use tarn_fs::{CallerId, Handle, Learnt, Mark, Outsiders, Party, Result};
+use tarn_fs::{CallerId, Errno, Handle, Learnt, Mark, Outsiders, Party, Result};
 use tarn_linux::dentry::NodeId;
+use tarn_linux::request::Request;
 use zerocopy::FromBytes;
 
 use super::Dispatcher;
@@ -33,6 +34,14 @@ impl Dispatcher {
                 spell.map_or(outsider, Party::Member)
             }
         }
+    }
+
+    /// Fails a change by a member of a run that a loss has ended, and which has yet to be killed.
+    pub(super) fn admit_member(&self, request: &Request<'_>, caller: Caller) -> Result<()> {
+        let batches = &self.adapter.cache.filesystem.batches;
+        let tag =
+            || (request.is_change() && !caller.is_own()).then(|| caller.batch_tag(batches))?;
+        if batches.has_ended_for(tag) { Err(Errno(libc::EIO)) } else { Ok(()) }
     }
 
     /// What a member's request must wait for before it is carried out, since the kernel will tell an outsider of it.
@@ -99,6 +108,9 @@ impl Dispatcher {
                     let (ino, length) = (cache.nodes.ino(request.node), reply.as_ref().len());
                     let _holding = cache.notifier.holding(ino);
                     cache.holding_pages(ino, offset + length as u64, wait).await
+                }
+                (_, Ok(_)) if request.has_lasting_effect() => {
+                    self.outsiders().await_mark_through_outage(mark).await
                 }
                 _ => wait.await,
             };

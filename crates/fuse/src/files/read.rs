@@ -255,6 +255,9 @@ impl Reads {
         earlier: Option<Earlier>,
     ) -> Result<Bytes> {
         let (piece, length) = (read.bytes(), read.length as usize);
+        if self.calls.take_break(handle, piece.start) {
+            return Err(Errno(libc::EIO));
+        }
         let excerpt = self.excerpt(handle, read).await?;
         if earlier.is_none() && (excerpt.bytes.len() < length || !may_have_sequel(length)) {
             return Ok(excerpt.bytes);
@@ -265,6 +268,7 @@ impl Reads {
         ) {
             (Some(bytes), _) if bytes.start == piece.start && bytes.end > piece.end => {
                 self.calls.forget_ended();
+                self.calls.forget_breaks(|handle| self.files.get(handle).is_ok());
                 let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
                 ReadCall { bytes, layout, is_left: false }
             }
@@ -287,7 +291,7 @@ impl Reads {
                     true => layout,
                     // With none, the call starts over.
                     false if layout.covers(&bytes) => Layout::default(),
-                    false => return Err(Errno(libc::EIO)),
+                    false => return Err(self.calls.break_off(handle, piece.start)),
                 };
                 ReadCall { bytes, layout, is_left: false }
             }
@@ -298,7 +302,12 @@ impl Reads {
             None => Box::pin(self.start_over(handle, caller, &mut call, read)).await?,
             bytes => bytes,
         };
-        let Some(bytes) = bytes else { return Ok(excerpt.bytes) };
+        let bytes = match bytes {
+            Some(bytes) => bytes,
+            // It has been shown nothing yet.
+            None if piece.start == call.bytes.start => return Ok(excerpt.bytes),
+            None => return Err(self.calls.break_off(handle, piece.start)),
+        };
         if bytes.len() == length && piece.end < call.bytes.end {
             self.calls.keep(caller, call);
         }

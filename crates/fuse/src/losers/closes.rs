@@ -1,7 +1,7 @@
-//! Who has let go of a handle whose writes were not saved, and whether anybody has heard of that.
+//! When a handle whose writes were not saved was let go of, and whether anybody has heard of that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{RangeBounds, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,11 +9,9 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
-use tarn_fs::{Filesystem, Handle, Life};
-use tarn_linux::threads::Family;
+use tarn_fs::{Filesystem, Handle};
+use tarn_linux::threads::Tick;
 use tokio::time::sleep;
-
-use super::ids_of;
 
 /// How often kept writes are looked at, to see whether they have been committed.
 const KEPT_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,14 +25,13 @@ pub(super) struct FailedCloses {
 }
 
 /// What the closes of one handle have shown.
-#[derive(Encode, Decode)]
+#[derive(Clone, Copy, Encode, Decode)]
 #[rustfmt::skip]
 enum Closes {
-    /// It has lost writes for good. These have let go of it, as by an exit, and have learnt nothing.
-    #[n(0)] Unheard(#[n(0)] BTreeSet<Family>),
+    /// The last has failed at this time, and has told nobody, as at an exit. Its writes are lost, or may yet be.
+    #[n(0)] Unheard(#[n(0)] Tick),
+    /// It has lost writes, and their program has been told.
     #[n(1)] Heard,
-    /// The same, while its writes could still be saved. They are lost for good if that life ends first.
-    #[n(2)] Kept(#[n(0)] BTreeSet<Family>, #[n(1)] Life),
 }
 
 impl FailedCloses {
@@ -42,37 +39,29 @@ impl FailedCloses {
         Arc::new(Self { filesystem, table: Mutex::default(), excused: Mutex::default() })
     }
 
-    /// Notes that the program which has written through `handle` has been told that its close has failed.
-    pub(super) fn note_heard(&self, ino: Ino, handle: Handle) {
-        let is_for_good = self.filesystem.handles.has_lost_for_good(handle);
-        self.update(Id(ino.0, handle.0), |_| is_for_good.then_some(Closes::Heard));
+    /// Notes that the program which has written through `handle` has been told that its writes are not saved.
+    pub(super) fn note_heard(&self, ino: Ino, handle: Handle, has_lost: bool) {
+        self.update(Id(ino.0, handle.0), |_| has_lost.then_some(Closes::Heard));
     }
 
-    /// Notes a failed close by `closer` that has told it nothing.
-    pub(super) fn note_unheard(self: &Arc<Self>, ino: Ino, handle: Handle, closer: Option<Family>) {
-        let handles = &self.filesystem.handles;
-        let kept_in = handles.life_of(handle).filter(|_| !handles.has_lost_for_good(handle));
-        self.update(Id(ino.0, handle.0), |closes| {
-            let mut closers = match closes {
-                Some(Closes::Heard) => return closes,
-                Some(Closes::Unheard(closers) | Closes::Kept(closers, _)) => closers,
-                None => {
-                    kept_in.map(|_| tokio::spawn(self.clone().forget_once_saved(ino, handle)));
-                    BTreeSet::new()
-                }
-            };
-            closers.extend(closer);
-            Some(match kept_in {
-                Some(life) => Closes::Kept(closers, life),
-                None => Closes::Unheard(closers),
-            })
+    /// Notes a failed close that has told it nothing, and returns its time.
+    pub(super) fn note_unheard(self: &Arc<Self>, ino: Ino, handle: Handle) -> Tick {
+        let now = Tick::now();
+        self.update(Id(ino.0, handle.0), |closes| match closes {
+            Some(Closes::Heard) => closes,
+            Some(Closes::Unheard(_)) => Some(Closes::Unheard(now)),
+            None => {
+                tokio::spawn(self.clone().forget_once_saved(ino, handle));
+                Some(Closes::Unheard(now))
+            }
         });
+        now
     }
 
     async fn forget_once_saved(self: Arc<Self>, ino: Ino, handle: Handle) {
         let Filesystem { handles, succession, .. } = &*self.filesystem;
         let kept = succession.unsaved_of(ino);
-        while !handles.lacks_writes(ino) {
+        while !handles.lacks_writes(ino) && !handles.has_lost(handle) {
             let is_staged = kept.is_some() && succession.unsaved_of(ino) == kept;
             if !is_staged && handles.await_complete(ino).await {
                 return self.update(Id(ino.0, handle.0), |_| None);
@@ -90,15 +79,19 @@ impl FailedCloses {
         if table.len() == count && count.is_power_of_two() {
             self.forget_mended(&mut table);
         }
-        self.estate().put(Section::Losers, id, || &closes);
+        self.estate().put(Section::FailedClose, id, || &closes);
         table.insert(id, closes);
     }
 
     fn forget_mended(&self, table: &mut BTreeMap<Id, Closes>) {
         let Filesystem { handles, succession, .. } = &*self.filesystem;
-        let is_mended = |ino| succession.unsaved_of(ino).is_none() && !handles.lacks_writes(ino);
+        let is_mended = |Id(ino, handle): Id| {
+            succession.unsaved_of(Ino(ino)).is_none()
+                && !handles.lacks_writes(Ino(ino))
+                && !handles.has_lost(Handle(handle))
+        };
         if !self.filesystem.is_in_outage() {
-            for (id, _) in table.extract_if(.., |id, _| is_mended(Ino(id.0))) {
+            for (id, _) in table.extract_if(.., |id, _| is_mended(*id)) {
                 self.forget(id);
             }
         }
@@ -106,42 +99,50 @@ impl FailedCloses {
 
     fn forget(&self, id: Id) {
         self.excused.lock().remove(&id);
-        self.estate().remove(Section::Losers, id);
+        self.estate().remove(Section::FailedClose, id);
     }
 
     pub(super) fn was_heard(&self, ino: Ino, handle: Handle) -> bool {
         matches!(self.table.lock().get(&Id(ino.0, handle.0)), Some(Closes::Heard))
     }
 
-    /// Those that have closed `ino`, and do not know that a kill or a lapse has taken their writes.
-    pub(super) fn unaware_of(&self, ino: Ino) -> BTreeSet<Family> {
-        let mut families = BTreeSet::new();
-        for (_, closes) in self.table.lock().range(ids_of(ino)) {
-            match closes {
-                Closes::Kept(_, life) if !self.filesystem.handles.has_ended(*life) => {}
-                Closes::Unheard(closers) | Closes::Kept(closers, _) => families.extend(closers),
-                Closes::Heard => {}
-            }
-        }
-        families
+    pub(super) fn knows(&self, ino: Ino, handle: Handle) -> bool {
+        self.table.lock().contains_key(&Id(ino.0, handle.0))
+    }
+
+    /// Whether any call through `handle` has told its program of its loss.
+    pub(super) fn has_told(&self, ino: Ino, handle: Handle) -> bool {
+        self.was_heard(ino, handle) || self.excused.lock().contains(&Id(ino.0, handle.0))
+    }
+
+    /// The time of the last close of `ino` that has failed unheard.
+    pub(super) fn last_unheard(&self, ino: Ino) -> Option<Tick> {
+        let time = |(_, closes): (&Id, &Closes)| match closes {
+            Closes::Unheard(time) => Some(*time),
+            Closes::Heard => None,
+        };
+        self.table.lock().range(ids_of(ino)).filter_map(time).max()
     }
 
     /// The files that lack writes, though no call has told anybody so.
     pub(super) fn untold(&self) -> BTreeSet<Ino> {
-        self.untold_among(..)
-    }
-
-    /// The same, for the losses of some handles.
-    pub(super) fn untold_among(&self, ids: impl RangeBounds<Id>) -> BTreeSet<Ino> {
         let (table, excused) = (self.table.lock(), self.excused.lock());
-        let unheard = table
-            .range(ids)
-            .filter(|(id, it)| !matches!(it, Closes::Heard) && !excused.contains(id));
+        let unheard =
+            table.iter().filter(|(id, it)| !matches!(it, Closes::Heard) && !excused.contains(id));
         self.filesystem.handles.with_unreported_losses(unheard.map(|(id, _)| Ino(id.0)))
     }
 
-    /// Takes these out of [`Self::untold`].
-    pub(super) fn excuse(&self, ids: RangeInclusive<Id>) {
+    /// Takes the loss of `handle` out of [`Self::untold`].
+    pub(super) fn excuse_handle(&self, ino: Ino, handle: Handle) {
+        self.excuse(Id(ino.0, handle.0)..=Id(ino.0, handle.0));
+    }
+
+    /// The same for all those of `ino`.
+    pub(super) fn excuse_file(&self, ino: Ino) {
+        self.excuse(ids_of(ino));
+    }
+
+    fn excuse(&self, ids: RangeInclusive<Id>) {
         let table = self.table.lock();
         self.excused.lock().extend(table.range(ids).map(|(id, _)| *id));
     }
@@ -150,17 +151,13 @@ impl FailedCloses {
         self.table
             .lock()
             .iter()
-            .for_each(|(id, it)| self.estate().put(Section::Losers, *id, || it));
+            .for_each(|(id, it)| self.estate().put(Section::FailedClose, *id, || it));
     }
 
     pub(super) fn inherit(&self) -> Result<(), Unreadable> {
-        for (id, closes) in self.estate().take(Section::Losers)? {
-            let closes = match closes {
-                // An upgrade has saved what was kept, and a kill has lost it.
-                Closes::Kept(closers, _) => Closes::Unheard(closers),
-                closes => closes,
-            };
-            let is_needed = self.filesystem.handles.lacks_writes(Ino(id.0));
+        for (id, closes) in self.estate().take(Section::FailedClose)? {
+            let handles = &self.filesystem.handles;
+            let is_needed = handles.lacks_writes(Ino(id.0)) || handles.has_lost(Handle(id.1));
             self.update(id, |_| is_needed.then_some(closes));
         }
         Ok(())
@@ -169,4 +166,8 @@ impl FailedCloses {
     fn estate(&self) -> &Estate {
         self.filesystem.succession.estate()
     }
+}
+
+fn ids_of(ino: Ino) -> RangeInclusive<Id> {
+    Id(ino.0, 0)..=Id(ino.0, u64::MAX)
 }

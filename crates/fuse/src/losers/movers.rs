@@ -1,65 +1,60 @@
-//! Keeps a process from doing by a copy what a rename has just refused it.
+//! Keeps a copy from doing what a rename has just been refused.
 //!
-//! Libraries such as Python's `shutil` answer any error of a rename by copying. That would replace a saved file with one
-//! that lacks writes. Only the target's open for writing is refused: programs take a failed look for a missing file.
+//! Libraries such as Python's `shutil` answer any error of a rename by copying, as does `mv a b || cp a b`. That would
+//! replace a saved file with one that lacks writes. So the target cannot be opened for writing while the source is being read.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Filesystem, Result};
-use tarn_linux::threads::Thread;
+use tarn_fs::{Errno, Result};
+
+use crate::kernel_cache::KernelCache;
+use crate::open_files::OpenFile;
 
 /// Older ones are forgotten, since a copy follows its rename at once.
 const REFUSALS_MAX: usize = 256;
 
 pub(crate) struct Movers {
-    filesystem: Arc<Filesystem>,
+    cache: Arc<KernelCache>,
     refusals: Mutex<VecDeque<Refusal>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Refusal {
-    /// Its first thread.
-    process: Thread,
     source: Ino,
     target: Ino,
-    /// Until then, whatever it writes to the target comes from elsewhere.
-    has_opened_source: bool,
 }
 
 impl Movers {
-    pub(crate) fn new(filesystem: Arc<Filesystem>) -> Self {
-        Self { filesystem, refusals: Mutex::default() }
+    pub(super) fn new(cache: &Arc<KernelCache>) -> Self {
+        Self { cache: cache.clone(), refusals: Mutex::default() }
     }
 
-    /// Notes that a rename by `thread` has failed to replace `target` with `source`.
-    pub(crate) fn note_failed_rename(&self, thread: Thread, source: Ino, target: Ino) {
-        if source != target
-            && self.filesystem.handles.may_lack_writes(source)
-            && let Some(process) = thread.leader()
-        {
+    /// Notes that a rename has failed to replace `target` with `source`.
+    pub(crate) fn note_failed_rename(&self, source: Ino, target: Ino) {
+        if source != target && self.cache.filesystem.handles.may_lack_writes(source) {
             let mut refusals = self.refusals.lock();
             refusals.truncate(REFUSALS_MAX - 1);
-            refusals.push_front(Refusal { process, source, target, has_opened_source: false });
+            refusals.push_front(Refusal { source, target });
         }
     }
 
-    /// Fails an open of `ino` that `writes`, if it would begin such a copy.
-    pub(crate) fn admit_open(&self, thread: Thread, ino: Ino, writes: bool) -> Result<()> {
-        if !self.refusals.lock().iter().any(|it| it.source == ino || it.target == ino) {
-            return Ok(());
-        }
-        let (process, mut sources) = (thread.leader(), Vec::new());
-        for refusal in self.refusals.lock().iter_mut().filter(|it| Some(it.process) == process) {
-            refusal.has_opened_source |= refusal.source == ino;
-            if writes && refusal.has_opened_source && refusal.target == ino {
-                sources.push(refusal.source);
+    pub(super) fn is_target(&self, ino: Ino) -> bool {
+        self.refusals.lock().iter().any(|it| it.target == ino)
+    }
+
+    /// Fails an open of `ino` for writing, if it would begin such a copy.
+    pub(super) fn admit_writer(&self, ino: Ino) -> Result<()> {
+        let KernelCache { filesystem, files, .. } = &*self.cache;
+        let refusals =
+            Vec::from_iter(self.refusals.lock().iter().filter(|it| it.target == ino).copied());
+        for Refusal { source, .. } in refusals {
+            if files.find(|file: &OpenFile| file.ino == source && !file.access.writes).is_none() {
+                continue;
             }
-        }
-        for source in sources {
-            if self.filesystem.handles.may_lack_writes(source) {
+            if filesystem.handles.may_lack_writes(source) {
                 return Err(Errno(libc::EIO));
             }
             self.refusals.lock().retain(|it| it.source != source);

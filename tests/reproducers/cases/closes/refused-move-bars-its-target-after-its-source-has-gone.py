@@ -1,10 +1,4 @@
-"""A kill loses the write of `command > tmp`. On another mount a service's `shutil.move` of it rightly fails, and the service removes `tmp`.
-
-From then on that process cannot open the healthy target for writing: each open gives EIO, though no file lacks writes any more.
-
-Cause: `Movers::admit_open` keeps a refusal for as long as `may_lack_writes(source)`, and another mount's loss outlasts the file's removal.
-A possible fix: forget a refusal once it has refused one open, or once the process has closed the source.
-"""
+"""A kill loses the write of `command > tmp`. On another mount a service's `shutil.move` of it rightly fails, and the service removes `tmp`. It can then write the target."""
 import contextlib
 import shutil
 import subprocess

@@ -1,8 +1,4 @@
-"""A kill loses a program's writes. Its `shutil.copyfile` of that file then succeeds, and empties a saved document.
-
-Cause: the lookup gives the kernel the committed size, at which `sendfile` ends without a request. A `read` would give EIO.
-A possible fix: lose no write at a kill, by keeping staged bytes in the estate.
-"""
+"""A kill loses a program's writes. Its `shutil.copyfile` of that file does not then empty a saved document."""
 import contextlib
 import os
 import shutil
@@ -16,5 +12,5 @@ def run(rig):
     kill_daemon(rig)
     with contextlib.suppress(OSError):
         shutil.copyfile(point / "scratch", point / "table")
-        found = (point / "table").read_bytes()
-        rig.expect(found == b"new", f"the copy succeeded, and left {found}")
+    found = (point / "table").read_bytes()
+    rig.expect(found in (b"saved", b"new"), f"the copy left {found}")

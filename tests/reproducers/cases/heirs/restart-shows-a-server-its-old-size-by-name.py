@@ -1,8 +1,4 @@
-"""After a kill has lost a worker's writes, a `stat` by name shows its server the file's size without them.
-
-Kind: wrong-answer
-Cause: a refusal is taken to mean that the file is missing, which loses saved data (`refused-stat-has-a-saved-file-started-afresh`).
-"""
+"""After a kill has lost a worker's writes, a `stat` by name neither fails nor shows its server the file's size without them."""
 import os
 
 from lost_extensions import check, kill_daemon
@@ -14,4 +10,4 @@ def run(rig):
         os.stat(point)
 
     rig.start(latency="2")
-    check(rig, point := rig.mount("a", "--restart"), kill, "by-name")
+    check(rig, point := rig.mount("a", "--restart"), kill)

@@ -18,7 +18,7 @@ def run(rig):
         table = extend(a)
         kill_daemon(rig)
         seen = worker(), start_worker()(), stranger()
-        rig.expect(seen == ("EIO", "EIO", "saved"), f"an old worker, a new one and another program read {seen}")
+        rig.expect(seen == ("EIO", "EIO", "EIO"), f"an old worker, a new one and another program read {seen}")
         with contextlib.suppress(OSError):
             os.fsync(table)
         rig.expect(worker() == "saved", "the worker was still refused after an fsync")

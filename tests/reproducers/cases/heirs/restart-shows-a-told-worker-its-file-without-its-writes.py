@@ -1,9 +1,4 @@
-"""A server writes, and tells a worker through a pipe to read that. A kill has lost the write in between, and the worker reads the file without it.
-
-Kind: wrong-answer
-Cause: the worker was started with `exec`, shares no memory with the server, and had not read the write. So nothing tells it from any other program, which is promised the last commit.
-journal/programs-that-outlive-their-writes.md has what was tried. CONTROL=1 kills nothing.
-"""
+"""A server writes, and tells a worker through a pipe to read that. If a kill has lost the write in between, the worker is not shown the file without it. CONTROL=1 kills nothing."""
 import os
 
 from lost_extensions import extend, kill_daemon, mount_with_table, start_looker

@@ -1,7 +1,4 @@
-"""`job > result && publish` is in a run, and a kill loses what the job has written. The run still tells of it, if an outsider's `syncfs` has been told.
-
-Promise 140. Cause: anybody's sync counts as having told of the loss.
-"""
+"""`job > result && publish` is in a run, and a kill loses what the job has written. The run does not tell of it, though an outsider's `syncfs` has been told."""
 import subprocess
 
 from lost_extensions import kill_daemon

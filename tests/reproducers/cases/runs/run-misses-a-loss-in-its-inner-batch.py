@@ -4,6 +4,8 @@ import signal
 import subprocess
 import time
 
+from lost_extensions import saved_bytes
+
 WRITER = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'result'); print(flush=True); input()"
 
 
@@ -19,5 +21,5 @@ def run(rig):
     time.sleep(1)
     for kind, job in jobs.items():
         job.communicate(b"\n", timeout=60)
-        found = (a / kind).read_bytes()
+        found = saved_bytes(a / kind)
         rig.expect(job.returncode == 125 or found == b"result", f"tarn {kind} exited with {job.returncode}, and the output is {found}")

@@ -1,7 +1,4 @@
-"""`job > result && publish` is in a run, and a kill loses what the job has written. The run still tells of it, if a helper has the file open.
-
-Promise 140. Cause: the gate is shut only at the handle's release.
-"""
+"""`job > result && publish` is in a run, and a kill loses what the job has written. The run does not tell of it, though a helper has the file open."""
 import subprocess
 
 from lost_extensions import kill_daemon

@@ -1,10 +1,4 @@
-"""`job && publish` is in a run. The job fills its output through a mapping, and exits. The quota refuses those stores, so the file has zeros.
-
-"published" still leaves the run, and only its end gives 125. On a full local disk the job would get SIGBUS.
-
-Cause: `Losers::note_let_go` ends a run only for a kill's or a lapse's loss. After a refused page the kernel fails `close` and `msync` by
-itself, so the daemon cannot tell whether the job has heard. To end the run at every such loss would drop the message of one that has.
-"""
+"""`job && publish` is in a run. The job fills its output through a mapping, and exits. The quota refuses those stores, so the run does not tell of them."""
 import subprocess
 
 SIZE = 8 << 20

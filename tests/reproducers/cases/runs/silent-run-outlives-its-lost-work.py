@@ -1,7 +1,4 @@
-"""`job > result && cp result data && touch done` is in a run, and a kill loses what the job has written. Since it prints nothing, the run goes on and empties `data`.
-
-Promises 142 and 144. Cause: such a loss fails only later barriers, which a run without output never asks for.
-"""
+"""`job > result && cp result data && touch done` is in a run, and a kill loses what the job has written. Though it prints nothing, the run ends, and `data` stays."""
 import contextlib
 import subprocess
 

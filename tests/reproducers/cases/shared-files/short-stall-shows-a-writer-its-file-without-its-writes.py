@@ -1,12 +1,6 @@
 """A program writes a header and a new record. Its mount stalls for a few seconds, and another mount changes one byte of the header.
-The program's next `read`, `fstat` and `lseek`, through the same descriptor, succeed and show the file without the record, though no call has failed.
 
-After a kill or a lapse the same calls give EIO
-(promises 12 and 72: the writer sees its bytes, or "that file alone fails").
-
-Cause: the read itself finds the conflict, discards what is staged and goes on. `Handles::has_lost_for_good` knows only of kills and lapses, so `Losers` refuses nobody.
-Fix: count a handle whose own loss is `Loss::Discarded`, and unreported, among `lost_for_good` until its fsync or close has failed.
-CONTROL=1 has the other mount write without a stall.
+The program's next `read`, `fstat` and `lseek` do not show the file without the record. CONTROL=1 has the other mount write without a stall.
 """
 import contextlib
 import os

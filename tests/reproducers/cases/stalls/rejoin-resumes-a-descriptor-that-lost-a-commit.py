@@ -41,7 +41,7 @@ def run(rig):
         time.sleep(max(0, back_at - time.monotonic()))
     rig.tarn("rejoin", a, check=True)
     works(fcntl.flock, lock, fcntl.LOCK_UN)
-    rig.expect(not works(os.fsync, os.open(a / "lost", os.O_RDONLY)), "no fsync has reported the loss")
+    rig.expect(not works(os.fsync, os.open(a / "lost", os.O_RDONLY | os.O_NONBLOCK)), "no fsync has reported the loss")
     for name, file in ("lost", lost), ("mapped", mapped):
         for _ in range(2):
             rig.expect(not works(os.pwrite, file, b"!", 3) and not works(os.fsync, file), f"the {name} file's descriptor works again")

@@ -9,7 +9,7 @@ COUNT = 4300
 
 def run(rig):
     def fails(path):
-        file = os.open(path, os.O_RDONLY)
+        file = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
         try:
             return os.fsync(file)
         except OSError:

@@ -7,7 +7,7 @@
 //! An upgrade waits for such a call, or leaves its layout to the heir, as a kill does. If there was no room, that has only its version,
 //! and [starts over](super::starting_over) if the file has had a commit since.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -17,7 +17,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
-use tarn_fs::{Layout, LayoutRecord, Timing};
+use tarn_fs::{Errno, Handle, Layout, LayoutRecord, Timing};
 use tarn_linux::threads::{Buffers, Looks, Thread};
 use tokio::time::{Instant, sleep};
 
@@ -43,6 +43,8 @@ struct Table {
     /// With the time of each one's last piece.
     calls: HashMap<Thread, (ReadCall, Instant)>,
     inherited: HashMap<Thread, CallRecord>,
+    /// Where each handle's last call has been [broken off](ReadCalls::break_off). Another thread may carry on.
+    broken: BTreeMap<Handle, u64>,
     /// Each outlasts its call, since the last reply may yet be lost.
     recorded: HashMap<Thread, CallRecord>,
     /// How many there were when those that have ended were last weeded out.
@@ -138,6 +140,27 @@ impl ReadCalls {
         let mut table = self.table.lock();
         let own = table.calls.remove(&thread).map(|(call, _)| Earlier::Own(call));
         own.or_else(|| table.inherited.remove(&thread).map(Earlier::Inherited))
+    }
+
+    /// Whether a piece at `offset` carries on from where a call has been broken off. That is said once.
+    pub(crate) fn take_break(&self, handle: Handle, offset: u64) -> bool {
+        let broken = &mut self.table.lock().broken;
+        broken.get(&handle) == Some(&offset) && broken.remove(&handle).is_some()
+    }
+
+    /// Forgets the breaks of the handles that are no longer open.
+    pub(crate) fn forget_breaks(&self, is_open: impl Fn(Handle) -> bool) {
+        self.table.lock().broken.retain(|handle, _| is_open(*handle));
+    }
+
+    /// Fails the piece at `offset` of a call that cannot keep its commit. The kernel makes a short count of that, which
+    /// could pass for the end of the file. So the read that carries on from there fails too.
+    pub(crate) fn break_off(&self, handle: Handle, offset: u64) -> Errno {
+        tracing::warn!(
+            "a large read could not keep the commit that it began with: read the file again"
+        );
+        self.table.lock().broken.insert(handle, offset);
+        Errno(libc::EIO)
     }
 
     pub(crate) fn keep(&self, thread: Thread, mut call: ReadCall) {

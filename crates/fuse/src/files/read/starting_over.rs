@@ -17,9 +17,8 @@ const STEP_BYTES: u64 = 1 << 20;
 
 impl Reads {
     /// Moves `call` to the latest commit, and returns the bytes of `read` in that. `caller` is waiting for them.
-    /// `None` if there is no room for that commit's layout either, so that further commits could keep this from ever ending.
-    ///
-    /// If the file no longer reaches so far, there are none, and the call returns the start of the commit that it began with.
+    /// `None` if there is no room for that commit's layout either, so that further commits could keep this from ever ending,
+    /// or if the file no longer reaches so far.
     pub(super) async fn start_over(
         &self,
         handle: Handle,
@@ -46,7 +45,7 @@ impl Reads {
                 let earlier = Read { offset: end - length, length: length as u32, ..read };
                 let Some(bytes) = fetch(earlier).await? else { continue 'commits };
                 if bytes.len() < length as usize {
-                    return Ok(Some(Bytes::new()));
+                    return Ok(None);
                 }
                 let place = earlier.offset - call.bytes.start..end - call.bytes.start;
                 self.replace(caller, place, bytes).await.ok_or(Errno(libc::EFAULT))?;
