@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 
+from held_logs import sync
 from sleepers import await_sleep
 from upgrade import change, fill
 
@@ -32,7 +33,9 @@ def run(rig):
     def check(when, url=None, expected=None):
         point = mount(this, "check", "--cache-size", "0", url=url)
         found = {path.name: path.read_bytes() for path in point.iterdir()}
-        rig.expect(found == (expected or files), f"{url or rig.url}, {when}: the files are wrong")
+        wanted = expected or files
+        wrong = [name for name in found | wanted if found.get(name) != wanted.get(name)]
+        rig.expect(not wrong, f"{url or rig.url}, {when}: {wrong} are wrong")
         rig.umount("check").check_returncode()
         rig.expect(tarn(this, "fsck", url or rig.url, "--data").returncode == 0, f"{url or rig.url}, {when}: it is not sound")
 
@@ -59,7 +62,7 @@ def run(rig):
     (a / "large").unlink(), files.pop("large")
     rig.umount("b").check_returncode(), rig.umount("a").check_returncode()
     # Its cleanup cannot read the heads of the fork and the snapshot, and must not take them for gone.
-    for command in ["gc"], ["history", "--purge"], ["destroy", "--yes"], ["snapshot", "beside", "--delete"], ["destroy", "--yes"], ["gc"]:
+    for command in ["gc"], ["history", "--purge", "--yes"], ["destroy", "--yes"], ["snapshot", "beside", "--delete"], ["destroy", "--yes"], ["gc"]:
         tarn(last, command[0], rig.url, *command[1:])
         check(f"after its parent's {command}", "s3://b/fork", forked)
 
@@ -75,7 +78,7 @@ def run(rig):
     done = tarn(last, "upgrade", new := mount(this, "new"))
     rig.expect(done.returncode and "it is at level 2" in done.stderr, f"the last release was not kept from a mount: {done.stderr}")
     rig.umount("new").check_returncode()
-    for command in ["gc"], ["history", "--purge"], ["rollback", "--to", "now"], ["fork", "s3://b/never"], ["quota", "--inodes", "9"], ["destroy", "--yes"]:
+    for command in ["gc"], ["history", "--purge", "--yes"], ["rollback", "--to", "now"], ["fork", "s3://b/never"], ["quota", "--inodes", "9"], ["destroy", "--yes"]:
         done = tarn(last, command[0], rig.url, *command[1:])
         rig.expect(done.returncode and "it is at level 2" in done.stderr, f"its {command} was not clearly refused: {done.stderr}")
     check("after its commands")
@@ -91,6 +94,7 @@ def run(rig):
     create("collected")
     files = fill(a := mount(last, "a"), a)
     (a / "large").unlink(), files.pop("large")
+    sync(a)
     rig.kill("a")
     is_deleting, may_delete = threading.Event(), threading.Event()
 

@@ -233,8 +233,8 @@ pub(crate) enum Action {
     Suspend(WriterId),
     Expire(WriterId),
     /// For a read-only mount: answer from the store alone, for as long as this head stands. Only looks from that
-    /// moment on give the kernel's pages a term. The head has stood for so long.
-    BeginPolling(Box<Head>, Moment, Duration),
+    /// moment on give the kernel's pages a term.
+    BeginPolling(Box<Head>, Moment),
     Fail(MountError),
 }
 
@@ -497,16 +497,11 @@ impl Election {
                 (self.link, self.next_read_at) = (None, now);
                 self.repolls_until =
                     if watch.welcome_is_overdue(facts) { now + HICCUP } else { now };
-                let stood = watch.stood(now);
-                let wait = DESERTION.saturating_sub(stood);
+                let wait = DESERTION.saturating_sub(watch.stood(now));
                 let is_silent =
                     current.head.steward.is_some() && !watch.steward_gives_no_read_lease(facts);
                 let pages_from = if is_silent { now + wait } else { now };
-                self.actions.push_back(Action::BeginPolling(
-                    Box::new(current.head),
-                    pages_from,
-                    stood,
-                ));
+                self.actions.push_back(Action::BeginPolling(Box::new(current.head), pages_from));
             }
             (Some(succession), _) if self.may_store && !facts.is_cut_off_from_log => {
                 self.claim(facts, Box::new(current), watch.first_seen(), succession)

@@ -31,6 +31,9 @@ pub enum MountError {
     /// A steward is renewing the head, but does not answer us.
     #[error("the mount that coordinates this volume is alive, but cannot be reached at {0}")]
     StewardUnreachable(String),
+    /// These keys may not write, so they cannot suspend the writer at this address.
+    #[error("the writer at {0} does not answer, and may have changes that it has yet to store")]
+    SilentWriter(String),
     /// Every seat is taken by a mount that is at work.
     #[error("it has {} mounts already, which is the limit", Seat::COUNT)]
     Full,

@@ -17,9 +17,8 @@ pub(crate) enum Keeper {
     /// There is, but none has a link. Only the store will do.
     #[default]
     Missing,
-    /// A keeper with another `number` may have none of the earlier copies. If it is a read-only mount it can pass
-    /// nothing on, so the other `readers` are sent copies too.
-    At { writer: WriterId, link: WeakSender, readers: Vec<WeakSender>, number: u64 },
+    /// A keeper with another `number` may have none of the earlier copies.
+    At { writer: WriterId, link: WeakSender, number: u64 },
 }
 
 /// The keeper of the steward's own mount, which the steward sets and that mount reads.

@@ -8,7 +8,6 @@
 //! lock for the end of its work, as SQLite does after removing its journal. If the mount could still
 //! crash with that work unsaved, the next holder would find it half done.
 
-mod signs;
 mod succession;
 mod table;
 

@@ -225,32 +225,9 @@ impl Locks {
                     self.unlock_stretch(file, name, family, stretch, Proof::Released(handle)).await;
             }
         }
-        if file.lmdb_version.get().is_some() {
-            Box::pin(self.end_lockless_reading(file, handle)).await;
-        }
         // Those need the file, and may have its writes to commit.
         let unfinished = std::mem::take(&mut *file.unfinished_unlocks.lock());
         join_all(unfinished).await;
-    }
-
-    /// It counts as the release of a lock, so that a writer which comes just after the reader's end waits for it.
-    async fn end_lockless_reading(self: &Arc<Self>, file: &OpenFile, handle: Handle) {
-        let (this, ino) = (self.clone(), file.ino);
-        let attempt = async move |this: &Self| {
-            let owner = this.lock_owners.named(ino, (handle.0, false));
-            let _releasing = owner.releases.lock().await;
-            this.lmdb.note_reader_gone(handle, ino).await
-        };
-        if !attempt(self).await {
-            file.note_unfinished(tokio::spawn(async move {
-                loop {
-                    this.filesystem.outlast_outage().await;
-                    if attempt(&this).await {
-                        return Ok(());
-                    }
-                }
-            }));
-        }
     }
 
     /// Takes a lock, and notes that it was taken through `handle`.

@@ -9,8 +9,8 @@ mod openings;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -45,8 +45,6 @@ pub(crate) struct OpenFile {
     pub(crate) has_read_start: AtomicBool,
     /// Whether the first such read was of the length of a SQLite database's header, and the file of a database's size.
     pub(crate) has_read_header: AtomicBool,
-    /// The version of the file at which LMDB began to read it with no lock.
-    pub(crate) lmdb_version: OnceLock<u64>,
     /// Whether LMDB uses it as its lock file.
     pub(crate) is_lmdb_lock_file: AtomicBool,
     /// Whether SQLite has taken its lock through this handle, which no other program does by chance.
@@ -98,7 +96,6 @@ impl OpenFile {
             has_read_start: false.into(),
             has_read_header: false.into(),
             is_locked_as_database: false.into(),
-            lmdb_version: OnceLock::new(),
             is_lmdb_lock_file: false.into(),
             named_after: None,
             access,

@@ -310,6 +310,17 @@ pub fn mount_points() -> io::Result<Vec<PathBuf>> {
     Ok(rows(&table).filter_map(|fields| Some(unescape(fields.get(4)?).into())).collect())
 }
 
+/// Whether the mount with this id in `table` is of a volume, and lets nothing be written through it.
+pub(crate) fn is_read_only_volume(table: &[u8], id: &str) -> bool {
+    rows(table).find(|fields| fields.first() == Some(&id.as_bytes())).is_some_and(|fields| {
+        let rest = Vec::from_iter(fields.iter().skip_while(|field| **field != b"-"));
+        let is_volume = rest.get(1).is_some_and(|kind| kind.ends_with(SUBTYPE.as_bytes()));
+        let options = fields.get(5).into_iter().chain(rest.get(3).copied());
+        is_volume
+            && options.map(|it| it.split(|byte| *byte == b',').next()).any(|it| it == Some(b"ro"))
+    })
+}
+
 fn displaced() -> io::Error {
     io::Error::other("the volume is no longer the mount there")
 }

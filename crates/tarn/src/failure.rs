@@ -135,7 +135,7 @@ impl From<MountError> for Failure {
             NoVolume => Kind::Absent,
             StoreRefused(_) | HeadUnwritable(_) => Kind::Refused,
             OtherProtocol(_) | MembersBehind(_) | Full => Kind::Busy,
-            StoreUnreachable(_) | StewardUnreachable(_) => Kind::Unreachable,
+            StoreUnreachable(_) | StewardUnreachable(_) | SilentWriter(_) => Kind::Unreachable,
             _ => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
@@ -153,6 +153,9 @@ impl From<MountError> for Failure {
             MountError::StoreUnreachable(_) => CHECK_ENDPOINT,
             MountError::StewardUnreachable(_) => {
                 "Mounts must reach each other. Check the firewall, and their --listen and --advertise."
+            }
+            MountError::SilentWriter(_) => {
+                "If it has gone, leave the volume alone for 30 s, and run `tarn gc` with keys that may write."
             }
             MountError::MembersBehind(_) => "Upgrade them, or unmount them. `tarn level` lists them.",
             MountError::Estate(_) => "Upgrade by one release at a time.",

@@ -108,11 +108,11 @@ pub(crate) fn has_lapsed_since(process: ProcessId, position: usize) -> bool {
     CURRENT.with_borrow(|chronicle| chronicle.history[position..].iter().any(is_lapse))
 }
 
-/// Whether a call of `process` has needed a silent writer's change since `position`, and it has had no steward since.
-pub(crate) fn is_withheld_since(process: ProcessId, position: usize) -> bool {
+/// Whether `process` is waiting for a silent writer's word, and has had no steward since it began to.
+pub(crate) fn is_withheld(process: ProcessId) -> bool {
     CURRENT.with_borrow(|chronicle| {
-        let own = chronicle.history[position..].iter().rev().filter(|it| it.process == process);
-        own.take_while(|it| !matches!(it.fact, Fact::Joined(_)))
+        let own = chronicle.history.iter().rev().filter(|it| it.process == process);
+        own.take_while(|it| !matches!(it.fact, Fact::Joined(_) | Fact::Glimpsed(_)))
             .any(|it| matches!(it.fact, Fact::Withheld))
     })
 }

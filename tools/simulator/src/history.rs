@@ -142,7 +142,7 @@ pub(crate) enum Fact {
     MountedReadOnly,
     /// A read-only mount has found no steward, so nobody knows which files it has open.
     Unattended,
-    /// A call of such a mount needs a change that has returned, and that its silent writer has not stored.
+    /// The calls of such a mount wait for a writer that may have changes to store.
     Withheld,
     /// A steward has said goodbye to it, and it is no longer this writer.
     Dismissed(WriterId),

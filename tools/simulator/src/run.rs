@@ -214,12 +214,10 @@ fn is_tidy(world: &World, report: &Report) -> bool {
         && data_bytes + index_bytes <= 2 * report.live_bytes + inode_bytes + SLACK_BYTES
 }
 
-/// If every writer has gone without a word, they must refuse what one had returned and not stored.
+/// If every writer has gone, they must refuse while the head lists one that is not known to be dead.
 async fn survey_from_read_only_mounts(writers: &[Arc<Node>], mounts: &[Arc<Node>]) {
-    let (began, _) = chronicle::position();
     let is_deserted = writers.iter().all(|node| node.process.is_dead());
-    let must_refuse =
-        |it: &Client| is_deserted && chronicle::is_withheld_since(it.process.id, began);
+    let must_refuse = |it: &Client| is_deserted && chronicle::is_withheld(it.process.id);
     join_all(clients(mounts).iter().map(|client| survey_unless(client, must_refuse))).await;
 }
 

@@ -35,7 +35,6 @@ impl State {
             Some(session) => Keeper::At {
                 writer: self.roster.steward,
                 link: session.sender.downgrade(),
-                readers: Vec::new(),
                 number: 0,
             },
             None => Keeper::Missing,
@@ -86,7 +85,7 @@ impl State {
 
     /// Sends the keeper the closed batches that it lacks. Returns whether the last is now in the socket.
     pub(super) fn send_copies(&mut self, urge: Urge) -> bool {
-        let Keeper::At { link, readers, number, .. } = self.keeper() else { return false };
+        let Keeper::At { link, number, .. } = self.keeper() else { return false };
         let (Some(writer), Some(session), Some(link)) =
             (&self.writer, &mut self.session, link.upgrade())
         else {
@@ -124,9 +123,6 @@ impl State {
                 copies.asked_at = self.now;
             }
             copies.asked = ticket;
-        }
-        for reader in readers.iter().filter_map(WeakSender::upgrade) {
-            reader.send_now(&ToMount::Keep(Keep { batches: batches.clone(), receipt: None }));
         }
         let keep = Keep { batches, receipt };
         let is_written = match session.hosts_steward {

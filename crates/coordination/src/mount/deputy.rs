@@ -1,7 +1,6 @@
 //! Keeping the second copies of the steward's own mount, as its deputy.
 //!
 //! A deputy neither applies nor stores them. It brings them to the next steward, which takes them for offers.
-//! A read-only mount keeps them only so as not to answer without them (`polling.rs`).
 
 use std::collections::BTreeMap;
 
@@ -21,10 +20,6 @@ impl Kept {
             let durable = BatchId { sequence: 0, ..last }..=last;
             self.0.extract_if(durable, |_, _| true).for_each(drop);
         }
-    }
-
-    pub(super) fn batches(&self) -> impl Iterator<Item = &LooseBatch> {
-        self.0.values()
     }
 
     pub(super) fn bytes(&self) -> usize {

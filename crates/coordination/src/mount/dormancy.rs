@@ -137,7 +137,7 @@ impl Shared {
 
     fn may_sleep(&self, state: &State, Idleness { unused_for, spared }: Idleness) -> bool {
         let has_nothing_to_do = match &state.writer {
-            _ if state.polling.is_some() => state.unstored() == 0,
+            _ if state.polling.is_some() => true,
             Some(writer) => {
                 state.is_served() && writer.outbox.is_empty() && writer.unannounced.is_empty()
             }

@@ -172,7 +172,7 @@ impl Shared {
     /// Whether this mount has a write lease to lose: it has unsaved changes, locks or files open
     /// for writing, or it changed something in the lease's length before `as_of`. Expendable changes do not count.
     pub(super) fn holds_write_lease(&self, state: &State, as_of: Moment) -> bool {
-        let has_unsaved = state.writer.as_ref().is_some_and(|it| it.outbox.has_own_to_lose());
+        let has_unsaved = state.writer.as_ref().is_some_and(|it| it.outbox.has_own());
         let has_changed = state.changed_at.is_some_and(|at| as_of - at < LEASE);
         state.lapse.is_none() && (has_unsaved || has_changed || self.in_use.has_stakes())
     }

@@ -62,8 +62,6 @@ pub(super) struct Outbox {
     pub(super) last_own_ticket: u64,
     /// This writer's last batch that does more than take or give up a lock.
     last_besides_locks: u64,
-    /// This writer's last batch with a change that is not [expendable](Record::is_expendable).
-    last_needed: u64,
     /// This writer's last batch whose call has returned. It and all before it must survive, or the mount lapses.
     pub(super) promised: u64,
     /// How many changes have come, other than those of locks. A carried batch counts as one.
@@ -118,7 +116,6 @@ impl Outbox {
             abandoned_through: 0,
             last_own_ticket: 0,
             last_besides_locks: 0,
-            last_needed: 0,
             promised: 0,
             changes: 0,
             open_after: 0,
@@ -138,7 +135,6 @@ impl Outbox {
         self.closed.iter_mut().for_each(|it| (it.in_lane, it.offered) = (false, true));
         (self.open_id.sequence, self.gathered_from, self.promised) = (last + 1, last + 1, last);
         self.last_besides_locks = self.last_besides_locks.min(last);
-        self.last_needed = self.last_needed.min(last);
         // The batch that told of it may be void.
         self.untold_mark = self.marked;
     }
@@ -155,9 +151,6 @@ impl Outbox {
             self.open_after = self.changes;
         }
         let (party, durable) = (Party::current(), self.durable_changes());
-        if !record.is_expendable {
-            self.last_needed = self.open_id.sequence;
-        }
         if record.changes.keys().any(is_besides_locks) {
             self.last_besides_locks = self.open_id.sequence;
             self.changes += 1;
@@ -248,7 +241,7 @@ impl Outbox {
     pub(super) fn inherit(&mut self, now: Moment, ticket: u64, loose: LooseBatch) -> &mut Pending {
         let Batch { id, changes, .. } = &*loose.batch;
         if id.writer == self.open_id.writer {
-            (self.last_own_ticket, self.last_needed) = (ticket, id.sequence);
+            self.last_own_ticket = ticket;
             if changes.iter().any(|(key, _)| is_besides_locks(key)) {
                 self.last_besides_locks = id.sequence;
             }
@@ -373,11 +366,6 @@ impl Outbox {
     /// Whether any of those does more than take or give up a lock.
     pub(super) fn has_own_besides_locks(&self) -> bool {
         self.last_besides_locks > self.sequence_through(0)
-    }
-
-    /// Whether any of them is not [expendable](Record::is_expendable).
-    pub(super) fn has_own_to_lose(&self) -> bool {
-        self.last_needed > self.sequence_through(0)
     }
 
     /// Whether `range` has a *secret*: a change that is neither durable nor on offer, and so would

@@ -6,8 +6,7 @@
 //! that is durable and nothing else, whether the lanes' writers are dead or not. Polling ends as
 //! soon as a look finds a different head.
 //!
-//! A stalled writer may have returned changes that are not durable. If this mount has copies of them, their keys
-//! cannot be read until they are stored, or their writer is known to be dead. If it has none, it first asks (`silent_writers.rs`).
+//! A stalled writer may have returned changes that are not durable, so every writer is asked first (`silent_writers.rs`).
 //!
 //! The kernel serves its pages without asking. So a look gives them the term of a read lease, which
 //! whoever resumes the volume waits out (`steward/unknown_readers.rs`). A prompt successor does not, so a silent
@@ -18,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
-use tarn_format::{BatchId, Head, Key, Seat, WriterId};
+use tarn_format::{Head, Key, Seat, WriterId};
 use tarn_host::{Moment, Task};
 use tarn_upkeep::Tails;
 use tokio::time::{sleep, timeout};
@@ -31,16 +30,11 @@ use super::state::{Look, Polling, State};
 use super::writer::Writer;
 use crate::election::Event;
 use crate::head::{self, Precedence};
-use crate::lease::{Lease, Mode, Surrender, is_leased};
+use crate::lease::{Lease, Mode};
 use crate::message::{Roster, Watermark};
 use crate::timing::{COMPLAINT, EXCHANGE, LOOKOUT, MOMENT, READ_LEASE, RENEWAL, RESPITE};
 
 impl State {
-    /// As in [`Polling::unstored`].
-    pub(super) fn unstored(&self) -> usize {
-        self.polling.as_ref().map_or(0, |polling| polling.unstored)
-    }
-
     /// The first look that will begin from now on.
     pub(super) fn next_look(&self) -> Look {
         Look(self.last_look.0 + 1)
@@ -72,13 +66,7 @@ pub(super) fn answer_call(shared: &Shared) -> bool {
 }
 
 /// Answers from the store alone, for as long as `head` stands.
-pub(super) fn begin(
-    shared: &Arc<Shared>,
-    state: &mut State,
-    head: &Head,
-    pages_from: Moment,
-    stood: Duration,
-) {
+pub(super) fn begin(shared: &Arc<Shared>, state: &mut State, head: &Head, pages_from: Moment) {
     match head.steward {
         None => tracing::info!("the volume is paused, so every operation will read its head"),
         Some(_) => tracing::warn!(
@@ -89,31 +77,26 @@ pub(super) fn begin(
     shared.handle_roster(state, Roster::default());
     shared.nameless.forget_others();
     let looking = join(
-        keep_polling(shared.clone(), head.clone(), state.link_number, pages_from, stood),
+        keep_polling(shared.clone(), head.clone(), state.link_number, pages_from),
         bridge_terms(shared.clone(), head.clone(), pages_from),
     );
+    let mut holdings = Holdings::default();
+    holdings.add(Lease { range: Key::everything(), mode: Mode::Shared });
     state.polling = Some(Polling {
         confirmed_by: Look::default(),
         awaited: state.next_look(),
         is_slow: false,
-        unstored: 0,
-        holdings: Holdings::default(),
+        holdings,
         nobody: Writer::new(WriterId::default(), Seat(0)),
         _looking: Task::spawn(&shared.setup.host, looking.map(drop)),
     });
 }
 
-async fn keep_polling(
-    shared: Arc<Shared>,
-    head: Head,
-    link_number: u64,
-    pages_from: Moment,
-    stood: Duration,
-) {
+async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64, pages_from: Moment) {
     let (mut tails, mut shown, mut complaint) = (Tails::of(&head), None, String::new());
     tokio::select! {
         biased;
-        () = silent_writers::outlast(&shared, &head, stood) => {}
+        () = silent_writers::outlast(&shared, &head) => {}
         // The first look then ends the polling.
         () = await_replacement(&shared, &head, EXCHANGE) => {}
     }
@@ -146,7 +129,6 @@ async fn keep_polling(
             if shown.replace(count) != Some(count) {
                 show(&shared, state, &head, &tails);
             }
-            withhold_unstored(state, &head);
             shared.liveness.lock().note_renewal(state.now);
             if !shared.setup.store.is_head_fixed() && began >= pages_from {
                 shared.liveness.lock().note_look_term(began + READ_LEASE);
@@ -182,24 +164,6 @@ async fn bridge_terms(shared: Arc<Shared>, head: Head, pages_from: Moment) {
     beginnings.for_each_concurrent(None, renew).await;
 }
 
-/// Lets operations read every key but those of the kept batches that the view lacks, and that may yet be stored.
-fn withhold_unstored(state: &mut State, head: &Head) {
-    let Some(polling) = &mut state.polling else { return };
-    (polling.holdings, polling.unstored) = Default::default();
-    polling.holdings.add(Lease { range: Key::everything(), mode: Mode::Shared });
-    for batch in state.kept.batches().map(|loose| &loose.batch) {
-        let BatchId { writer, sequence } = batch.id;
-        let may_return = !state.dead.contains(&writer)
-            && head.member(writer).is_some_and(|it| it.end.is_none_or(|end| end.sealed));
-        if may_return && state.view.applied.get(&writer).is_none_or(|last| *last < sequence) {
-            polling.unstored += 1;
-            for (key, _) in batch.changes.iter().filter(|(key, _)| is_leased(key)) {
-                polling.holdings.give_up(&Surrender { range: key.alone(), keep_shared: false });
-            }
-        }
-    }
-}
-
 /// Waits until an operation or a feed needs a look, so that an idle read-only mount makes no
 /// requests. Open files need one now and then, since a new steward would reclaim them unless this
 /// mount joined it. Their pages need one before the last one's term ends.
@@ -214,7 +178,7 @@ async fn next_wanted_look(shared: &Shared) -> Look {
         if timeout(interval, shared.until(|state| is_wanted(state).then_some(()))).await.is_ok() {
             let _ = timeout(EXCHANGE, shared.until(|state| is_awaited(state).then_some(()))).await;
             break;
-        } else if shared.in_use.has_open() || (is_in_use && shared.state.read().unstored() > 0) {
+        } else if shared.in_use.has_open() {
             break;
         }
     }

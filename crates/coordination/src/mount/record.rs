@@ -10,8 +10,6 @@ use crate::unsaved::Versions;
 /// What one or more operations change.
 #[derive(Clone, Default)]
 pub(super) struct Record {
-    /// Whether no program knows of this change, so that it gives no write lease.
-    pub(super) is_expendable: bool,
     pub(super) changes: BTreeMap<Key, Option<Bytes>>,
     pub(super) chunks: Vec<(InlineChunk, Bytes)>,
     pub(super) freed_bytes: u64,

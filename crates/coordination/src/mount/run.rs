@@ -44,8 +44,6 @@ pub(super) enum Lack {
     Quiet,
     /// The attempt needs a call in flight to end, as so many have before.
     Call(u64),
-    /// The attempt, on a mount that polls, needs one of so many batches that are not stored.
-    Unstored(usize),
     Blocks(Box<(Index, Miss)>, Generation),
     Grant {
         request: u64,
@@ -219,13 +217,6 @@ impl Shared {
                     };
                     shared.wait_for_steward(look, has_ended).await?
                 }
-                Lack::Unstored(count) => {
-                    tracing::warn!(
-                        "an operation waits for a change that a silent writer has yet to store; \
-                         if that writer has gone for good, run `tarn gc` or mount this again"
-                    );
-                    shared.wait(|state| (state.unstored() != count).then_some(())).await?
-                }
                 Lack::Room => shared.wait_for_steward(look, State::has_room).await?,
                 Lack::Checkpoint => {
                     shared.wait_for_steward(look, |state| !state.view.is_full()).await?
@@ -350,8 +341,6 @@ impl Shared {
             Err(Lack::Backlog(effects.record.chunk_bytes()))
         } else if effects.awaits_strays {
             Err(Lack::Quiet)
-        } else if effects.lacks_lease && state.unstored() > 0 {
-            Err(Lack::Unstored(state.unstored()))
         } else if effects.lacks_lease {
             Err(state.ask_for(effects.leases, &gains.pins))
         } else if effects.awaits_call {
@@ -402,9 +391,7 @@ impl Shared {
         let reversal = (effects.is_reversible && !is_lone)
             .then(|| Reversal::of(&record, new_inode, &state.view))
             .flatten();
-        if !record.is_expendable {
-            state.changed_at = Some(state.now);
-        }
+        state.changed_at = Some(state.now);
         record.changes.keys().for_each(|key| _ = state.watches.remove(key));
         state.view.write(batch, record.changes.clone().into_iter());
         record

@@ -180,10 +180,8 @@ pub(super) struct Polling {
     pub(super) awaited: Look,
     /// Whether looks take so long that one after another would leave gaps between their terms.
     pub(super) is_slow: bool,
-    /// How many batches this mount knows of that their writer may yet store.
-    pub(super) unstored: usize,
-    /// A transaction needs leases and a writer, so polling provides a shared lease on all but those
-    /// batches' keys, and a placeholder writer.
+    /// A transaction needs leases and a writer, so polling provides a shared lease on all
+    /// keys, and a placeholder writer.
     pub(super) holdings: Holdings,
     pub(super) nobody: Writer,
     pub(super) _looking: Task,

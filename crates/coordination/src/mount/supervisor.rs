@@ -235,9 +235,9 @@ impl Supervisor {
             }
             Action::Suspend(writer) => shared.with_state(|state| shared.suspend(state, writer)),
             Action::Expire(writer) => shared.with_state(|state| shared.expire(state, writer)),
-            Action::BeginPolling(head, pages_from, stood) => {
+            Action::BeginPolling(head, pages_from) => {
                 self.link = None;
-                shared.with_state(|state| polling::begin(&shared, state, &head, pages_from, stood));
+                shared.with_state(|state| polling::begin(&shared, state, &head, pages_from));
             }
             // The error fails a mount that is still starting. A running mount can only log it and
             // keep trying.

@@ -265,11 +265,6 @@ impl Transaction<'_> {
         self.await_outcome();
     }
 
-    /// Says that no program knows of this change, so a stall may drop it without a lapse. It may change only locks.
-    pub fn allow_loss(&mut self) {
-        self.effects.record.is_expendable = true;
-    }
-
     /// Has a program's call wait, beyond its deadline, until it is known whether this change stands.
     pub fn await_outcome(&mut self) {
         self.effects.is_awaited = true;

@@ -77,7 +77,7 @@ impl Steward {
     pub(super) fn appoint_deputy(&mut self) {
         let Some(host) = self.peers.host.and_then(|host| self.peers.get(host)) else { return };
         let machine = machine_of(&host.record.address);
-        // A read-only mount cannot store a copy, but must know of it before it polls (`mount/polling.rs`).
+        // A read-only mount cannot store a copy, but can bring it to the next steward.
         let live = || self.peers.others().filter(|peer| peer.is_live());
         let is_lone = !live().any(|peer| peer.may_store);
         let present = live().filter(|it| it.standing == Standing::Present);
@@ -89,14 +89,11 @@ impl Steward {
                 || peer.demands.contains_key(&Demand::SignOfLife);
             (is_late, machine_of(&peer.record.address) == machine, !self.is_deputy(peer))
         });
-        if !is_lone {
-            chosen.truncate(1);
-        }
-        let keeper = match chosen.split_first() {
-            Some(((peer, link), readers)) => Keeper::At {
+        chosen.truncate(1);
+        let keeper = match chosen.first() {
+            Some((peer, link)) => Keeper::At {
                 writer: peer.record.writer,
                 link: link.outgoing.downgrade(),
-                readers: readers.iter().map(|(_, link)| link.outgoing.downgrade()).collect(),
                 number: self.appointments + 1,
             },
             None if live().next().is_some() => Keeper::Missing,

@@ -103,7 +103,7 @@ impl Reads {
         if let Some(caller) = caller {
             let earlier = self.calls.take(caller);
             if offset == 0 {
-                self.lmdb.admit_start_read(handle, length).await?;
+                self.lmdb.admit_start_read(handle, caller, length).await?;
             }
             // Once a `read` has returned new bytes, a mapping of the file must not go on showing
             // old ones.
@@ -182,8 +182,7 @@ impl Reads {
                 calls.before_filling(read.bytes()).await;
             }
             let (mark, discards) = (self.nodes.mark(), self.filesystem.handles.discards(ino));
-            let Excerpt { bytes, version, .. } = self.excerpt(handle, read).await?;
-            self.lmdb.admit_pages(ino, version)?;
+            let Excerpt { bytes, .. } = self.excerpt(handle, read).await?;
             if self.nodes.may_be_dirty(ino)
                 && let Some(calls) = self.files.write_calls(ino)
                 && calls.withhold_from(read.bytes(), &mut has_awaited_call).await

@@ -33,7 +33,6 @@ pub(crate) struct FileRecord {
     #[n(12)] opening: Option<u32>,
     /// A thread that has written through it.
     #[n(13)] writer: Option<u32>,
-    #[n(14)] lmdb_version: Option<u64>,
     #[n(15)] is_lmdb_lock_file: Option<bool>,
     #[n(16)] is_in_sandbox: Option<bool>,
 }
@@ -58,7 +57,6 @@ impl OpenFiles {
             holders,
             has_read_header,
             is_locked_as_database,
-            lmdb_version,
             is_lmdb_lock_file,
             named_after,
             access,
@@ -99,7 +97,6 @@ impl OpenFiles {
             opener: opener.map(|Thread(id)| id),
             user,
             lock_owners: owners.keys().copied().collect(),
-            lmdb_version: lmdb_version.get().copied(),
             is_lmdb_lock_file: Some(is_lmdb_lock_file.load(Relaxed)),
             is_in_sandbox: Some(*closing.lock() == Closing::Withheld),
             named_after: *named_after,
@@ -159,7 +156,6 @@ impl OpenFiles {
         let mut holders = Holders::new(opener.map(Thread), user, false);
         record.writer.inspect(|id| _ = holders.note_bytes(Thread(*id)));
         let file = Arc::new(OpenFile {
-            lmdb_version: record.lmdb_version.map(Into::into).unwrap_or_default(),
             is_lmdb_lock_file: record.is_lmdb_lock_file.unwrap_or_default().into(),
             has_read_header: record.has_read_header.into(),
             is_locked_as_database: record.is_locked_as_database.into(),

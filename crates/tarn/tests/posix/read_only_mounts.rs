@@ -86,17 +86,23 @@ fn a_read_only_mount_reads_a_crashed_volume_until_somebody_recovers_it() {
 }
 
 #[test]
-fn a_read_only_mount_sees_what_a_writer_that_it_took_for_dead_does_next() {
+fn a_read_only_mount_waits_for_a_stopped_writer_and_sees_what_that_does_next() {
     let testbed = testbed();
     let writer = testbed.mount();
     let read_only_mount = testbed.mount_with(with_read_only_keys);
     writer.run("echo before > file");
     writer.signal(Signal::STOP);
-    wait_until("the read-only mount gives up on its steward", || {
-        assert_eq!(read_only_mount.run("cat file"), "before");
-        read_only_mount.log().contains("will read the lanes")
+    std::thread::scope(|scope| {
+        let reading = scope.spawn(|| {
+            wait_until("the read-only mount gives up on its steward", || {
+                assert_eq!(read_only_mount.run("cat file"), "before");
+                read_only_mount.log().contains("will read the lanes")
+            })
+        });
+        wait_until("it waits", || read_only_mount.log().contains("calls wait, since the writer"));
+        assert!(!reading.is_finished());
+        writer.signal(Signal::CONT);
     });
-    writer.signal(Signal::CONT);
     writer.run("echo after > file");
     assert_eq!(read_only_mount.run("cat file"), "after");
     testbed.fsck();

@@ -1,15 +1,18 @@
-"""An LMDB reader on a mount with `--read-only` outlives another mount's attempt to commit between its transactions. That writer is refused, or its commit is seen."""
+"""An LMDB reader on a mount with `--read-only` takes no lock, so its `mdb_env_open` gives EBUSY even while the database is idle. It can read a snapshot."""
+import errno
 import subprocess
 
 SOURCE = r"""
 #include <lmdb.h>
 #include <stdio.h>
+#include <stdlib.h>
 int main(int count, char **words) {
     MDB_env *env;
     MDB_txn *txn;
     MDB_dbi table;
     int flags = count > 2 ? 0 : MDB_RDONLY;
-    if (mdb_env_create(&env) || mdb_env_open(env, words[1], flags, 0644)) return 1;
+    int error = mdb_env_create(&env) ?: mdb_env_open(env, words[1], flags | (getenv("NOLOCK") ? MDB_NOLOCK : 0), 0644);
+    if (error) return error;
     do {
         MDB_val key = {1, "k"}, value = {3, words[2]};
         if (mdb_txn_begin(env, 0, flags, &txn) || mdb_dbi_open(txn, 0, 0, &table)) return 2;
@@ -22,12 +25,20 @@ int main(int count, char **words) {
 """
 
 
+def read(program, path, env=None):
+    done = subprocess.run([program, path], input="", capture_output=True, text=True, env=env, check=False)
+    return done.returncode or done.stdout
+
+
 def run(rig, env=None):
     rig.start(latency="5")
     program, a, b = rig.compile(SOURCE, "-llmdb"), rig.mount("a"), rig.mount("b", "--read-only", env=env)
     subprocess.run([program, a, "old"], check=True)
-    reader = subprocess.Popen([program, b], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    assert reader.stdout.readline() == "old\n"
-    is_refused = subprocess.run([program, a, "new"], check=False).returncode
-    found = reader.communicate("\n", timeout=45)[0]
-    rig.expect(found == ("old\n" if is_refused else "new\n"), f"the reader gave {found!r}, with status {reader.returncode}")
+    rig.expect((found := read(program, b)) == errno.EBUSY, f"the reader gave {found!r}")
+    rig.expect("mount a snapshot" in rig.log("b"), "the log does not say what to do")
+    rig.expect((b / "data.mdb").read_bytes() == (a / "data.mdb").read_bytes(), "the file cannot be copied")
+    rig.tarn("snapshot", rig.url, "then", check=True)
+    subprocess.run([program, a, "new"], check=True)
+    (a / "lock.mdb").unlink()
+    rig.expect((found := read(program, b)) == errno.EBUSY, f"with no lock file, the reader gave {found!r}")
+    rig.expect((found := read(program, rig.mount("c", url=f"{rig.url}@then", env=env))) == "old\n", f"in a snapshot, it gave {found!r}")

@@ -4,6 +4,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from rig import sh
+
 
 def make_durably(directory):
     directory.mkdir()
@@ -19,14 +21,14 @@ def run(rig):
     reader = rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
     make_durably(writer / "first")
     time.sleep(0.3)
-    rig.cut("writer", store=False)
+    sh(*rig.host("steward"), "nft", "table ip apart { chain i { type filter hook input priority 0; ip saddr 10.200.0.3 drop; }; }")
     make_durably(writer / "second")
-    rig.pause("writer")
-    rig.pause("steward")
-    rig.refuse("reader")
+    for name in "writer", "steward":
+        rig.cut(name, peers=False)  # The reader polls only once both have said that they have nothing to store.
     time.sleep(3)
     polled, is_over = reader.stat(), threading.Event()
-    rig.heal("reader")
+    rig.pause("writer"), rig.pause("steward")
+    sh(*rig.host("steward"), "nft", "delete table ip cut")
     shown = {(polled.st_nlink, polled.st_mtime_ns)}
 
     def watch(delay):

@@ -1,12 +1,14 @@
 """A read-only mount that polls because its steward is silent shows no old bytes after that steward has woken, rewritten the file and closed it."""
+from pollers import Outage
 
 
 def run(rig):
     rig.start(latency="5")
-    (file := rig.mount("steward") / "file").write_bytes(b"old")
-    rig.pause("steward")
-    rig.refuse("reader")
-    look = rig.mapper(rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"}) / "file")
+    outage = Outage(rig)
+    (file := rig.mount("steward", env=outage.env) / "file").write_bytes(b"old")
+    with outage.polling() as reader:
+        rig.pause("steward")
+    look = rig.mapper(reader / "file")
     assert look() == b"old"
     rig.cut("reader")
     rig.resume("steward")

@@ -1,12 +1,15 @@
 """A read-only mount that polls because its steward is silent shows no old bytes after a successor, which has never heard of it, has rewritten the file and closed it."""
+from pollers import Outage
 
 
 def run(rig):
     rig.start(latency="5")
-    (rig.mount("steward") / "file").write_bytes(b"old")
-    file = rig.mount("successor") / "file"
-    rig.pause("successor"), rig.pause("steward")
-    look = rig.mapper(rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"}) / "file")
+    outage = Outage(rig)
+    (rig.mount("steward", env=outage.env) / "file").write_bytes(b"old")
+    file = rig.mount("successor", env=outage.env) / "file"
+    with outage.polling() as reader:
+        rig.pause("successor"), rig.pause("steward")
+    look = rig.mapper(reader / "file")
     assert look() == b"old"
     rig.kill("steward")
     look()

@@ -2,26 +2,37 @@
 import time
 from pathlib import Path
 
+from pollers import Outage
+from rig import sh
+
 STEWARD_ADDRESS = "0200C80A:"  # As /proc gives it.
 
 
 def run(rig):
     rig.start(latency="5")
-    (file := rig.mount("steward") / "file").write_bytes(b"old")
-    rig.mount("writer")
+    outage = Outage(rig)
+    (file := rig.mount("steward", env=outage.env) / "file").write_bytes(b"old")
+    rig.mount("writer", env=outage.env)
 
     def links():
         sockets = map(str.split, Path(f"/proc/{rig.pids['writer']}/net/tcp").read_text().splitlines())
         return {here for _, here, there, *_ in sockets if there.startswith(STEWARD_ADDRESS)}
 
     time.sleep(6.5)  # Both mounts fall idle.
-    earlier = links()
-    rig.pause("steward")
-    while links() <= earlier:
-        time.sleep(0.005)
-    rig.pause("writer")  # Or it would take over.
-    rig.refuse("reader")
-    look = rig.mapper(rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"}) / "file")
+    with outage.polling() as reader:
+        earlier = links()
+        rig.pause("steward")
+        # The writer's next heartbeat ends its link.
+        sh(*rig.host("writer"), "nft", """table ip reset_once {
+            chain o {
+                type filter hook output priority 0;
+                ip daddr 10.200.0.2 tcp flags & psh == psh numgen inc mod 1000000 == 0 reject with tcp reset;
+            }
+        }""")
+        while links() <= earlier:
+            time.sleep(0.005)
+        rig.pause("writer")  # Or it would take over.
+    look = rig.mapper(reader / "file")
     assert look() == b"old"
     rig.cut("reader")
     rig.resume("steward")

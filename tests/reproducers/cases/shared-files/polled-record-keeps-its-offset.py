@@ -1,9 +1,10 @@
 """A record that a mount with read-only keys has shown while it had no steward keeps its offset, and the earlier write before it is saved too.
 
-That holds whether the steward is paused or killed, and whether that mount is there beforehand, or afterwards, or neither.
+That holds whether the steward is cut off from the store or killed, and whether that mount is there beforehand, or afterwards, or neither.
 """
 import subprocess
 import sys
+import time
 
 START, EARLIER, RECORD = b"start\n", b"earlier", b"record\n"
 JOB = f"""
@@ -29,16 +30,16 @@ def poll(rig, scene, kills_steward=False, comes_late=False, stays=False):
     job.stdout.readline()
     with open(b / "log", "ab") as log:
         log.write(RECORD)
-    rig.pause(a.name), rig.pause(b.name)
+    time.sleep(1.5)  # The poller would wait for anything that is not stored.
+    rig.cut(a.name, peers=False), rig.cut(b.name, peers=False)
     if kills_steward:
         rig.kill(f"{scene}-steward")
-    rig.refuse(f"{scene}-c")
     c = c or mount_poller()
+    time.sleep(2)  # Its read lease ends.
     shown = [(c / "log").read_bytes()]
-    rig.heal(c.name)
     if not stays:
         rig.kill(c.name)
-    rig.resume(a.name), rig.resume(b.name)
+    rig.heal(a.name), rig.heal(b.name)
     if stays:
         (b / "other").write_bytes(b"x")
         assert (c / "other").read_bytes() == b"x"

@@ -1,10 +1,15 @@
-"""A mount with read-only keys that is started while the only writer is cut off for over 30 s answers without that writer's last unsynced change.
+"""A mount with read-only keys is refused while the only writer is cut off, however long that has lasted, and whether its port is silent or closed.
 
-To the reader that is a machine that has vanished, and to the writer an outage (journal/bugs/read-only-mount-misses-a-lone-writers-change.md).
+To the reader that is a machine that has vanished, and to the writer an outage.
 """
 import os
+import runpy
+import time
+from pathlib import Path
 
-from held_logs import HeldLog, carries_on, sync
+from held_logs import HeldLog, sync
+
+SCENE = runpy.run_path(Path(__file__).with_name("late-read-only-mount-misses-an-unsynced-change.py"))
 
 
 def run(rig):
@@ -16,7 +21,11 @@ def run(rig):
     log.hold()
     os.rename(writer / "old", writer / "new")
     rig.cut("writer")
-    seen = os.listdir(rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"}))
+    time.sleep(33)
+    SCENE["expect_refusal"](rig)
+    rig.refuse("reader")
+    SCENE["expect_refusal"](rig)
+    rig.heal("reader")
     log.release()
     rig.heal("writer")
-    rig.expect(seen == ["new"] or not carries_on(writer), f"after the rename had returned, the reader saw {seen}, and the writer carries on")
+    SCENE["expect_rename"](rig, writer)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use tarn_coordination::MountError;
 use tarn_format::{Ino, Kind};
 use tarn_fs::Errno;
 use tokio::time::{sleep, timeout};
@@ -26,14 +27,16 @@ fn polling_finds_a_segment_that_lands_under_the_same_head() {
         let [headless, laneless] =
             [Outage::Headless, Outage::Laneless].map(|it| (Some(writer.process.id), it));
         *world.bucket.outages.lock() = vec![headless, laneless];
-        world.switch.cut(Cut { process: writer.process.id, kind: CutKind::Both });
-        // It comes too late for a copy, by which it would know to wait.
         let node = world.add_node(Role::ReadOnlyMount, None);
-        let read_only_mount = world.mount(&node).await.unwrap().unwrap();
-        read_only_mount.call(Call::Lookup(name.clone())).await.unwrap_err();
-        *world.bucket.outages.lock() = vec![headless];
-        sleep(Duration::from_secs(1)).await;
-        read_only_mount.call(Call::Lookup(name)).await.unwrap();
+        let look = async {
+            let read_only_mount = world.mount(&node).await.unwrap().unwrap();
+            read_only_mount.call(Call::Lookup(name)).await.unwrap();
+        };
+        let landing = async {
+            sleep(Duration::from_secs(12)).await;
+            *world.bucket.outages.lock() = vec![headless];
+        };
+        join(look, landing).await;
     });
     assert_sound(&outcome);
     assert_eq!(outcome.mentions("will read the lanes"), 1, "{}", outcome.transcript());
@@ -60,7 +63,6 @@ fn a_volume_closes_only_once_its_read_only_mounts_read_lease_has_run_out() {
     assert_sound(&outcome);
 }
 
-/// Only one of them can be its deputy.
 #[test]
 fn no_read_only_mount_answers_without_a_change_that_a_paused_lone_writer_has_returned() {
     for seed in 0..8 {
@@ -83,25 +85,17 @@ fn no_read_only_mount_answers_without_a_change_that_a_paused_lone_writer_has_ret
 
 /// It carries a change that the steward's mount has made, and that nobody else could store.
 #[test]
-fn a_read_only_mount_waits_only_for_the_keys_of_the_only_writer_whose_lane_is_held_up() {
+fn a_read_only_mount_waits_for_the_only_writer_whose_lane_is_held_up() {
     for seed in 0..8 {
         let outcome = simulate(&Plan::calm(), seed, async |world| {
             let writer = mount(world).await;
-            let other = make_file(&writer, "other").await;
             let ino = make_file(&writer, "file").await;
             let reader = world.add_node(Role::ReadOnlyMount, None);
             let reader = world.mount(&reader).await.unwrap().unwrap();
             let node = world.node(writer.process.id).unwrap();
             let work = async {
                 writer.call(Call::SetMode(ino, 1)).await.unwrap();
-                let others = async {
-                    for _ in 0..20 {
-                        let stat = timeout(Duration::from_secs(15), reader.call(Call::Stat(other)));
-                        stat.await.expect("it does not wait for the lane").unwrap();
-                        sleep(Duration::from_secs(1)).await;
-                    }
-                };
-                let (stat, ()) = join(reader.call(Call::Stat(ino)), others).await;
+                let stat = reader.call(Call::Stat(ino)).await;
                 let is_right =
                     matches!(stat, Ok(Answer::Stat { mode: 1, .. }) | Err(Errno(libc::EIO)));
                 assert!(is_right, "{stat:?}");
@@ -124,13 +118,12 @@ fn a_read_only_mount_stops_reading_the_lanes_once_the_steward_is_back() {
             let reader = world.add_node(Role::ReadOnlyMount, None);
             let reader = world.mount(&reader).await.unwrap().unwrap();
             chronicle::record(writer.process.id, Fact::Harmed);
-            writer.process.pause();
+            *world.bucket.outages.lock() = vec![(Some(writer.process.id), Outage::Failing)];
             sleep(Duration::from_secs(2)).await;
             reader.call(Call::Stat(Ino::ROOT)).await.unwrap();
             // Its look lasts until the writer is at work again, and no checkpoint deletes what it reads.
             let slowdowns = [(Some(reader.process.id), Outage::Sluggish), (None, Outage::Runless)];
-            world.bucket.outages.lock().extend(slowdowns);
-            writer.process.resume();
+            *world.bucket.outages.lock() = slowdowns.into();
             let work = timeout(Duration::from_secs(25), workload::flood(writer, 0));
             let delay =
                 world.outage((Some(reader.process.id), Outage::Stalled), Duration::from_secs(4));
@@ -141,11 +134,13 @@ fn a_read_only_mount_stops_reading_the_lanes_once_the_steward_is_back() {
     }
 }
 
-/// It has no copy, since it came too late or there was another writer to keep one.
+/// One that is starting may be refused instead. No wait is long enough to show that a writer is dead.
 #[test]
-fn a_read_only_mount_waits_for_stalled_writers_that_have_sent_it_no_copy() {
+fn a_read_only_mount_waits_for_stalled_writers() {
     let faults = [Fault::Pause, Fault::Isolate, Fault::StoreCut(Outage::Silent)];
-    for (fault, is_late) in faults.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+    let scenes = faults.into_iter().flat_map(|it| [(it, true), (it, false)]);
+    let long = [true, false].map(|is_late| ((Fault::Isolate, is_late), 100));
+    for ((fault, is_late), seconds) in scenes.map(|it| (it, 25)).chain(long) {
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let writers = super::mounts(world, if is_late { 1 } else { 2 }).await;
             let ino = make_file(&writers[0], "file").await;
@@ -155,10 +150,17 @@ fn a_read_only_mount_waits_for_stalled_writers_that_have_sent_it_no_copy() {
             writers[0].call(Call::SetMode(ino, 1)).await.unwrap();
             let look = async {
                 let reader = if is_late { world.mount(&node).await } else { early };
-                let stat = reader.unwrap().unwrap().call(Call::Stat(ino)).await;
-                assert!(matches!(stat, Ok(Answer::Stat { mode: 1, .. })), "{fault:?}: {stat:?}");
+                match reader.unwrap() {
+                    Err(MountError::SilentWriter(_)) if is_late => {}
+                    reader => match reader.unwrap().call(Call::Stat(ino)).await {
+                        Ok(Answer::Stat { mode: 1, .. }) => {}
+                        Err(Errno(libc::EIO)) if seconds > 40 => {}
+                        stat => panic!("{fault:?} for {seconds} s: {stat:?}"),
+                    },
+                }
             };
-            let stalls = nodes.iter().map(|it| world.inflict(it, fault, Duration::from_secs(25)));
+            let stalls =
+                nodes.iter().map(|it| world.inflict(it, fault, Duration::from_secs(seconds)));
             join(join_all(stalls), look).await;
             sleep(Duration::from_secs(3)).await;
         });
@@ -180,11 +182,20 @@ fn a_directorys_time_does_not_go_back_as_polling_ends() {
             }
             make_file(&writer, "first").await;
             sleep(Duration::from_millis(300)).await;
-            world.switch.cut(Cut { process: writer.process.id, kind: CutKind::Both });
+            let cut = Cut { process: writer.process.id, kind: CutKind::Both };
+            world.switch.cut(cut);
             make_file(&writer, "second").await;
+            // The reader has the word of each in turn, while the writer cannot tell the steward anything.
+            let outages = [&steward, &writer].map(|it| (Some(it.process.id), Outage::Failing));
+            *world.bucket.outages.lock() = outages.into();
+            let stalls = async {
+                sleep(Duration::from_secs(15)).await;
+                steward.process.pause();
+                world.switch.mend(cut);
+            };
+            join(stalls, reader.call(Call::Stat(Ino::ROOT))).await.1.unwrap();
             writer.process.pause();
-            steward.process.pause();
-            sleep(Duration::from_secs(3)).await;
+            world.bucket.outages.lock().clear();
             let stat = async || reader.call(Call::Stat(Ino::ROOT)).await.unwrap();
             let polled = stat().await;
             let stats = join_all((0..200).map(async |step| {
