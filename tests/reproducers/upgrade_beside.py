@@ -70,11 +70,15 @@ def run(rig):
 
     for end in rig.kill, rig.umount:
         end("b")
-        for command in ["status"], ["level"], ["quota"], ["fsck"], ["export", rig.home / f"export-{end.__name__}"]:
+        for command in ["status"], ["level"], ["fsck"], ["export", rig.home / f"export-{end.__name__}"]:
             done = later(command[0], rig.url, *command[1:])
             rig.expect(done.returncode == 0, f"tarn {command[0]} failed: {done.stderr}")
-        rig.expect((rig.mount("reader", "--read-only", env=READER) / "file").read_text() == "left alone", "a read-only mount is wrong")
-        rig.umount("reader")
+        if end == rig.kill:
+            rig.expect("tarn gc" in later("quota", rig.url).stderr, "a reader went on beside a silent writer")
+        else:
+            rig.expect(later("quota", rig.url).returncode == 0, "tarn quota failed")
+            rig.expect((rig.mount("reader", "--read-only", env=READER) / "file").read_text() == "left alone", "a read-only mount is wrong")
+            rig.umount("reader")
         check_unharmed(mount_earlier("b"), "left alone")
 
     rig.umount("b")

@@ -16,7 +16,7 @@ use super::state::State;
 use super::withheld::Party;
 use crate::keeper::Keeper;
 use crate::lease::{Lease, Mode};
-use crate::message::{Keep, ToMount, ToSteward, WeakSender};
+use crate::message::{Keep, ToMount, ToSteward};
 use crate::timing::{BURST_LEAD, MOMENT};
 
 /// Why copies are being sent.
