@@ -9,3 +9,5 @@
 **Still open.** The fix stays, since its bug lost data. f13bc70f raises the same count for a rewrite as for any other truncation, so to count rewrites in that part would let its `truncate -s +1` end a loss. Nothing was built.
 
 **Test.** `last-releases-rewrite-leaves-a-saved-file-barred`.
+
+**How it ended.** [No volume is shared with that release any more](../level-2.md), so the case has gone.

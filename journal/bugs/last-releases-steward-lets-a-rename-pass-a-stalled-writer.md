@@ -7,3 +7,5 @@
 **Cause.** A steward of f13bc70f keeps no register, and a mount takes over from it only for a loss. That entry says why.
 
 **Test.** `last-releases-steward-lets-a-rename-pass-a-stalled-writer`.
+
+**How it ended.** [No volume is shared with that release any more](../level-2.md), so the case has gone.

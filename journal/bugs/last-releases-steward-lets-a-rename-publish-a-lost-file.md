@@ -16,3 +16,5 @@ Its fourth and later claims come ever more seldom, in case it cannot keep the of
 **Test.** `last-releases-steward-lets-a-rename-publish-a-lost-file`.
 
 It needs a build of f13bc70f, so only `scripts/test-long.sh open` runs it, and CI has no test of this.
+
+**How it ended.** [No volume is shared with that release any more](../level-2.md), so the case has gone.

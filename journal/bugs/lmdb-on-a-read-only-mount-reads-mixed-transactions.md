@@ -14,3 +14,5 @@ That read gives `EBUSY` while the lock file is locked. If the data changes later
 **Cost.** With those, a reader is killed by a later commit even between its transactions. A read-only mount keeps each file's name, and looks through its handles for each READ of pages.
 
 **Tests.** `lmdb-on-a-read-only-mount-reads-mixed-transactions` and `lmdb-on-a-read-only-mount-mixes-in-a-later-writer`.
+
+**Replaced** by [a refusal](../read-only-keys.md).

@@ -1,4 +1,4 @@
-# An LMDB reader on a read-only mount dies between transactions (open with read-only keys)
+# An LMDB reader on a read-only mount dies between transactions
 
 **Found by** the developer of [the fix](lmdb-on-a-read-only-mount-reads-mixed-transactions.md) that caused it.
 
@@ -24,3 +24,5 @@ A sign now gives no write lease. At first it still did until it was stored, whic
 
 **Tests.** `lmdb-reader-on-a-read-only-mount-dies-between-transactions` and `lmdb-readers-on-read-only-mounts-keep-writers-out`. `lmdb-reader-with-read-only-keys-dies-between-transactions` is expected to fail.
 `lmdb-on-a-read-only-mount-mixes-in-a-later-writer` required that the writer be let in, so its reader now has read-only keys.
+
+**Replaced** by [a refusal](../read-only-keys.md).

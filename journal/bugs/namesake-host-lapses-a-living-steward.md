@@ -6,6 +6,6 @@
 
 **Cause.** The port is closed there, and the steward's abstract socket is missing, just as after a crash (journal/newcomers.md).
 
-**Still open.** No fix was built.
+**Fix.** The head has [each member's boot and network namespace](../level-2.md).
 
-**Test.** `namesake-host-lapses-a-living-steward`, which is expected to fail.
+**Test.** `namesake-host-lapses-a-living-steward`.

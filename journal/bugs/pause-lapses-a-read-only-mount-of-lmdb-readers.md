@@ -12,3 +12,5 @@
 Neither misled a program, but both broke what the manual had promised, so a program's locks count again.
 
 **Tests.** `pause-lapses-a-read-only-mount-of-lmdb-readers`, and the simulator's `a_lock_that_was_just_given_up_leaves_a_write_lease`.
+
+**Replaced** by [a refusal](../read-only-keys.md).

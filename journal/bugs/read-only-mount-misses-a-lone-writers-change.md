@@ -40,3 +40,5 @@ Found by a review of the second copy.
 | A lone writer waits for the store, as when its keeper is missing | 200 `mkdir`s took 10.4 s, and not 0.05. That is 19 changes a second, where a workspace makes 2,000. The case's rename gave `EIO`, and two of the simulator's tests failed. |
 
 The third, lapsing the writer, was not built. It would lose the change in every long outage, whether or not anybody had read.
+
+**Replaced** by [a refusal](../read-only-keys.md).

@@ -8,4 +8,6 @@
 
 **Still open.** No fix was tried.
 
-**Test.** `read-only-mount-of-an-earlier-volume-cannot-lock`, which is expected to fail.
+**Test.** `read-only-mount-of-an-earlier-volume-cannot-lock`.
+
+**How it ended.** Such a mount is [now refused](../level-2.md), with the command that raises the volume.

@@ -11,3 +11,5 @@
 **Cost.** While any member is out of its reach, no other mount hears of its loss.
 
 **Test.** `takeover-for-a-loss-lapses-a-healthy-mount`.
+
+**How it ended.** [No volume is shared with that release any more](../level-2.md), so the case has gone.

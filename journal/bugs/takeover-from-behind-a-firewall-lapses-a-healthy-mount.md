@@ -9,3 +9,5 @@
 **Still open.** The takeover stays, since its bug lost a saved file in silence. To give the office back was not built.
 
 **Test.** `takeover-from-behind-a-firewall-lapses-a-healthy-mount`.
+
+**How it ended.** [No volume is shared with that release any more](../level-2.md), so the case has gone.
