@@ -13,13 +13,15 @@ AT_FDCWD, NOREPLACE, ROUNDS = -100, 1, 600
 libc = ctypes.CDLL(None, use_errno=True)
 
 
-def race(rig: Rig, make: Callable[[Path], None], source: str, target: str) -> None:
+def race(rig: Rig, make: Callable[[Path], None], source: str, target: str, *, looks_first: bool = False) -> None:
     """Expects one winner in each round, and ENOENT for the loser. The round's number ends both paths."""
     rig.start(latency="1")
     a, b = rig.mount("a"), rig.mount("b")
     together = threading.Barrier(2)
 
     def claim(mount: Path, number: int) -> int:
+        if looks_first:
+            (mount / f"{source}{number}").stat()
         together.wait()
         failed = libc.renameat2(AT_FDCWD, bytes(mount / f"{source}{number}"), AT_FDCWD, bytes(mount / f"{target}{number}"), NOREPLACE)
         return ctypes.get_errno() if failed else 0

@@ -20,11 +20,9 @@ pub struct Stat {
     pub attributes: Attributes,
 }
 
-/// An inode that has been reclaimed is ESTALE, which makes the kernel look its name up again. But a
-/// directory that was held while this mount slept is only removed.
+/// An inode that has been reclaimed is ESTALE, which makes the kernel look its name up again.
 pub(crate) fn load(transaction: &mut Transaction<'_>, ino: Ino) -> Result<Attributes> {
-    let stored = transaction.get(&Key::first_of(ino))?;
-    stored.or_else(|| transaction.remains_of(ino)).ok_or(Errno(libc::ESTALE))
+    transaction.get(&Key::first_of(ino))?.ok_or(Errno(libc::ESTALE))
 }
 
 pub(crate) fn store(transaction: &mut Transaction<'_>, ino: Ino, attributes: &Attributes) {

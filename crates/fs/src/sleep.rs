@@ -1,11 +1,9 @@
 //! Letting an idle mount fall asleep, even while programs sit in its directories.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_coordination::Idleness;
-use tarn_format::{Attributes, Ino};
 
 use crate::batches::Batches;
 use crate::context::Context;
@@ -49,20 +47,14 @@ impl Sleep {
 
     /// Returns whether the mount has fallen asleep, which it does unless it has been used since that [was due](Self::is_due).
     ///
-    /// Programs must hold nothing but `directories`. If one of those is removed and reclaimed, it is still shown as a removed one is.
-    pub async fn begin(&self, unused_for: Duration, directories: &[Ino]) -> bool {
-        let (mount, mut remains) = (&self.context.mount, BTreeMap::new());
-        for &ino in directories {
-            let Ok(found) = mount.glimpse(|it| Ok(inode::load(it, ino))).await else {
-                return false;
-            };
-            remains.extend(found.map(|attributes| (ino, Attributes { links: 0, ..attributes })));
-        }
+    /// Programs must hold nothing but directories. If one of those is removed and reclaimed meanwhile, it gives ESTALE.
+    pub async fn begin(&self, unused_for: Duration) -> bool {
+        let mount = &self.context.mount;
         if self.knows_of_loss().await && !mount.keep_vigil().await {
             return false;
         }
         self.hand_on_losses().await;
-        let has_begun = mount.fall_asleep(self.idleness(unused_for), remains);
+        let has_begun = mount.fall_asleep(self.idleness(unused_for));
         mount.outlast_leaving().await;
         has_begun
     }

@@ -52,12 +52,12 @@ pub(crate) async fn give_back_memory(
         }
         checks_to_skip = checks_to_skip.saturating_sub(1);
         if checks_to_skip == 0 && filesystem.sleep.is_due(UNUSED_TO_SLEEP).await {
-            let Held { inodes, directories: Some(directories) } = shed_inodes().await else {
+            let Held { inodes, are_directories: true } = shed_inodes().await else {
                 // A file is held without being open, and only a member can keep it from being reclaimed.
                 checks_to_skip = CHECKS_TO_SHED;
                 continue;
             };
-            if filesystem.sleep.begin(UNUSED_TO_SLEEP, &directories).await {
+            if filesystem.sleep.begin(UNUSED_TO_SLEEP).await {
                 shed_caches(inodes);
                 runtime::relieve_workers().await;
                 return_freed_pages(|| {});

@@ -109,7 +109,7 @@ impl Client {
         let filesystem = self.filesystem.clone();
         let attempt = async move {
             let sleep = &filesystem.sleep;
-            sleep.is_due(unused_for).await && sleep.begin(unused_for, &[]).await
+            sleep.is_due(unused_for).await && sleep.begin(unused_for).await
         };
         self.process.run(attempt).await == Some(true)
     }

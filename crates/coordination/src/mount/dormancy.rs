@@ -3,12 +3,10 @@
 //! To fall asleep is to leave as an unmount does, and to wake is to join as a newcomer. So nothing outside a dormant
 //! mount knows of it, and its death changes nothing. Whatever waits for a steward wakes it (`journal/dormancy.md`).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tarn_format::{Attributes, Ino, Value};
 use tarn_host::Moment;
 use tokio::sync::oneshot;
 
@@ -50,15 +48,12 @@ impl Mount {
         }
     }
 
-    /// Begins to fall asleep, unless this mount has been used meanwhile. No compaction will ask it which orphans it holds,
-    /// so it keeps their [`remains`](crate::Transaction::remains_of) itself.
-    pub fn fall_asleep(&self, idleness: Idleness, remains: BTreeMap<Ino, Attributes>) -> bool {
+    /// Begins to fall asleep, unless this mount has been used meanwhile.
+    pub fn fall_asleep(&self, idleness: Idleness) -> bool {
         let shared = &self.shared;
         shared.with_state(|state| {
             let may_sleep = shared.may_sleep(state, idleness);
             if may_sleep {
-                state.view.remains =
-                    remains.iter().map(|(ino, it)| (*ino, it.encode().into())).collect();
                 state.record_standing();
                 state.dormancy = Dormancy::Leaving { roused_at: None };
                 shared.begin_leaving(state);

@@ -51,7 +51,6 @@ struct Standing {
     #[n(7)] dropped: BTreeSet<Ino>,
     #[n(8)] dead: BTreeSet<WriterId>,
     #[n(9)] secret: Secret,
-    #[n(10)] remains: BTreeMap<Ino, Vec<u8>>,
     #[n(11)] lost_changes: Option<Vec<ByteVec>>,
     #[n(15)] lost_commits: Option<Vec<(Ino, Versions)>>,
     #[n(16)] unregistered_term: Option<Epoch>,
@@ -183,7 +182,6 @@ impl Shared {
             dropped: state.dropped,
             dead: state.dead,
             secret: state.secret,
-            remains: state.view.remains,
             lost_changes,
             lost_commits,
             unregistered_term: state.unregistered_term,
@@ -284,7 +282,6 @@ impl State {
             dropped: self.dropped.clone(),
             dead: self.dead.clone(),
             secret: self.secret,
-            remains: self.view.remains.clone(),
             unregistered_term: self.unregistered_term,
             lost_changes: Some(
                 self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),

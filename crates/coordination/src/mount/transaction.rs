@@ -8,8 +8,7 @@ mod tests;
 
 use bytes::Bytes;
 use tarn_format::{
-    Attributes, ChunkId, InlineChunk, Ino, Key, KeyRange, Kind, Part, Place, Seat, Tally, Value,
-    WriterId,
+    ChunkId, InlineChunk, Ino, Key, KeyRange, Kind, Part, Place, Seat, Tally, Value, WriterId,
 };
 use tarn_index::Miss;
 use tokio::sync::oneshot;
@@ -361,11 +360,6 @@ impl Transaction<'_> {
     /// Has this transaction's changes end the present tenure.
     pub fn end_tenure(&mut self) {
         self.effects.ends_tenure = true;
-    }
-
-    /// What to show of a directory that has been reclaimed while this mount slept, and programs sat in it.
-    pub fn remains_of(&self, ino: Ino) -> Option<Attributes> {
-        Attributes::decode(self.view.remains.get(&ino)?).ok()
     }
 
     /// The mount's present life.

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tarn_chunks::Reader;
 use tarn_format::{
-    Batch, BatchId, Change, ChunkId, DurableBatch, Ino, Key, KeyRange, LooseBatch, Manifest,
-    Totals, WriterId,
+    Batch, BatchId, Change, ChunkId, DurableBatch, Key, KeyRange, LooseBatch, Manifest, Totals,
+    WriterId,
 };
 use tarn_host::Task;
 use tarn_index::{Index, Miss};
@@ -59,8 +59,6 @@ pub(super) struct View {
     pub(super) is_partial: bool,
     /// The last batch of each writer that is in the view.
     pub(super) applied: BTreeMap<WriterId, u64>,
-    /// The attributes that stand in for each directory that programs held when this mount last fell asleep.
-    pub(super) remains: BTreeMap<Ino, Vec<u8>>,
     /// The highest stamp that has been seen or used.
     pub(super) stamp: u64,
     /// The chunks of batches that are not yet durable.
@@ -96,7 +94,6 @@ impl View {
             is_partial: false,
             applied,
             stamp: 0,
-            remains: BTreeMap::new(),
             frames,
             replica: None,
             undo_log: UndoLog::default(),
@@ -116,7 +113,6 @@ impl View {
             replica,
             resets: self.resets + 1,
             stamp: self.stamp,
-            remains: std::mem::take(&mut self.remains),
             applied: sequences(watermarks),
             ..fresh
         };

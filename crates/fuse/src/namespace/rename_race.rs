@@ -10,6 +10,9 @@
 //! so a caller that is known to be in a rename is shown a decoy node instead. With `RENAME_NOREPLACE` the kernel
 //! would answer EEXIST for that by itself, so such a caller is told that its target is absent, and the RENAME decides.
 //!
+//! The same goes for a directory, and for any target that is new while the source has gone. But a directory's name may be
+//! cached, and then no sighting shows which lookup this is. Such a rename is refused once, and its second try uses no cache.
+//!
 //! An unseen caller has no sightings. Its rename must only fail, which `namespace/unseen_renames.rs` sees to.
 
 mod trails;
@@ -17,13 +20,15 @@ mod trails;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tarn_estate::{Estate, Unreadable};
-use tarn_format::Ino;
+use tarn_format::{Ino, Kind};
+use tarn_fs::{Errno, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::threads::{Looks, SystemCall, Thread};
+use tarn_linux::threads::{SystemCall, Thread};
 
 use self::trails::Trails;
+use super::Namespace;
 
-/// What to do with a lookup whose caller may be holding the same inode under another name.
+/// What to do with a lookup whose caller may be in a rename that another mount has overtaken.
 pub(crate) enum Verdict {
     Answer,
     Refuse,
@@ -60,43 +65,17 @@ impl Sightings {
         self.trails.inherit()
     }
 
-    /// The other name under which `thread` may be holding what it has just found at `dentry`.
-    pub(crate) fn other_name(&self, thread: Thread, dentry: &Dentry, found: Ino) -> Option<Dentry> {
-        self.trails.other_name(thread, dentry, found)
-    }
-
-    /// Judges a lookup of `name`, whose caller may still be holding what it has found, under a name that has `gone`.
-    pub(crate) async fn judge(
-        &self,
-        looks: &Looks,
-        thread: Thread,
-        [gone, name]: [&[u8]; 2],
-    ) -> Verdict {
-        let is_target = async |call: &SystemCall| {
-            let Some(paths) = call.paths_of_exclusive_rename() else { return false };
-            let read = move || Some(paths.map(|path| thread.last_name_at(path)));
-            let Some([Some(source), Some(target)]) = looks.at(thread, read).await else {
-                return false;
-            };
-            // If they are alike, this may be the lookup of the source, which must not be hidden.
-            source != target && source == gone && target == name
-        };
-        match thread.waiting_call().await {
-            // The kernel would not restart some of these after ESTALE.
-            Some(call) if call.is_surely_no_rename() => Verdict::Answer,
-            Some(call) if is_target(&call).await => Verdict::Hide,
-            Some(call) if call.renames() => {
-                Verdict::Disguise(NodeId(self.decoys.fetch_sub(1, Ordering::Relaxed)))
-            }
-            _ => Verdict::Refuse,
-        }
-    }
-
-    /// Notes the answer to a lookup, which may be that there is no such name.
+    /// Notes the answer to a lookup, and the file that it shows.
     pub(crate) fn note(&self, thread: Thread, dentry: Dentry, found: Option<Ino>) {
         if !thread.is_unseen() {
             self.trails.note(thread, dentry, found);
         }
+    }
+
+    /// Notes a lookup that has found nothing.
+    pub(crate) fn note_miss(&self, thread: Thread, dentry: Dentry) {
+        self.note(thread, dentry, None);
+        self.trails.end_refusal(thread);
     }
 
     /// Notes a GETATTR, which shows that its thread is not between the two lookups of a rename.
@@ -113,5 +92,90 @@ impl Sightings {
     /// What the thread's last two lookups found, latest first.
     pub(crate) fn last_found_by(&self, thread: Thread) -> [Option<Ino>; 2] {
         self.trails.last_found(thread)
+    }
+}
+
+impl Namespace {
+    /// Judges the lookup of `dentry` by `thread`, which has `found` an inode there.
+    pub(super) async fn judge(&self, thread: Thread, dentry: &Dentry, found: &Stat) -> Verdict {
+        match self.sightings.trails.earlier(thread, dentry) {
+            Some(source) => Box::pin(self.judge_target(thread, source, dentry, found)).await,
+            None if self.has_moved_to(dentry, found) => {
+                Box::pin(self.judge_moved_directory(thread, dentry)).await
+            }
+            None => Verdict::Answer,
+        }
+    }
+
+    /// Judges a lookup that follows that of `source` at once, as only a rename's does.
+    async fn judge_target(
+        &self,
+        thread: Thread,
+        (source, file): (Dentry, Option<Ino>),
+        target: &Dentry,
+        found: &Stat,
+    ) -> Verdict {
+        let is_found = |node| self.nodes.ino(node) == found.ino;
+        let is_same_file = file == Some(found.ino);
+        let is_overtaken = if is_same_file {
+            found.attributes.links <= 1
+                || !self.find(&source).await.is_ok_and(|it| it.ino == found.ino)
+        } else if self.nodes.directory_at(&source).is_some_and(is_found) {
+            true
+        } else {
+            // To hide a name makes the kernel drop it, and one that it has was there before the source went.
+            let is_old = match found.attributes.kind {
+                Kind::Directory => self.nodes.directory_at(target).is_some_and(is_found),
+                _ => self.nodes.may_have_at(found.ino, target),
+            };
+            !is_old && self.find(&source).await.err() == Some(Errno(libc::ENOENT))
+        };
+        if !is_overtaken {
+            return Verdict::Answer;
+        }
+        let call = thread.waiting_call().await;
+        let names = self.names_of_exclusive_rename(thread, call).await;
+        if names.is_some_and(|[from, to]| from == source.name && to == target.name) {
+            // This may be the lookup of a later call's source, which must not be hidden.
+            let is_in_doubt =
+                source.name == target.name && self.sightings.trails.is_inherited(thread);
+            return if is_in_doubt { Verdict::Refuse } else { Verdict::Hide };
+        }
+        match call {
+            _ if !is_same_file => Verdict::Answer,
+            // The kernel would not restart some of these after ESTALE.
+            Some(call) if call.is_surely_no_rename() => Verdict::Answer,
+            Some(call) if call.renames() => {
+                Verdict::Disguise(NodeId(self.sightings.decoys.fetch_sub(1, Ordering::Relaxed)))
+            }
+            _ => Verdict::Refuse,
+        }
+    }
+
+    /// Whether `found` is a directory that programs know at another place than `dentry`.
+    fn has_moved_to(&self, dentry: &Dentry, found: &Stat) -> bool {
+        found.attributes.kind == Kind::Directory
+            && !self.nodes.is_at(found.ino.into(), dentry)
+            && self.nodes.main_node(found.ino).is_some_and(|main| !self.nodes.is_at(main, dentry))
+    }
+
+    async fn judge_moved_directory(&self, thread: Thread, dentry: &Dentry) -> Verdict {
+        let names = self.names_of_exclusive_rename(thread, thread.waiting_call().await).await;
+        let may_be_target = names.is_some_and(|[_, to]| to == dentry.name);
+        match may_be_target && self.sightings.trails.try_to_refuse(thread, dentry) {
+            true => Verdict::Refuse,
+            false => Verdict::Answer,
+        }
+    }
+
+    /// How the two paths of `call` end, if it is a rename with `RENAME_NOREPLACE`.
+    async fn names_of_exclusive_rename(
+        &self,
+        thread: Thread,
+        call: Option<SystemCall>,
+    ) -> Option<[Vec<u8>; 2]> {
+        let [source, target] = call?.paths_of_exclusive_rename()?;
+        let read = move || Some([thread.last_name_at(source)?, thread.last_name_at(target)?]);
+        self.cache.looks().at(thread, read).await
     }
 }

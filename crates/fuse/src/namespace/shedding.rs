@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tarn_format::Ino;
 use tarn_linux::dentry::NodeId;
 use tokio::time::sleep;
 
@@ -16,17 +15,16 @@ const UNUSED_INODES_MAX: usize = 100_000;
 pub struct Held {
     /// How many inodes.
     pub inodes: usize,
-    /// Those, if they are all directories.
-    pub directories: Option<Vec<Ino>>,
+    /// Whether they are all directories.
+    pub are_directories: bool,
 }
 
 impl Namespace {
     /// Sheds, and says what is left.
     pub(crate) async fn find_held(self: Arc<Self>) -> Held {
         let (inodes, nodes) = (self.clone().shed_inodes().await, &self.nodes);
-        let directory =
-            |node| (node == NodeId::ROOT || nodes.is_directory(node)).then(|| nodes.ino(node));
-        Held { inodes, directories: nodes.all().into_iter().map(directory).collect() }
+        let is_directory = |node| node == NodeId::ROOT || nodes.is_directory(node);
+        Held { inodes, are_directories: nodes.all().into_iter().all(is_directory) }
     }
 
     /// Has the kernel forget the inodes that are not in use, and gives the number that are left.

@@ -187,7 +187,7 @@ impl Thread {
             File::open(&memory)?.read_at(&mut path, address).map(|length| (length, path))
         })?;
         let path = CStr::from_bytes_until_nul(&path[..length]).ok()?.to_bytes();
-        path.rsplit(|byte| *byte == b'/').next().map(<[u8]>::to_vec)
+        path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()).map(<[u8]>::to_vec)
     }
 
     fn words_in(self, name: &str, offset: u64, count: usize) -> Option<Vec<u64>> {

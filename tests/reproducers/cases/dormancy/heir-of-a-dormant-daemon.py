@@ -12,7 +12,7 @@ def run(rig):
     rig.start(latency="5")
     mounts = {"upgraded": rig.mount("upgraded"), "killed": rig.mount("killed", "--restart")}
     (mounts["killed"] / "gone").mkdir()
-    shells = [subprocess.Popen(["bash", "-ec", f"read; stat -c %h .; cd -P ..; echo text >{name}"], cwd=mount / "gone", text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    shells = [subprocess.Popen(["bash", "-ec", f"read; stat . 2>&1 | grep -c Stale; cd {mount}; echo text >{name}"], cwd=mount / "gone", text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
               for name, mount in mounts.items()]
     rig.tarn("create", "s3://b/rolled", check=True)
     rig.tarn("snapshot", "s3://b/rolled", "empty", check=True)
@@ -27,7 +27,7 @@ def run(rig):
     rig.tarn("upgrade", mounts["upgraded"], check=True)
     os.kill(rig.pids["killed"], signal.SIGKILL)
     for name, shell in zip(mounts, shells, strict=True):
-        rig.expect(shell.communicate("\n")[0] == "0\n" and (other / name).read_text() == "text\n", f"the shell on the {name} mount failed")
+        rig.expect(shell.communicate("\n")[0] == "1\n" and (other / name).read_text() == "text\n", f"the shell on the {name} mount failed")
 
     rig.tarn("rollback", "s3://b/rolled", "--to", "empty", check=True)
     rig.expect(rig.tarn("upgrade", rolled).returncode != 0, "an upgrade across a rollback succeeded")

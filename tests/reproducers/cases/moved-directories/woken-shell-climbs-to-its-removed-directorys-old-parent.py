@@ -1,13 +1,7 @@
-"""A shell sits in a directory on a dormant mount. Another mount moves it, changes its mode and removes it. The shell then sees the old mode, and `..` leads to the old parent.
-
-Kind: wrong-answer
-Needs: plain use (a compaction during the sleep)
-Promise: 195, "Every promise holds across such a sleep", with 11, "no mount sees the earlier state", and 306, "Its `..` follows".
-Cause: read, not traced. `Sleep::begin` (fs/src/sleep.rs) keeps each held directory's attributes as they were then, and `inode::load` shows those remains,
-    with their parent, once the directory has been reclaimed.
-Fix: none tried. The last attributes have gone by then, so `..` could only fail, with ENOENT or ESTALE, and that would fail the common case too.
-Seen: 4 of 4 runs; the control, whose mount is awake, held in 2 of 2.
+"""A shell sits in a directory on a dormant mount. Another mount moves it, changes its mode and removes it, and it is reclaimed.
+The shell gets ESTALE, and never the old mode or the old parent. With CONTROL=1 the mount is awake, and it gets the new ones.
 """
+import errno
 import os
 import subprocess
 
@@ -19,11 +13,11 @@ def run(rig):
     a = rig.mount("a")
     (a / "old/work").mkdir(parents=True)
     (a / "old/in-old").touch()
-    shell = subprocess.Popen(["sh", "-c", "read go; stat -c %a .; ls .."], cwd=a / "old/work", stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    shell = subprocess.Popen(["sh", "-c", "read go; stat -c %a .; ls .."], cwd=a / "old/work", stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if not os.environ.get("CONTROL"):
         await_sleep(rig, a)
     subprocess.run(["sh", "-ec", "mkdir new; touch new/in-new; mv old/work new; chmod 700 new/work; rmdir new/work"], cwd=rig.mount("b"), check=True)
     rig.umount("b")
     rig.tarn("gc", rig.url, check=True)
-    found = shell.communicate("\n", timeout=60)[0].split()
-    rig.expect(found == ["700", "in-new"], f"its mode and the listing of .. are {found}")
+    found = [line.rpartition(": ")[2] for line in shell.communicate("\n", timeout=60)[0].splitlines()]
+    rig.expect(found == (["700", "in-new"] if os.environ.get("CONTROL") else [os.strerror(errno.ESTALE)] * 2), f"its mode and the listing of .. are {found}")

@@ -31,6 +31,16 @@ struct Trail {
     previous: Option<(Dentry, Option<Ino>)>,
     /// How many GETATTRs the thread has sent since. After any, its next lookup cannot be the second of a rename.
     checks: u8,
+    /// A predecessor's record has no checks, so `last` may be of an earlier call.
+    is_inherited: bool,
+    /// The name at which its rename has been refused, and whether that has started again since.
+    refusal: Option<(Dentry, bool)>,
+}
+
+impl Trail {
+    fn new(last: (Dentry, Option<Ino>), previous: Option<(Dentry, Option<Ino>)>) -> Self {
+        Self { last, previous, checks: 0, is_inherited: false, refusal: None }
+    }
 }
 
 impl Trails {
@@ -50,14 +60,15 @@ impl Trails {
         for (Id(thread, _), (last, previous)) in
             self.estate.take::<(_, Option<_>)>(Section::Sighting)?
         {
-            let trail = Trail { last: decode(last), previous: previous.map(decode), checks: 0 };
+            let trail =
+                Trail { is_inherited: true, ..Trail::new(decode(last), previous.map(decode)) };
             self.trails.insert(Thread(thread as u32), trail);
         }
         Ok(())
     }
 
     /// The steps through directories are not worth it.
-    fn record(&self, thread: Thread, Trail { last, previous, checks: _ }: &Trail) {
+    fn record(&self, thread: Thread, Trail { last, previous, .. }: &Trail) {
         fn encode((dentry, found): &(Dentry, Option<Ino>)) -> (u64, &ByteSlice, Option<Ino>) {
             (dentry.directory.0, dentry.name[..].into(), *found)
         }
@@ -67,12 +78,28 @@ impl Trails {
         }
     }
 
-    /// The name that the thread looked up before this one, if it found `ino` there too.
-    pub(super) fn other_name(&self, thread: Thread, dentry: &Dentry, ino: Ino) -> Option<Dentry> {
+    /// The name that the thread looked up before this one, with no check in between, and the file that it found there.
+    pub(super) fn earlier(&self, thread: Thread, dentry: &Dentry) -> Option<(Dentry, Option<Ino>)> {
         let trail = self.trails.get(&thread).filter(|trail| trail.checks == 0)?;
-        let (other, found) =
-            if trail.last.0 == *dentry { trail.previous.as_ref()? } else { &trail.last };
-        (*found == Some(ino)).then(|| other.clone())
+        if trail.last.0 == *dentry { trail.previous.clone() } else { Some(trail.last.clone()) }
+    }
+
+    pub(super) fn is_inherited(&self, thread: Thread) -> bool {
+        self.trails.get(&thread).is_some_and(|trail| trail.is_inherited)
+    }
+
+    /// Notes that the thread's rename is refused at `dentry`, unless this is its second try.
+    pub(super) fn try_to_refuse(&self, thread: Thread, dentry: &Dentry) -> bool {
+        let new = || Trail::new((dentry.clone(), None), None);
+        let refusal = &mut self.trails.entry(thread).or_insert_with(new).refusal;
+        let is_first = *refusal != Some((dentry.clone(), true));
+        *refusal = Some((dentry.clone(), !is_first));
+        is_first
+    }
+
+    /// Notes that the thread's call has looked a name up in vain, and so will not come to a refused one again.
+    pub(super) fn end_refusal(&self, thread: Thread) {
+        self.trails.entry(thread).and_modify(|trail| trail.refusal = None);
     }
 
     pub(super) fn found_at(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
@@ -91,11 +118,11 @@ impl Trails {
             if std::mem::take(&mut trail.checks) > 0 {
                 trail.previous = None;
             } else if last.0 != trail.last.0 {
-                trail.previous = Some(last);
+                (trail.previous, trail.refusal) = (Some(last), None);
             }
             return self.record(thread, &trail);
         }
-        let trail = Trail { last: (dentry, found), previous: None, checks: 0 };
+        let trail = Trail::new((dentry, found), None);
         self.record(thread, &trail);
         self.trails.insert(thread, trail);
         if self.trails.len() >= PURGE_FLOOR.max(2 * self.left_by_last_purge.load(Relaxed)) {
@@ -113,7 +140,10 @@ impl Trails {
     }
 
     pub(super) fn note_check(&self, thread: Thread, checked: NodeId) -> Option<Prelude> {
-        let Trail { last, previous, checks } = &mut *self.trails.get_mut(&thread)?;
+        let Trail { last, previous, checks, is_inherited, refusal } =
+            &mut *self.trails.get_mut(&thread)?;
+        *is_inherited = false;
+        refusal.iter_mut().for_each(|(_, has_restarted)| *has_restarted = true);
         *checks = checks.saturating_add(1);
         match (previous, last, *checks) {
             (Some((source, Some(_))), (target, None), 1) if source.directory == checked => {
@@ -144,7 +174,7 @@ mod tests {
         let heirs = Trails::new(Estate::inherit(trails.estate.file().unwrap()).unwrap());
         heirs.inherit().unwrap();
         for thread in [Thread(1), Thread(2)] {
-            assert!(heirs.other_name(thread, &target, Ino(7)) == Some(source.clone()));
+            assert!(heirs.earlier(thread, &target) == Some((source.clone(), Some(Ino(7)))));
         }
     }
 }
