@@ -102,6 +102,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Where does the daemon guess about a program?](guesses-about-programs.md) | In eight places that can cost more than time. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
 | [How does the kernel follow a directory that another mount moves?](a-node-for-each-place.md) | It does not: the directory gets a new node. **Partly replaced:** that now serves only [until the old one has been moved](bugs/dot-dot-is-old-parent.md). |
+| [Where does a directory wait for its name?](limbo.md) | In a limbo inside its parent, and never where a watch or `getcwd` could see. |
 | [What becomes of a node that cannot follow?](ends-of-moved-directories.md) | It keeps its true name, and its watches are told by the replay. |
 | [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. **Partly replaced:** [the write token](write-token.md) now orders truncations. |
 | [Can `syncfs` be made to save?](syncfs.md) | Yes, by posing as a disk, where a loop device can be had. |

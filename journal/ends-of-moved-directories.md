@@ -43,6 +43,8 @@ Only a lie would make the kernel send the RENAME with its flags: that the source
 
 ## What is left
 
+The first two have been [mended or narrowed since](limbo.md).
+
 - In a watched parent, and on kernels that take no such long name, `getcwd` still shows the made-up one (`getcwd-in-a-watched-parent-shows-a-made-up-name`). While a program's lookup of the true name is open,
   `d_alloc_parallel` lets no other be made. Its reply can show another node, or one that may fail to move, or one that is in that parent already under another name.
   The case shows a second name too: to raise `MOVED_TO` for a move that the kernel has followed already, the replay has the node step aside (`rename_again`). `leave_true_name` does likewise.

@@ -8,6 +8,6 @@
 
 **Fix.** Naming it again as the replay ended did not help, so that fix was undone for directories.
 
-**Cost.** The older bug is open again.
+**Cost.** The older bug was open again, until [each directory got a limbo](../limbo.md).
 
 **Test.** `exchange-puts-a-watched-directory-outside-its-bind-mount`.

@@ -8,8 +8,6 @@
 
 **Fix.** All known watches count, and the rename waits until no program has checked the parent since the last search. That alone still failed the case, so the RENAME checks again, and a GETATTR of the parent then waits for the call's end.
 
-**What is left.** In a parent that is never left alone, the event is raised after 1 s, and a watch that was added in the last 0.1 s hears the name.
-
-**Cost.** Such a `MOVE_SELF` can come 1 s later.
+**Replaced.** In a parent that was never left alone, a watch that had been added in the last 0.1 s still heard the name. That rename is now made [in a limbo](../limbo.md).
 
 **Test.** `new-watch-hears-a-made-up-name`.

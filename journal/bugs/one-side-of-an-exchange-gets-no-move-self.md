@@ -6,7 +6,7 @@
 
 **Cause.** A cycle of renames has no order in which each target is free, so one is replayed as a removal and a creation.
 
-**Fix.** Such a file is told by itself. For a directory it is still open: renaming that into limbo raised the event, but [broke its paths](exchange-puts-a-watched-directory-outside-its-bind-mount.md), and was undone.
+**Fix.** Such a file is told by itself. A directory is renamed within [a limbo in its own parent](../limbo.md), and comes back. Leaving it in the root's [broke its paths](exchange-puts-a-watched-directory-outside-its-bind-mount.md), and was undone.
 Replaying a real exchange was rejected. A batch does not tell it from three renames, and its events read as a move there and back.
 
 **Cost.** None.

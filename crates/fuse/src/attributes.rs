@@ -107,7 +107,7 @@ impl InodeAttributes {
             stat = Box::pin(mirror.catch_up(node, Some(thread))).await;
         }
         self.replay.note_caller(thread, node);
-        self.replay.outlast_renaming(node).await;
+        self.replay.outlast_vacancy(thread, node).await;
         if let (Err(_), Some(created)) = (&stat, created) {
             // A failure would leave an empty file. A file's maker needs no permission, so the kernel can discard this.
             self.notifier.void_replies(node);

@@ -30,6 +30,8 @@ pub(crate) const LOST_LOCKS_PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) const CROWDING_INTERVAL: Duration = Duration::from_secs(2);
 /// How long to wait for the FORGET requests that follow an eviction.
 pub(crate) const FORGETTING_TIME: Duration = Duration::from_millis(200);
+/// How long a directory that has stepped aside is kept there while calls wait for it.
+pub(crate) const ASIDE_PATIENCE: Duration = Duration::from_millis(50);
 /// How long a lookup waits for other calls' locks, before it makes do with a stand-in.
 pub(crate) const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a try to lend a node a name may wait for the parents' locks.

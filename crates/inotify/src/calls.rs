@@ -24,10 +24,11 @@ use tarn_fs::{EntryChange, EntryEvent, EntryTable, Link};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::{NAME_BYTES, node_of, open_by_number};
 use tarn_linux::threads::Thread;
-use tokio::time::Instant;
 
 use crate::lookout::Watches;
 use crate::replay::{Replay, Role};
+
+const ASIDE_TRIES_MAX: usize = 4;
 
 /// While this exists, its thread is the replaying thread.
 pub(crate) struct Calls<'a> {
@@ -90,6 +91,10 @@ impl<'a> Calls<'a> {
                 }
             }
             EntryEvent::MovedFrom(origin) => {
+                // It is owed to each node that the rename does not really move.
+                if entry.kind == Kind::Directory {
+                    self.replay.untold_moves.lock().extend(self.watches.of(entry.ino));
+                }
                 if self.rename(origin, link, *entry).is_none() {
                     self.remove(origin, *entry, false);
                     self.create(link, *entry);
@@ -185,56 +190,80 @@ impl<'a> Calls<'a> {
             Some(node) if nodes.ino(node) == entry.ino => Role::Former(node),
             _ => Role::Phantom(self.replay.phantom(entry.kind == Kind::Directory)),
         };
-        self.move_between(&from, role, &to).ok()
+        self.move_between(&from, role, &to).ok()?;
+        if let Role::Former(node) = role {
+            self.note_told(node);
+        }
+        Some(())
     }
 
-    /// Raises the events of a directory's move that the kernel has already followed. The directory only
-    /// steps aside within its new parent, so that `..` stays true.
-    fn rename_again(&self, node: NodeId, from: &Spot, to: &Spot) -> Result<()> {
+    fn note_told(&self, moved: NodeId) {
+        self.replay.untold_moves.lock().remove(&moved);
+    }
+
+    /// Raises the events of a directory's move that the kernel has already followed.
+    fn rename_again(&mut self, node: NodeId, from: &Spot, to: &Spot) -> Result<()> {
+        // It may have a watch that is yet to be found.
+        self.replay.untold_moves.lock().insert(node);
         if from.dentry.directory == to.dentry.directory {
-            return self.give_back(from, Role::Borrowed(node), to, node);
+            let cast = [(from, Role::Borrowed(node)), (to, Role::Lent(node))];
+            return self.staged(&cast, || Spot::rename(from, to)).map(|()| self.note_told(node));
         }
-        let aside = to.beside();
-        let cast = [(&aside, Role::Borrowed(node)), (to, Role::Lent(node))];
-        self.staged(&cast, || aside.open(OFlags::PATH))?;
-        let outcome = self.give_back(from, Role::Phantom(self.replay.phantom(true)), to, node);
-        drop(to.open(OFlags::PATH));
-        self.replay.untold_moves.lock().entry(node).or_insert_with(Instant::now);
-        outcome
+        let phantom = Role::Phantom(self.replay.phantom(true));
+        if !self.listeners.has(self.replay.nodes.ino(to.dentry.directory)) {
+            let [_, aside] = self.aside().ok_or(Errno::BUSY)?;
+            return self.move_between(from, phantom, &aside);
+        }
+        self.while_aside(node, |calls, aside| {
+            calls
+                .staged(&[(from, phantom), (to, Role::Vacated(node))], || Spot::rename(from, to))?;
+            // Later, it would reach the watch that is added in answer to these events.
+            let _ = calls.move_aside(node, aside).map(|()| calls.note_told(node));
+            Ok(())
+        })
     }
 
-    /// Renames onto the name from which `lent` has been borrowed.
-    fn give_back(&self, from: &Spot, role: Role, to: &Spot, lent: NodeId) -> Result<()> {
-        self.staged(&[(from, role), (to, Role::Lent(lent))], || Spot::rename(from, to))
-    }
-
-    /// Raises `MOVE_SELF` alone. That takes a rename, which would show the watches on a directory's parent a name that never was.
-    /// So it is owed again if that may have one which is newer than `known_until`.
-    pub(crate) fn tell_moved(
-        &mut self,
-        node: NodeId,
-        owed_since: Instant,
-        known_until: Option<Instant>,
-    ) -> Option<()> {
-        let Replay { nodes, hook, .. } = self.replay;
+    /// Raises `MOVE_SELF` alone. That takes a rename, which is made where no other watch hears it.
+    pub(crate) fn tell_moved(&mut self, node: NodeId) {
+        let nodes = &self.replay.nodes;
         if !nodes.is_directory(node) {
-            self.rename_aside(nodes.ino(node));
-            return Some(());
+            return self.rename_aside(nodes.ino(node));
         }
-        let named = || hook.make_way_to(node).then(|| nodes.dentry_of(node))?;
-        let dentry =
-            nodes.dentry_of(node).or_else(|| self.table.has_name(nodes.ino(node)).then(named)?);
-        let dentry = dentry
-            .filter(|it| !self.listeners.of(nodes.ino(it.directory)).contains(&it.directory))?;
-        let spot = Spot { directory: self.open_directory(dentry.directory)?, dentry };
-        self.replay.scene.lock().unwatched = known_until.map(|it| (spot.dentry.directory, it));
-        let outcome = self.give_back(&spot.beside(), Role::Borrowed(node), &spot, node);
-        self.replay.scene.lock().unwatched = None;
-        self.replay.renaming_in.store(0, SeqCst);
-        if outcome == Err(Errno::BUSY) && known_until.is_some() {
-            self.replay.untold_moves.lock().insert(node, owed_since);
+        if nodes.dentry_of(node).is_none() && !self.table.has_name(nodes.ino(node)) {
+            return;
         }
-        outcome.inspect_err(|_| drop(spot.open(OFlags::PATH))).ok()
+        let tell =
+            |calls: &mut Self| calls.while_aside(node, |calls, at| calls.move_aside(node, at));
+        // Without root, it may be out of reach where it is.
+        if tell(self).is_err() && self.replay.hook.make_way_to(node) {
+            let _ = tell(self);
+        }
+    }
+
+    /// Renames a directory that has stepped aside to `dentry`.
+    fn move_aside(&mut self, node: NodeId, dentry: Dentry) -> Result<()> {
+        let directory = self.open_directory(dentry.directory).ok_or(Errno::BUSY)?;
+        let from = Spot { directory, dentry };
+        self.move_between(&from, Role::Former(node), &from.beside())
+    }
+
+    /// Makes `call` while `directory` has stepped aside. It fails if a program's call has brought that back too soon, and is then made again.
+    fn while_aside(
+        &mut self,
+        directory: NodeId,
+        call: impl Fn(&mut Self, Dentry) -> Result<()>,
+    ) -> Result<()> {
+        let (replay, mut outcome) = (self.replay, Err(Errno::BUSY));
+        for _ in 0..ASIDE_TRIES_MAX {
+            let Some(home) = replay.nodes.position(directory) else { break };
+            replay.vacating_in.store(home.parent.0, SeqCst);
+            replay.hook.while_aside(directory, Box::new(|dentry| outcome = call(self, dentry)));
+            replay.vacating_in.store(0, SeqCst);
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
     }
 
     fn move_between(&self, from: &Spot, role: Role, to: &Spot) -> Result<()> {
@@ -376,9 +405,10 @@ impl Drop for Calls<'_> {
 }
 
 impl Spot {
-    /// A made-up name in the same directory.
+    /// Another name than this made-up one, and as long.
     fn beside(&self) -> Self {
-        let dentry = Dentry { directory: self.dentry.directory, name: vec![b'a'; NAME_BYTES - 1] };
+        let mut dentry = self.dentry.clone();
+        dentry.name[0] ^= 1;
         Self { directory: self.directory.clone(), dentry }
     }
 

@@ -184,7 +184,7 @@ impl Follower {
             self.note_nameless(discovered);
             self.note_exchanges(&changes);
             self.raise(changes, self.watches.clone()).await;
-            self.tell_moves(lookout.known_until()).await;
+            self.tell_moves().await;
             self.finish_deletions().await;
             self.note_told(renamed, arrived, is_first);
             self.replay.filesystem.changes.note_followed(Some(position));
@@ -256,8 +256,7 @@ impl Follower {
     }
 
     fn owe_move(&self, ino: Ino) {
-        let nodes = self.watches.of(ino).iter();
-        self.replay.untold_moves.lock().extend(nodes.map(|node| (*node, Instant::now())));
+        self.replay.untold_moves.lock().extend(self.watches.of(ino));
     }
 
     /// Brings the table up to date with what has arrived `since`. Returns the changes to replay, and every name that has changed.

@@ -36,6 +36,9 @@ pub trait Hook: Send + Sync {
     /// and returns false if that cannot be done.
     fn make_way_to(&self, directory: NodeId) -> bool;
 
+    /// Makes `call` while `directory` has stepped aside, to the dentry that it is given, where nobody hears of it. It blocks until the directory is back.
+    fn while_aside(&self, directory: NodeId, call: Box<dyn FnOnce(Dentry) + '_>);
+
     /// Learns which inodes are watched, whenever that changes.
     fn note_watched(&self, inodes: HashSet<Ino>);
 

@@ -202,7 +202,7 @@ impl Lookout {
     }
 
     /// Every watch that was added before this moment has been found, if its own process still has it.
-    pub(crate) fn known_until(&self) -> Instant {
+    fn known_until(&self) -> Instant {
         self.users.values().map(|user| user.known_until).fold(self.looked_at, Instant::min)
     }
 

@@ -2,11 +2,11 @@
 
 mod scene;
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
@@ -16,7 +16,6 @@ use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
-use tokio::time::Instant;
 
 pub use self::scene::Phantom;
 pub(crate) use self::scene::Role;
@@ -27,6 +26,10 @@ use crate::lookout::Callers;
 use crate::succession::Told;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// How long a call waits for a directory that has stepped aside. It may hold a lock that the way back needs, if it cannot be inspected.
+const VACANCY_PATIENCE: Duration = Duration::from_secs(2);
+const UNKNOWN_CALLS_PATIENCE: Duration = Duration::from_millis(50);
 
 /// What requests share with the replay.
 pub struct Replay {
@@ -44,10 +47,10 @@ pub struct Replay {
     phantoms_made: AtomicU64,
     /// The real file that the thread may have open for writing, or 0.
     pub(crate) writing: AtomicU64,
-    /// The nodes that are owed a `MOVE_SELF`, and since when.
-    pub(crate) untold_moves: Mutex<HashMap<NodeId, Instant>>,
-    /// The directory in which the thread is renaming from a made-up name, and has the lock, or 0.
-    pub(crate) renaming_in: AtomicU64,
+    /// The nodes that are owed a `MOVE_SELF`.
+    pub(crate) untold_moves: Mutex<HashSet<NodeId>>,
+    /// The directory from which the thread is having a subdirectory step aside, or 0.
+    pub(crate) vacating_in: AtomicU64,
     pub(crate) told: Mutex<Told>,
 }
 
@@ -60,7 +63,7 @@ impl Replay {
         own_calls: Arc<OwnCalls>,
         hook: Box<dyn Hook>,
     ) -> Self {
-        let (thread, scene, phantoms_made, writing, untold_moves, renaming_in) = Default::default();
+        let (thread, scene, phantoms_made, writing, untold_moves, vacating_in) = Default::default();
         let told = Mutex::new(Told::inherit(filesystem.succession.estate().clone()));
         let (callers, eavesdroppers) = (Arc::new(Callers::new()), Eavesdroppers::default());
         if filesystem.succession.estate().is_inherited() {
@@ -82,7 +85,7 @@ impl Replay {
             phantoms_made,
             writing,
             untold_moves,
-            renaming_in,
+            vacating_in,
             told,
         }
     }
@@ -110,7 +113,7 @@ impl Replay {
             scene: _,
             phantoms_made: _,
             writing: _,
-            renaming_in: _,
+            vacating_in: _,
             // It is lost.
             untold_moves: _,
             // They are other parts of the daemon.
@@ -137,9 +140,22 @@ impl Replay {
         }
     }
 
-    /// Waits until a new watch on `directory` cannot hear a made-up name. Call this after [`Self::note_caller`].
-    pub async fn outlast_renaming(&self, directory: NodeId) {
-        while self.renaming_in.load(SeqCst) == directory.0 {
+    /// Waits until what has stepped aside from `directory` is back. A watcher that hears of it will look for it at once.
+    pub async fn outlast_vacancy(&self, thread: Thread, directory: NodeId) {
+        let is_vacated = || self.vacating_in.load(SeqCst) == directory.0;
+        if !is_vacated() || self.own_calls.node_of(thread).is_some() {
+            return;
+        }
+        let patience = match Box::pin(thread.waiting_call()).await {
+            // These check a directory while they hold its lock.
+            Some(call) if call.changes_names() || call.checks_under_lock() || call.binds() => {
+                return;
+            }
+            Some(call) if call.is_known() => VACANCY_PATIENCE,
+            _ => UNKNOWN_CALLS_PATIENCE,
+        };
+        let began = Instant::now();
+        while is_vacated() && began.elapsed() < patience {
             Box::pin(tokio::time::sleep(POLL_INTERVAL)).await;
         }
     }

@@ -73,6 +73,15 @@ impl Hook for Lookups {
         self.runtime.block_on(task).unwrap_or(false)
     }
 
+    fn while_aside(&self, directory: NodeId, call: Box<dyn FnOnce(Dentry) + '_>) {
+        let (namespace, caller) = (self.namespace.clone(), Thread::current());
+        let task = self.runtime.spawn(async move { namespace.step_aside(caller, directory).await });
+        let Ok(Some(aside)) = self.runtime.block_on(task) else { return };
+        call(aside.dentry.clone());
+        let task = self.runtime.spawn(self.namespace.clone().come_back(caller, aside));
+        let _ = self.runtime.block_on(task);
+    }
+
     fn note_watched(&self, inodes: HashSet<Ino>) {
         self.namespace.note_watched(inodes);
     }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use tarn_fs::Result;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
-use tarn_mirror::LIMBO;
+use tarn_mirror::is_limbo;
 
 use super::Namespace;
 use super::moves::Obstacle;
@@ -66,8 +66,9 @@ impl Namespace {
 
     /// A rename asks again while it holds the lock that a move needs, so this gives up on a lock that may be its caller's.
     async fn follow_ancestors(self: &Arc<Self>, caller: Thread, directory: NodeId) {
-        let (mut node, mut passed) = (directory, HashSet::from([NodeId::ROOT, LIMBO]));
+        let (mut node, mut passed) = (directory, HashSet::from([NodeId::ROOT]));
         while let Some(position) = self.nodes.position(node)
+            && !is_limbo(position.parent)
             && passed.insert(position.parent)
             && !self.nodes.is_in_layer(position.parent)
         {

@@ -81,7 +81,7 @@ impl Namespace {
         guard
     }
 
-    /// Gives a name to each node on the way to `directory` that has none, in the parent that it has.
+    /// Gives a name to each node on the way to `directory` that has none, in the parent that it has or in that one's limbo.
     async fn lend_names(
         self: &Arc<Self>,
         caller: Thread,
@@ -96,7 +96,11 @@ impl Namespace {
             node = self.nodes.top_of(parent);
         }
         for (node, parent, since) in nameless.into_iter().rev() {
-            let name = self.make_up_name(parent);
+            let limbo = match self.may_wait_in(parent) {
+                true => None,
+                false => Some(self.open_limbo(caller, parent).await?),
+            };
+            let (parent, name) = (limbo.as_ref().map_or(parent, |it| it.0), self.make_up_name());
             loans.push((node, Dentry { directory: parent, name: name.clone() }));
             let route = Route { parent, arrival: Some(name.clone()), goal: Some(name), since };
             self.bring(caller, node, route).await?;

@@ -9,6 +9,9 @@
 //! name, the node arrives under a made-up one, and the reply to the program does the rest. That one is too long for
 //! `getcwd` to show, so glibc finds the true path by way of `..`, and other callers get an error.
 //!
+//! **No name is made up where it could be seen**: in a watched parent, or on a kernel that takes none so long. There the
+//! program's lookup gets a stand-in, and the node follows at its next step, which holds no lock (`stand_ins.rs`).
+//!
 //! Our lookup needs the new parent's lock. So it also proves that no rename is between its two lookups
 //! there, to find the one node under both names. If the lock is the waiting caller's own, we give up.
 
@@ -27,7 +30,7 @@ use tarn_fs::{Errno, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::{NAME_BYTES, node_of, step};
 use tarn_linux::threads::{OwnThread, Thread};
-use tarn_mirror::{LIMBO, Nodes, Position, Standing};
+use tarn_mirror::{Nodes, Position, Standing, is_limbo};
 use tokio::time::{sleep, timeout};
 
 use super::{Entry, Namespace, UNANSWERED};
@@ -38,8 +41,7 @@ pub(crate) const RENAME_LOCK: NodeId = NodeId(0);
 
 /// A lock that no open request accounts for is taken to be the caller's after this many looks.
 const LOOKS_MAX: usize = 8;
-/// No path with such a name in it fits `getcwd`, which then fails. Nor may its events fit the buffer of
-/// one who watches the parent, so it is not used where a watch is known.
+/// No path with such a name in it fits `getcwd`, which then fails.
 const LONGEST_NAME_BYTES: usize = libc::PATH_MAX as usize - 1;
 
 #[derive(Default)]
@@ -60,7 +62,7 @@ pub(super) struct Moves {
 }
 
 impl Moves {
-    fn turn_of(&self, node: NodeId) -> Arc<Turn> {
+    pub(super) fn turn_of(&self, node: NodeId) -> Arc<Turn> {
         let mut turns = self.turns.lock();
         turns.retain(|_, turn| turn.strong_count() > 0);
         let turn = turns.get(&node).and_then(Weak::upgrade).unwrap_or_default();
@@ -80,7 +82,7 @@ pub(super) enum Obstacle {
     Lock,
     /// The directory or its node has moved meanwhile.
     Overtaken,
-    /// No call of ours can get there.
+    /// No call of ours can get there, or it would take a made-up name that could be seen.
     Unreachable,
 }
 
@@ -121,11 +123,11 @@ impl Move {
     }
 }
 
-type Turn = tokio::sync::Mutex<()>;
+pub(super) type Turn = tokio::sync::Mutex<()>;
 pub(super) type Outcome<T = ()> = std::result::Result<T, Obstacle>;
 
 impl Namespace {
-    /// Tries to have the main node of `ino` take the place of its stand-in at `dentry`.
+    /// Tries to have the main node of `ino` take the place of its stand-in at `dentry`, while `caller` waits in a lookup of that.
     pub(super) async fn bring_main_node(
         self: &Arc<Self>,
         caller: Thread,
@@ -135,6 +137,14 @@ impl Namespace {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
             let _waiting = self.moves.lookups.clone();
+            let _ =
+                timeout(LOOKUP_PATIENCE, self.takes_longest_name(caller, dentry.directory)).await;
+            // Our own lookup may have put it there already, and any other answer would drop it.
+            if !self.may_wait_in(dentry.directory)
+                && !self.moves.under_way.lock().contains_key(&node)
+            {
+                return;
+            }
             let route = Route {
                 parent: dentry.directory,
                 arrival: None,
@@ -175,13 +185,14 @@ impl Namespace {
     ) -> Outcome {
         let goal = goal.map(|name| Dentry { directory: parent, name });
         let (_pinned, mut looks) = (self.nodes.pin(node).ok_or(Obstacle::Overtaken)?, 0);
-        if self.moves.may_use_longest_name.get().is_none() {
-            self.try_longest_name(caller, parent).await?;
-        }
+        self.takes_longest_name(caller, parent).await?;
         loop {
             let turn = self.moves.turn_of(node).lock_owned().await;
             if goal.as_ref().is_some_and(|goal| self.nodes.is_at(node, goal)) {
                 return Ok(());
+            }
+            if arrival.is_none() && !self.may_wait_in(parent) {
+                return Err(Obstacle::Unreachable);
             }
             let attempt = self
                 .begin_attempt(node, parent, arrival.clone(), since)
@@ -194,7 +205,9 @@ impl Namespace {
             match task.await.unwrap_or(Err(Obstacle::Unreachable)) {
                 Ok(true) => return Ok(()),
                 Ok(false) => {}
-                Err(Obstacle::Lock) if self.may_be_behind_lookup(&attempt) => arrival = None,
+                Err(Obstacle::Lock) if self.may_be_behind_lookup(&attempt) => {
+                    arrival.take_if(|_| self.may_wait_in(parent));
+                }
                 Err(obstacle) => return Err(obstacle),
             }
             looks += usize::from(!self.is_lock_accounted_for(&attempt));
@@ -212,8 +225,22 @@ impl Namespace {
         self.call(caller, dentry.directory, || self.notifier.is_held(dentry.directory), look).await
     }
 
-    /// Finds out whether the kernel takes such a name. Older ones refuse it without asking us.
-    async fn try_longest_name(self: &Arc<Self>, caller: Thread, directory: NodeId) -> Outcome {
+    /// Whether a node can have a made-up name in `parent`, and nobody see that.
+    pub(super) fn may_wait_in(&self, parent: NodeId) -> bool {
+        is_limbo(parent)
+            || self.moves.may_use_longest_name.get() == Some(&true)
+                && !self.moves.watched.lock().contains(&self.nodes.ino(parent))
+    }
+
+    /// Whether the kernel takes a name of [`LONGEST_NAME_BYTES`]. Older ones refuse it without asking us.
+    pub(super) async fn takes_longest_name(
+        self: &Arc<Self>,
+        caller: Thread,
+        directory: NodeId,
+    ) -> Outcome<bool> {
+        if let Some(is_taken) = self.moves.may_use_longest_name.get() {
+            return Ok(*is_taken);
+        }
         let this = self.clone();
         let look = move |directory: BorrowedFd<'_>| {
             let is_taken = match step(directory, &[b'-'; LONGEST_NAME_BYTES]) {
@@ -223,7 +250,8 @@ impl Namespace {
             };
             let _ = this.moves.may_use_longest_name.set(is_taken);
         };
-        self.call(caller, directory, || self.notifier.is_held(directory), look).await
+        self.call(caller, directory, || self.notifier.is_held(directory), look).await?;
+        Ok(self.moves.may_use_longest_name.get() == Some(&true))
     }
 
     pub(crate) fn note_watched(&self, inodes: HashSet<Ino>) {
@@ -258,8 +286,8 @@ impl Namespace {
         }
         let (node, mark) = (attempt.node, self.nodes.mark());
         let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
-        let is_true =
-            dentry.directory == LIMBO || stat.attributes.parent == self.nodes.ino(dentry.directory);
+        let is_true = is_limbo(dentry.directory)
+            || stat.attributes.parent == self.nodes.ino(dentry.directory);
         let since = attempt.since.filter(|_| !is_true);
         let mut left = attempt.left.lock();
         // If this was only to check a name that the kernel had, it asks once more.
@@ -310,9 +338,8 @@ impl Namespace {
     }
 
     /// A name that is too long for a real one, and new, so that the kernel has nothing there.
-    pub(super) fn make_up_name(&self, parent: NodeId) -> Vec<u8> {
-        let is_longest = self.moves.may_use_longest_name.get() == Some(&true)
-            && (parent == LIMBO || !self.moves.watched.lock().contains(&self.nodes.ino(parent)));
+    pub(super) fn make_up_name(&self) -> Vec<u8> {
+        let is_longest = self.moves.may_use_longest_name.get() == Some(&true);
         let digits = if is_longest { LONGEST_NAME_BYTES - 1 } else { NAME_BYTES };
         format!("-{:0digits$}", self.moves.names_made.fetch_add(1, SeqCst)).into()
     }
@@ -326,7 +353,7 @@ impl Namespace {
     ) -> Option<Arc<Move>> {
         let (from, is_cleared) = (self.nodes.position(node)?, name.is_none().into());
         let dentry =
-            Dentry { directory: parent, name: name.unwrap_or_else(|| self.make_up_name(parent)) };
+            Dentry { directory: parent, name: name.unwrap_or_else(|| self.make_up_name()) };
         let (thread, left, is_abandoned, is_stuck, has_ended) = Default::default();
         let attempt = Arc::new(Move {
             node,

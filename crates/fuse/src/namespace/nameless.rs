@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
-use tarn_mirror::LIMBO;
 use tokio::time::sleep;
 
 use super::Namespace;
@@ -27,7 +26,9 @@ impl Namespace {
             {
                 self.bring_to_parent(caller, top, &stat, None, false).await
             } else {
-                self.bring_to_limbo(caller, top, Some(self.make_up_name(LIMBO))).await
+                let parent = self.nodes.position(top).map(|it| it.parent);
+                let near = parent.filter(|it| tries < TRIES_MAX / 2 && self.nodes.has_path(*it));
+                self.bring_to_limbo(caller, top, near.unwrap_or(NodeId::ROOT), true).await.map(drop)
             };
             tries += usize::from(outcome != Err(Obstacle::Lock));
             if outcome.is_err() {

@@ -3,7 +3,7 @@
 //! The kernel follows `..` by itself, to the parent under which it has the directory. But it first checks
 //! that the caller may search that directory, for which it sends a GETATTR. **That is answered only once the
 //! kernel has the directory in its true parent.** If that is out of our reach, the directory is put in
-//! [`LIMBO`] instead. Work inside it then goes on, and only a path that leaves it by `..` fails.
+//! limbo instead. Work inside it then goes on, and only a path that leaves it by `..` fails.
 //!
 //! Any parent is true enough that the directory has had since the GETATTR came. Otherwise moves could outrun
 //! every try. But the node never goes back to an older parent than one on which another call has relied.
@@ -15,7 +15,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
-use tarn_mirror::{LIMBO, Nodes, Standing};
+use tarn_mirror::{Standing, is_limbo};
 use tokio::time::sleep;
 
 use super::Namespace;
@@ -86,7 +86,8 @@ impl Namespace {
     }
 
     pub(super) fn is_in_parent(&self, directory: NodeId, stat: &Stat) -> bool {
-        let is_true = |parent| parent != LIMBO && self.nodes.ino(parent) == stat.attributes.parent;
+        let is_true =
+            |parent| !is_limbo(parent) && self.nodes.ino(parent) == stat.attributes.parent;
         directory == NodeId::ROOT
             || self.nodes.position(directory).is_none_or(|position| {
                 is_true(position.parent) && self.nodes.confirm_position(directory, position.parent)
@@ -105,12 +106,13 @@ impl Namespace {
         let is_rename = call.map(|call| call.renames());
         let takes_lock = call
             .is_some_and(|call| call.changes_names() || call.checks_under_lock() || call.binds());
+        let has_given_way = self.give_way_to_main_node(caller, call, directory).await?;
         // It could not lock the directory from inside.
         if call.is_some_and(|call| call.enters_directory()) && self.nodes.is_stand_in(directory) {
             self.give_way_to_rival(caller, directory).await?;
         }
         // Such calls keep nothing of a stand-in, so the main node may still take its place.
-        if !call.is_some_and(|call| call.renames() || call.only_looks()) {
+        if !has_given_way && !call.is_some_and(|call| call.renames() || call.only_looks()) {
             self.nodes.promote(directory);
         }
         let (waiting, mut tries, mut unseen_tries) = (self.moves.checks.clone(), 0, 0);
@@ -121,12 +123,13 @@ impl Namespace {
             let mut outcome =
                 self.bring_to_parent(caller, directory, &stat, since, outruns >= OUTRUNS_MAX).await;
             if outcome == Err(Obstacle::Unreachable) {
-                if self.nodes.position(directory).is_some_and(|it| it.parent == LIMBO) {
+                if self.nodes.position(directory).is_some_and(|it| is_limbo(it.parent)) {
                     break;
                 }
                 unreachable_tries += 1;
                 if unreachable_tries >= UNREACHABLE_TRIES_MAX {
-                    outcome = self.bring_to_limbo(caller, directory, None).await;
+                    outcome =
+                        self.bring_to_limbo(caller, directory, NodeId::ROOT, false).await.map(drop);
                     match outcome {
                         Ok(()) => break,
                         Err(Obstacle::Unreachable) => return Err(Errno(libc::ESTALE)),
@@ -240,61 +243,47 @@ impl Namespace {
         }
         // If the kernel has another under its name there, it gets none, and `getcwd` fails. That is only better than starving.
         let since = since.filter(|_| arrival.is_some() || is_starving);
-        let taken = dentry.filter(|_| arrival.is_none());
+        // Without a goal, it would keep its made-up name, for any later watch to hear.
+        if arrival.is_none() && (!keeps_name || !self.may_wait_in(parent)) {
+            return match dentry {
+                _ if keeps_name => Err(Obstacle::Overtaken),
+                Some(dentry) => self.leave_true_name(caller, directory, dentry).await,
+                None => Err(Obstacle::Unreachable),
+            };
+        }
         let route = Route { parent, arrival, goal: goal.clone().map(|it| it.name), since };
         self.bring(caller, directory, route).await?;
         if let Some(goal) = goal {
             // `..` is right already. This is for `getcwd`.
             let _ = self.show(caller, &goal).await;
-        } else if let Some(dentry) = taken {
-            // The other node must get its name back whoever is waiting.
-            let this = self.clone();
-            let leave = async move { this.leave_true_name(caller, directory, dentry).await };
-            let _ = tokio::spawn(leave).await;
         }
         Ok(())
     }
 
-    /// Exchanges the made-up name of `node` for that of `dentry`, where another node of its directory stays.
+    /// Puts `node` at `dentry`, where another node of its directory stays.
     ///
     /// The kernel keeps a name that it has dropped, and shows it to `getcwd` and inotify. The other node steps aside
     /// meanwhile, since to drop that one would detach what is mounted below it.
-    async fn leave_true_name(self: &Arc<Self>, caller: Thread, node: NodeId, dentry: Dentry) {
-        let is_twin = |it: &NodeId| *it != node && self.nodes.ino(*it) == self.nodes.ino(node);
-        let Some(other) = self.nodes.directory_at(&dentry).filter(is_twin) else { return };
-        let (parent, aside) = (dentry.directory, self.make_up_name(dentry.directory));
-        let route = |name: &[u8], stays: bool| {
-            let arrival = Some(name.to_vec());
-            Route { parent, goal: arrival.clone().filter(|_| stays), arrival, since: None }
-        };
-        if self.bring(caller, other, route(&aside, true)).await.is_ok() {
-            let _ = self.bring(caller, node, route(&dentry.name, false)).await;
-            if self.nodes.is_at(other, &Dentry { directory: parent, name: aside }) {
-                self.nodes.end_move(other, parent, Some(dentry.clone()));
-            }
-            let _ = self.show(caller, &dentry).await;
-        }
-    }
-
-    /// Our own calls can then find `directory` there, if it is given a `name`.
-    pub(super) async fn bring_to_limbo(
+    async fn leave_true_name(
         self: &Arc<Self>,
         caller: Thread,
-        directory: NodeId,
-        name: Option<Vec<u8>>,
+        node: NodeId,
+        dentry: Dentry,
     ) -> Outcome {
-        let mark = self.nodes.mark();
-        let root =
-            self.filesystem.inodes.stat(Ino::ROOT).await.map_err(|_| Obstacle::Unreachable)?;
-        self.nodes.introduce_limbo(&root, mark);
-        let _pinned = self.nodes.withhold(LIMBO);
-        self.show(caller, &Nodes::limbo_dentry()).await?;
-        self.bring(
-            caller,
-            directory,
-            Route { parent: LIMBO, arrival: name.clone(), goal: name, since: None },
-        )
-        .await
+        let is_twin = |it: &NodeId| *it != node && self.nodes.ino(*it) == self.nodes.ino(node);
+        let other =
+            self.nodes.directory_at(&dentry).filter(is_twin).ok_or(Obstacle::Unreachable)?;
+        let Dentry { directory: parent, name } = dentry;
+        let route = Route { parent, arrival: Some(name), goal: None, since: None };
+        // The other node must get its name back whoever is waiting.
+        let this = self.clone();
+        let leave = async move {
+            let aside = this.step_aside(caller, other).await.ok_or(Obstacle::Lock)?;
+            let outcome = this.bring(caller, node, route).await;
+            this.come_back(caller, aside).await;
+            outcome
+        };
+        tokio::spawn(leave).await.unwrap_or(Err(Obstacle::Unreachable))
     }
 
     /// Has the kernel drop the names that it still has in the `removed` directory, and so on down. `getcwd`
@@ -322,7 +311,7 @@ impl Namespace {
         let mut node = self.introduce_directory(dentry).await?;
         if self.nodes.is_stand_in(node) {
             let _stand_in = self.nodes.withhold(node);
-            self.bring_main_node(caller, self.nodes.ino(node), dentry).await;
+            self.replace_stand_in(caller, node).await;
             node = self.introduce_directory(dentry).await?;
         }
         Ok(node)

@@ -15,7 +15,7 @@ use tarn_fs::{Errno, Handle, Result};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::own_calls::Guard;
 use tarn_linux::threads::Thread;
-use tarn_mirror::{Claim, LIMBO};
+use tarn_mirror::Claim;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
@@ -151,10 +151,10 @@ impl Namespace {
             }
             sleep(LOOK_INTERVAL).await;
         }
-        if self.bring_to_limbo(caller, node, None).await.is_ok()
+        if let Ok(limbo) = self.bring_to_limbo(caller, node, NodeId::ROOT, false).await
             && let Some(dentry) = self.nodes.dentry_of(usurper)
         {
-            self.nodes.end_move(node, LIMBO, Some(dentry));
+            self.nodes.end_move(node, limbo, Some(dentry));
         }
         Ok(())
     }

@@ -41,6 +41,8 @@ impl Follower {
         for change in blocking::Thread::wait_for_one().await.run(search).await {
             self.raised.push(inherited.at, 1, change);
         }
+        // Nothing shows what has been removed, so those watches are told to look.
+        self.raised.note_gap(inherited.at);
         let (earlier, watches) = {
             let told = self.replay.told.lock();
             self.watches.partition(|ino| told.has(ino))

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use tarn_format::Kind;
 use tarn_fs::{EntryChange, EntryEvent, Link};
-use tarn_linux::dentry::NodeId;
 use tokio::time::Instant;
 
 use super::{Follower, ROUND_CHANGES_MAX};
@@ -15,8 +14,6 @@ use crate::lookout::{Discovery, Watches};
 
 /// How long a watcher may take to watch a directory that it has been told of.
 pub(super) const REACTION_TIME: Duration = Duration::from_secs(5);
-/// How long a `MOVE_SELF` waits for a time at which nobody can be adding a watch to the parent.
-const MOVE_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Follower {
     /// A watch is no newer than the last check of its node, even if the process that has it now has only just got it.
@@ -85,24 +82,12 @@ impl Follower {
         changes.filter(|(at, it)| follows(*at, &it.link)).map(|(_, it)| it).collect()
     }
 
-    /// Raises the `MOVE_SELF` events that are owed. A directory's would show a made-up name to a watch on its parent, so
-    /// it waits while that may have one which is newer than `known_until`.
-    pub(super) async fn tell_moves(&self, known_until: Instant) {
-        let nodes = &self.replay.nodes;
-        let heeded = move |since| Some(known_until).filter(|it| *it < since + MOVE_PATIENCE);
-        let is_due = |node: &NodeId, since: &mut Instant| {
-            let position = nodes.position(*node).filter(|_| nodes.is_directory(*node));
-            position
-                .zip(heeded(*since))
-                .is_none_or(|(it, at)| !self.replay.may_have_new_watch(it.parent, at))
-        };
-        let due = Vec::from_iter(self.replay.untold_moves.lock().extract_if(is_due));
+    /// Raises the `MOVE_SELF` events that are owed.
+    pub(super) async fn tell_moves(&self) {
+        let due = Vec::from_iter(self.replay.untold_moves.lock().drain());
         for round in due.chunks(ROUND_CHANGES_MAX).map(<[_]>::to_vec) {
-            let tell = move |calls: &mut Calls<'_>| {
-                for (node, since) in round {
-                    calls.tell_moved(node, since, heeded(since));
-                }
-            };
+            let tell =
+                move |calls: &mut Calls<'_>| round.into_iter().for_each(|it| calls.tell_moved(it));
             self.call(self.watches.clone(), tell).await;
         }
     }

@@ -9,7 +9,6 @@
 //! learned a name only from this mount's own view.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::Duration;
 
 use rustix::process::{getegid, geteuid};
 use tarn_format::{Attributes, Ino, Kind};
@@ -17,7 +16,6 @@ use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
-use tokio::time::Instant;
 
 use super::Replay;
 use crate::hook::Shown;
@@ -25,8 +23,6 @@ use crate::hook::Shown;
 /// Phantoms are numbered from here: above the later nodes of directories, and below the decoys that
 /// a rename can be shown.
 const FIRST_PHANTOM: u64 = 3 << 62;
-/// How long a thread is expected to take to add its watch, once it has been answered.
-const ADDING_TIME: Duration = Duration::from_millis(200);
 const REFUSED: Errno = Errno(libc::ENOMEM);
 
 /// A node that stands for no inode. Its id says whether it is a directory.
@@ -42,8 +38,6 @@ pub(crate) struct Scene {
     /// The names that the kernel has looked up for this call.
     pub(crate) looked_up: Vec<Dentry>,
     pub(crate) opens_for_writing: bool,
-    /// A directory that has had no watch up to that time, and must have none when the call takes effect.
-    pub(crate) unwatched: Option<(NodeId, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +52,8 @@ pub(crate) enum Role {
     Borrowed(NodeId),
     /// Absent, since this directory has just been borrowed from here.
     Lent(NodeId),
+    /// Absent, since this directory has stepped aside, unless it is back.
+    Vacated(NodeId),
 }
 
 impl Phantom {
@@ -110,19 +106,11 @@ impl Replay {
     /// A rename on this mount can put a cached name in the place of one, just before the call. The kernel
     /// would then move that real directory, or mark it as dead.
     pub fn require_roles_shown(&self) -> Result<()> {
-        let Scene { roles, looked_up, unwatched, .. } = &*self.scene.lock();
-        // In this order, a program that is adding a watch is either seen here or waits.
-        unwatched.inspect(|(directory, _)| self.renaming_in.store(directory.0, SeqCst));
-        let is_unheard = unwatched.is_none_or(|(it, since)| !self.may_have_new_watch(it, since));
-        match is_unheard && roles.iter().all(|(at, _)| looked_up.contains(at)) {
+        let Scene { roles, looked_up, .. } = &*self.scene.lock();
+        match roles.iter().all(|(at, _)| looked_up.contains(at)) {
             true => Ok(()),
             false => Err(Errno(libc::EBUSY)),
         }
-    }
-
-    /// Whether a watch can have been added to `node` `since` then.
-    pub(crate) fn may_have_new_watch(&self, node: NodeId, since: Instant) -> bool {
-        self.nodes.time_since_check(node).is_some_and(|it| it <= since.elapsed() + ADDING_TIME)
     }
 
     fn role_of(&self, dentry: &Dentry) -> Option<Role> {
@@ -159,7 +147,14 @@ impl Replay {
             (Some(Role::Lent(node)), _) if held.is_none_or(|held| held == node) => {
                 return Err(Errno(libc::ENOENT));
             }
-            (Some(_), Some(_)) | (Some(Role::Lent(_)), None) => return Err(REFUSED),
+            (Some(Role::Vacated(node)), _)
+                if held.is_none_or(|held| held != node && self.nodes.is_stand_in(held)) =>
+            {
+                return Err(Errno(libc::ENOENT));
+            }
+            (Some(_), Some(_)) | (Some(Role::Lent(_) | Role::Vacated(_)), None) => {
+                return Err(REFUSED);
+            }
             (Some(Role::Absent), None) => return Err(Errno(libc::ENOENT)),
             (Some(Role::Phantom(phantom) | Role::Present(phantom)), None) => {
                 return Ok(phantom.entry());

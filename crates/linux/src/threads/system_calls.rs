@@ -167,6 +167,12 @@ impl SystemCall {
         self.is_made && self.number == SYS_chdir
     }
 
+    /// Whether it ties a watch, a mount or its own process to an inode, and is not restarted after ESTALE.
+    pub fn attaches(&self) -> bool {
+        let watches = [SYS_inotify_add_watch, SYS_fanotify_mark].contains(&self.number);
+        watches || self.mounts() || [SYS_fchdir, SYS_chroot, SYS_open_tree].contains(&self.number)
+    }
+
     /// Whether it is an `ftruncate`.
     pub fn truncates_descriptor(&self) -> bool {
         self.is_made && self.number == SYS_ftruncate

@@ -29,9 +29,13 @@ use crate::timing::{STORING_TIME, UNSETTLED};
 /// A directory's second and later nodes are numbered from here. No inode has so high a number,
 /// since that would take two billion mounts.
 const FIRST_ALIAS: u64 = 1 << 63;
-/// The parent that the kernel is given for a directory whose true one is out of reach. It is a node of the
-/// root, through which no program may pass.
-pub const LIMBO: NodeId = NodeId(FIRST_ALIAS);
+/// Set in the number of such a node if it is a limbo.
+const LIMBO: u64 = 1 << 61;
+
+/// Whether `node` is a place where directories wait, and through which no program may pass.
+pub fn is_limbo(node: NodeId) -> bool {
+    (FIRST_ALIAS + LIMBO..FIRST_ALIAS + 2 * LIMBO).contains(&node.0)
+}
 
 #[derive(Default)]
 pub(crate) struct Directories {
@@ -46,7 +50,7 @@ impl Directories {
     pub(super) fn inherit(&mut self, id: NodeId, node: &Node) {
         let dentry = node.place.dentry.as_deref().filter(|_| node.is_directory());
         self.by_dentry.extend(dentry.map(|dentry| (dentry.clone(), id)));
-        self.aliases_made = self.aliases_made.max(id.0.saturating_sub(FIRST_ALIAS));
+        self.aliases_made = self.aliases_made.max(id.0.saturating_sub(FIRST_ALIAS) & !LIMBO);
     }
 }
 
@@ -342,16 +346,21 @@ impl Nodes {
         }
     }
 
-    /// Like [`Self::introduce`], for [`LIMBO`] at [`Self::limbo_dentry`].
-    pub fn introduce_limbo(&self, root: &Stat, mark: ReplyMark) {
-        let directories = &mut self.directories.lock();
-        self.name((LIMBO, &mut self.entry(LIMBO, root.ino)), root, mark);
-        self.put(directories, LIMBO, Self::limbo_dentry());
+    /// Like [`Self::introduce`], for the limbo in `directory`, whose `stat` it shares.
+    pub fn introduce_limbo(&self, directory: NodeId, stat: &Stat, mark: ReplyMark) -> NodeId {
+        let (directories, dentry) = (&mut self.directories.lock(), Self::limbo_dentry(directory));
+        let limbo = directories.by_dentry.get(&dentry).copied().unwrap_or_else(|| {
+            directories.aliases_made += 1;
+            NodeId(FIRST_ALIAS + LIMBO + directories.aliases_made)
+        });
+        self.name((limbo, &mut self.entry(limbo, stat.ino)), stat, mark);
+        self.put(directories, limbo, dentry);
+        limbo
     }
 
-    /// Its name is too long for a real one.
-    pub fn limbo_dentry() -> Dentry {
-        Dentry { directory: NodeId::ROOT, name: vec![b'-'; NAME_BYTES + 1] }
+    /// Where the limbo in `directory` is. Its name is too long for a real one.
+    pub fn limbo_dentry(directory: NodeId) -> Dentry {
+        Dentry { directory, name: vec![b'-'; NAME_BYTES + 1] }
     }
 
     /// Notes that overlayfs uses `directory`, and returns whether that is news.

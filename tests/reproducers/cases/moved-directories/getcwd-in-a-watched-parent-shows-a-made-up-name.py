@@ -1,7 +1,4 @@
-"""While a program looks up the new name of a directory that another mount has moved into a watched one, `getcwd` in it can show a name that never was.
-
-Cause: the node goes by way of a made-up name. One that is too long for `getcwd` would not fit a watcher's buffer. See journal/ends-of-moved-directories.md.
-"""
+"""While a program looks up the new name of a directory that another mount has moved into a watched one, `getcwd` in it shows no name that never was."""
 import contextlib
 import ctypes
 import os
