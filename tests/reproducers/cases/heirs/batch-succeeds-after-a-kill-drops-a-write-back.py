@@ -2,9 +2,9 @@
 
 It is a race, so the case tries 100 times.
 """
-import contextlib
 import os
 import random
+import subprocess
 
 SIZE = 1 << 20
 SOURCE = r"""
@@ -55,10 +55,8 @@ def run(rig, tries=100):
         rig.tarn("create", f"s3://b/{name}", check=True)
         mount = rig.mount(name, "--restart", url=f"s3://b/{name}")
         status = rig.tarn(wrapper, mount, "--", program, mount / "output", SIZE, rig.pids[name], signal, random.randrange(50, 400)).returncode
-        descriptor = os.open(mount / "output", os.O_RDONLY)
-        lost = SIZE - os.read(descriptor, SIZE).count(b"x")
-        with contextlib.suppress(OSError):
-            os.close(descriptor)
+        # By a new program, since this one has outlived any loss.
+        lost = SIZE - subprocess.run(["cat", mount / "output"], capture_output=True, check=False).stdout.count(b"x")
         if not rig.expect(status or not lost, f"at try {attempt}, tarn {wrapper} exited with 0, and {lost} of the file's {SIZE} bytes are zeros"):
             return
         rig.umount(name)
