@@ -18,7 +18,6 @@
 //! decision (`steward/quorum_check.rs`, `steward/handover.rs`).
 
 mod majority;
-mod relief;
 #[cfg(test)]
 mod tests;
 mod watch;
@@ -31,7 +30,6 @@ use tarn_format::{Epoch, Head, LaneEnd, Levels, Member, Seat, Steward, WriterId}
 use tarn_host::Moment;
 
 use self::majority::Majority;
-use self::relief::Relief;
 use self::watch::Watch;
 use crate::MountError;
 use crate::head::Versioned;
@@ -79,7 +77,6 @@ pub(crate) struct Election {
     deserted_after: Moment,
     /// If a steward that is too slow to welcome this mount ends its polling before this time, it polls once more.
     repolls_until: Moment,
-    relief: Relief,
     majority: Majority,
     actions: VecDeque<Action>,
 }
@@ -133,8 +130,6 @@ pub(crate) struct Facts {
     pub(crate) is_stuck: bool,
     /// Its last steward, if that is certainly dead, and this mount is one of the few that should replace it at once.
     pub(crate) dead_steward: Option<WriterId>,
-    /// The term of a steward that keeps no register, if this mount knows of a loss and could replace it.
-    pub(crate) unheeding_term: Option<Epoch>,
     pub(crate) in_use_since: Option<Moment>,
     /// When the steward last said anything, if it has been welcomed on its present link.
     pub(crate) heard_at: Option<Moment>,
@@ -267,8 +262,6 @@ pub(crate) struct Claim {
 pub(crate) enum Succession {
     /// The last steward stepped down.
     Vacancy,
-    /// It was at work, but would have told no mount of a loss.
-    Relief,
     /// A newcomer on the same machine found that its process had ended, so mounts with closed ports are sealed at once.
     Crash,
     /// The last steward, which was this writer, stopped renewing the head.
@@ -309,7 +302,6 @@ impl Election {
             failed_handovers: 0,
             deserted_after: now,
             repolls_until: now,
-            relief: Relief::default(),
             majority: Majority::default(),
             actions: VecDeque::new(),
         }
@@ -347,7 +339,7 @@ impl Election {
 
     pub(crate) fn handle(&mut self, facts: &Facts, event: Event) {
         let has_left = facts.is_leaving && facts.identity.is_none();
-        let needs_steward = (!facts.is_served || self.relief.is_due(facts)) && !has_left;
+        let needs_steward = !facts.is_served && !has_left;
         if self.link.as_ref().is_some_and(|link| facts.answered_at > link.began + HEARTBEAT) {
             self.silent_links = 0;
         }
@@ -440,7 +432,7 @@ impl Election {
                 watch.note_failure(&error)
             }
             (Answer::Head { current, age, identity }, Phase::Watching(watch))
-                if !facts.is_served || self.relief.is_due(facts) =>
+                if !facts.is_served =>
             {
                 let ending = ending(&current.head, identity.filter(|_| identity == facts.identity));
                 watch.note_head(facts, *current, age);
@@ -458,9 +450,7 @@ impl Election {
         let Phase::Watching(watch) = &self.phase else { return };
         let Some(current) = watch.current().cloned() else { return };
         let (now, head) = (facts.now, &current.head);
-        if self.relief.claims(facts, head) {
-            return self.claim(facts, Box::new(current), watch.first_seen(), Succession::Relief);
-        } else if facts.is_served {
+        if facts.is_served {
             return;
         }
         let is_reluctant = now < self.reluctant_until

@@ -39,6 +39,8 @@ pub(crate) const LATENESS: Duration = scaled(TRIP, 3, 1);
 pub(crate) const EXCHANGE: Duration = scaled(TRIP, 6, 1);
 /// A delay of up to this much says nothing about a process or a network.
 pub(crate) const HICCUP: Duration = scaled(TRIP, 10, 1);
+/// How long a mount that is at work has to answer when it is asked to save a file.
+pub(crate) const QUESTION: Duration = Duration::from_secs(5);
 /// The pause before something that has failed is tried again, or routine work is looked at again.
 pub(crate) const RESPITE: Duration = scaled(HICCUP, 2, 1);
 
@@ -202,11 +204,6 @@ pub(crate) fn drift_over(read_lease: Duration) -> Duration {
 pub(crate) fn recovery_allowance(members: usize, terms: u32) -> Duration {
     let for_crowd = TRIP / 2 * (members as u32).saturating_sub(32);
     (for_crowd + READ_LEASE * terms.saturating_sub(2)).min(ALLOWANCE_MAX)
-}
-
-/// How long a mount's kernel may take to drop so many `pages`, each of which it may first write back. A close must outlast it.
-pub(crate) fn dropping_of(pages: u32) -> Duration {
-    (scaled(TRIP, 1, 250) * pages).min(scaled(LEASE, 1, 2))
 }
 
 const fn scaled(unit: Duration, times: u64, parts: u64) -> Duration {

@@ -52,6 +52,8 @@ pub enum Part<'a> {
     Entry(&'a [u8]),
     /// Under inode 0: the size (`u64`) of a pack that its uploader has handed over to upkeep.
     Pack(ObjectId),
+    /// A sorted `Vec` of [`UnsavedMark`](crate::UnsavedMark), which is never empty.
+    Unsaved,
 }
 
 /// Begins the suffix of a later generation's extents. No offset begins with it, so they sort last.
@@ -78,6 +80,7 @@ impl Part<'_> {
             Self::Locks => 6,
             Self::Entry(_) => 7,
             Self::Pack(_) => 8,
+            Self::Unsaved => 9,
         }
     }
 }
@@ -87,7 +90,7 @@ impl Key {
     pub fn new(ino: Ino, part: Part<'_>) -> Self {
         let mut key = Self::tagged(ino, part.tag());
         match part {
-            Part::Attributes | Part::Generation | Part::Target | Part::Locks => {}
+            Part::Attributes | Part::Generation | Part::Target | Part::Locks | Part::Unsaved => {}
             Part::Tally(seat) => key.0.extend(seat.to_suffix()),
             Part::Xattr(name) | Part::Entry(name) => key.0.extend_from_slice(name),
             Part::Extent(end) => key.0.extend_from_slice(&end.to_be_bytes()),
@@ -179,6 +182,7 @@ impl Key {
             [6] => Part::Locks,
             [7, name @ ..] => Part::Entry(name),
             [8, name @ ..] => Part::Pack(ObjectId::parse(str::from_utf8(name).ok()?)?),
+            [9] => Part::Unsaved,
             _ => return None,
         })
     }

@@ -11,8 +11,8 @@ use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::{Collected, Commits};
 use crate::context::Context;
-use crate::errno::require;
 use crate::handles::Handles;
+use crate::marks::Purpose;
 use crate::open::OpenFile;
 use crate::staged::Author;
 use crate::write::Writes;
@@ -109,10 +109,6 @@ impl Inodes {
         if let Some(file) = self.context.open.file(ino).filter(|_| !sets_nothing) {
             let _turn = file.turn.lock().await;
             if self.must_commit(&file, author, &changes).await? {
-                if let Err(errno) = self.commits.require_complete_after_commit(&file) {
-                    let old = self.context.inspect(|it| inode::load(it, ino)).await?;
-                    require(!changes.grants(&old), errno.0)?;
-                }
                 let step =
                     |transaction: &mut Transaction<'_>, now| store(transaction, now).map(drop);
                 Box::pin(self.commits.commit_with(&file, &step)).await?;
@@ -127,8 +123,7 @@ impl Inodes {
                 transaction.undo_on_failure();
             }
             if old.kind == Kind::File && changes.grants(&old) {
-                self.commits.require_grantable(transaction, ino)?;
-                self.commits.collect_in(transaction, ino, collected)?;
+                self.commits.collect_in(transaction, (ino, Purpose::Grant), collected)?;
             } else if old.kind == Kind::File && changes.sets_time() {
                 // A later commit of earlier writes would replace the time.
                 self.commits.recall_in(transaction, ino, collected)?;
@@ -173,7 +168,7 @@ impl Inodes {
         let old = self.context.inspect(|transaction| inode::load(transaction, ino)).await?;
         if old.kind == Kind::File && (changes.grants(&old) || changes.sets_time()) {
             match changes.grants(&old) {
-                true => self.commits.collect(ino).await?,
+                true => self.commits.collect(ino, Purpose::Grant).await?,
                 false => self.commits.recall(ino).await?,
             }
             let is_lost = |mode: &u16| mode & SET_ID != 0 && self.commits.loses_privileges(ino);

@@ -22,8 +22,6 @@ use crate::limits::REPLACED_FRAGMENTS_MAX;
 
 /// The part of a file's version that counts the commits which have truncated it. The rest is random.
 const TRUNCATIONS: u64 = 0xffff_ffff << 32;
-/// The part of that which counts those that have written it afresh.
-const REWRITES: u64 = 0xfff << 52;
 
 pub(crate) struct Baseline {
     /// A version of the file that the changes fit.
@@ -166,16 +164,10 @@ impl Baseline {
     }
 }
 
-/// The versions that a file has from `version` on, until it is next written afresh.
-pub(crate) fn until_rewritten(version: u64) -> tarn_coordination::Versions {
-    tarn_coordination::Versions { version, mask: REWRITES, besides: None }
-}
-
 /// The version that a commit gives to a file that had the version `old`.
-pub(crate) fn next_version(old: u64, truncates: bool, is_afresh: bool, random: u64) -> u64 {
-    let count =
-        |part: u64, rises: bool| old.wrapping_add(u64::from(rises) << part.trailing_zeros()) & part;
-    count(REWRITES, is_afresh) | count(TRUNCATIONS & !REWRITES, truncates) | random & !TRUNCATIONS
+pub(crate) fn next_version(old: u64, truncates: bool, random: u64) -> u64 {
+    old.wrapping_add(u64::from(truncates) << TRUNCATIONS.trailing_zeros()) & TRUNCATIONS
+        | random & !TRUNCATIONS
 }
 
 /// Of the part of `extents` that lies in `range`.

@@ -1,10 +1,11 @@
 //! What every kind of operation needs: the mount's transactions, and its open files.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use tarn_coordination::{Began, Life, Mount, Right, Timing, Transaction};
-use tarn_format::{Ino, Kind, Time};
+use tarn_format::{Attributes, Ino, Key, Kind, Time};
 use tarn_host::HostRef;
 use tokio::time::sleep;
 
@@ -13,7 +14,8 @@ use crate::inode::{self, Stat};
 use crate::limits::FILE_BYTES_MAX;
 use crate::open::kept::KEPT_INTERVAL;
 use crate::open::{OpenFiles, Seen};
-use crate::{Errno, References, Result};
+use crate::own_marks::Own;
+use crate::{Errno, References, Result, marks};
 
 // Each is a flag of `tarn mount`. What it gains, why it is off and when to turn it on are said
 // beside that flag, in `crates/tarn/src/commands/mount.rs`.
@@ -52,13 +54,50 @@ impl Context {
         });
     }
 
-    /// Waits until the writes that an outage has [kept](crate::open::kept) are committed or lost.
-    pub(crate) async fn await_kept_writes(&self) -> Result<()> {
+    /// Whether a file whose writes an outage has [kept](crate::open::kept) is beneath one of `directories`.
+    pub(crate) fn has_kept_writes(
+        &self,
+        transaction: &mut Transaction<'_>,
+        directories: &[Ino],
+    ) -> Result<bool> {
+        // A view that lacks leases can hold a loop. That attempt is thrown away.
+        let mut visited = BTreeSet::new();
+        for open in self.open.being_saved().into_iter().filter_map(|it| self.open.handle(it).ok()) {
+            let mut ino = open.file.ino;
+            while ino != Ino::ROOT && visited.insert(ino) {
+                let attributes = transaction.get::<Attributes>(&Key::first_of(ino))?;
+                let Some(attributes) = attributes.filter(|it| it.links > 0) else { break };
+                ino = attributes.parent;
+                if directories.contains(&ino) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Waits until such writes are committed or lost.
+    pub(crate) async fn await_kept_writes(&self, directories: &[Ino]) -> Result<()> {
         let mut began = Began::current().map(Began::moment);
-        while !self.open.being_saved().is_empty() {
+        while self.inspect(|it| self.has_kept_writes(it, directories)).await? {
             let now = self.host.now();
             require(now - *began.get_or_insert(now) < Timing::OPERATION_DEADLINE, libc::EIO)?;
             sleep(KEPT_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// If `ino` had a loss when this mount last looked, notes whether another mount has ended it.
+    fn follow_loss(&self, transaction: &mut Transaction<'_>, ino: Ino) -> Result<()> {
+        let has_loss = |own: Own| own.has_loss || own.life < transaction.life();
+        if self.open.marks.get(ino).is_some_and(has_loss) {
+            let marks = self.open.marks.draft(transaction, ino)?.marks;
+            let has_loss = marks.iter().any(|it| marks::is_loss(transaction, it));
+            if transaction.confirm().is_ok()
+                && self.open.marks.note_look(ino, transaction.life(), has_loss)
+            {
+                self.open.note_made_up(ino);
+            }
         }
         Ok(())
     }
@@ -120,6 +159,7 @@ impl Context {
             inode::apply_tallies(transaction, ino, &mut attributes)?;
             return Ok(Stat { ino, attributes });
         }
+        self.follow_loss(transaction, ino)?;
         if let Some(file) = self.open.file(ino) {
             *file.seen.lock() = Seen::of(&attributes);
             let mut staged = file.staged.lock();

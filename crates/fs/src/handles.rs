@@ -8,9 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tarn_coordination::{Party, Right, Unavailable};
-use tarn_format::{Ino, Key, Part};
+use tarn_format::{Ino, Key, Part, Reason};
 
-use crate::baseline::until_rewritten;
 use crate::batches::Batches;
 use crate::commit::Commits;
 use crate::context::Context;
@@ -170,18 +169,15 @@ impl Handles {
         }
     }
 
-    /// Tells the other mounts if the pages of that fill can be stored to.
-    pub async fn register_mapping(&self, ino: Ino) {
-        let is_mappable = self.context.open.handles_of(ino).iter().any(|it| it.may_have_stored());
-        if let Some(file) = self.context.open.file(ino).filter(|_| is_mappable) {
-            let versions = until_rewritten(file.seen.lock().version);
-            self.context.mount.register_mapping(ino, versions).await;
+    /// Marks the file if the pages of that fill can be stored to. A mount that has lapsed refuses their stores instead.
+    pub async fn mark_mapped(&self, ino: Ino) -> Result<()> {
+        let Some(file) = self.context.open.file(ino) else { return Ok(()) };
+        let may_write = || self.context.require_writer(file.life()).is_ok();
+        if !self.context.open.may_have_stores(ino) || !may_write() {
+            return Ok(());
         }
-    }
-
-    /// Has other mounts' closes allow for dropping `count` pages of `ino`, all of which could be dirty.
-    pub fn register_pages(&self, ino: Ino, count: usize) {
-        self.context.mount.registration().note_pages(ino, count);
+        let marked = self.context.mark(ino, file.life(), Reason::Mapped).await;
+        marked.or_else(|errno| require(!may_write(), errno.0))
     }
 
     /// Call it before reading the bytes for [`Self::admit_pages`].
@@ -321,14 +317,15 @@ impl Handles {
             // If the writes have been thrown away, this is the fsync that says so. Another may never
             // arrive, since the kernel sends none after a page that we refuse.
             if !self.context.open.has_staged(open.file.ino) {
-                let _ = self.context.open.report_loss(&open);
+                let _ = self.report_loss(&open, false).await;
             }
             return Err(errno);
         }
+        let mut has_loss = false;
         if !open.is_directory {
             let collected = Box::pin(self.commits.collect_for_sync(&open)).await;
             // A lapsed mount's open file may have been reclaimed. The lapse is the error to give.
-            collected.or_else(|errno| {
+            has_loss = collected.or_else(|errno| {
                 self.context.mount.check_lease()?;
                 self.context.mount.check_life(open.life())?;
                 Err(errno)
@@ -337,14 +334,23 @@ impl Handles {
         self.receive_changes(&open).await?;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
-            self.context.await_kept_writes().await?;
+            self.context.await_kept_writes(&[open.file.ino]).await?;
             self.context.mount.flush().await?;
         }
         self.await_saved(&open).await?;
         self.context.mount.confirm_lease().await?;
         self.context.mount.check_life(open.life())?;
         self.context.update_losses();
-        self.context.open.report_loss(&open)
+        self.report_loss(&open, has_loss).await
+    }
+
+    /// Fails an fsync for this mount's losses, or if the file's marks show one. That ends them all.
+    async fn report_loss(&self, open: &OpenHandle, is_marked: bool) -> Result<()> {
+        let reported = self.context.open.report_loss(open).and(require(!is_marked, libc::EIO));
+        if reported.is_err() && !open.is_directory {
+            Box::pin(self.context.end_losses(open.file.ino)).await;
+        }
+        reported
     }
 
     /// Discards what a lapse before the opening of `open` has left staged, which would bar its file until its writer closes it.

@@ -63,9 +63,14 @@ impl Handovers {
         }
     }
 
-    /// Commits what no recall has reached, and returns whether nothing is left that could yet be saved. A rewrite has
-    /// as long to finish as at a recall.
+    /// Returns whether nothing is left that could yet be saved, and the file's marks show what is lost.
     async fn save(&self, ino: Ino) -> bool {
+        let is_saved = self.commit_rest(ino).await;
+        self.context.update_marks(ino).await.is_ok() && is_saved
+    }
+
+    /// Commits what no recall has reached. A rewrite has as long to finish as at a recall.
+    async fn commit_rest(&self, ino: Ino) -> bool {
         let Some(file) = self.context.open.file(ino) else { return true };
         if let Some(write_back) = self.write_back.get()
             && !write_back(ino).await
@@ -107,12 +112,6 @@ impl Handovers {
         }
     }
 
-    /// The mount that gets the token must know if writes are left behind.
-    fn give_up(&self, token: &Token) {
-        self.context.mount.registration().note_tokenless(token.ino());
-        token.give_up();
-    }
-
     /// The token is given up as this returns, if not before.
     async fn hand_over(&self, token: Token) {
         let Some(file) = self.context.open.file(token.ino()) else { return };
@@ -125,7 +124,7 @@ impl Handovers {
         tokio::select! {
             biased;
             () = &mut commit => return,
-            () = self.outlast_progress(&file) => self.give_up(&token),
+            () = self.outlast_progress(&file) => token.give_up(),
         }
         tracing::warn!("inode {} cannot be committed in time, and has lost its token", file.ino);
         commit.await
@@ -182,7 +181,7 @@ impl Handovers {
         }
         // After a failure the writes are still staged or recorded as lost, and their close reports it.
         if outcome.is_ok() || !self.context.mount.is_out_of_reach() {
-            self.give_up(token);
+            token.give_up();
         }
     }
 

@@ -9,7 +9,8 @@
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
 //! lays the staged bytes over the committed ones. Staging takes the file's token, which `handover` gives
 //! to the next mount, and `baseline` checks changes whose token was lost. `limits` and `write::crowding` bound the work of
-//! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
+//! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved,
+//! and `marks` tell every mount of those and of the ones that are not saved yet (`marking`, `own_marks`).
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 //! `outsiders` has other programs wait for the closes of a run instead. `succession` passes all this from one daemon to the next.
 
@@ -31,11 +32,14 @@ mod locks;
 mod losses;
 mod lost_pages;
 mod makings;
+mod marking;
+mod marks;
 mod names;
 mod open;
 mod openers;
 mod orphans;
 mod outsiders;
+mod own_marks;
 mod parking;
 mod permissions;
 mod pieces;
@@ -119,6 +123,7 @@ pub struct Filesystem {
     context: Arc<Context>,
     handovers: Arc<Handovers>,
     _handing_over: Task,
+    _keeping_marks: Task,
     /// Whether it is a snapshot, so that no answer can go out of date.
     pub never_changes: bool,
     pub quotas: Arc<Quotas>,
@@ -158,8 +163,7 @@ impl Filesystem {
         if options.rejoin {
             mount.allow_revival();
         }
-        let (open, references) =
-            (OpenFiles::new(estate.clone(), mount.registration().clone()), Default::default());
+        let (open, references) = (OpenFiles::new(estate.clone()), Default::default());
         let context = Arc::new(Context { host, options, mount, open, references });
         let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
@@ -217,6 +221,7 @@ impl Filesystem {
         Ok(Arc::new(Self {
             succession,
             _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
+            _keeping_marks: Task::spawn(&context.host, context.clone().keep_marks()),
             handovers,
             never_changes,
             outsiders: Outsiders::new(context.clone()),
@@ -255,15 +260,12 @@ impl Filesystem {
         for file in self.context.open.files() {
             if self.commits.is_abandoned(&file) {
                 tracing::warn!("inode {} was being rewritten, and keeps its old bytes", file.ino);
-                // Its writer lives on, so no other mount may publish the file as it is.
-                if let Some(lacking) = *file.registered.lock() {
-                    self.context.mount.registration().note_loss(file.ino, lacking);
-                }
             } else {
                 committed = committed.and(self.commits.commit_file(&file).await);
             }
         }
-        self.sleep.hand_on_losses().await;
+        // An abandoned rewrite keeps its mark, so that no other mount puts the file in place as it is.
+        self.context.update_all_marks().await;
         self.context.mount.leave().await?;
         // Whatever kept one file from being committed, the caller asked about none of them.
         committed.map_err(|_| Errno(libc::EIO))

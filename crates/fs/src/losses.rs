@@ -7,11 +7,11 @@
 //! - the next fsync through each handle that was open on the file, and the file's first through any other;
 //! - until that fsync, every close of a handle whose writes it may have taken. A close does not count as
 //!   having told anybody, since programs ignore its errors, and `exec` closes duplicates unasked;
-//! - a rename or a link of the file, and a rename of a directory above it, until any fsync has reported the loss or
-//!   the file has been written afresh. If pages were refused, they also fail for as long as a close would;
 //! - the next `syncfs`, and [one through each descriptor](hearing) that was open by then;
 //! - the end of an exclusive lock that was held on the file meanwhile;
 //! - the batch that answers for such a handle.
+//!
+//! What it refuses on every mount is for the file's [marks](crate::marks) to say.
 
 pub(crate) mod hearing;
 
@@ -184,12 +184,6 @@ impl Losses {
         ledger.unreported.contains(&ino.0) && !ledger.rewritten.contains(&ino.0)
     }
 
-    /// Every file for which that is so.
-    pub(crate) fn incomplete(&self) -> RangeSet<u64> {
-        let ledger = self.ledger.lock();
-        ledger.unreported.iter().flat_map(|inodes| ledger.rewritten.gaps(inodes)).collect()
-    }
-
     /// Whether this mount has ever lost anything.
     pub(crate) fn has_any(&self) -> bool {
         !matches!(self.ledger.lock().hearing.news, News::None)
@@ -237,7 +231,7 @@ impl Losses {
     }
 }
 
-pub(crate) fn alone(ino: Ino) -> Range<u64> {
+fn alone(ino: Ino) -> Range<u64> {
     ino.0..ino.0.saturating_add(1)
 }
 

@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tarn_coordination::{Life, Stake, Tenure, Transaction};
-use tarn_format::{Attributes, Entry, Ino, Key, KeyRange, Kind, Part, Usage};
+use tarn_format::{Attributes, Entry, Ino, Key, KeyRange, Kind, Part, Reason, UnsavedMark, Usage};
 
 use crate::commit::{Collected, Commits};
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::require_room_in_index;
 use crate::makings::Makings;
+use crate::marks::{self, Purpose};
 use crate::open::Slot;
+use crate::own_marks::Stored;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::{Errno, NewNode, Permissions, Place, Result, Stat, inode, usage};
@@ -137,7 +139,7 @@ impl Names {
         name: &[u8],
         node: &NewNode,
     ) -> Result<Stat> {
-        self.make_and(caller, parent, name, node, |_, stat| Ok(stat)).await
+        self.make_and(caller, parent, name, node, false, |_, stat| Ok(stat)).await
     }
 
     /// Creates a file that is to be opened.
@@ -149,7 +151,7 @@ impl Names {
         node: &NewNode,
     ) -> Result<Made> {
         let slot = self.context.open.take_slot()?;
-        let made = self.make_and(caller, parent, name, node, |transaction, stat| {
+        let made = self.make_and(caller, parent, name, node, true, |transaction, stat| {
             let life = transaction.life();
             Ok((stat, life, transaction.confirm_with_stake()?))
         });
@@ -162,6 +164,7 @@ impl Names {
         parent: Ino,
         name: &[u8],
         node: &NewNode,
+        is_opened: bool,
         finish: fn(&mut Transaction<'_>, Stat) -> Result<T>,
     ) -> Result<T> {
         let (making, key) = (self.makings.take_announced(), inode::entry_key(parent, name)?);
@@ -215,6 +218,14 @@ impl Names {
                 inode::set_entry(transaction, &key, None, Some(entry), now)?;
                 self.rebuildable.note_name(entry, &key);
                 transaction.undo_on_failure();
+                if is_opened {
+                    let (writer, reason) = (transaction.writer(), Reason::New);
+                    let mark = UnsavedMark { writer, reason, is_lost: false };
+                    transaction.put(marks::key(ino), &vec![mark]);
+                    transaction.confirm()?;
+                    // If this is voided, so is its stint.
+                    self.context.open.marks.note_stored(Stored::new_file(transaction, ino));
+                }
                 finish(transaction, Stat { ino, attributes })
             })
             .await
@@ -230,11 +241,12 @@ impl Names {
     ) -> Result<Stat> {
         let key = inode::entry_key(parent, name)?;
         self.context.update_losses();
-        self.commits.commit_inode(ino).await?;
+        if self.commits.may_yet_commit(ino) {
+            self.commits.commit_inode(ino).await?;
+        }
         let mut collected = Collected::default();
         loop {
             let attempt = self.context.change(|transaction, now| {
-                self.context.open.require_complete(ino)?;
                 let mut attributes = inode::load(transaction, ino)?;
                 require(transaction.get_bytes(&key)?.is_none(), libc::EEXIST)?;
                 require(attributes.kind != Kind::Directory, libc::EPERM)?;
@@ -254,7 +266,7 @@ impl Names {
                     now,
                 )?;
                 let stat = self.context.stat_in(transaction, ino)?;
-                self.commits.collect_in(transaction, ino, &mut collected)?;
+                self.commits.collect_in(transaction, (ino, Purpose::Name), &mut collected)?;
                 Ok(stat)
             });
             let linked = attempt.await;

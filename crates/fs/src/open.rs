@@ -9,9 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{
-    CallerId, Generation, InUse, Life, Party, Registration, Spell, Stake, Versions,
-};
+use tarn_coordination::{CallerId, Generation, InUse, Life, Party, Spell, Stake};
 use tarn_estate::{Entry, Estate, Section};
 use tarn_format::{Attributes, Ino, Kind, Time};
 
@@ -23,6 +21,7 @@ use crate::limits::HANDLES;
 use crate::losses::{HandleLosses, Losses};
 use crate::lost_pages::LostPages;
 use crate::openers::Openers;
+use crate::own_marks::OwnMarks;
 use crate::shares::Shares;
 pub(crate) use crate::shares::Slot;
 use crate::staged::Staged;
@@ -60,9 +59,8 @@ pub(crate) struct OpenFile {
     estate: Estate,
     /// Its entries for the handles that have staged anything in this round.
     unsaved: Mutex<BTreeMap<Handle, Entry>>,
-    registration: Arc<Registration>,
-    /// The versions that lack this round's writes, as the other mounts have been told.
-    pub(crate) registered: Mutex<Option<Versions>>,
+    /// Whether this mount has appended to it, as to a log.
+    pub(crate) is_log: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -89,8 +87,6 @@ pub(crate) struct OpenHandle {
     pub(crate) wrote_in: AtomicU64,
     /// What that was at its last fsync.
     pub(crate) synced_in: AtomicU64,
-    /// The [count](Registration::heard_count) of other mounts' losses when it was opened, or last told of them.
-    pub(crate) told_through: AtomicU64,
     /// If it can be mapped for writing, the number of fills that came before it was opened.
     pub(crate) mappable_after: OnceLock<u64>,
     /// If its last read showed changes that were not durable, how often the mount had lapsed by then,
@@ -126,7 +122,7 @@ struct Opening {
 #[derive(Default)]
 pub(crate) struct OpenFiles {
     pub(crate) estate: Estate,
-    registration: Arc<Registration>,
+    pub(crate) marks: OwnMarks,
     tables: Mutex<Tables>,
     slots: Shares,
     pub(crate) losses: Losses,
@@ -187,27 +183,6 @@ impl OpenFile {
     pub(crate) fn end_round(&self) {
         self.round.fetch_add(1, Ordering::Relaxed);
         self.unsaved.lock().clear();
-        self.unregister();
-    }
-
-    /// Tells the other mounts that these `versions` lack a write, unless this round's entry says so already.
-    fn register(&self, versions: Versions) {
-        let registered = *self.registered.lock();
-        let versions = versions.on_top_of(registered.as_ref());
-        let says_so = |it: Versions| {
-            it.include(versions.version) && it == Versions { version: it.version, ..versions }
-        };
-        if !registered.is_some_and(says_so) {
-            *self.registered.lock() = Some(versions);
-            let has_token = self.staged.lock().token.as_ref().is_some_and(|it| it.is_held());
-            self.registration.note_staged(self.ino, versions, has_token);
-        }
-    }
-
-    fn unregister(&self) {
-        if self.registered.lock().take().is_some() {
-            self.registration.note_unstaged(self.ino);
-        }
     }
 
     pub(crate) fn note_write_back(&self) {
@@ -228,13 +203,12 @@ impl OpenHandle {
         self.record();
     }
 
-    pub(crate) fn note_write(&self, lacking: Versions) {
+    pub(crate) fn note_write(&self) {
         let round = self.file.round.load(Ordering::Relaxed);
         if self.wrote_in.swap(round, Ordering::Relaxed) == 0 {
             self.record();
         }
         self.file.record_unsaved(self.handle);
-        self.file.register(lacking);
     }
 
     pub(crate) fn is_writable(&self) -> bool {
@@ -287,15 +261,14 @@ impl Tables {
             let writes = |open: &Arc<OpenHandle>| open.file.ino == ino && open.stake.is_some();
             require(staged.life < life && !self.handles.values().any(writes), libc::EIO)?;
             *staged = Staged::new(life);
-            file.unregister();
         }
         Ok(())
     }
 }
 
 impl OpenFiles {
-    pub(crate) fn new(estate: Estate, registration: Arc<Registration>) -> Self {
-        Self { estate, registration, ..Self::default() }
+    pub(crate) fn new(estate: Estate) -> Self {
+        Self { marks: OwnMarks::new(estate.clone()), estate, ..Self::default() }
     }
 
     pub(crate) fn take_slot(&self) -> Result<Slot> {
@@ -357,8 +330,7 @@ impl OpenFiles {
                 is_removed: AtomicBool::new(false),
                 estate: self.estate.clone(),
                 unsaved: Mutex::default(),
-                registration: self.registration.clone(),
-                registered: Mutex::default(),
+                is_log: AtomicBool::new(false),
             })
         };
         let (file, handles) =
@@ -377,7 +349,6 @@ impl OpenFiles {
             failed_up_to: Mutex::default(),
             wrote_in: AtomicU64::new(0),
             synced_in: AtomicU64::new(0),
-            told_through: self.registration.heard_count().into(),
             mappable_after: OnceLock::new(),
             read_unsaved: Mutex::default(),
             losses: Mutex::default(),
@@ -405,14 +376,12 @@ impl OpenFiles {
         handles.remove(&handle);
         if handles.is_empty() {
             tables.files.remove(&open.file.ino);
-            open.file.unregister();
             if open.file.is_removed.load(Ordering::Relaxed) {
                 self.forget_losses(open.file.ino);
             }
         }
-        let mut others = tables.files.get(&open.file.ino).into_iter().flat_map(|it| &it.1);
-        if open.may_have_stored() && !others.any(|it| tables.handles[it].may_have_stored()) {
-            self.registration.note_mapped(open.file.ino, false);
+        if open.is_writable() || !tables.files.contains_key(&open.file.ino) {
+            self.marks.note_due(open.file.ino);
         }
     }
 
@@ -454,6 +423,11 @@ impl OpenFiles {
 
     pub(crate) fn files(&self) -> Vec<Arc<OpenFile>> {
         self.tables.lock().files.values().map(|(file, _)| file.clone()).collect()
+    }
+
+    /// Whether any handle on `ino` [may have stored](OpenHandle::may_have_stored).
+    pub(crate) fn may_have_stores(&self, ino: Ino) -> bool {
+        self.handles_of(ino).iter().any(|open| open.may_have_stored())
     }
 
     pub(crate) fn has_staged(&self, ino: Ino) -> bool {

@@ -97,11 +97,8 @@ impl Succession {
     /// Call this in an heir, once it [heeds](crate::Filesystem::heed) its kernel's references and listens for alerts.
     pub fn finish_inheriting(&self) {
         let Context { mount, open, .. } = &*self.context;
-        for ino in mount.registration().mapped() {
-            let is_mapped = open.handles_of(ino).iter().any(|it| it.may_have_stored());
-            mount.registration().note_mapped(ino, is_mapped);
-        }
         mount.finish_inheriting();
+        open.marks.files().into_iter().for_each(|ino| open.marks.note_due(ino));
     }
 
     /// Every handle that is open.

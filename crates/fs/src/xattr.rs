@@ -12,6 +12,7 @@ use crate::errno::require;
 use crate::limits::{
     MARKS_MAX, XATTR_LIST_BYTES_MAX, XATTR_VALUES_BYTES_MAX, XATTRS_MAX, require_room_in_index,
 };
+use crate::marks::Purpose;
 use crate::staged::Author;
 use crate::{CAPABILITIES, Errno, Permissions, Result, Stat, inode};
 
@@ -111,7 +112,7 @@ impl Xattrs {
         let (is_grant, mut is_cleared) = (name == CAPABILITIES && value.is_some(), false);
         if is_grant {
             self.context.update_losses();
-            Box::pin(self.commits.collect(ino)).await?;
+            Box::pin(self.commits.collect(ino, Purpose::Grant)).await?;
             is_cleared = self.commits.loses_privileges(ino);
         }
         let store = |transaction: &mut Transaction<'_>, now| {
@@ -133,7 +134,10 @@ impl Xattrs {
         let store_alone = |transaction: &mut Transaction<'_>, now| {
             store(transaction, now)?;
             transaction.undo_on_failure();
-            if is_grant { self.commits.require_grantable(transaction, ino) } else { Ok(()) }
+            match is_grant {
+                true => self.commits.require_no_loss(transaction, ino, Purpose::Grant),
+                false => Ok(()),
+            }
         };
         // The kernel removes capabilities by itself, before a write and so perhaps in the middle of a rewrite.
         let is_kernels = name == CAPABILITIES && value.is_none();
@@ -144,9 +148,6 @@ impl Xattrs {
         // Capabilities must never be granted to the old bytes.
         let grants = name == CAPABILITIES && self.commits.may_yet_commit(ino);
         if grants || self.commits.goes_with_attributes(&file, author) {
-            if is_grant {
-                self.commits.require_complete_after_commit(&file)?;
-            }
             return Box::pin(self.commits.commit_with(&file, &store)).await;
         }
         self.context.change(store_alone).await

@@ -24,10 +24,11 @@ impl Changed {
         Self { inodes: inodes.rounded_up(RANGES_MAX), ..later }
     }
 
-    /// `None` if `changes` are only to locks and accounts, which no point is made for.
+    /// `None` if `changes` are only to locks, marks and accounts, which no point is made for.
     pub(crate) fn by(changes: &Changes, at: Millis) -> Option<Self> {
-        let keys =
-            changes.keys().filter(|key| key.ino() != Ino(0) && key.part() != Some(Part::Locks));
+        let keys = changes.keys().filter(|key| {
+            key.ino() != Ino(0) && !matches!(key.part(), Some(Part::Locks | Part::Unsaved))
+        });
         let inodes: InodeRanges = keys.map(|key| key.ino()).collect();
         (inodes != InodeRanges::default())
             .then(|| Self { at, inodes: inodes.rounded_up(RANGES_MAX) })

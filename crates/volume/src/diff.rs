@@ -132,7 +132,7 @@ async fn suspects(
     Ok(one.into_iter().chain(other).collect())
 }
 
-/// The inodes that differ in any of `keys`, except in their locks and in where their chunks lie.
+/// The inodes that differ in any of `keys`, except in their locks, their marks and in where their chunks lie.
 async fn changed_in(
     from: &Lookup,
     to: &Lookup,
@@ -144,7 +144,7 @@ async fn changed_in(
         keys.start = old_end.min(new_end);
         for (one, other) in [(&old, &new), (&new, &old)] {
             let differs = |(key, value): &(&Key, &Bytes)| {
-                !matches!(key.part(), Some(Part::Chunk(_) | Part::Locks))
+                !matches!(key.part(), Some(Part::Chunk(_) | Part::Locks | Part::Unsaved))
                     && other.get(key) != Some(value)
             };
             changed.extend(one.range(..&keys.start).filter(differs).map(|(key, _)| key.ino()));

@@ -21,6 +21,7 @@ pub(crate) struct Inode {
     /// Those of that generation, each with the offset at which it ends.
     pub(crate) extents: Vec<(u64, Extent)>,
     pub(crate) chunks: BTreeMap<ChunkId, Place>,
+    pub(crate) marks: Vec<tarn_format::UnsavedMark>,
     pub(crate) target: Option<Bytes>,
     pub(crate) entries: Vec<(Vec<u8>, Entry)>,
     /// Inode 0 only: each pack with its size.
@@ -63,6 +64,7 @@ impl Inode {
             Part::Chunk(id) => drop(self.chunks.insert(id, Value::decode(&value)?)),
             Part::Target => self.target = Some(value),
             Part::Locks => drop(Vec::<FileLock>::decode(&value)?),
+            Part::Unsaved => self.marks = Value::decode(&value)?,
             Part::Entry(name) if is_file_name(name) => {
                 self.entries.push((name.to_vec(), Value::decode(&value)?));
             }

@@ -8,13 +8,11 @@ use tarn_format::{Batch, ChunkId, InlineChunk, Key, KeyRange, Part, RequestCap};
 use super::*;
 use crate::lease::Mode;
 use crate::status::{Leases, MountState, Mounted, StatusReply, Suspension};
-use crate::unsaved::{Arrears, Question, Serial};
 
 const WRITER: WriterId = WriterId(3);
 const BATCH: BatchId = BatchId { writer: WRITER, sequence: 281 };
 const SEGMENT: ObjectId = ObjectId::Segment { writer: WRITER, slot: 300 };
 const INO: Ino = Ino(9);
-const SERIAL: Serial = Serial { term: Epoch(16), number: 4 };
 const WATERMARK: Watermark = Watermark { writer: WRITER, sequence: 280, slot: 290 };
 const HEARTBEAT: Heartbeat = Heartbeat {
     sent: Duration::new(7, 8),
@@ -26,14 +24,6 @@ const HEARTBEAT: Heartbeat = Heartbeat {
 };
 
 pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };
-const VERSIONS: Versions = Versions { version: 7, mask: 3, besides: None };
-const ARREARS: Arrears = Arrears {
-    staged: Some(VERSIONS),
-    is_mapped: false,
-    needs_asking: true,
-    stored: Some(VERSIONS),
-    pages: None,
-};
 const QUESTION: Question = Question { asker: WRITER, holder: WriterId(4), ino: INO, number: 5 };
 
 fn keys(ino: u64) -> KeyRange {
@@ -84,11 +74,6 @@ fn roster() -> Roster {
 }
 
 pub(super) fn greetings() -> Vec<Greeting> {
-    let register = Register {
-        arrears: [(WRITER, [(INO, ARREARS)].into())].into(),
-        losses: [(INO, (VERSIONS, SERIAL))].into(),
-        ends: [(Ino(10), SERIAL)].into(),
-    };
     let join = |doubted| Join {
         writer: Some(WRITER),
         address: "here:1".into(),
@@ -108,17 +93,12 @@ pub(super) fn greetings() -> Vec<Greeting> {
         namespace: 19,
         doubted,
         memoirs: None,
-        unsaved: None,
     };
     let taken = Taken { keys: vec![Key::everything()], is_spared: true };
     let memoir = Memoir { has_recovered: true, taken: [(WRITER, taken)].into() };
     vec![
         Greeting::Join(Box::new(join(None))),
         Greeting::Join(Box::new(join(Some(BATCH)))),
-        Greeting::Join(Box::new(Join {
-            unsaved: Some((register, vec![(INO, VERSIONS)])),
-            ..join(None)
-        })),
         Greeting::Join(Box::new(Join {
             memoirs: Some([(Epoch(16), memoir)].into()),
             ..join(None)
@@ -128,7 +108,6 @@ pub(super) fn greetings() -> Vec<Greeting> {
         Greeting::Status,
         Greeting::Checkpoint(vec![SEGMENT]),
         Greeting::Unstored(WRITER),
-        Greeting::Vigil,
     ]
 }
 
@@ -183,9 +162,8 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
             purges: 2,
             spared: Some((true, false)),
         }),
-        ToSteward::Unsaved(Notice::Arrears(WRITER, INO, ARREARS)),
-        ToSteward::Unsaved(Notice::Save(QUESTION)),
-        ToSteward::Unsaved(Notice::Loss(INO, Some(VERSIONS))),
+        ToSteward::Save(QUESTION),
+        ToSteward::Saved(QUESTION, true),
     ]
 }
 
@@ -197,7 +175,6 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         manifest: Manifest::default(),
         watermarks: vec![WATERMARK],
         keeps_view: true,
-        keeps_register: None,
         tail: durable(),
         roster: roster(),
         share_lane: false,
@@ -249,8 +226,8 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::UnspokenLevel(Level(2)),
         ToMount::Debt(Duration::new(1, 2)),
         ToMount::Survived(BATCH),
-        ToMount::Unsaved(Notice::Entered(INO, Some(VERSIONS), SERIAL)),
-        ToMount::Unsaved(Notice::Answer(QUESTION, true)),
+        ToMount::Save(QUESTION),
+        ToMount::Saved(QUESTION, true),
     ]
 }
 

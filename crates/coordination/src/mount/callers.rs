@@ -32,7 +32,6 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
                 Greeting::Unstored(writer) => {
                     sender.send(&shared.with_state(|state| state.may_have_unstored(writer)))
                 }
-                Greeting::Vigil => shared.answer_vigil(sender, receiver).await,
                 Greeting::Status => shared.tell_steward(steward::Event::Status(sender)),
                 Greeting::Checkpoint(segments) => {
                     shared.tell_steward(steward::Event::Checkpoint(segments, sender))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join;
-use tarn_format::{Ino, Key, WriterId};
+use tarn_format::{Ino, Key, Part, WriterId};
 use tarn_host::Moment;
 
 use super::copies::Urge;
@@ -79,23 +79,28 @@ impl Mount {
         self.check_lease()
     }
 
-    /// Like [`Self::settle`], for the inode and its path.
+    /// Like [`Self::settle`], for the inode, its marks and its path.
     pub async fn settle_with_path(&self, ino: Ino) -> Result<(), Unavailable> {
-        try_join(self.settle(ino), self.settle_paths()).await.map(drop)
+        let own = self.settle_parts(ino, &[Part::Attributes, Part::Unsaved]);
+        try_join(own, self.settle_paths()).await.map(drop)
     }
 
     /// Waits until the last change to `ino` is durable and shown everywhere. Free if it is.
     pub async fn settle(&self, ino: Ino) -> Result<(), Unavailable> {
+        self.settle_parts(ino, &[Part::Attributes]).await
+    }
+
+    async fn settle_parts(&self, ino: Ino, parts: &[Part<'_>]) -> Result<(), Unavailable> {
         self.pass(|state| {
             if state.lost.get(&ino).is_some_and(|loss| *loss > Loss::Lock) {
                 return Err(Unavailable::Lapsed);
             }
             let Some(writer) = &state.writer else { return Ok(None) };
-            let last = state.view.last_write(&Key::first_of(ino));
-            if last.is_some_and(|last| writer.outbox.is_gathered(last)) {
+            let last = || parts.iter().filter_map(|it| state.view.last_write(&Key::new(ino, *it)));
+            if last().any(|last| writer.outbox.is_gathered(last)) {
                 return Ok(self.shared.barrier_after_everything(state).map(|it| it.for_file(ino)));
             }
-            let ticket = last.and_then(|last| writer.outbox.ticket_of(last)).unwrap_or(0);
+            let ticket = last().filter_map(|last| writer.outbox.ticket_of(last)).max().unwrap_or(0);
             // The last change may be another mount's, made on top of this one's.
             let sequence = writer.outbox.sequence_through(ticket);
             Ok(Barrier::unless_passed(state, ticket, sequence).map(|it| it.for_file(ino)))
@@ -118,7 +123,7 @@ impl Mount {
     /// has given `ino`, but not until those are durable. Free if there is nobody to tell.
     pub async fn await_alerts(&self, ino: Ino) -> Result<(), Unavailable> {
         self.pass(|state| {
-            if state.is_alone_with(ino) && !self.registration().has_many_pages_elsewhere(ino) {
+            if state.is_alone_with(ino) {
                 return Ok(None);
             }
             let is_changing =

@@ -41,18 +41,21 @@ impl State {
         }
     }
 
-    /// Closes `batch`, whose one change was made under `leases`, and sends its copy. Returns it if its call must wait.
+    /// Closes `batch`, whose one change was made under `leases`, and sends its copy. Returns it if its call must wait,
+    /// as one with no `subject` always must.
     pub(super) fn copy_change(
         &mut self,
         batch: BatchId,
-        subject: Subject,
+        subject: Option<Subject>,
         leases: Vec<Lease>,
         reversal: Option<Reversal>,
     ) -> Option<Flight> {
         self.close_open_batch();
         let is_answered = self.session.as_ref()?.copies.lag(self.now) < BURST_LEAD;
-        let is_burst = self.bursts.count(self.now, subject)
-            || self.bursts.is_crowded(self.now, Queue::of(&leases));
+        let is_burst = subject.is_some_and(|subject| {
+            self.bursts.count(self.now, subject)
+                || self.bursts.is_crowded(self.now, Queue::of(&leases))
+        });
         if is_burst && is_answered && self.send_copies(Urge::Routine) {
             return None;
         }

@@ -87,9 +87,7 @@ impl Shared {
         let brings_kept = self.setup.may_store && bytes <= UNDURABLE_BYTES_MAX;
         let kept = if brings_kept { state.kept.in_order() } else { Vec::new() };
         let heartbeat = self.liveness.lock().heartbeat(state.now);
-        let registration = &self.in_use.registration;
         let join = Join {
-            unsaved: Some(registration.for_join(state.writer_id().or(reserved))),
             writer: state.writer_id().or(reserved),
             address: self.setup.network.address(),
             epoch: state.epoch,
@@ -124,8 +122,6 @@ impl Shared {
     ) {
         tracing::info!(epoch = %welcome.epoch, writer = %welcome.writer, "joined the volume");
         state.epoch = welcome.epoch;
-        let has_register = welcome.keeps_register == Some(true);
-        state.unregistered_term = (!has_register).then_some(welcome.epoch);
         state.memoirs.lock().retain(|epoch, _| *epoch >= welcome.epoch);
         // A steward that is still in office has had its offers stored. Otherwise no fsync may say that they were.
         let dropped = std::mem::take(&mut state.dropped);
@@ -177,7 +173,6 @@ impl Shared {
             sender.send(&ToSteward::CollectGarbage);
         }
         self.nameless.note_welcome(state.now, (welcome.epoch, &welcome.roster), &sender);
-        self.in_use.registration.note_welcome(welcome.writer, &sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
         self.in_use.tokens.keep_only(&writer.retained);

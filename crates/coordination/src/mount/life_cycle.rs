@@ -60,7 +60,7 @@ impl Mount {
             setup.cache.clone(),
         );
         let (signals, inbox) = mpsc::unbounded_channel();
-        let in_use = Registry::new(estate.clone());
+        let in_use = Registry::default();
         let mut state = State::new(reader.clone(), head, host.now(), estate);
         state.missing = will::missing_here(&*setup.network, head);
         let shared = Arc::new(Shared {

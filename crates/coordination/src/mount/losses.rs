@@ -4,28 +4,23 @@
 //! on keys, and cannot store its changes until it has resumed. If it lapses, it loses those changes,
 //! and with them its right to write.
 
-use std::collections::BTreeMap;
-
-use tarn_format::{BatchId, Epoch, Ino, WriterId};
+use tarn_format::{BatchId, Ino, WriterId};
 use tarn_host::Moment;
 
 use super::deputy::Kept;
 use super::outbox::Loss;
 use super::own_lane::OwnLane;
-use super::registration::Registration;
 use super::shared::Shared;
 use super::state::{Doubt, State};
 use super::writer::Writer;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
-use crate::unsaved::Versions;
 
 impl State {
     fn note_lost_changes(&mut self) {
         let outbox = self.writer.as_ref().map(|writer| &writer.outbox);
         self.lost_changes = outbox.iter().flat_map(|it| it.returned_changes()).collect();
-        self.lost_commits.extend(outbox.iter().flat_map(|it| it.returned_commits()));
         let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch).unwrap_or_default();
         self.doubt = outbox.filter(|_| !self.lost_changes.is_empty()).map(|outbox| {
             let writer = outbox.open_id().writer;
@@ -42,7 +37,6 @@ impl State {
         let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch);
         let doubt = self.doubt.filter(|it| it.last_returned == batch);
         let Some(Doubt { carried_in, is_last, .. }) = doubt else { return };
-        self.lost_commits.clear();
         if carried_in.is_none() || carried_in == welcomed_in {
             (self.lost_changes, self.doubt) = Default::default();
             if is_last {
@@ -53,17 +47,7 @@ impl State {
     }
 
     /// To be called when a steward has answered a heartbeat, since word of a survival comes before that.
-    pub(super) fn end_doubt(&mut self, registration: &Registration) {
-        if !self.lost_commits.is_empty() {
-            // A later commit builds on a version that may be lost too, and whose count another mount's rewrite may have taken.
-            let mut files = BTreeMap::<Ino, Versions>::new();
-            for (ino, lacking) in self.lost_commits.drain(..) {
-                let earlier = files.entry(ino).or_insert(lacking);
-                *earlier = earlier.and_exactly(lacking.version);
-            }
-            files.into_iter().for_each(|(ino, lacking)| registration.note_loss(ino, lacking));
-            self.record_standing();
-        }
+    pub(super) fn end_doubt(&mut self) {
         if self.doubt.take().is_some() {
             tracing::error!(
                 "changes that had returned may be lost, so this mount needs `tarn rejoin`"
@@ -78,17 +62,6 @@ impl State {
 }
 
 impl Shared {
-    /// As in [`Facts`](crate::election::Facts).
-    pub(super) fn unheeding_term(&self, state: &State) -> Option<Epoch> {
-        state.unregistered_term.filter(|_| {
-            self.setup.may_store
-                && !self.setup.is_errand
-                && !state.is_leaving
-                && !self.setup.store.is_cut_off_from_log()
-                && self.in_use.registration.has_any_loss()
-        })
-    }
-
     /// Gives up the link, or stops polling. What is not durable now goes to this mount's own lane.
     pub(super) fn disconnect(&self, state: &mut State) {
         state.view.tell_replica(|replica| replica.void_all());

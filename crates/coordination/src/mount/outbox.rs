@@ -20,7 +20,6 @@ use super::record::Record;
 use super::withheld::{Learnt, Mark, Party, Withheld};
 use crate::lease::is_leased;
 use crate::timing::UNSYNCED;
-use crate::unsaved::Versions;
 
 /// The most that is normally offered at once. More would hold up the lease messages that queue
 /// behind it on the link.
@@ -31,7 +30,7 @@ pub(super) const OFFER_BYTES_MAX: usize = 256 << 10;
 #[cbor(index_only)]
 #[rustfmt::skip]
 pub(super) enum Loss {
-    /// One to its locks, which leaves the inode as it was.
+    /// One to its locks or its marks, which leaves the inode as it was.
     #[n(0)] Lock,
     /// Another mount's, which that mount has most likely stored.
     #[n(1)] Carried,
@@ -90,9 +89,6 @@ pub(super) struct Pending {
     /// Whether the batch has been offered to the steward.
     pub(super) offered: bool,
     pub(super) entry: tarn_estate::Entry,
-    /// As in [`Record`], if the batch is this writer's.
-    pub(super) commits: Vec<(Ino, Versions)>,
-    pub(super) commits_entry: tarn_estate::Entry,
     changes_paths: bool,
     /// How many changes are durable once the batches before it are.
     after: u64,
@@ -162,7 +158,6 @@ impl Outbox {
         self.open_changes_paths |= record.changes.iter().any(|it| waypoint(it).is_some());
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
-        self.open.commits.extend(record.commits);
         self.open.freed_bytes += record.freed_bytes;
         self.close_at.get_or_insert(now + UNSYNCED);
         if self.gathered_bytes >= BATCH_BYTES_MAX {
@@ -184,7 +179,7 @@ impl Outbox {
     pub(super) fn close(&mut self, now: Moment, stamp: u64) -> Option<Arc<Batch>> {
         let due_at = self.close_at.filter(|_| !self.open.changes.is_empty())?;
         let is_marked = std::mem::take(&mut self.untold_mark) > self.durable_changes();
-        let Record { changes, chunks, freed_bytes, commits, .. } = std::mem::take(&mut self.open);
+        let Record { changes, chunks, freed_bytes, .. } = std::mem::take(&mut self.open);
         let (chunks, frames) = chunks.into_iter().unzip();
         let batch = Arc::new(Batch {
             id: self.open_id,
@@ -197,7 +192,7 @@ impl Outbox {
         (self.open_bytes, self.open_changes_paths) = (0, false);
         let loose = LooseBatch { batch: batch.clone(), frames, is_marked };
         let pending = self.push(now, loose, self.open_after);
-        (pending.due_at, pending.commits) = (due_at, commits);
+        pending.due_at = due_at;
         self.last_own_ticket = self.tickets_issued;
         Some(batch)
     }
@@ -275,8 +270,6 @@ impl Outbox {
             in_lane: false,
             offered,
             entry: Default::default(),
-            commits: Vec::new(),
-            commits_entry: Default::default(),
             after,
         });
         self.closed.back_mut().expect("just pushed")
@@ -385,15 +378,9 @@ impl Outbox {
             batch.changes.iter().map(move |(key, _)| (key, loss))
         });
         self.open.changes.keys().map(|key| (key, Loss::Own)).chain(closed).map(|(key, loss)| {
-            (key.ino(), if key.part() == Some(Part::Locks) { Loss::Lock } else { loss })
+            let is_content = !matches!(key.part(), Some(Part::Locks | Part::Unsaved));
+            (key.ino(), if is_content { loss } else { Loss::Lock })
         })
-    }
-
-    /// This writer's commits here whose writes are no longer staged, as in [`Record`].
-    pub(super) fn returned_commits(&self) -> impl Iterator<Item = (Ino, Versions)> {
-        let closed = self.closed.iter().map(|it| (it.loose.batch.id, &it.commits));
-        let all = closed.chain([(self.open_id, &self.open.commits)]);
-        all.filter(|(id, _)| id.sequence <= self.promised).flat_map(|(_, it)| it).copied()
     }
 
     /// The keys of the names, and of the inodes' attributes, that have a change here on which a program may have acted.
@@ -407,7 +394,7 @@ impl Outbox {
             // Those under inode 0 are the volume's accounts.
             _ if key.ino() == Ino(0) => None,
             Part::Entry(_) => Some(key.clone()),
-            Part::Locks | Part::Tally(_) => None,
+            Part::Locks | Part::Unsaved | Part::Tally(_) => None,
             _ => Some(Key::first_of(key.ino())),
         })
     }

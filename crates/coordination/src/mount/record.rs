@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tarn_format::{InlineChunk, Ino, Key};
-
-use crate::unsaved::Versions;
+use tarn_format::{InlineChunk, Key};
 
 /// What one or more operations change.
 #[derive(Clone, Default)]
@@ -13,8 +11,6 @@ pub(super) struct Record {
     pub(super) changes: BTreeMap<Key, Option<Bytes>>,
     pub(super) chunks: Vec<(InlineChunk, Bytes)>,
     pub(super) freed_bytes: u64,
-    /// The files to which it commits writes, each with the versions that lack them.
-    pub(super) commits: Vec<(Ino, Versions)>,
 }
 
 impl Record {

@@ -22,6 +22,7 @@ use super::state::{Look, State};
 use super::tokens::Right;
 use super::transaction::{Effects, Transaction};
 use super::view::Generation;
+use super::writer::{Stint, Writer};
 use crate::Unavailable;
 use crate::keeper::Keeper;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
@@ -122,6 +123,11 @@ impl Mount {
     /// How often the view has started again, as it does at a join. Keys that take no lease may then have gone back.
     pub fn view_resets(&self) -> u64 {
         self.shared.state.read().view.resets
+    }
+
+    /// This mount's present stint, if it has a writer's id.
+    pub fn stint(&self) -> Option<Stint> {
+        self.shared.state.read().writer.as_ref().map(Writer::stint)
     }
 
     /// Whether the present link has a lease on `range`. It waits for nothing, so the lease may have been forfeited.
@@ -402,7 +408,8 @@ impl Shared {
             session.holdings.tenure = Tenure::default();
         }
         let made = (0..effects.inodes_created).filter_map(|new| writer.fresh_ino(new));
-        let subject = Subject::of(made.clone().next(), &effects.leases);
+        let subject =
+            (!effects.needs_copy).then(|| Subject::of(made.clone().next(), &effects.leases));
         for ino in made {
             tracing::trace!(ino = ino.0, "making an inode");
             session.holdings.note_made(ino);

@@ -28,7 +28,6 @@ use crate::keeper::Deputy;
 use crate::message::{Roster, ToSteward};
 use crate::steward::Memoirs;
 use crate::timing::drift_over;
-use crate::unsaved::Versions;
 
 /// Where a mount is in falling asleep and waking (see `dormancy.rs`).
 #[derive(Clone, Copy)]
@@ -84,8 +83,6 @@ pub(super) struct State {
     pub(super) read_lease_max: Option<(Epoch, Duration)>,
     /// The last revision of that steward's head to have been read, and when the read leases that it allows end.
     pub(super) read_leases_end: Option<(u64, Moment)>,
-    /// The last steward's term, if that keeps no register of unsaved writes.
-    pub(super) unregistered_term: Option<Epoch>,
     pub(super) roster: Roster,
     /// Set while mounts that the roster cannot list may have pages of files older than this writer.
     pub(super) first_new_writer: Option<WriterId>,
@@ -114,8 +111,6 @@ pub(super) struct State {
     pub(super) lost: BTreeMap<Ino, Loss>,
     /// See [`Mount::lost_changes`](super::Mount::lost_changes).
     pub(super) lost_changes: BTreeSet<Key>,
-    /// The commits among them, until the register has them as losses.
-    pub(super) lost_commits: Vec<(Ino, Versions)>,
     /// Set until a steward has had the chance to say that those changes have survived.
     pub(super) doubt: Option<Doubt>,
     pub(super) revives_unasked: bool,
@@ -203,7 +198,6 @@ impl State {
             epoch: head.epoch,
             read_lease_max: None,
             read_leases_end: None,
-            unregistered_term: None,
             roster: Roster::default(),
             first_new_writer: None,
             deputy: Deputy::default(),
@@ -219,7 +213,6 @@ impl State {
             lapse: None,
             lost: BTreeMap::new(),
             lost_changes: BTreeSet::new(),
-            lost_commits: Vec::new(),
             doubt: None,
             revives_unasked: false,
             is_revival_asked: false,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use tarn_estate::{Estate, Id, Section, Unreadable};
-use tarn_format::{BatchId, Epoch, Ino, Key, LooseBatch, Seat, WriterId};
+use tarn_format::{BatchId, Ino, Key, LooseBatch, Seat, WriterId};
 use tarn_host::{HostRef, Moment, Secret};
 
 use super::in_use::Stake;
@@ -25,7 +25,6 @@ use crate::head::{self, Precedence, Versioned};
 use crate::message::{GENERATION_SHIFT, Stored};
 use crate::news::News;
 use crate::timing::{GRACE, HEARTBEAT, LEASE};
-use crate::unsaved::Versions;
 
 /// How often a lapse may end.
 #[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
@@ -52,8 +51,6 @@ struct Standing {
     #[n(8)] dead: BTreeSet<WriterId>,
     #[n(9)] secret: Secret,
     #[n(11)] lost_changes: Option<Vec<ByteVec>>,
-    #[n(15)] lost_commits: Option<Vec<(Ino, Versions)>>,
-    #[n(16)] unregistered_term: Option<Epoch>,
 }
 
 #[derive(Encode, Decode)]
@@ -103,9 +100,13 @@ pub(super) async fn record_attempt<T>(
 }
 
 impl Mount {
+    /// Whether this is an heir that has yet to [finish inheriting](Self::finish_inheriting).
+    pub fn is_inheriting(&self) -> bool {
+        self.shared.in_use.is_inheriting()
+    }
+
     /// Records all that an heir needs, in an estate that may only just have begun to be kept.
     pub fn bequeath(&self) {
-        self.registration().bequeath();
         self.shared.with_state(|state| {
             state.record_standing();
             state.record_followed();
@@ -169,8 +170,7 @@ impl Shared {
         let Some(standing) = state.estate.take_one::<Standing>(Section::Standing)? else {
             return Ok(());
         };
-        self.in_use.registration.inherit()?;
-        let (spells, revivals, lost_changes, lost_commits);
+        let (spells, revivals, lost_changes);
         Standing {
             generation: state.generation,
             lapse: state.lapse,
@@ -183,10 +183,7 @@ impl Shared {
             dead: state.dead,
             secret: state.secret,
             lost_changes,
-            lost_commits,
-            unregistered_term: state.unregistered_term,
         } = standing;
-        state.lost_commits = lost_commits.unwrap_or_default();
         state.is_revival_asked = revivals == Revivals::Once;
         state.revives_unasked = revivals == Revivals::Always;
         state.lost_changes = match lost_changes {
@@ -217,7 +214,6 @@ impl Shared {
         let (estate, now) = (&state.estate, state.now);
         // All is decoded first, since a failure must remove no entry.
         let batches = estate.take::<LooseBatch>(Section::Batch)?;
-        let mut commits = estate.take(Section::Commits)?;
         let (settled, segments) =
             (estate.take::<Stored>(Section::Stored)?, estate.take::<Contents>(Section::Segment)?);
         let news = estate.take::<News>(Section::News)?;
@@ -235,10 +231,6 @@ impl Shared {
         for (id @ Id(ticket, _), loose) in batches {
             let pending = writer.outbox.inherit(now, ticket, loose);
             pending.entry = estate.adopt(Section::Batch, id);
-            if let Some(commits) = commits.remove(&id) {
-                pending.commits = commits;
-                pending.commits_entry = estate.adopt(Section::Commits, id);
-            }
         }
         if !self.setup.may_store {
             writer.outbox.abandon_carried();
@@ -282,11 +274,9 @@ impl State {
             dropped: self.dropped.clone(),
             dead: self.dead.clone(),
             secret: self.secret,
-            unregistered_term: self.unregistered_term,
             lost_changes: Some(
                 self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),
             ),
-            lost_commits: Some(self.lost_commits.clone()).filter(|it| !it.is_empty()),
         });
     }
 
@@ -300,10 +290,6 @@ impl State {
         let closed = self.writer.iter_mut().flat_map(|writer| writer.outbox.closed_mut().rev());
         for pending in closed.take_while(|pending| !pending.entry.is_kept()) {
             pending.entry = estate.hold(Section::Batch, pending.ticket, || &pending.loose);
-            if !pending.commits.is_empty() {
-                pending.commits_entry =
-                    estate.hold(Section::Commits, pending.ticket, || &pending.commits);
-            }
         }
         self.record_writer();
     }

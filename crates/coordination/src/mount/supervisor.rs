@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, try_join_all};
+use futures::future::{BoxFuture, OptionFuture};
 use tarn_format::{Epoch, Head};
 use tarn_host::{Channel, DialError, Link, Moment, Task};
 use tarn_store::Version;
@@ -14,13 +14,13 @@ use tokio::time::{sleep, timeout};
 use super::log_probe::LogProbe;
 use super::shared::{Shared, Signal};
 use super::{outcasts, polling, raising, will};
+use crate::MountError;
 use crate::election::{Action, Answer, Claim, Election, Event, Facts, Succession};
 use crate::head::{self, Precedence, Swap, Versioned};
 use crate::keeper::Deputy;
 use crate::message::{Greeting, Whereabouts, split};
 use crate::steward::{self, Applicant, StewardHandle, Term};
 use crate::timing::{COMPLAINT, EXCHANGE, KNOCK, READ_LEASE};
-use crate::{MountError, Setup};
 
 struct Supervisor {
     shared: Arc<Shared>,
@@ -78,14 +78,6 @@ pub(super) async fn supervise(
             Some(()) = OptionFuture::from(deadline.map(|at| sleep(at - now))) => {}
         }
     }
-}
-
-/// Whether every member's machine answers this one. A member that could not join it would lapse.
-async fn reaches_all(setup: &Setup, head: &Head) -> bool {
-    let here = setup.network.address();
-    let others = head.members.iter().filter(|it| it.end.is_none() && it.address != here);
-    let knocks = try_join_all(others.map(|it| setup.network.knock(&it.address)));
-    timeout(EXCHANGE, knocks).await.is_ok_and(|answers| answers.is_ok())
 }
 
 impl Supervisor {
@@ -172,7 +164,6 @@ impl Supervisor {
                 || self.log_probe.is_slow(state.now),
             is_errand: self.shared.setup.is_errand,
             dead_steward: state.dead_steward().filter(|_| !self.log_probe.is_out()),
-            unheeding_term: self.shared.unheeding_term(state),
             is_served: state.is_served(),
             is_leaving: state.is_leaving,
             has_woken: state.has_woken(),
@@ -202,11 +193,6 @@ impl Supervisor {
             }
             Action::Claim { claim, current } => {
                 let swap = async move {
-                    if claim.succession == Succession::Relief
-                        && !reaches_all(&setup, &current.head).await
-                    {
-                        return Answer::Nothing;
-                    }
                     let swap = head::swap(&setup, current.version, current.head, precedence);
                     match timeout(COMPLAINT, swap).await {
                         Ok(Swap::Won { current, sent }) => Answer::Won { claim, current, sent },
@@ -293,7 +279,7 @@ impl Supervisor {
             state.shares_lane
         });
         // A steward that resumed the volume may have handed over before its wait was over.
-        if matches!(claim.succession, Succession::Vacancy | Succession::Relief) {
+        if claim.succession == Succession::Vacancy {
             let inherited = shared.with_state(|state| state.first_new_writer);
             claim.first_new_writer = claim.first_new_writer.or(inherited);
         }

@@ -17,10 +17,9 @@ use super::holdings::{Holdings, Tenure};
 use super::in_use::{Registry, Stake};
 use super::record::Record;
 use super::view::{Generation, View};
-use super::writer::{Life, Writer};
+use super::writer::{Life, Stint, Writer};
 use crate::lease::{Lease, Mode, is_leased};
 use crate::message::Roster;
-use crate::unsaved::Versions;
 
 /// A scan for no more keys than this is remembered.
 const SHORT_SCAN_KEYS: usize = 8;
@@ -71,6 +70,7 @@ pub(super) struct Effects {
     pub(super) ends_tenure: bool,
     pub(super) is_reversible: bool,
     pub(super) is_awaited: bool,
+    pub(super) needs_copy: bool,
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
     pub(super) given_away: Vec<Ino>,
@@ -239,11 +239,6 @@ impl Transaction<'_> {
         self.effects.changed_file.is_some()
     }
 
-    /// Notes that this commits writes to `file`, which these `versions` lack. If a lapse takes it, every mount is told.
-    pub fn note_commit(&mut self, file: Ino, versions: Versions) {
-        self.effects.record.commits.push((file, versions));
-    }
-
     /// Whether no other mount can have seen `file` since its bytes last changed.
     pub fn is_private(&self, file: Ino) -> bool {
         self.holdings.is_private(file)
@@ -267,6 +262,11 @@ impl Transaction<'_> {
     /// Has a program's call wait, beyond its deadline, until it is known whether this change stands.
     pub fn await_outcome(&mut self) {
         self.effects.is_awaited = true;
+    }
+
+    /// Has the call wait for this change's second copy even in a [burst](super::bursts), towards which it does not count.
+    pub fn await_copy(&mut self) {
+        self.effects.needs_copy = true;
     }
 
     /// Tells upkeep that about `bytes` of stored data have become useless.
@@ -326,6 +326,11 @@ impl Transaction<'_> {
     /// This mount's id.
     pub fn writer(&self) -> WriterId {
         self.writer.id
+    }
+
+    /// Its present stint.
+    pub fn stint(&self) -> Stint {
+        self.writer.stint()
     }
 
     /// This mount's seat, whose tallies it alone writes.
@@ -395,7 +400,7 @@ impl Transaction<'_> {
     fn lease(&mut self, key: &Key, mode: Mode) {
         match key.part() {
             _ if !is_leased(key) => {}
-            Some(Part::Entry(_) | Part::Locks) => self.need(key.alone(), mode),
+            Some(Part::Entry(_) | Part::Locks | Part::Unsaved) => self.need(key.alone(), mode),
             _ => self.need(Key::first_of(key.ino()).alone(), mode),
         }
     }

@@ -52,7 +52,15 @@ pub(super) struct Writer {
 #[cbor(transparent)]
 pub struct Life(#[n(0)] pub(super) u64);
 
+/// A stretch in which a mount is one writer, and has not learnt of a suspension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stint(WriterId, u64);
+
 impl Writer {
+    pub(super) fn stint(&self) -> Stint {
+        Stint(self.id, self.suspensions)
+    }
+
     pub(super) fn new(id: WriterId, seat: Seat) -> Self {
         Self {
             id,

@@ -157,11 +157,6 @@ impl Steward {
         self.take_offers(Some(writer), join.offers);
         self.take_offers(None, join.kept);
         self.rounds.note_joined(writer);
-        let (register, losses) = join.unsaved.unwrap_or_default();
-        for (ino, versions) in losses {
-            self.registrar.enter(ino, Some(versions), &mut self.peers);
-        }
-        self.registrar.admit(writer, register, self.recovery.is_some(), &mut self.peers);
         Ok(())
     }
 
@@ -193,7 +188,6 @@ impl Steward {
             manifest: head.manifest.clone(),
             watermarks: head.members.iter().map(Watermark::checkpointed).collect(),
             keeps_view,
-            keeps_register: Some(true),
             tail,
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
@@ -220,7 +214,6 @@ impl Steward {
             self.peers[writer].send(&ToMount::UnknownReaders { first_new_writer });
         }
         self.holders.welcome(writer, &mut self.peers);
-        self.registrar.welcome(writer, &mut self.peers);
         self.answer_heartbeat(writer);
         self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);

@@ -180,7 +180,6 @@ impl Steward {
         self.evictions.note(self.now, &self.peers[writer].record, reason);
         self.offer_kept(writer);
         self.note_vacated(writer);
-        self.registrar.expose(writer, &mut self.peers);
         if !self.may_take_back(&self.peers[writer]) {
             self.peers[writer].send(&ToMount::Suspended);
         }

@@ -108,9 +108,6 @@ impl Steward {
             self.appointments += 1;
             drop(deputy);
             self.tell_host(&ToMount::NewKeeper);
-            if let Some(host) = self.peers.host {
-                self.registrar.expose(host, &mut self.peers);
-            }
         }
     }
 
@@ -123,8 +120,8 @@ impl Steward {
 
 impl Event {
     pub(super) fn is_about_copies(&self) -> bool {
-        use ToSteward::{Keep, Kept, Unsaved};
-        matches!(self, Self::Heard { message: Some(Keep(_) | Kept(_) | Unsaved(_)), .. })
+        use ToSteward::{Keep, Kept};
+        matches!(self, Self::Heard { message: Some(Keep(_) | Kept(_)), .. })
     }
 
     /// Whether it can make nothing urgent but a lease or a round.

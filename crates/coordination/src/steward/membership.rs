@@ -51,12 +51,11 @@ impl Steward {
         if let Some(mut recovery) = self.recovery.take_if(|_| is_complete) {
             tracing::debug!(batches = recovery.durable.len(), "every lane is accounted for");
             recovery.publish(&mut self.ledger)?;
-            let Recovery { published, changes_quota, offers, memoirs, .. } = recovery;
+            let Recovery { changes_quota, offers, memoirs, .. } = recovery;
             // The last steward may not have heard of that.
             if !changes_quota {
                 self.read_memoirs(&memoirs);
             }
-            self.registrar.note_published(&published);
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
             if self.renewal.head().log.is_some() {
                 // Nobody knows how old this tail is, and one short term may follow another.
@@ -137,8 +136,6 @@ impl Steward {
                 _ => {}
             }
         }
-        // Last, since a writer that has just been given up may be dismissed before the next review.
-        self.registrar.advance(&mut self.peers);
         Ok(())
     }
 

@@ -9,7 +9,7 @@
 //! | Concern | The parts |
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
-//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, the [`registrar`] of unsaved writes, the [`strays`] of earlier terms, and the [`unknown_readers`] of a volume that was paused |
+//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, the [`strays`] of earlier terms, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
 //! | The log | the [`ledger`] with its [`omissions`], the [`keeping`] of second copies with their [`receipts`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
@@ -44,7 +44,6 @@ mod peers;
 mod quorum_check;
 mod receipts;
 mod recovery;
-mod registrar;
 mod relay;
 mod renewal;
 mod rescue;
@@ -84,7 +83,6 @@ use self::peer::{Demand, Peer, Standing};
 use self::peers::Peers;
 use self::quorum_check::QuorumCheck;
 use self::recovery::Recovery;
-use self::registrar::Registrar;
 use self::renewal::Renewal;
 use self::retirement::Retirement;
 use self::rounds::Rounds;
@@ -180,7 +178,6 @@ struct Steward {
     links_opened: u64,
     evictions: Evictions,
     holders: Holders,
-    registrar: Registrar,
 
     table: LeaseTable,
     memoirs: Memoirs,
@@ -230,7 +227,6 @@ impl Steward {
             links_opened: 0,
             evictions: Evictions::default(),
             holders: Holders::default(),
-            registrar: Registrar::new(current.head.epoch),
             table: LeaseTable::default(),
             ledger: Ledger::default(),
             offers: Offers::default(),

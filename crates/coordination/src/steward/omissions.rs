@@ -175,7 +175,7 @@ pub(super) fn subjects_of(batch: &Batch) -> Vec<Key> {
 
 fn subject_of(key: &Key) -> Key {
     match key.part() {
-        Some(Part::Entry(_) | Part::Locks | Part::Tally(_)) => key.clone(),
+        Some(Part::Entry(_) | Part::Locks | Part::Unsaved | Part::Tally(_)) => key.clone(),
         _ if key.ino().0 == 0 => key.clone(),
         _ => Key::first_of(key.ino()),
     }

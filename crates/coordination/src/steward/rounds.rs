@@ -38,16 +38,12 @@ struct Announcement {
     /// The mounts that have not answered, each with the time at which its read lease ends. It need
     /// not be waited for beyond that, since any later read lease reaches it after this news.
     awaited: BTreeMap<WriterId, Moment>,
-    /// Those that have not answered and may have many dirty pages to drop, each with the time by which it has. That
-    /// goes on after its read lease, and even after its suspension.
-    dropping: BTreeMap<WriterId, Moment>,
 }
 
 impl Rounds {
     pub(super) fn answered(&mut self, now: Moment, writer: WriterId, round: u64) {
         for announcement in self.open.iter_mut().filter(|it| it.round == round) {
             announcement.awaited.remove(&writer);
-            announcement.dropping.remove(&writer);
         }
         let delay = now - self.alerted_at.remove(&writer).unwrap_or(now);
         if delay > timing::EXCHANGE && now >= self.quiet_until {
@@ -83,22 +79,15 @@ impl Rounds {
         rounds.into_iter().for_each(|(round, news)| peer.send(&ToMount::Alert { round, news }));
     }
 
-    /// Adds `writer`'s news of its batches from `sequence` to the next round, if it needs one. The `mappers` have so many pages of its files.
+    /// Adds `writer`'s news of its batches from `sequence` to the next round, if it needs one.
     pub(super) fn gather(
         &mut self,
         (writer, sequence): (WriterId, u64),
         news: News,
-        mappers: &[(WriterId, u32)],
         peers: &Peers,
     ) {
-        let (awaited, dropping) = Default::default();
-        let mut announcement = Announcement { writer, sequence, news, round: 0, awaited, dropping };
-        for &(mapper, pages) in mappers.iter().filter(|(mapper, _)| *mapper != writer) {
-            if let Some(peer) = peers.get(mapper).filter(|it| announcement.is_open_on(it)) {
-                let begun_by = peer.valid_until.max(peer.heard_at + timing::READ_LEASE);
-                announcement.dropping.insert(mapper, begun_by + timing::dropping_of(pages));
-            }
-        }
+        let announcement =
+            Announcement { writer, sequence, news, round: 0, awaited: BTreeMap::new() };
         match peers.iter().any(|peer| announcement.concerns(peer)) {
             true => self.gathered.push(announcement),
             false => self.open.push(announcement),
@@ -160,11 +149,7 @@ impl Rounds {
         let is_over = |announcement: &mut Announcement| {
             let needs_time =
                 |peer: &Peer| peer.standing == Standing::Present && announcement.is_open_on(peer);
-            let has_dropped = |(writer, until): (&WriterId, &Moment)| {
-                now >= *until || peers.get(*writer).is_none_or(|peer| peer.is_dead)
-            };
             !unknown_readers.may_have_any_of(&announcement.news.files)
-                && announcement.dropping.iter().all(has_dropped)
                 && announcement.awaited.iter().all(|(writer, until)| {
                     now >= *until && (has_had_time || !peers.get(*writer).is_some_and(needs_time))
                 })

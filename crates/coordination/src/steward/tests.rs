@@ -127,7 +127,6 @@ impl Rig {
             namespace: 0,
             doubted: None,
             memoirs: None,
-            unsaved: None,
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);

@@ -9,12 +9,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_coordination::Transaction;
+use tarn_coordination::{Holder, Transaction};
 use tarn_format::Ino;
 use tarn_host::Moment;
 
 use super::Commits;
 use crate::errno::require;
+use crate::marks::{self, Purpose};
 use crate::open::{OpenFile, OpenHandle};
 use crate::{Errno, Result, inode};
 
@@ -31,19 +32,23 @@ pub(crate) struct Collected {
     recalled: Vec<Ino>,
     /// Each file's version before its recall.
     seen: BTreeMap<Ino, u64>,
-    /// The files whose [holders](tarn_coordination::Registration::holders) have been asked.
+    /// The files whose [holders](marks::holders) have been asked.
     asked: Vec<Ino>,
     /// The one for which the last attempt has failed, since they have not.
-    unasked: Option<Ino>,
+    unasked: Option<(Ino, Vec<Holder>)>,
 }
 
 impl Commits {
-    /// Fails if `ino` will still lack another mount's writes. The caller must not have the file's turn, since another
+    /// Fails if `ino` will still lack writes that `purpose` needs. The caller must not have the file's turn, since another
     /// mount may be waiting for this one in the same way.
-    pub(crate) async fn collect(&self, ino: Ino) -> Result<()> {
+    pub(crate) async fn collect(&self, ino: Ino, purpose: Purpose) -> Result<()> {
         self.recall(ino).await?;
-        self.ask(ino, true).await?;
-        self.require_none_lost(ino, self.version_of(ino).await?)
+        self.ask_holders(ino, purpose).await?;
+        // A rewrite that is staged here makes up for any loss, and is committed with the call.
+        match self.context.open.file(ino).filter(|_| self.may_yet_commit(ino)) {
+            Some(file) => self.require_no_loss_before_commit(&file, purpose).await,
+            None => self.context.inspect(|it| self.require_no_loss(it, ino, purpose)).await,
+        }
     }
 
     /// Collects only what is staged under a token, on the same terms.
@@ -55,86 +60,65 @@ impl Commits {
         self.collect_since(ino, self.version_of(ino).await?).await
     }
 
-    /// The same for an fsync, whose caller has seen no more of the file than this mount has.
-    pub(crate) async fn collect_for_sync(&self, open: &OpenHandle) -> Result<()> {
+    /// The same for an fsync, whose caller has seen no more of the file than this mount has. Returns whether that must
+    /// report a loss among the file's marks.
+    pub(crate) async fn collect_for_sync(&self, open: &OpenHandle) -> Result<bool> {
         let (ino, before) = (open.file.ino, open.file.seen.lock().version);
         // A mount that may change nothing must not have a rewrite published half done.
         if self.context.options.read_only {
-            return Ok(());
+            return Ok(false);
         } else if self.may_have_other_writers(ino).await? {
             self.collect_since(ino, before).await?;
         }
-        // A file's writers go on without one that stalls or fails. Whoever has nothing new is still told of a loss.
-        let any = |test: fn(&OpenHandle) -> bool| {
-            self.context.open.handles_of(ino).iter().any(|it| test(it))
-        };
-        let is_writer = any(OpenHandle::may_have_written);
-        let has_news = open.is_writable() && any(OpenHandle::may_have_unsynced);
+        let has_news = self.context.open.handles_of(ino).iter().any(|it| it.may_have_unsynced());
         open.synced_in.store(open.wrote_in.load(Ordering::Relaxed), Ordering::Relaxed);
-        self.ask(ino, !is_writer).await?;
-        if has_news {
-            return Ok(());
-        }
-        self.report_losses_elsewhere(open).await
-    }
-
-    /// Fails the file's first fsync after another mount's loss, and the first through each handle that was open by then.
-    async fn report_losses_elsewhere(&self, open: &OpenHandle) -> Result<()> {
-        let (ino, registration) = (open.file.ino, self.context.mount.registration());
-        if self.context.open.losses.is_incomplete(ino) {
-            // This fsync fails for that, and so reports both.
-            open.note_told_through(registration.heard_count());
-            return Ok(());
-        }
-        let version = self.version_of(ino).await?;
-        let told_through = open.note_told_through(registration.heard_count());
-        self.require_none_lost(ino, version).inspect_err(|_| registration.end_loss(ino))?;
-        let untold = registration.heard_since(ino, told_through);
-        require(!untold.is_some_and(|lacking| lacking.include(version)), libc::EIO)
+        let is_log = open.file.is_log.load(Ordering::Relaxed);
+        self.ask_holders(ino, if is_log { Purpose::SyncLog } else { Purpose::Sync }).await?;
+        let has_loss = self.context.inspect(|transaction| {
+            let marks = marks::load(transaction, ino)?;
+            Ok(marks.iter().any(|mark| match open.is_writable() {
+                // A file's writers go on without one that has failed, and a database recovers from one that has died.
+                true => mark.is_lost && !has_news,
+                false => marks::is_loss(transaction, mark),
+            }))
+        });
+        has_loss.await
     }
 
     /// Collects what no recall reaches.
-    async fn ask(&self, ino: Ino, outwaits_stalls: bool) -> Result<()> {
-        if self.context.mount.registration().holders(ino).is_empty() {
-            return Ok(());
-        }
-        let before = self.version_of(ino).await?;
-        Box::pin(self.context.mount.have_saved(ino, outwaits_stalls)).await?;
-        self.note_if_changed(ino, before).await
+    async fn ask_holders(&self, ino: Ino, purpose: Purpose) -> Result<()> {
+        let holders = self.context.inspect(|it| marks::holders(it, ino, purpose)).await?;
+        if holders.is_empty() { Ok(()) } else { Box::pin(self.ask(ino, &holders)).await }
     }
 
-    pub(crate) fn require_none_lost(&self, ino: Ino, version: u64) -> Result<()> {
-        let is_lost = self.context.mount.registration().is_lost_elsewhere(ino, version);
-        require(!is_lost, libc::EIO).inspect_err(|_| {
-            tracing::warn!(
-                "another mount has lost writes to inode {ino}: write it afresh, \
-                 or accept it as it is with `sync FILE` (`find DIR -inum {ino}` names it)"
-            );
-        })
+    async fn ask(&self, ino: Ino, holders: &[Holder]) -> Result<()> {
+        let before = self.version_of(ino).await?;
+        self.context.mount.have_saved(ino, holders).await?;
+        self.note_if_changed(ino, before).await
     }
 
     /// [`Self::collect`], as the last step of a transaction. If that fails, see [`Self::must_try_again`].
     pub(crate) fn collect_in(
         &self,
         transaction: &mut Transaction<'_>,
-        ino: Ino,
+        (ino, purpose): (Ino, Purpose),
         so_far: &mut Collected,
     ) -> Result<()> {
+        // Before the recall, so that this lease comes with the call's others.
+        let holders = marks::holders(transaction, ino, purpose)?;
         self.recall_in(transaction, ino, so_far)?;
-        if !so_far.asked.contains(&ino)
-            && !self.context.mount.registration().holders(ino).is_empty()
-        {
-            so_far.unasked = transaction.confirm().ok().map(|()| ino);
+        if !so_far.asked.contains(&ino) && !holders.is_empty() {
+            so_far.unasked = transaction.confirm().ok().map(|()| (ino, holders));
             return Err(Errno(libc::EIO));
         }
-        self.require_none_lost(ino, inode::load(transaction, ino)?.version)
+        self.require_no_loss(transaction, ino, purpose)
     }
 
     /// Whether a transaction has failed only because other mounts had yet to be asked, as they now have been.
     pub(crate) async fn must_try_again(&self, so_far: &mut Collected) -> Result<bool> {
-        let Some(ino) = so_far.unasked.take() else { return Ok(false) };
+        let Some((ino, holders)) = so_far.unasked.take() else { return Ok(false) };
         so_far.asked.push(ino);
-        Box::pin(self.ask(ino, true)).await.map(|()| true)
+        Box::pin(self.ask(ino, &holders)).await.map(|()| true)
     }
 
     /// [`Self::recall`], as the last step of a transaction.
@@ -173,19 +157,31 @@ impl Commits {
         self.context.inspect(|it| Ok(it.may_have_other_writers(ino))).await
     }
 
-    /// Fails a grant that is no part of a commit, if it would apply to bytes that lost writes were to replace.
-    pub(crate) fn require_grantable(&self, transaction: &Transaction<'_>, ino: Ino) -> Result<()> {
+    /// Fails if `ino` has lost writes that `purpose` needs. Those that a lapse has left staged count until they are thrown away.
+    pub(crate) fn require_no_loss(
+        &self,
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        purpose: Purpose,
+    ) -> Result<()> {
         let is_doomed = self.context.open.file(ino).is_some_and(|file| {
             let staged = file.staged.lock();
             !staged.is_empty() && transaction.has_lapsed_since(staged.life)
         });
-        require(!is_doomed, libc::EIO).and_then(|()| self.context.open.require_complete(ino))
+        require(!is_doomed || purpose != Purpose::Replace, libc::EIO)?;
+        self.context.require_no_loss(transaction, ino, purpose)
     }
 
-    /// The same for one that is part of the commit of `file`.
-    pub(crate) fn require_complete_after_commit(&self, file: &OpenFile) -> Result<()> {
-        let is_fresh_start = file.staged.lock().is_fresh_start;
-        if is_fresh_start { Ok(()) } else { self.context.open.require_complete(file.ino) }
+    /// The same for a call that commits `file` first, which would end the loss. Only a rewrite makes up for one.
+    pub(crate) async fn require_no_loss_before_commit(
+        &self,
+        file: &OpenFile,
+        purpose: Purpose,
+    ) -> Result<()> {
+        if file.staged.lock().is_fresh_start {
+            return Ok(());
+        }
+        self.context.inspect(|it| self.require_no_loss(it, file.ino, purpose)).await
     }
 
     fn note_unseen(&self, ino: Ino) {

@@ -84,12 +84,7 @@ pub(super) fn write_record(
         transaction.announce_attributes(ino, attributes.kind);
     }
     attributes.allocated = committed.allocated.saturating_sub(cleared) + added;
-    attributes.version = baseline::next_version(
-        committed.version,
-        staged.cut.is_some(),
-        staged.is_fresh_start,
-        random,
-    );
+    attributes.version = baseline::next_version(committed.version, staged.cut.is_some(), random);
     inode::store(transaction, ino, &attributes);
     usage::tally(transaction, Usage::of(&attributes) - Usage::of(committed))?;
     Ok(attributes)

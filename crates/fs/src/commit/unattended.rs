@@ -11,6 +11,7 @@ use tarn_format::{Attributes, Ino, ObjectId};
 use super::record::{Prepared, write_record};
 use super::{Commits, INLINE_BYTES_MAX};
 use crate::errno::require;
+use crate::marking::Commit;
 use crate::open::{OpenFile, Seen};
 use crate::pieces::{Piece, Pieces};
 use crate::staged::Staged;
@@ -114,14 +115,17 @@ impl Commits {
         let record = |transaction: &mut Transaction<'_>, now| {
             require(!transaction.has_lapsed_since(earlier.life), libc::EIO)?;
             let old = inode::load(transaction, file.ino)?;
-            let (inode, staged) = ((file.ino, &old), &mut *file.staged.lock());
+            let (inode, mut staged) = ((file.ino, &old), file.staged.lock());
             if !staged.has_token(staged.right_needed()) || !staged.fits(transaction, inode)? {
                 return Ok(None);
             }
             let stamp = (self.context.host.random(), now);
-            write_record(transaction, inode, earlier, prepared, stamp).map(Some)
+            let attributes = write_record(transaction, inode, earlier, prepared, stamp)?;
+            drop(staged);
+            Ok(Some((attributes, self.context.unmark(transaction, file.ino, Commit::Partial)?)))
         };
-        let mut finish = |attributes: Attributes| {
+        let mut finish = |(attributes, marks): (Attributes, _)| {
+            self.context.open.marks.note_stored(marks);
             let mut staged = file.staged.lock();
             *file.seen.lock() = Seen::of(&attributes);
             staged.keep_only(std::mem::take(&mut call), attributes.version);

@@ -28,18 +28,18 @@ impl Handles {
         has_just_lost || context.open.losses.is_incomplete(ino)
     }
 
-    /// Whether `ino` may lack writes that any mount has lost, so that it cannot be renamed.
+    /// Whether `ino` may lack writes that any mount has lost, so that it cannot replace another file. It goes by this mount's last look.
     pub fn may_lack_writes(&self, ino: Ino) -> bool {
-        self.context.update_losses();
-        self.context.open.incomplete().contains(&ino.0)
+        let is_doomed = self.commits.is_unsaved(ino) && !self.commits.may_yet_commit(ino);
+        is_doomed
+            || self.context.open.marks.get(ino).is_some_and(|it| it.has_loss || it.untold.is_some())
     }
 
     /// Those of `inodes` that lack writes, though no `syncfs` here and no fsync anywhere has said so.
     pub fn with_unreported_losses(&self, inodes: impl Iterator<Item = Ino>) -> BTreeSet<Ino> {
         self.context.update_losses();
-        let (incomplete, is_news) =
-            (self.context.open.incomplete(), self.context.open.losses.is_news());
-        inodes.filter(|ino| is_news && incomplete.contains(&ino.0)).collect()
+        let open = &self.context.open;
+        inodes.filter(|ino| open.losses.is_news() && open.require_complete(*ino).is_err()).collect()
     }
 
     /// Waits for this mount's commits to `ino`. Returns whether they are durable, and it lacks no writes.

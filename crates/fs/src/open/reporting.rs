@@ -1,16 +1,15 @@
-//! Entering [losses](crate::losses) in their record, and consulting it for the calls that confirm or publish.
+//! Entering [losses](crate::losses) in their record, and consulting it for the calls that confirm.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rangemap::RangeSet;
 use tarn_coordination::{CallerId, Life};
 use tarn_format::Ino;
 
 use super::{OpenFiles, OpenHandle};
 use crate::errno::require;
+use crate::losses::Loss;
 use crate::losses::hearing::{Descriptor, Listener};
-use crate::losses::{Loss, alone};
 use crate::{Handle, Result};
 
 /// What is known of the caller of a `syncfs`.
@@ -28,7 +27,6 @@ impl OpenFiles {
     pub(crate) fn note_loss(&self, ino: Ino, loss: Loss) {
         if let Some(file) = self.file(ino) {
             file.staged.lock().is_fresh_start = false;
-            self.registration.note_loss(ino, file.registered.lock().unwrap_or_default());
         }
         self.losses.note(ino);
         self.losses.record(&self.estate);
@@ -40,20 +38,17 @@ impl OpenFiles {
             open.losses.lock().note(loss, is_own);
             open.record();
         }
-    }
-
-    /// Notes a commit that has replaced all that `ino` had before its losses.
-    pub(crate) fn note_fresh_start(&self, ino: Ino) {
-        self.registration.end_loss(ino);
-        if self.losses.note_rewritten(ino) {
-            self.losses.record(&self.estate);
+        if let Some(life) = self.file(ino).map(|file| file.life()) {
+            match loss {
+                Loss::Discarded => self.marks.note_discard(ino, life, self.may_have_stores(ino)),
+                Loss::Refused(_) => self.marks.note_refusal(ino, life),
+            }
         }
     }
 
-    /// A file that another mount has accepted, or written afresh, may be published here too.
-    fn heed_other_mounts(&self) {
-        for ino in self.registration.take_ended() {
-            self.losses.note_rewritten(ino);
+    /// Notes that `ino` has been written afresh here, or that another mount has ended its loss.
+    pub(crate) fn note_made_up(&self, ino: Ino) {
+        if self.losses.note_rewritten(ino) {
             self.losses.record(&self.estate);
         }
     }
@@ -78,7 +73,7 @@ impl OpenFiles {
     }
 
     pub(super) fn forget_losses(&self, ino: Ino) {
-        self.registration.end_loss(ino);
+        self.marks.forget(ino);
         if self.losses.take(ino) {
             self.losses.record(&self.estate);
         }
@@ -94,33 +89,10 @@ impl OpenFiles {
         own.or_else(|errno| require(self.handles_of(open.file.ino).iter().any(may_store), errno.0))
     }
 
-    /// Fails a call that would give `ino` a name or wider access though it lacks writes. Ask after seeing that nothing is staged.
+    /// Fails if `ino` lacks writes of this mount's, and no fsync has said so. Ask after seeing that nothing is staged.
     pub(crate) fn require_complete(&self, ino: Ino) -> Result<()> {
-        if !self.losses.has_any() {
-            return Ok(());
-        }
-        self.heed_other_mounts();
         self.handles_of(ino).iter().try_for_each(|open| open.losses.lock().check_stores())?;
-        require(!self.losses.is_incomplete(ino), libc::EIO).inspect_err(|_| {
-            tracing::warn!(
-                "inode {ino} has lost writes, so it gets no new name or access: write it afresh, \
-                 or accept it as it is with `sync FILE`"
-            );
-        })
-    }
-
-    /// The numbers of the inodes for which [`Self::require_complete`] fails, or which may lack another mount's writes.
-    pub(crate) fn incomplete(&self) -> RangeSet<u64> {
-        let elsewhere = self.registration.lost().into_iter().map(alone);
-        if !self.losses.has_any() {
-            return elsewhere.collect();
-        }
-        self.heed_other_mounts();
-        let handles = Vec::from_iter(self.tables.lock().handles.values().cloned());
-        let refused = handles.iter().filter(|open| open.losses.lock().check_stores().is_err());
-        let mut inodes = self.losses.incomplete();
-        inodes.extend(refused.map(|open| alone(open.file.ino)).chain(elsewhere));
-        inodes
+        require(!self.losses.is_incomplete(ino), libc::EIO)
     }
 
     /// Fails as the close of any of the file's handles would.
@@ -131,9 +103,6 @@ impl OpenFiles {
     /// Fails if the file has lost writes that an fsync through `open` must report.
     pub(crate) fn report_loss(&self, open: &OpenHandle) -> Result<()> {
         let is_unreported = self.losses.take(open.file.ino);
-        if is_unreported {
-            self.registration.end_loss(open.file.ino);
-        }
         let outcome = open.losses.lock().report().and(require(!is_unreported, libc::EIO));
         outcome.inspect_err(|_| {
             self.losses.record(&self.estate);

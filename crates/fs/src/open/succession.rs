@@ -37,7 +37,6 @@ struct HandleRecord {
     #[n(7)] read_unsaved: Option<(u64, Option<u64>)>,
     #[n(8)] has_written: Option<bool>,
     #[n(9)] payer: Option<u32>,
-    #[n(10)] told_through: Option<u64>,
 }
 
 /// The handles that a predecessor had.
@@ -69,15 +68,6 @@ impl OpenFile {
 }
 
 impl OpenHandle {
-    /// Notes that it has been told of the first `count` losses of other mounts. Returns the count until now.
-    pub(crate) fn note_told_through(&self, count: u64) -> u64 {
-        let earlier = self.told_through.swap(count, Relaxed);
-        if earlier != count {
-            self.record();
-        }
-        earlier
-    }
-
     /// Every field is named, so that a new one cannot be forgotten.
     pub(crate) fn record(&self) {
         let Self {
@@ -87,7 +77,6 @@ impl OpenHandle {
             is_directory,
             wrote_in,
             synced_in: _,
-            told_through,
             read_unsaved,
             losses,
             spell,
@@ -121,7 +110,6 @@ impl OpenHandle {
             read_unsaved: *read_unsaved.lock(),
             has_written: Some(wrote_in.load(Relaxed) != 0),
             payer: slot.payer,
-            told_through: Some(told_through.load(Relaxed)),
         });
     }
 }
@@ -129,6 +117,7 @@ impl OpenHandle {
 impl OpenFiles {
     pub(crate) fn bequeath(&self) {
         self.losses.bequeath(&self.estate);
+        self.marks.bequeath();
         for file in self.files() {
             let OpenFile {
                 ino,
@@ -151,9 +140,8 @@ impl OpenFiles {
                 // Without it, the file's losses are only remembered for longer.
                 is_removed: _,
                 estate: _,
-                // An heir registers afresh.
-                registration: _,
-                registered: _,
+                // Without it, an fsync may wait for a mount that has stalled.
+                is_log: _,
             } = &*file;
             let handles = self.handles_of(*ino);
             handles.iter().for_each(|open| open.record());
@@ -170,6 +158,7 @@ impl OpenFiles {
 
     pub(crate) fn inherit(&self, mount: &Mount, left: Inherited) -> Result<(), Unreadable> {
         self.losses.inherit(&self.estate)?;
+        self.marks.inherit()?;
         let unsaved = self.estate.take::<()>(Section::Unsaved)?;
         self.tables.lock().handles_issued = mount.generation() << GENERATION_SHIFT;
         for (Id(number, _), record) in left.handles {
@@ -184,7 +173,6 @@ impl OpenFiles {
                 read_unsaved,
                 has_written,
                 payer,
-                told_through,
             } = record;
             let stake = |life| is_writable.then(|| mount.inherit_stake(life, None));
             let opening = Opening {
@@ -203,7 +191,6 @@ impl OpenFiles {
             }
             *open.losses.lock() = losses;
             *open.read_unsaved.lock() = read_unsaved;
-            told_through.inspect(|count| open.told_through.store(*count, Relaxed));
             if has_written == Some(true) {
                 open.wrote_in.store(EARLIER_ROUND, Relaxed);
             }
@@ -221,7 +208,7 @@ impl OpenFiles {
                 None => self.estate.remove(Section::LostPages, id),
             }
         }
-        for Id(ino, _) in unsaved.keys() {
+        for Id(ino, handle) in unsaved.keys() {
             tracing::error!("inode {ino} has lost writes with the last daemon");
             self.losses.note(Ino(*ino));
             for open in self.handles_of(Ino(*ino)) {
@@ -229,6 +216,7 @@ impl OpenFiles {
                 open.record();
             }
             if let Some(file) = self.file(Ino(*ino)) {
+                self.marks.note_discard(file.ino, file.life(), *handle == MAPPINGS.0);
                 // The estate does not say where they were.
                 file.lost_pages.lock().note_discard(Some(0..u64::MAX));
             }

@@ -111,7 +111,6 @@ impl Adapter {
         let (given, abandoned) =
             handles.into_iter().partition(|it| self.openings.contains_key(&it.0));
         let failures = self.find_failures(given)?;
-        self.cache.files.inodes().into_iter().for_each(|ino| self.cache.register_pages(ino));
         self.losers.inherit()?;
         self.locks.finish_inherited_unlocks()?;
         Ok(Inherited { openings, failures, abandoned })

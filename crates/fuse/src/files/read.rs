@@ -173,7 +173,7 @@ impl Reads {
         self.room.admit(ino, read.bytes()).await;
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
-        self.filesystem.handles.register_mapping(ino).await;
+        self.filesystem.handles.mark_mapped(ino).await?;
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let (mut has_size_risen, mut has_awaited_call) = (false, false);
@@ -220,7 +220,6 @@ impl Reads {
                 let twinned = self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));
                 self.room.make_if_crowded();
                 twinned.transpose()?;
-                self.cache.register_pages(ino);
                 self.buffers.note_pages_read(ino);
                 self.cache.mirror.note_pages_read(ino, offset, &bytes, size);
                 return Ok(bytes);

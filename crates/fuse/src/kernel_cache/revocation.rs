@@ -50,13 +50,6 @@ impl KernelCache {
         Revocation(Some(task))
     }
 
-    /// Tells the other mounts how many pages of `ino` a revocation may have to write back, one at a time.
-    pub(crate) fn register_pages(&self, ino: Ino) {
-        if let Some(count) = self.files.twins(ino, |twins| twins.count()) {
-            self.filesystem.handles.register_pages(ino, count);
-        }
-    }
-
     /// Takes the pages of `files` away for good, since no close will wait for a mount that has left.
     pub(crate) async fn withdraw(&self, files: impl IntoIterator<Item = Ino>) {
         if self.sentinel.guards_pages() {
