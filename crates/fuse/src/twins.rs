@@ -120,10 +120,6 @@ impl Twins {
         Self { room, twins, ino, entries, missing }
     }
 
-    pub(crate) fn count(&self) -> usize {
-        self.twins.len()
-    }
-
     /// Where the first page from `offset` on begins, of those that were read before `cohort` ended.
     pub(crate) fn next_of(&self, cohort: Cohort, offset: u64) -> Option<u64> {
         self.twins.range(offset..).find(|(_, twin)| twin.cohort <= cohort).map(|(start, _)| *start)

@@ -9,7 +9,7 @@ use tarn_api::Kind;
 use tarn_fs::{Filesystem, PathChange, PathEvent, Vitals, VolumeStatus};
 use tarn_fuse::Timings;
 use tarn_store::Store;
-use tarn_volume::{Sizes, count_sizes};
+use tarn_volume::{Sizes, count_sizes, list_losses};
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::time::timeout;
 
@@ -46,6 +46,8 @@ pub(crate) enum Question {
     Rejoin,
     /// The paths whose changes the last lapse may have lost, or null if they cannot be read just now.
     LostPaths,
+    /// The paths of the files that have lost writes, or why they are not known.
+    Losses,
 }
 
 /// Every counter of a mount, at one moment.
@@ -84,6 +86,13 @@ pub(crate) async fn sizes(store: &Store) -> Result<Sizes, String> {
         Ok(counted) => counted.map_err(|error| error.to_string()),
         Err(_) => Err("it takes too long, so use `tarn fsck`".to_owned()),
     }
+}
+
+/// The paths of the files that have lost writes, or why they could not be listed.
+pub(crate) async fn losses(store: &Store) -> Result<Vec<String>, String> {
+    let listed = timeout(STORE_DEADLINE, list_losses(store)).await;
+    let paths = listed.map_err(|_| "it takes too long")?.map_err(|error| error.to_string())?;
+    Ok(paths.iter().map(|path| String::from_utf8_lossy(path).into()).collect())
 }
 
 #[derive(Clone)]
@@ -134,6 +143,7 @@ impl Observer {
             Question::Rebuildable => send(&mut client, [self.marks(true).await]).await,
             Question::InertMarks => send(&mut client, [self.marks(false).await]).await,
             Question::Sizes => send(&mut client, [sizes(&self.store).await]).await,
+            Question::Losses => send(&mut client, [losses(&self.store).await]).await,
             Question::IsIdle => send(&mut client, [self.filesystem.handles.is_idle()]).await,
             Question::Watch => self.watch(&mut client).await,
             Question::Rejoin => {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tarn_chunks::ReadError;
 use tarn_format::{
     Attributes, ChunkId, Damaged, Entry, Extent, FileLock, Ino, Key, Kind, ObjectId, Part, Place,
-    Tally, Value,
+    Tally, UnsavedMark, Value,
 };
 use tarn_index::Merge;
 
@@ -21,7 +21,7 @@ pub(crate) struct Inode {
     /// Those of that generation, each with the offset at which it ends.
     pub(crate) extents: Vec<(u64, Extent)>,
     pub(crate) chunks: BTreeMap<ChunkId, Place>,
-    pub(crate) marks: Vec<tarn_format::UnsavedMark>,
+    pub(crate) marks: Vec<UnsavedMark>,
     pub(crate) target: Option<Bytes>,
     pub(crate) entries: Vec<(Vec<u8>, Entry)>,
     /// Inode 0 only: each pack with its size.

@@ -13,7 +13,7 @@ use tarn_volume::Sizes;
 
 use crate::control::Daemon;
 use crate::failure::Failure;
-use crate::observer::{Question, Sample, sizes};
+use crate::observer::{Question, Sample, losses, sizes};
 use crate::volume::{NetworkArgs, Volume};
 use crate::{mount_point, output, runtime};
 
@@ -38,6 +38,7 @@ struct Status {
     volume: VolumeStatus,
     this_mount: Option<Vitals>,
     sizes: Result<Sizes, String>,
+    losses: Result<Vec<String>, String>,
     /// Only a mount knows these.
     rebuildable: Option<Vec<String>>,
     inert_marks: Option<Vec<String>>,
@@ -57,10 +58,13 @@ async fn ask_store(url: &str) -> Result<Status, Failure> {
     // It only dials, so nobody need be able to reach it.
     let network = NetworkArgs::at(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
     let setup = Volume::at(&url)?.setup(&network, None).await?;
+    let volume = VolumeStatus::take(&setup).await?;
+    let (sizes, losses) = tokio::join!(sizes(&setup.store), losses(&setup.store));
     Ok(Status {
         url: url.to_string(),
-        volume: VolumeStatus::take(&setup).await?,
-        sizes: sizes(&setup.store).await,
+        volume,
+        sizes,
+        losses,
         this_mount: None,
         rebuildable: None,
         inert_marks: None,
@@ -77,11 +81,17 @@ fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
     })?;
     let rebuildable = Daemon::connect(&entry)?.ask(Question::Rebuildable)?;
     let inert_marks = Daemon::connect(&entry)?.ask(Question::InertMarks)?;
-    let sizes = Daemon::connect(&entry)?.ask(Question::Sizes)?;
+    let sizes: Result<Sizes, String> = Daemon::connect(&entry)?.ask(Question::Sizes)?;
+    // It reads the same index, and would wait as long again.
+    let losses = match &sizes {
+        Ok(_) => Daemon::connect(&entry)?.ask(Question::Losses)?,
+        Err(why) => Err(why.clone()),
+    };
     Ok(Status {
         url: entry.source,
         volume,
         sizes,
+        losses,
         this_mount: Some(vitals),
         rebuildable,
         inert_marks,
@@ -90,7 +100,7 @@ fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
 
 impl Status {
     fn json(&self) -> String {
-        let Self { url, volume, sizes, this_mount, rebuildable, inert_marks } = self;
+        let Self { url, volume, sizes, losses, this_mount, rebuildable, inert_marks } = self;
         let counted = sizes.as_ref().ok();
         let time = |seconds_ago: Option<u64>| output::time_ago(Duration::from_secs(seconds_ago?));
         let suspended = volume.suspended.iter().map(|suspension| {
@@ -113,6 +123,7 @@ impl Status {
             "at_last_compaction": counted.map(|it| json!({ "inodes": it.inodes, "live_bytes": it.live_bytes })),
             "at_last_checkpoint": counted,
             "not_counted_because": sizes.as_ref().err(),
+            "lost_writes": losses.as_ref().ok(),
             "encryption": volume.encryption,
             "this_mount": this_mount,
             "rebuildable": rebuildable,
@@ -122,7 +133,7 @@ impl Status {
     }
 
     fn text(&self) -> String {
-        let Self { url, volume, sizes, this_mount, rebuildable, inert_marks } = self;
+        let Self { url, volume, sizes, losses, this_mount, rebuildable, inert_marks } = self;
         let mut lines = vec![("Volume", url.clone())];
         lines.extend(volume.fast_log.iter().map(|log| ("Log", log.clone())));
         let Encryption { objects, log } = &volume.encryption;
@@ -138,6 +149,13 @@ impl Status {
         match sizes {
             Ok(sizes) => lines.extend(describe_sizes(sizes)),
             Err(why) => lines.push(("Files", format!("NOT COUNTED: {why}"))),
+        }
+        let lost = |path| {
+            format!("{path:?} has lost writes: write it again, or accept it with `sync FILE`")
+        };
+        match losses {
+            Ok(paths) => lines.extend(paths.iter().map(|path| ("Lost", lost(path)))),
+            Err(why) => lines.push(("Lost", format!("NOT LISTED: {why}"))),
         }
         let marked = |path: &String| ("Marked", format!("{path:?} is rebuildable"));
         lines.extend(rebuildable.iter().flatten().map(marked));

@@ -1,9 +1,6 @@
 """An outage fails the close at a job's exit. The store comes back, and the 40 MB that were kept need a minute to go over a slow link.
 
-Meanwhile another program's rename and fsync of unrelated directories stall for 40 s and give EIO, though the store answers.
-
-Cause: `Context::await_kept_writes` waits for every kept handle of the mount, and gives EIO at the deadline even if its upload is advancing.
-A possible fix: wait only for kept files beneath that directory, and for as long as their upload advances.
+Meanwhile another program's rename and fsync of unrelated directories succeed.
 """
 import subprocess
 import time

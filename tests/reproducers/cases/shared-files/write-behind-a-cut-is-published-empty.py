@@ -1,23 +1,28 @@
-"""A program writes a new file just after its mount has been cut off. Another mount's rename then puts it, empty, in place of a saved one, until the cut ends.
-
-Kind: broken-promise
-Promise: 20.
-Cause: a write does not wait for its entry in the register of unsaved writes to arrive (journal/register-of-unsaved-writes.md).
-"""
-import os
+"""A program writes a file just after its mount has been cut off. Once that call has returned, no rename on another mount puts the file in place of a saved one without the write."""
+import subprocess
 import threading
 import time
+
+WRITER = "import os, sys; file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT); print(flush=True), input(); os.write(file, b'new'); print(flush=True), input()"
 
 
 def run(rig):
     rig.start(latency="5")
     b, a = rig.mount("b"), rig.mount("a")
-    (a / "file").write_text("old")
-    following = os.open(a / "next", os.O_WRONLY | os.O_CREAT)
-    time.sleep(1.5)
-    rig.cut("a")
-    threading.Timer(10, rig.heal, ["a"]).start()
-    os.write(following, b"new")
-    (b / "next").rename(b / "file")
-    published = (b / "file").read_text()
-    rig.expect(published == "new", f"the rename published {published!r}")
+    (b / "existing").write_text("was")
+    for name in "made", "existing":
+        (a / "file").write_text("old")
+        # A process of its own, or the rig's children would close copies of its descriptor.
+        writer = subprocess.Popen(["python3", "-c", WRITER, a / name], bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        writer.stdout.readline()
+        time.sleep(1.5)
+        rig.cut("a")
+        healing = threading.Timer(10, rig.heal, ["a"])
+        healing.start()
+        writer.stdin.write(b"\n")
+        assert writer.stdout.readline(), "the write failed"
+        (b / name).rename(b / "file")
+        published = (b / "file").read_text()
+        rig.expect(published == "new", f"the rename of the {name} file published {published!r}")
+        healing.join()
+        writer.communicate(b"\n")

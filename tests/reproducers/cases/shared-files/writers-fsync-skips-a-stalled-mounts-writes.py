@@ -1,9 +1,4 @@
-"""An fsync on a mount that has itself written to a file succeeds without the uncommitted writes of a mount that is stalled just then.
-
-Kind: broken-promise
-Promise: 301.
-Cause: `collect_for_sync` in crates/fs/src/commit/collecting.rs does not wait for that mount, since promise 65 lets a file's other writers go on.
-"""
+"""An fsync on a mount that has itself written to a file waits for the uncommitted writes of a mount that is stalled just then."""
 import os
 import threading
 

@@ -1,8 +1,4 @@
-"""After a machine has vanished, a grant of access to a file that it was only adding to gives EIO until `sync FILE`, though it would leak nothing.
-
-Kind: hang-or-lapse
-Cause: see journal/bugs/vanished-machine-bars-a-harmless-chmod.md.
-"""
+"""After a machine has vanished, a grant of access to a file that it was only adding to succeeds, and so does a directory's rename. What would do harm gives EIO."""
 import contextlib
 import os
 import subprocess
@@ -39,6 +35,6 @@ def run(rig):
     rig.expect(works(os.chown, c / "project/log", 5, 5), "the log's chown failed")
     rig.expect(not works((c / "secret").chmod, 0o644), "a chmod exposed bytes that had been overwritten")
     rig.expect(not works((c / "next").rename, c / "file"), "a rename replaced a saved file with an emptied one")
-    rig.expect(not works((c / "project").rename, c / "live"), "a directory was published, though its writer may only be cut off")
-    subprocess.run(["sync", c / "secret", c / "project/log"], check=False, capture_output=True)
-    rig.expect(works((c / "secret").chmod, 0o644) and works((c / "project").rename, c / "live"), "a loss that had been reported still barred its file")
+    rig.expect(works((c / "project").rename, c / "live"), "a directory was barred")
+    subprocess.run(["sync", c / "secret"], check=False, capture_output=True)
+    rig.expect(works((c / "secret").chmod, 0o644), "a loss that had been reported still barred its file")
