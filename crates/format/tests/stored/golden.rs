@@ -219,3 +219,16 @@ fn a_head_of_a_later_format_is_told_from_a_damaged_one() {
     let later = Bytes::from_static(b"TARN\x63\0\0\0anything at all");
     assert!(matches!(Head::decode(&later), Err(HeadError::NewerFormat(99))));
 }
+
+#[test]
+fn the_marks_of_unsaved_writes() {
+    use tarn_format::Reason::{Extended, Mapped, New, Overwritten};
+    use tarn_format::{UnsavedMark, Value, WriterId};
+
+    let key = Key::new(Ino(1), Part::Unsaved);
+    assert_eq!((&key.as_bytes()[8..], key.part()), (&[9][..], Some(Part::Unsaved)));
+    let mark =
+        |reason| UnsavedMark { writer: WriterId(300), reason, is_lost: reason == Overwritten };
+    let marks = Vec::from([New, Extended, Overwritten, Mapped].map(mark));
+    assert_eq!(marks.encode()[..], [4, 172, 2, 0, 0, 172, 2, 1, 0, 172, 2, 2, 1, 172, 2, 3, 0]);
+}
