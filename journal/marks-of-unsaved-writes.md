@@ -33,6 +33,7 @@ A trial build ran the 44 cases that bear on the register. 35 held before, and 9 
 
 - **The key has a lease of its own, as a file's locks do.** The trial put it under the lease of the attributes, which must then be rewritten with it. That was dropped on reading the code: a watcher cannot tell such a batch from a change,
   each mark would make a point in the history, and a lapse would count it as a lost change. A first write would also have recalled every reader's lease. The price is one more lease to ask for.
+  It first had a tag of its own after the names. A mount's wish for an inode's keys ends before those, so its request was ill-formed and every second mount hung. It now lies beside the locks.
 - **A live writer's mark is no loss**, even after it has answered. It may have written again since. Taking it for one gave the trial 10 false errors in 209 crosswise renames.
 - **A mark always waits for its second copy**, and does not count towards a burst. Otherwise it would use up the changes that always wait, and the rename after it would not.
 - **Only its writer removes the mark of a mount that is at work.** So a mount can remember its marks until it is next suspended, and looks at the key once for each commit.

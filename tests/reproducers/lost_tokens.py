@@ -14,9 +14,9 @@ def stalled(rig, name):
 
 
 def append_during_stall(rig, name, log):
-    """Saves a byte through the descriptor `log`, which dooms whatever the mount `name` has staged at the end of that file."""
+    """Commits a byte through the descriptor `log`, which dooms whatever the mount `name` has staged at the end of that file."""
     with stalled(rig, name):
-        os.write(log, b"a"), os.fsync(log)
+        os.write(log, b"a"), os.close(os.dup(log))  # An fsync would wait for that mount.
 
 
 def succeeds(call, *arguments):

@@ -52,7 +52,8 @@ pub enum Part<'a> {
     Entry(&'a [u8]),
     /// Under inode 0: the size (`u64`) of a pack that its uploader has handed over to upkeep.
     Pack(ObjectId),
-    /// A sorted `Vec` of [`UnsavedMark`](crate::UnsavedMark), which is never empty.
+    /// A sorted `Vec` of [`UnsavedMark`](crate::UnsavedMark), which is never empty. It has a lease of its own, and
+    /// lies before the names, so that it is granted together with the attributes and the token.
     Unsaved,
 }
 
@@ -77,10 +78,9 @@ impl Part<'_> {
             Self::Generation | Self::Extent(_) | Self::LaterExtent(..) => 3,
             Self::Chunk(_) => 4,
             Self::Target => 5,
-            Self::Locks => 6,
+            Self::Locks | Self::Unsaved => 6,
             Self::Entry(_) => 7,
             Self::Pack(_) => 8,
-            Self::Unsaved => 9,
         }
     }
 }
@@ -90,7 +90,8 @@ impl Key {
     pub fn new(ino: Ino, part: Part<'_>) -> Self {
         let mut key = Self::tagged(ino, part.tag());
         match part {
-            Part::Attributes | Part::Generation | Part::Target | Part::Locks | Part::Unsaved => {}
+            Part::Attributes | Part::Generation | Part::Target | Part::Locks => {}
+            Part::Unsaved => key.0.push(1),
             Part::Tally(seat) => key.0.extend(seat.to_suffix()),
             Part::Xattr(name) | Part::Entry(name) => key.0.extend_from_slice(name),
             Part::Extent(end) => key.0.extend_from_slice(&end.to_be_bytes()),
@@ -180,9 +181,9 @@ impl Key {
             }
             [5] => Part::Target,
             [6] => Part::Locks,
+            [6, 1] => Part::Unsaved,
             [7, name @ ..] => Part::Entry(name),
             [8, name @ ..] => Part::Pack(ObjectId::parse(str::from_utf8(name).ok()?)?),
-            [9] => Part::Unsaved,
             _ => return None,
         })
     }

@@ -226,7 +226,7 @@ fn the_marks_of_unsaved_writes() {
     use tarn_format::{UnsavedMark, Value, WriterId};
 
     let key = Key::new(Ino(1), Part::Unsaved);
-    assert_eq!((&key.as_bytes()[8..], key.part()), (&[9][..], Some(Part::Unsaved)));
+    assert_eq!((&key.as_bytes()[8..], key.part()), (&[6, 1][..], Some(Part::Unsaved)));
     let mark =
         |reason| UnsavedMark { writer: WriterId(300), reason, is_lost: reason == Overwritten };
     let marks = Vec::from([New, Extended, Overwritten, Mapped].map(mark));

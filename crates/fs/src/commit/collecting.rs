@@ -32,10 +32,10 @@ pub(crate) struct Collected {
     recalled: Vec<Ino>,
     /// Each file's version before its recall.
     seen: BTreeMap<Ino, u64>,
-    /// The files whose [holders](marks::holders) have been asked.
-    asked: Vec<Ino>,
+    /// The files whose [holders](marks::holders) have been asked, and what for. A rename's target can appear meanwhile.
+    asked: Vec<(Ino, Purpose)>,
     /// The one for which the last attempt has failed, since they have not.
-    unasked: Option<(Ino, Vec<Holder>)>,
+    unasked: Option<(Ino, Purpose, Vec<Holder>)>,
 }
 
 impl Commits {
@@ -107,8 +107,8 @@ impl Commits {
         // Before the recall, so that this lease comes with the call's others.
         let holders = marks::holders(transaction, ino, purpose)?;
         self.recall_in(transaction, ino, so_far)?;
-        if !so_far.asked.contains(&ino) && !holders.is_empty() {
-            so_far.unasked = transaction.confirm().ok().map(|()| (ino, holders));
+        if !so_far.asked.contains(&(ino, purpose)) && !holders.is_empty() {
+            so_far.unasked = transaction.confirm().ok().map(|()| (ino, purpose, holders));
             return Err(Errno(libc::EIO));
         }
         self.require_no_loss(transaction, ino, purpose)
@@ -116,8 +116,8 @@ impl Commits {
 
     /// Whether a transaction has failed only because other mounts had yet to be asked, as they now have been.
     pub(crate) async fn must_try_again(&self, so_far: &mut Collected) -> Result<bool> {
-        let Some((ino, holders)) = so_far.unasked.take() else { return Ok(false) };
-        so_far.asked.push(ino);
+        let Some((ino, purpose, holders)) = so_far.unasked.take() else { return Ok(false) };
+        so_far.asked.push((ino, purpose));
         Box::pin(self.ask(ino, &holders)).await.map(|()| true)
     }
 
