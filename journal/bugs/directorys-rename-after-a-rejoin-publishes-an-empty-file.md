@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `directorys-rename-after-a-rejoin-publishes-an-empty-file`.
+
+**Since withdrawn**, with its test, when [marks](../marks-of-unsaved-writes.md) replaced the register.

@@ -11,3 +11,5 @@
 **Cost.** While the caller has an unreported loss, a directory's rename lists that file's directory, and perhaps the moving tree. That was not measured.
 
 **Test.** `directorys-rename-publishes-a-linked-file-that-lost-writes`.
+
+**Since withdrawn**, with its test, when [marks](../marks-of-unsaved-writes.md) replaced the register.

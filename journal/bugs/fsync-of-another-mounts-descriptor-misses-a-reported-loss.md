@@ -13,3 +13,5 @@
 **Cost.** Up to 65,536 entries in each mount's memory.
 
 **Test.** `fsync-of-another-mounts-descriptor-misses-a-reported-loss`.
+
+**Since withdrawn**, with its test, when [marks](../marks-of-unsaved-writes.md) replaced the register.

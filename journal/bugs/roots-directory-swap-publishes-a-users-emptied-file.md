@@ -11,3 +11,5 @@
 **Cost.** Whoever loses writes to a file that others can open bars their renames above it, until one of them syncs it.
 
 **Test.** `roots-directory-swap-publishes-a-users-emptied-file`.
+
+**Since withdrawn**, with its test, when [marks](../marks-of-unsaved-writes.md) replaced the register.

@@ -78,6 +78,8 @@ pub enum Section {
     Making = 38,
     /// Whether a file that has lost writes has been written afresh, by its inode.
     Loss = 40,
+    /// Which versions of which files lack the writes that a batch commits, by its ticket.
+    Commits = 48,
     /// What this mount has marked a file for, and a loss that it has yet to mark, by the inode.
     Marks = 55,
 }

@@ -48,7 +48,10 @@ impl Context {
     /// the directory to sync it, would otherwise never learn of that.
     pub(crate) fn update_losses(&self) {
         self.open.enter_doomed(self.mount.life());
-        self.mount.hand_over_losses(|lost| {
+        self.mount.hand_over_losses(|lost, commits, life| {
+            for (ino, version) in commits {
+                self.open.marks.note_lost_commit(ino, life, version);
+            }
             lost.into_iter().for_each(|ino| self.open.losses.enter(ino));
             self.open.losses.record(&self.open.estate);
         });

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_coordination::{Life, Stint, Transaction};
 use tarn_estate::{Estate, Id, Section, Unreadable};
-use tarn_format::{Ino, Reason, UnsavedMark};
+use tarn_format::{Attributes, Ino, Key, Reason, UnsavedMark};
 use tokio::sync::Notify;
 
 use crate::{Result, marks};
@@ -38,7 +38,7 @@ pub(crate) struct Own {
 }
 
 /// Losses that the key does not show yet.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Default, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub(crate) struct Untold {
     #[n(0)] count: u64,
@@ -47,6 +47,8 @@ pub(crate) struct Untold {
     /// Of appends, which have no mark.
     #[n(2)] has_appends: bool,
     #[n(3)] has_stores: bool,
+    /// The versions that lack commits which a lapse has taken. Any other has them, or has been committed since.
+    #[n(4)] lacking: Vec<u64>,
 }
 
 /// A file's marks within a transaction, with this mount's untold losses among them.
@@ -134,8 +136,9 @@ impl OwnMarks {
 
     pub(crate) fn draft(&self, transaction: &mut Transaction<'_>, ino: Ino) -> Result<Draft> {
         let untold = (self.files.lock().get(&ino))
-            .and_then(|own| own.untold.filter(|_| !transaction.has_lapsed_since(own.life)));
-        let mut draft = Draft { ino, marks: marks::load(transaction, ino)?, untold };
+            .and_then(|own| own.untold.clone().filter(|_| !transaction.has_lapsed_since(own.life)));
+        let mut draft =
+            Draft { ino, marks: marks::load(transaction, ino)?, untold: untold.clone() };
         let Some(untold) = untold else { return Ok(draft) };
         for mark in draft.marks.iter_mut().filter(|it| it.writer == transaction.writer()) {
             mark.is_lost |= untold.is_marked && mark.reason != Reason::Mapped;
@@ -145,6 +148,13 @@ impl OwnMarks {
         }
         if untold.has_stores {
             draft.add(transaction, Reason::Overwritten, true);
+        }
+        if !untold.lacking.is_empty()
+            && let Some(file) = transaction.get::<Attributes>(&Key::first_of(ino))?
+            && untold.lacking.contains(&file.version)
+        {
+            let reason = if file.size > 0 { Reason::Overwritten } else { Reason::Extended };
+            draft.add(transaction, reason, true);
         }
         Ok(draft)
     }
@@ -165,7 +175,7 @@ impl OwnMarks {
     pub(crate) fn note_stored(&self, stored: Stored) {
         let Stored { ino, told, life, stint, reasons, has_loss } = stored;
         self.change(ino, life, |own| {
-            own.untold.take_if(|untold| Some(*untold) == told);
+            own.untold.take_if(|untold| Some(&*untold) == told.as_ref());
             own.has_staged = reasons.iter().any(|it| *it != Reason::Mapped);
             own.has_mapped = reasons.contains(&Reason::Mapped);
             own.has_loss = has_loss;
@@ -187,9 +197,14 @@ impl OwnMarks {
         self.note_loss(ino, life, |_, untold| untold.has_stores = true);
     }
 
+    /// Notes that a lapse before `life` may have taken a commit to this `version`, together with its mark.
+    pub(crate) fn note_lost_commit(&self, ino: Ino, life: Life, version: u64) {
+        self.note_loss(ino, life, |_, untold| untold.lacking.push(version));
+    }
+
     fn note_loss(&self, ino: Ino, life: Life, add: impl FnOnce(&Own, &mut Untold)) {
         self.change(ino, life, |own| {
-            let mut untold = own.untold.unwrap_or_default();
+            let mut untold = own.untold.clone().unwrap_or_default();
             untold.count += 1;
             add(own, &mut untold);
             if own.life == life {

@@ -35,7 +35,9 @@ impl Rejoining {
         if !mount.allow_one_revival() {
             return Ok(confirmed.map(|()| false)?);
         }
-        Ok(mount.await_revival(false).await.map(|()| true)?)
+        mount.await_revival(false).await?;
+        self.context.update_losses();
+        Ok(true)
     }
 
     /// To be taken before a call that changes anything is let pass, and kept until it is answered.

@@ -21,6 +21,7 @@ impl State {
     fn note_lost_changes(&mut self) {
         let outbox = self.writer.as_ref().map(|writer| &writer.outbox);
         self.lost_changes = outbox.iter().flat_map(|it| it.returned_changes()).collect();
+        self.lost_commits.extend(outbox.iter().flat_map(|it| it.returned_commits()));
         let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch).unwrap_or_default();
         self.doubt = outbox.filter(|_| !self.lost_changes.is_empty()).map(|outbox| {
             let writer = outbox.open_id().writer;

@@ -89,6 +89,9 @@ pub(super) struct Pending {
     /// Whether the batch has been offered to the steward.
     pub(super) offered: bool,
     pub(super) entry: tarn_estate::Entry,
+    /// As in [`Record`], if the batch is this writer's.
+    pub(super) commits: Vec<(Ino, u64)>,
+    pub(super) commits_entry: tarn_estate::Entry,
     changes_paths: bool,
     /// How many changes are durable once the batches before it are.
     after: u64,
@@ -158,6 +161,7 @@ impl Outbox {
         self.open_changes_paths |= record.changes.iter().any(|it| waypoint(it).is_some());
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
+        self.open.commits.extend(record.commits);
         self.open.freed_bytes += record.freed_bytes;
         self.close_at.get_or_insert(now + UNSYNCED);
         if self.gathered_bytes >= BATCH_BYTES_MAX {
@@ -179,7 +183,7 @@ impl Outbox {
     pub(super) fn close(&mut self, now: Moment, stamp: u64) -> Option<Arc<Batch>> {
         let due_at = self.close_at.filter(|_| !self.open.changes.is_empty())?;
         let is_marked = std::mem::take(&mut self.untold_mark) > self.durable_changes();
-        let Record { changes, chunks, freed_bytes, .. } = std::mem::take(&mut self.open);
+        let Record { changes, chunks, freed_bytes, commits, .. } = std::mem::take(&mut self.open);
         let (chunks, frames) = chunks.into_iter().unzip();
         let batch = Arc::new(Batch {
             id: self.open_id,
@@ -192,7 +196,7 @@ impl Outbox {
         (self.open_bytes, self.open_changes_paths) = (0, false);
         let loose = LooseBatch { batch: batch.clone(), frames, is_marked };
         let pending = self.push(now, loose, self.open_after);
-        pending.due_at = due_at;
+        (pending.due_at, pending.commits) = (due_at, commits);
         self.last_own_ticket = self.tickets_issued;
         Some(batch)
     }
@@ -270,6 +274,8 @@ impl Outbox {
             in_lane: false,
             offered,
             entry: Default::default(),
+            commits: Vec::new(),
+            commits_entry: Default::default(),
             after,
         });
         self.closed.back_mut().expect("just pushed")
@@ -381,6 +387,13 @@ impl Outbox {
             let is_content = !matches!(key.part(), Some(Part::Locks | Part::Unsaved));
             (key.ino(), if is_content { loss } else { Loss::Lock })
         })
+    }
+
+    /// This writer's commits here whose writes are no longer staged, as in [`Record`].
+    pub(super) fn returned_commits(&self) -> impl Iterator<Item = (Ino, u64)> {
+        let closed = self.closed.iter().map(|it| (it.loose.batch.id, &it.commits));
+        let all = closed.chain([(self.open_id, &self.open.commits)]);
+        all.filter(|(id, _)| id.sequence <= self.promised).flat_map(|(_, it)| it).copied()
     }
 
     /// The keys of the names, and of the inodes' attributes, that have a change here on which a program may have acted.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tarn_format::{InlineChunk, Key};
+use tarn_format::{InlineChunk, Ino, Key};
 
 /// What one or more operations change.
 #[derive(Clone, Default)]
@@ -11,6 +11,8 @@ pub(super) struct Record {
     pub(super) changes: BTreeMap<Key, Option<Bytes>>,
     pub(super) chunks: Vec<(InlineChunk, Bytes)>,
     pub(super) freed_bytes: u64,
+    /// The files to which it commits writes, each with the version that lacks them.
+    pub(super) commits: Vec<(Ino, u64)>,
 }
 
 impl Record {

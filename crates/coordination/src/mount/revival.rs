@@ -109,15 +109,17 @@ impl Mount {
             .with_state(|state| state.lost_earlier.get(&ino).is_some_and(|it| it.life >= life))
     }
 
-    /// Gives `note` the inodes whose changes an earlier life has lost, if there are any that it has not had. The caller
-    /// answers for reporting them from then on.
-    pub fn hand_over_losses(&self, note: impl FnOnce(Vec<Ino>)) {
+    /// Gives `note` the inodes whose changes an earlier life has lost, if there are any that it has not had, and the
+    /// [commits](super::Transaction::note_commit) among those. The caller answers for reporting them from then on.
+    pub fn hand_over_losses(&self, note: impl FnOnce(Vec<Ino>, Vec<(Ino, u64)>, Life)) {
         self.shared.with_state(|state| {
             let lost = Vec::from_iter(state.lost_earlier.iter_mut().filter_map(|(ino, loss)| {
                 (!std::mem::replace(&mut loss.is_reported, true)).then_some(*ino)
             }));
             if !lost.is_empty() {
-                note(lost);
+                // Those of a lapse that still lasts can be marked only after it.
+                let commits = state.lost_commits.extract_if(.., |_| state.lapse.is_none());
+                note(lost, commits.collect(), state.life);
                 state.record_standing();
             }
         })

@@ -111,6 +111,8 @@ pub(super) struct State {
     pub(super) lost: BTreeMap<Ino, Loss>,
     /// See [`Mount::lost_changes`](super::Mount::lost_changes).
     pub(super) lost_changes: BTreeSet<Key>,
+    /// The commits among them, until they are handed over. Their marks may have gone with them.
+    pub(super) lost_commits: Vec<(Ino, u64)>,
     /// Set until a steward has had the chance to say that those changes have survived.
     pub(super) doubt: Option<Doubt>,
     pub(super) revives_unasked: bool,
@@ -213,6 +215,7 @@ impl State {
             lapse: None,
             lost: BTreeMap::new(),
             lost_changes: BTreeSet::new(),
+            lost_commits: Vec::new(),
             doubt: None,
             revives_unasked: false,
             is_revival_asked: false,

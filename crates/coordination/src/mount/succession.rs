@@ -51,6 +51,7 @@ struct Standing {
     #[n(8)] dead: BTreeSet<WriterId>,
     #[n(9)] secret: Secret,
     #[n(11)] lost_changes: Option<Vec<ByteVec>>,
+    #[n(55)] lost_commits: Option<Vec<(Ino, u64)>>,
 }
 
 #[derive(Encode, Decode)]
@@ -170,7 +171,7 @@ impl Shared {
         let Some(standing) = state.estate.take_one::<Standing>(Section::Standing)? else {
             return Ok(());
         };
-        let (spells, revivals, lost_changes);
+        let (spells, revivals, lost_changes, lost_commits);
         Standing {
             generation: state.generation,
             lapse: state.lapse,
@@ -183,7 +184,9 @@ impl Shared {
             dead: state.dead,
             secret: state.secret,
             lost_changes,
+            lost_commits,
         } = standing;
+        state.lost_commits = lost_commits.unwrap_or_default();
         state.is_revival_asked = revivals == Revivals::Once;
         state.revives_unasked = revivals == Revivals::Always;
         state.lost_changes = match lost_changes {
@@ -214,6 +217,7 @@ impl Shared {
         let (estate, now) = (&state.estate, state.now);
         // All is decoded first, since a failure must remove no entry.
         let batches = estate.take::<LooseBatch>(Section::Batch)?;
+        let mut commits = estate.take(Section::Commits)?;
         let (settled, segments) =
             (estate.take::<Stored>(Section::Stored)?, estate.take::<Contents>(Section::Segment)?);
         let news = estate.take::<News>(Section::News)?;
@@ -231,6 +235,10 @@ impl Shared {
         for (id @ Id(ticket, _), loose) in batches {
             let pending = writer.outbox.inherit(now, ticket, loose);
             pending.entry = estate.adopt(Section::Batch, id);
+            if let Some(commits) = commits.remove(&id) {
+                pending.commits = commits;
+                pending.commits_entry = estate.adopt(Section::Commits, id);
+            }
         }
         if !self.setup.may_store {
             writer.outbox.abandon_carried();
@@ -274,6 +282,7 @@ impl State {
             dropped: self.dropped.clone(),
             dead: self.dead.clone(),
             secret: self.secret,
+            lost_commits: Some(self.lost_commits.clone()),
             lost_changes: Some(
                 self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),
             ),
@@ -290,6 +299,10 @@ impl State {
         let closed = self.writer.iter_mut().flat_map(|writer| writer.outbox.closed_mut().rev());
         for pending in closed.take_while(|pending| !pending.entry.is_kept()) {
             pending.entry = estate.hold(Section::Batch, pending.ticket, || &pending.loose);
+            if !pending.commits.is_empty() {
+                pending.commits_entry =
+                    estate.hold(Section::Commits, pending.ticket, || &pending.commits);
+            }
         }
         self.record_writer();
     }

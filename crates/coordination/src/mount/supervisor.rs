@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use tarn_format::{Epoch, Head};
+use tarn_format::Epoch;
 use tarn_host::{Channel, DialError, Link, Moment, Task};
 use tarn_store::Version;
 use tokio::sync::mpsc;

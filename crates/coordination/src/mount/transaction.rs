@@ -239,6 +239,11 @@ impl Transaction<'_> {
         self.effects.changed_file.is_some()
     }
 
+    /// Notes that this commits writes to `file`, which its present `version` lacks, in case [a lapse takes it](super::Mount::hand_over_losses).
+    pub fn note_commit(&mut self, file: Ino, version: u64) {
+        self.effects.record.commits.push((file, version));
+    }
+
     /// Whether no other mount can have seen `file` since its bytes last changed.
     pub fn is_private(&self, file: Ino) -> bool {
         self.holdings.is_private(file)

@@ -1,4 +1,4 @@
-"""A file that has lost writes gets no new name until an fsync has said so, or it is written afresh. `syncfs` reports the loss as a disk's does.
+"""A file that has lost writes replaces no other until an fsync has said so, or it is committed again. `syncfs` reports the loss as a disk's does.
 
 All of that outlasts a second kill of the daemon.
 """
@@ -48,9 +48,9 @@ def run(rig):
         file.write("more")
     restart()
 
-    for name in names[1:]:
+    for name in "synced", "removed":
         rig.expect(fails(os.rename, a / name, a / "saved"), f"`{name}` was renamed")
-        rig.expect(fails(os.link, a / name, a / "link"), f"`{name}` was linked")
+        rig.expect(not fails(os.link, a / name, a / f"{name}.link"), f"`{name}` could not be linked")
         rig.expect(libc.renameat2(first, b"saved", first, name.encode(), RENAME_EXCHANGE) != 0, f"`{name}` was exchanged")
     assert (a / "saved").read_text() == "old"
 
@@ -63,6 +63,6 @@ def run(rig):
     with open(a / "synced") as file:
         rig.expect(fails(os.fsync, file), "no fsync reported the loss")
     (a / "removed").unlink()
-    for name in "synced", "rewritten":
+    for name in "synced", "appended", "rewritten":
         rig.expect(not fails(os.rename, a / name, a / "saved"), f"`{name}` could not be renamed")
     assert (a / "saved").read_text() == "new"

@@ -11,6 +11,7 @@ RECORD = b"r" * (OFFSET + 100)
 JOB = """
 import os, sys
 file = os.open(sys.argv[1], os.O_WRONLY)
+os.pwrite(file, b"x", 0)  # This marks the file, so that the next write need not wait.
 print(flush=True), input()
 os.pwrite(file, b"new", int(sys.argv[2]))
 print(flush=True), input()

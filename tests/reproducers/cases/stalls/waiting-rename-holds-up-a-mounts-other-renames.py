@@ -26,7 +26,7 @@ def run(rig):
     b, a = rig.mount("b"), rig.mount("a")
     for name in "in", "out", "x", "y":
         (b / name).mkdir()
-    (b / "x/saved").write_text("saved"), (b / "in/file").touch()
+    (b / "x/saved").write_text("saved"), (b / "in/file").touch(), (b / "out/file").touch()
     writer = subprocess.Popen(["python3", "-c", WRITER, a / "in/file"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert writer.stdout.readline()
     time.sleep(0.5)

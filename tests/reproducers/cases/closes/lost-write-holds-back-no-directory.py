@@ -1,4 +1,4 @@
-"""No directory above a file with lost writes can be renamed until an `fsync` has reported the loss. Every other one can."""
+"""A directory above a file with lost appends can be renamed, on the mount that lost them too. The file replaces no other until an `fsync` has reported the loss."""
 import errno
 import os
 import signal
@@ -25,9 +25,10 @@ def run(rig):
     os.kill(rig.pids["a"], signal.SIGKILL)
     time.sleep(2)
     assert fails(os.close, file)
-    for name in "top/inner", "top":
-        rig.expect(fails(os.rename, a / name, a / "moved"), f"{name} was moved")
-    rig.expect(not fails(os.rename, a / "top/beside", a / "beside"), "a directory without a loss was held back")
+    (a / "saved").write_text("saved")
+    for name in "top/inner", "top", "top/beside":
+        rig.expect(not fails(os.rename, a / name, a / "moved") and not fails(os.rename, a / "moved", a / name), f"{name} was held back")
+    rig.expect(fails(os.rename, a / "top/inner/file", a / "saved"), "the file replaced a saved one")
     with open(a / "top/inner/file") as reader:
         assert fails(os.fsync, reader.fileno())
-    rig.expect(not fails(os.rename, a / "top", a / "moved"), "the directory was held back after the loss had been reported")
+    rig.expect(not fails(os.rename, a / "top/inner/file", a / "saved"), "the file was held back after the loss had been reported")
