@@ -65,6 +65,10 @@ pub enum Activity {
     Collect,
     /// Changes a file in several ways, and takes its time to commit them.
     Jumble,
+    /// Creates a file, or rewrites the one that is there, and takes its time to commit that.
+    Draft,
+    /// Syncs a file that it has opened only to read.
+    SyncFile,
 }
 
 impl Activity {

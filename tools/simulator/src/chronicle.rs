@@ -20,7 +20,7 @@ use tracing::field::{Field, Visit};
 use tracing::span;
 
 use self::flights::Flights;
-pub(crate) use self::flights::watch;
+pub(crate) use self::flights::{attribute, watch};
 use crate::history::{Answer, Call, Event, Fact, Glimpse, ProcessId, Returned, Staged};
 
 /// The process that the simulator's own events belong to.

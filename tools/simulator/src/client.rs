@@ -10,6 +10,7 @@ use tarn_fs::{
     AttributeChanges, Author, CallerId, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode,
     Position, Result, Stat, Timing, Trusted,
 };
+use tokio::sync::RwLockReadGuard;
 
 use crate::chronicle;
 use crate::history::{Answer, Call, Cover, Data, Edit, Fact, Name};
@@ -50,12 +51,13 @@ pub(crate) enum Finish {
 pub(crate) struct File {
     pub(crate) ino: Ino,
     handle: Handle,
+    is_writable: bool,
     opened: usize,
 }
 
 impl File {
     fn cover(self, before: usize) -> Cover {
-        Cover { ino: self.ino, opened: self.opened, before }
+        Cover { ino: self.ino, is_writable: self.is_writable, opened: self.opened, before }
     }
 }
 
@@ -97,10 +99,39 @@ impl Client {
             if write {
                 chronicle::record(client.process.id, Fact::OpenedForWriting(ino, began));
             }
-            let _ = opened.send(File { ino, handle, opened: chronicle::position().0 });
+            let _ = opened.send(File {
+                ino,
+                handle,
+                is_writable: write,
+                opened: chronicle::position().0,
+            });
             Ok(Answer::Done)
         };
         self.submit(Call::Open(ino), open).await?;
+        file.await.map_err(|_| DEAD)
+    }
+
+    /// Makes a file and opens it, as `open` does with `O_CREAT` and `O_EXCL`.
+    async fn create(&self, name: Name) -> Result<File> {
+        let (opened, file) = tokio::sync::oneshot::channel();
+        let call = Call::Create(name.clone());
+        let create = async move |client: Self| {
+            let (Filesystem { names, handles, .. }, began) =
+                (&*client.filesystem, chronicle::position().0);
+            let made =
+                names.create(&Trusted, name.0, name.1.as_bytes(), &new_node(Kind::File)).await?;
+            let mode = OpenMode { write: true, truncate: false };
+            let (handle, Stat { ino, .. }) = handles.open_made(made, mode).await?;
+            chronicle::record(client.process.id, Fact::OpenedForWriting(ino, began));
+            let _ = opened.send(File {
+                ino,
+                handle,
+                is_writable: true,
+                opened: chronicle::position().0,
+            });
+            Ok(Answer::Inode(ino))
+        };
+        self.submit(call, create).await?;
         file.await.map_err(|_| DEAD)
     }
 
@@ -162,6 +193,16 @@ impl Client {
         self.submit(Call::Sync(file.cover(before)), sync).await.map(drop)
     }
 
+    /// Does as `sync FILE` does.
+    pub(crate) async fn sync_file(&self, ino: Ino) -> Result<()> {
+        self.claim(ino)?;
+        let synced = async {
+            let file = self.open(ino, false).await?;
+            (self.sync(file, 0).await, self.release(file).await).0
+        };
+        (synced.await, self.claimed.lock().remove(&ino)).0
+    }
+
     /// Opens a file, makes `edits`, waits for `dawdling`, and commits them.
     pub(crate) async fn edit(
         &self,
@@ -174,6 +215,35 @@ impl Client {
         self.claim(ino)?;
         let opened = self.open(ino, true).await;
         let file = opened.inspect_err(|_| _ = self.claimed.lock().remove(&ino))?;
+        self.edit_claimed(file, edits, dawdling, finish, staging).await
+    }
+
+    /// The same for a file that it creates.
+    pub(crate) async fn edit_new(
+        &self,
+        name: Name,
+        edits: Vec<Edit>,
+        dawdling: impl Future<Output = ()>,
+        finish: Finish,
+    ) -> Result<()> {
+        let staging = self.staging.read().await;
+        let file = self.create(name).await?;
+        if let Err(busy) = self.claim(file.ino) {
+            self.release(file).await;
+            return Err(busy);
+        }
+        self.edit_claimed(file, edits, dawdling, finish, staging).await
+    }
+
+    async fn edit_claimed(
+        &self,
+        file: File,
+        edits: Vec<Edit>,
+        dawdling: impl Future<Output = ()>,
+        finish: Finish,
+        staging: RwLockReadGuard<'_, ()>,
+    ) -> Result<()> {
+        let ino = file.ino;
         // After a failure the file stays open and claimed, so that nothing commits half the edits.
         for edit in edits {
             let call = Call::Stage(ino, edit.clone());
@@ -226,7 +296,7 @@ impl Client {
     ) -> Result<()> {
         let (client, began) = (self.clone(), chronicle::position());
         let work = async move {
-            let answer = work(client.clone()).await;
+            let answer = chronicle::attribute(call.clone(), work(client.clone())).await;
             let is_refused = client.has_refused(file);
             if !is_refused {
                 client.record(call, answer.clone(), began);
@@ -245,7 +315,7 @@ impl Client {
             assert!(handles.settle(file.handle).await.is_err(), "a close hid a loss");
             assert!(handles.sync(file.handle).await.is_err(), "an fsync hid a loss");
         };
-        self.process.run(report).await;
+        self.process.run(chronicle::attribute(Call::Report(file.ino), report)).await;
         self.release(file).await;
         self.claimed.lock().remove(&file.ino);
         Err(Errno(libc::EIO))
@@ -308,8 +378,7 @@ impl Client {
         let filesystem = &self.filesystem;
         match call {
             Call::Make((parent, name), kind) => {
-                let node =
-                    NewNode { kind: *kind, mode: MODE, uid: 0, gid: 0, device: 0, target: vec![] };
+                let node = new_node(*kind);
                 Ok(Answer::Inode(
                     filesystem.names.make(&Trusted, *parent, name.as_bytes(), &node).await?.ino,
                 ))
@@ -396,6 +465,10 @@ impl Client {
             modified: has_time.then_some(attributes.modified),
         }
     }
+}
+
+fn new_node(kind: Kind) -> NewNode {
+    NewNode { kind, mode: MODE, uid: 0, gid: 0, device: 0, target: vec![] }
 }
 
 fn done<T>(_: T) -> Answer {

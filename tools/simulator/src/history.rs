@@ -26,6 +26,8 @@ pub(crate) const EARLIER_MODE: u16 = u16::MAX;
 #[derive(Clone, Debug)]
 pub(crate) enum Call {
     Make(Name, Kind),
+    /// Makes a file and opens it for writing.
+    Create(Name),
     Link(Ino, Name),
     Unlink(Name),
     RemoveDirectory(Name),
@@ -35,6 +37,8 @@ pub(crate) enum Call {
     Commit(Ino, Vec<Staged>),
     /// Finding that a file's staged edits conflict with another mount's commit, and dropping them.
     Refuse(Ino, Vec<Staged>),
+    /// The close and the fsync that tell a program of that.
+    Report(Ino),
     Lookup(Name),
     Stat(Ino),
     List(Ino),
@@ -60,6 +64,7 @@ pub(crate) enum Call {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Cover {
     pub(crate) ino: Ino,
+    pub(crate) is_writable: bool,
     /// When its file was opened.
     pub(crate) opened: usize,
     /// All of the mount's changes before this one: those up to a file's commit, or all so far.
@@ -136,6 +141,8 @@ pub(crate) enum Fact {
     Carried(BatchId),
     /// The mount has made a change that answers no call.
     Housekept,
+    /// An edit, an fsync or a report has made a change in this batch that is no commit, and so has set or ended a mark.
+    Marked(Call, BatchId),
     /// A program has opened this file for writing, by a call that began at this position.
     OpenedForWriting(Ino, usize),
     /// The mount's keys may not write to the store.
@@ -224,6 +231,7 @@ impl Call {
     pub(crate) fn changed_directories(&self) -> Vec<Ino> {
         match self {
             Self::Make(name, _)
+            | Self::Create(name)
             | Self::Link(_, name)
             | Self::Unlink(name)
             | Self::RemoveDirectory(name) => vec![name.0],

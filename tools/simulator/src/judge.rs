@@ -3,12 +3,13 @@
 
 mod absences;
 mod answers;
-mod arrears;
+mod debts;
 mod directories;
 mod durability;
 mod lapses;
 mod locks;
 mod progress;
+mod publishing;
 mod sharing;
 mod tokens;
 
@@ -34,6 +35,7 @@ pub(crate) fn judge(chronicle: &Chronicle) -> Vec<String> {
         ("answers", answers::judge(chronicle)),
         ("durability", durability::judge(chronicle)),
         ("sharing", sharing::judge(chronicle)),
+        ("publishing", publishing::judge(chronicle)),
         ("tokens", tokens::judge(chronicle)),
         ("absences", absences::judge(chronicle)),
         ("lapse", lapses::judge(chronicle)),

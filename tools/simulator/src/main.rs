@@ -54,33 +54,35 @@ enum Command {
         /// How many run at once.
         #[arg(long, default_value_t = 4)]
         threads: usize,
-        // Puts the fast log under the same faults, which is nothing to measure. It is off because
-        // volumes have none by default. Turn it on after changing the store or the lanes. See
-        // `journal/fast-log.md`.
-        /// Give each volume a fast log.
-        #[arg(long)]
-        fast_log: bool,
-        /// Have every program change one file.
-        #[arg(long)]
-        contested: bool,
-        /// Have mounts fall asleep whenever they can.
-        #[arg(long)]
-        sleepy: bool,
+        #[command(flatten)]
+        variant: Variant,
     },
     /// Prints one seed's plan, log and history.
     Show {
         /// The seed.
         seed: u64,
-        /// Give the volume a fast log.
-        #[arg(long)]
-        fast_log: bool,
-        /// Have every program change one file.
-        #[arg(long)]
-        contested: bool,
-        /// Have mounts fall asleep whenever they can.
-        #[arg(long)]
-        sleepy: bool,
+        #[command(flatten)]
+        variant: Variant,
     },
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Variant {
+    // Puts the fast log under the same faults, which is nothing to measure. It is off because
+    // volumes have none by default. Turn it on after changing the store or the lanes. See
+    // `journal/fast-log.md`.
+    /// Give each volume a fast log.
+    #[arg(long)]
+    fast_log: bool,
+    /// Have every program change one file.
+    #[arg(long)]
+    contested: bool,
+    /// Have mounts fall asleep whenever they can.
+    #[arg(long)]
+    sleepy: bool,
+    /// Have programs leave files unsaved for long, while others publish them.
+    #[arg(long)]
+    drafts: bool,
 }
 
 #[derive(Default)]
@@ -93,11 +95,11 @@ struct Totals {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { count, from, threads, fast_log, contested, sleepy } => {
-            run_range(from, count, threads, |seed| plan_of(seed, fast_log, contested, sleepy))
+        Command::Run { count, from, threads, variant } => {
+            run_range(from, count, threads, |seed| plan_of(seed, variant))
         }
-        Command::Show { seed, fast_log, contested, sleepy } => {
-            let plan = plan_of(seed, fast_log, contested, sleepy);
+        Command::Show { seed, variant } => {
+            let plan = plan_of(seed, variant);
             let outcome = run(&plan, seed);
             println!("{plan:?}\n{}{}", outcome.transcript(), outcome.violations.join("\n"));
             outcome.violations.is_empty()
@@ -106,8 +108,9 @@ fn main() -> ExitCode {
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn plan_of(seed: u64, fast_log: bool, contested: bool, sleepy: bool) -> Plan {
+fn plan_of(seed: u64, Variant { fast_log, contested, sleepy, drafts }: Variant) -> Plan {
     let plan = if fast_log { Plan::with_fast_log_from_seed(seed) } else { Plan::from_seed(seed) };
+    let plan = if drafts { plan.with_drafts() } else { plan };
     let plan = if sleepy { plan.with_sleep_from_seed(seed) } else { plan };
     if contested { plan.with_one_contested_file() } else { plan }
 }

@@ -206,6 +206,22 @@ impl Plan {
         self
     }
 
+    /// Has the programs leave files unsaved for long, while others rename, link, sync and grant access to them.
+    #[must_use]
+    pub fn with_drafts(mut self) -> Self {
+        use Activity::*;
+        let writing = [Draft, Draft, Draft, Jumble, Append, Unlink, Directory];
+        let publishing =
+            [Rename, Rename, Rename, SetMode, SetMode, Link, SyncFile, MoveDirectory, Read];
+        self.workload.activities = [&writing[..], &publishing].concat();
+        (self.workload.names, self.workload.depth) = (4, self.workload.depth / 4.0);
+        // Long enough for a writer that has vanished to be dropped.
+        self.aftermath *= 12;
+        self.workload.rest_max_ms = self.workload.rest_max_ms.clamp(200, 3000);
+        self.workload.rest = self.workload.rest.max(0.5);
+        self
+    }
+
     /// Has the mounts fall asleep whenever their programs rest, and some faults lie in wait for that.
     #[must_use]
     pub fn with_sleep_from_seed(mut self, seed: u64) -> Self {

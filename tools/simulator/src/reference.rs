@@ -67,6 +67,10 @@ impl Reference {
         self.inodes.get(&ino).map_or(MODE, |inode| inode.mode)
     }
 
+    pub(crate) fn size(&self, ino: Ino) -> u64 {
+        self.inodes.get(&ino).map_or(0, |inode| inode.file.size())
+    }
+
     pub(crate) fn contains(&self, ino: Ino) -> bool {
         self.inodes.contains_key(&ino)
     }
@@ -74,7 +78,9 @@ impl Reference {
     /// What `call` should return, without carrying it out. A new inode is given the number `new`.
     pub(crate) fn answer(&self, call: &Call, new: Ino) -> Result<Answer> {
         match call {
-            Call::Make(name, _) => return self.require_vacant(name).map(|()| Answer::Inode(new)),
+            Call::Make(name, _) | Call::Create(name) => {
+                return self.require_vacant(name).map(|()| Answer::Inode(new));
+            }
             Call::Link(ino, name) => {
                 require(!self.names.contains_key(name), EEXIST)?;
                 require(!self.is_directory(*ino), EPERM)?;
@@ -111,6 +117,7 @@ impl Reference {
                 self.inodes.insert(new, Inode::new(*kind));
                 self.names.insert(name.clone(), new);
             }
+            Call::Create(name) => self.apply(&Call::Make(name.clone(), Kind::File), new, occasion),
             Call::Link(ino, name) => _ = self.names.insert(name.clone(), *ino),
             Call::Unlink(name) | Call::RemoveDirectory(name) => _ = self.names.remove(name),
             Call::Rename(from, to, mode) => {
@@ -162,7 +169,7 @@ impl Reference {
     }
 
     /// Whether `ino` is `subtree`, or has any name beneath it.
-    pub(crate) fn is_within(&self, ino: Ino, subtree: Ino) -> bool {
+    fn is_within(&self, ino: Ino, subtree: Ino) -> bool {
         let mut names = self.names.iter().filter(|(_, named)| **named == ino);
         ino == subtree || names.any(|(name, _)| self.is_within(name.0, subtree))
     }

@@ -104,6 +104,10 @@ impl Program {
                 let ino = self.find_or_make(name).await?;
                 return client.edit(ino, edits, dawdling, self.finish()).await;
             }
+            Activity::Draft => return self.draft(name).await,
+            Activity::SyncFile => {
+                return client.sync_file(client.find(Call::Lookup(name)).await?).await;
+            }
             Activity::Append => return self.append(self.find_or_make(name).await?).await,
             Activity::Create => return self.create(name.0).await.map(drop),
             Activity::Replace => {
@@ -166,6 +170,20 @@ impl Program {
         let name = (directory, format!("new{}", self.job.unique()));
         let ino = self.client.find(Call::Make(name.clone(), Kind::File)).await?;
         self.append(ino).await.map(|()| name)
+    }
+
+    async fn draft(&self, name: Name) -> Result<()> {
+        let (client, job, dice) = (&self.client, &self.job, &self.job.dice);
+        let first = dice.pick(&[Edit::Write(0, job.data()), Edit::Append(job.data())]);
+        let dawdling = sleep(dice.millis(0, dice.pick(&[50, 1500, 5000])));
+        match client.find(Call::Lookup(name.clone())).await {
+            Err(Errno(libc::ENOENT)) => {
+                client.edit_new(name, vec![first], dawdling, self.finish()).await
+            }
+            found => {
+                client.edit(found?, vec![Edit::Truncate(0), first], dawdling, self.finish()).await
+            }
+        }
     }
 
     async fn append(&self, ino: Ino) -> Result<()> {

@@ -36,19 +36,28 @@ pub(crate) async fn watch(
     began: (usize, Duration),
     work: impl Future<Output = Result<Answer>>,
 ) -> Result<Answer> {
-    let (mut work, mut watched) = (pin!(work), Some(Watched { call, began, made: None }));
-    let answer = poll_fn(|context| {
+    let (answer, Watched { call, began, made }) =
+        follow(Watched { call, began, made: None }, work).await;
+    if !CURRENT.with_borrow_mut(|chronicle| chronicle.land(made, &answer)) {
+        super::record_answer(process, call, answer.clone(), began);
+    }
+    answer
+}
+
+/// Runs `work`, and puts the marks that it sets or ends down to `call`.
+pub(crate) async fn attribute<T>(call: Call, work: impl Future<Output = T>) -> T {
+    follow(Watched { call, began: super::position(), made: None }, work).await.0
+}
+
+async fn follow<T>(watched: Watched, work: impl Future<Output = T>) -> (T, Watched) {
+    let (mut work, mut watched) = (pin!(work), Some(watched));
+    let outcome = poll_fn(|context| {
         CURRENT.with_borrow_mut(|it| it.flights.polled = watched.take());
         let outcome = work.as_mut().poll(context);
         watched = CURRENT.with_borrow_mut(|it| it.flights.polled.take());
         outcome
     });
-    let answer = answer.await;
-    let Watched { call, began, made } = watched.expect("it was put back");
-    if !CURRENT.with_borrow_mut(|chronicle| chronicle.land(made, &answer)) {
-        super::record_answer(process, call, answer.clone(), began);
-    }
-    answer
+    (outcome.await, watched.expect("it was put back"))
 }
 
 /// Whether [`Chronicle::resume`] has put it down to nobody.
@@ -66,10 +75,13 @@ impl Chronicle {
             self.flights.commits.insert((process, ino), now.0);
             (Call::Commit(ino, edits.clone()), now)
         } else {
-            let Some(watched) = self.flights.polled.as_mut().filter(|it| it.call.is_change())
-            else {
+            let Some(watched) = &mut self.flights.polled else { return };
+            if matches!(watched.call, Call::Stage(..) | Call::Sync(_) | Call::Report(_)) {
+                let marked = Fact::Marked(watched.call.clone(), batch);
+                return self.record(process, marked);
+            } else if !watched.call.is_change() {
                 return;
-            };
+            }
             let earlier = watched.made.map(|made| &mut self.history[made].fact);
             match earlier.filter(|fact| stands(fact)) {
                 // A lock's last change is the one that takes it. Any other call's is its first.
@@ -89,7 +101,7 @@ impl Chronicle {
         let Some(Watched { call, began, .. }) = &self.flights.polled else { return };
         let call = match call.clone() {
             Call::Make(name, Kind::Directory) => Call::RemoveDirectory(name),
-            Call::Make(name, _) | Call::Link(_, name) => Call::Unlink(name),
+            Call::Make(name, _) | Call::Create(name) | Call::Link(_, name) => Call::Unlink(name),
             Call::Rename(from, to, mode) => Call::Rename(to, from, mode),
             Call::SetMode(ino, _) => Call::SetMode(ino, EARLIER_MODE),
             // A lock counts only once its call has returned.
@@ -130,8 +142,9 @@ impl Chronicle {
     pub(super) fn resume(&mut self, process: ProcessId, last: BatchId) {
         let nobody = WriterId(u32::MAX - self.history.len() as u32);
         for event in &mut self.history {
-            if let Fact::Carried(batch) | Fact::Returned(Returned { batch: Some(batch), .. }) =
-                &mut event.fact
+            if let Fact::Carried(batch)
+            | Fact::Marked(_, batch)
+            | Fact::Returned(Returned { batch: Some(batch), .. }) = &mut event.fact
                 && batch.writer == last.writer
                 && batch.sequence > last.sequence
             {

@@ -127,7 +127,7 @@ impl<'a> Replay<'a> {
             (Err(Errno(libc::EIO)), _) => true,
             (Err(Errno(libc::ESTALE)), _) => call.inodes().iter().any(|it| tree.links(*it) == 0),
             (Ok(Answer::Inode(ino)), _)
-                if matches!(call, Call::Make(..)) && tree.contains(*ino) =>
+                if matches!(call, Call::Make(..) | Call::Create(_)) && tree.contains(*ino) =>
             {
                 false
             }

@@ -1,15 +1,16 @@
 //! A mount that no fault was aimed at is not sealed, gives no errors, and waits only a bounded time.
 
+mod claims;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tarn_fs::{Errno, Timing};
+use tarn_fs::Errno;
 
+use self::claims::{Claims, claims};
 use super::Verdict;
-use super::arrears::debts;
 use crate::chronicle::Chronicle;
 use crate::history::{Answer, Call, Event, Fact, ProcessId};
 
@@ -92,13 +93,8 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                     _ if !may_queue && stall > STALL_MAX => "an unharmed mount stalled",
                     _ => continue,
                 };
-                // It must not publish a file without a harmed mount's writes, so it waits for them, and fails if they are lost.
-                let mut debts =
-                    debts(chronicle, position, returned, ended_at.saturating_sub(STALL_MAX));
-                debts.retain(|debt| excuses.harmed.contains(&debt.debtor));
-                let may_wait = debts.iter().any(|debt| debt.is_out_of_reach);
-                let may_fail = debts.iter().any(|debt| debt.is_lost)
-                    || (may_wait && ended_at - returned.began.1 >= Timing::LEASE);
+                let Claims { may_wait, may_fail } =
+                    claims(chronicle, position, returned, ended_at.saturating_sub(STALL_MAX));
                 let is_owed =
                     if returned.answer == Err(Errno(libc::EIO)) { may_fail } else { may_wait };
                 if is_owed && stall <= if may_wait { OWED_STALL_MAX } else { STALL_MAX } {

@@ -19,6 +19,11 @@ fn random_plans_keep_every_promise_while_mounts_sleep() {
     check_seeds(SEEDS / 2, |seed| Plan::from_seed(seed).with_sleep_from_seed(seed), " --sleepy");
 }
 
+#[test]
+fn random_plans_keep_every_promise_while_unsaved_files_are_published() {
+    check_seeds(SEEDS / 2, |seed| Plan::from_seed(seed).with_drafts(), " --drafts");
+}
+
 /// Every run ends with a compaction, which compares the count with the files.
 #[test]
 fn no_fault_makes_the_count_of_a_quota_drift() {
