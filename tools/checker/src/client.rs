@@ -4,6 +4,7 @@
 
 mod appending;
 mod calls;
+mod drafts;
 mod following;
 mod locking;
 mod lulls;
@@ -82,6 +83,9 @@ pub(crate) struct Load {
     /// Adds a thread that writes and closes files, and then makes them executable.
     #[arg(long)]
     pub linking: bool,
+    /// Adds threads that leave new files unsaved, and one that renames every mount's over a saved file.
+    #[arg(long)]
+    pub drafting: bool,
     /// Adds a thread that keeps an inotify watch on every directory.
     #[arg(long)]
     pub inotify: bool,
@@ -119,6 +123,7 @@ impl Load {
             self.slow_logs.then_some("--slow-logs"),
             self.stalking.then_some("--stalking"),
             self.linking.then_some("--linking"),
+            self.drafting.then_some("--drafting"),
             self.inotify.then_some("--inotify"),
             self.apart.then_some("--apart"),
             self.preloading.then_some("--preloading"),
@@ -350,6 +355,9 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
     }
     if load.linking && is_writer {
         steps.push(Workload::linking);
+    }
+    if load.drafting && is_writer {
+        steps.extend([Workload::drafting, Workload::drafting, Workload::publishing]);
     }
     let mut roles: Vec<_> = steps.into_iter().map(|step| Box::new(step) as Role).collect();
     for _ in (0..PACED_THREADS).filter(|_| is_writer && load.pace > 0) {

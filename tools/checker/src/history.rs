@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::content::Stretch;
 pub(crate) use action::{
-    Action, Appending, CONTESTED, Commit, EntryKind, Gate, Lock, Manner, Mode, NESTED, PROGRAMS,
-    Shrink,
+    Action, Appending, CONTESTED, Commit, DRAFTS, EntryKind, Gate, Lock, Manner, Mode, NESTED,
+    PROGRAMS, PUBLISHED, Shrink, WRITTEN,
 };
 pub(crate) use hearing::{Channel, Errand, Hearing, SIGNS, Sign};
 pub(crate) use load::{History, parent, split};

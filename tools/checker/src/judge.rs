@@ -19,6 +19,7 @@ mod runs;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod unsaved;
 mod verdict;
 
 use std::collections::{BTreeMap, HashMap};
@@ -62,6 +63,7 @@ pub(crate) fn judge(history: &History) -> Verdict {
     notices::check(&case, &mut verdict);
     permissions::check(&case, &mut verdict);
     exclusion::check(&case, &mut verdict);
+    unsaved::check(&case, &mut verdict);
     liveness::check(&case, &mut verdict);
     verdict
 }

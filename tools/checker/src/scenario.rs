@@ -101,6 +101,7 @@ const USUAL: Scenario = Scenario {
         slow_logs: false,
         stalking: false,
         linking: false,
+        drafting: false,
         inotify: false,
         apart: false,
         deferring: false,
@@ -182,6 +183,15 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         mounts: 25,
         tracks: &[&[Cleanup, Restart(Any), Restart(Steward)]],
         must_test: &[Promise::Exclusive, Promise::Appends, Promise::Directories],
+        ..USUAL
+    },
+    Scenario {
+        name: "drafts",
+        load: Load { drafting: true, ..USUAL.load },
+        writer_flags: &["--restart"],
+        tracks: &[LOSSES],
+        calm_seconds: 4,
+        must_test: &[Promise::Published],
         ..USUAL
     },
     Scenario { name: "kills", tracks: &[KILLS], calm_seconds: 10, ..USUAL },

@@ -16,7 +16,7 @@ use super::steps::{
     During, close, finish_names, make_parent, open, unless_absent, unless_exists,
     while_closing_dups, with_parent,
 };
-use super::{nests, permissions, program};
+use super::{drafts, nests, permissions, program};
 use crate::history::content::generate;
 use crate::history::{
     Action, Appending, CONTESTED, Commit, EntryKind, OperationId, Outcome, PROGRAMS, Recorder,
@@ -51,7 +51,7 @@ impl<'a> Caller<'a> {
 
     pub(super) fn call(&mut self, path: &str, action: Action) -> Outcome {
         let outcome = self.recorder.operation(path, &action, |id| {
-            let performed = self.perform(id, &self.mount.join(path), &action);
+            let performed = self.perform(id, path, &action);
             performed.unwrap_or_else(|error| Outcome::Failed(error.to_string()))
         });
         if matches!(outcome, Outcome::Failed(_)) {
@@ -66,7 +66,8 @@ impl<'a> Caller<'a> {
         self.call(path, Action::READ);
     }
 
-    fn perform(&mut self, id: OperationId, path: &Path, action: &Action) -> io::Result<Outcome> {
+    fn perform(&mut self, id: OperationId, name: &str, action: &Action) -> io::Result<Outcome> {
+        let path = &self.mount.join(name);
         let mut bytes = generate(id, action.size().unwrap_or(0));
         if path.starts_with(self.mount.join(PROGRAMS)) {
             bytes = program::that_prints(&bytes);
@@ -96,6 +97,10 @@ impl<'a> Caller<'a> {
                 let seen = (style == Appending::ReadingBack).then(|| read_again(&file));
                 self.finish(file, commit).and_then(|done| seen.unwrap_or(Ok(done)))
             }
+            Action::Draft { rest_ms, .. } => {
+                drafts::draft(self.mount, name, &bytes, Duration::from_millis(rest_ms))
+            }
+            Action::Publish { ref from, detours } => drafts::publish(self.mount, from, detours),
             Action::Claim { .. } => self.create_file(path, &bytes, Commit::Close),
             Action::Update { slot, size, lock, mapped, commit } => {
                 let update = Update { offset: slot * size, bytes: &bytes, lock, commit };

@@ -3,6 +3,7 @@
 //! The tree has one area for each node. Half of a node's changes go to its own area, so that
 //! leases settle; the rest, and most reads, go to areas drawn with a heavy skew, so that they move.
 
+mod drafts;
 mod logs;
 mod pace;
 mod races;

@@ -115,6 +115,13 @@ pub(crate) const CONTESTED: &str = "contested/";
 /// Under this directory, what is written to a file is wrapped in a program.
 pub(crate) const PROGRAMS: &str = "programs/";
 
+/// The files of [`Action::Draft`].
+pub(crate) const DRAFTS: &str = "drafts";
+/// A name in this directory says that the draft of that name has been written.
+pub(crate) const WRITTEN: &str = "written";
+/// The file that drafts replace.
+pub(crate) const PUBLISHED: &str = "published";
+
 /// A short run of system calls on one path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Action {
@@ -129,6 +136,16 @@ pub(crate) enum Action {
     Replace {
         size: u64,
         commit: Commit,
+    },
+    /// Creates and writes a file, says so, and rests before it closes it.
+    Draft {
+        size: u64,
+        rest_ms: u64,
+    },
+    /// Renames a draft over the path. If it `detours`, it first links that, and renames it to a free name.
+    Publish {
+        from: String,
+        detours: bool,
     },
     /// One `write` under `O_APPEND`.
     Append {
@@ -236,8 +253,8 @@ impl Action {
             | Self::Create { commit, .. }
             | Self::Remove { commit, .. }
             | Self::Move { commit, .. } => Some(commit),
-            Self::Nest { .. } | Self::Exchange => Some(Commit::Bare),
-            Self::Claim { .. } | Self::Insert => Some(Commit::Close),
+            Self::Nest { .. } | Self::Exchange | Self::Publish { .. } => Some(Commit::Bare),
+            Self::Claim { .. } | Self::Insert | Self::Draft { .. } => Some(Commit::Close),
             Self::BuildNest | Self::Probe => Some(Commit::Fsync),
             Self::Read(_) | Self::Stat(_) | Self::List | Self::Census | Self::Knock(_) => None,
             Self::Batch | Self::Mark(_) | Self::Mount(_) | Self::Unmount => None,
@@ -279,6 +296,7 @@ impl Action {
             | Self::Replace { size, .. }
             | Self::Append { size, .. }
             | Self::Claim { size }
+            | Self::Draft { size, .. }
             | Self::Rewrite { size, .. }
             | Self::Label { size, .. }
             | Self::Update { size, .. } => Some(size),

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use super::register::Register;
 use super::{Case, Promise, Verdict};
 use crate::history::content::{Origin, Stretch};
-use crate::history::{Action, Operation, OperationId, Outcome, SURVEYOR, Time, split};
+use crate::history::{Action, Operation, OperationId, Outcome, PUBLISHED, SURVEYOR, Time, split};
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     for operations in case.by_path.values() {
@@ -69,7 +69,10 @@ fn check_provenance(case: &Case, verdict: &mut Verdict, reader: &Operation) {
                 }
                 _ => at == offset,
             };
-            let this_file = write.path == reader.path || staged_by(&reader.path) == Some(id);
+            let this_file = write.path == reader.path
+                || staged_by(&reader.path) == Some(id)
+                || matches!(write.action, Action::Draft { .. })
+                    && (reader.path == PUBLISHED || reader.path.starts_with(&write.path));
             in_place && this_file && write.may_have_happened() && write.start <= reader.end
         })
     });

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::{Case, Promise, Verdict};
+use super::{Case, Promise, Verdict, unsaved};
 use crate::history::{Action, Manner, Operation, Outcome, SECOND, Subject, Time};
 
 /// How long a mount with `--rejoin` is given, free of faults, to confirm a change again.
@@ -10,7 +10,7 @@ const REJOINING: Time = 20 * SECOND;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     for operation in &case.history.operations {
-        if !case.timeline.excuses_failure(operation) {
+        if !case.timeline.excuses_failure(operation) && !unsaved::excuses_failure(case, operation) {
             if operation.action != Action::Read(Manner::Lingering)
                 && !case.history.is_run(operation)
             {

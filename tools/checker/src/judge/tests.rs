@@ -4,6 +4,7 @@ mod deferred;
 mod flags;
 mod logs;
 mod runs;
+mod unsaved;
 mod variety;
 
 use super::Promise::{self, *};

@@ -43,6 +43,16 @@ impl<'a> Timeline<'a> {
         self.faults.iter().any(|fault| fault.touches(from, until))
     }
 
+    /// Whether a fault that is aimed at the operation's own mount touches this interval.
+    pub(super) fn strikes_during(&self, operation: &Operation, from: Time, until: Time) -> bool {
+        let lifetime = &self.history.sessions[&operation.id.session()];
+        self.faults.iter().any(|fault| {
+            fault.nodes.contains(&operation.node())
+                && fault
+                    .touches(from.max(lifetime.mounted), until.min(lifetime.last_seen + RESUMING))
+        })
+    }
+
     /// Whether a change that was never synced could have been lost in this interval. A fault on
     /// any node counts, since the caller cannot know which mount held the change.
     pub(super) fn may_have_lost(&self, from: Time, until: Time) -> bool {

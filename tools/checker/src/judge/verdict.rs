@@ -23,6 +23,7 @@ pub(crate) enum Promise {
     Moves,
     Links,
     Permissions,
+    Published,
     Rejoins,
     Batches,
     RunsHold,
@@ -38,7 +39,7 @@ pub(crate) enum Promise {
     DamageReported,
 }
 
-const PROMISES: [(Promise, &str); 24] = [
+const PROMISES: [(Promise, &str); 25] = [
     (Promise::Durable, "1. What fsync or close confirmed survives crashes"),
     (Promise::Visible, "2. Confirmed changes are seen; renames are atomic"),
     (Promise::Intact, "3. No missing, foreign or torn bytes"),
@@ -50,6 +51,7 @@ const PROMISES: [(Promise, &str); 24] = [
     (Promise::Moves, "Moves of directories make no loop and lose nothing"),
     (Promise::Links, "Link counts are right"),
     (Promise::Permissions, "A new mode or owner holds on every mount"),
+    (Promise::Published, "No incomplete file replaces a saved one"),
     (Promise::Rejoins, "With --rejoin, a lapsed mount writes again"),
     (Promise::Batches, "tarn batch succeeds only once its work is durable"),
     (Promise::RunsHold, "A run tells of no close that can be lost"),

@@ -29,6 +29,17 @@ pub(super) const REPLACEMENTS: &[Strike] = &[
     Upgrade(Steward),
     Chain(&Cleanup, 500, &Replace(Steward)),
 ];
+/// Each way to lose unsaved writes, and a stall that only delays them.
+pub(super) const LOSSES: &[Strike] = &[
+    Kill(Any, Deleted),
+    Kill(Steward, Kept),
+    Kill(All, Deleted),
+    Replace(Any),
+    Replace(Steward),
+    Pause(Any, Daemon, 5),
+    Pause(Any, Daemon, 40),
+    Vanish(Any, 6),
+];
 pub(super) const DEATHS: &[Strike] = &[
     Kill(Any, Deleted),
     Kill(Any, Kept),
