@@ -17,6 +17,7 @@ mod history;
 mod holders;
 mod joins;
 mod limits;
+mod marks;
 mod neglect;
 mod newcomers;
 mod operations;

@@ -10,6 +10,9 @@ use crate::judge::debts::{Debts, Use};
 /// How long a live mount has to answer, by the fastest clock.
 const QUESTION: Duration = Duration::from_millis(4950);
 
+/// Word of a death is lost if whoever hears it is struck before the head has it.
+const WORD_OF_DEATH: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(super) struct Claims {
     /// The call is one that waits for a suspended writer, and a fault has kept that out of reach.
@@ -47,16 +50,26 @@ pub(super) fn claims(
 
 /// The mounts that a fault has kept others from hearing, or from finding dead, at any time after `since`.
 fn out_of_reach(history: &[Event], since: Duration) -> BTreeSet<ProcessId> {
-    let (mut struck, mut relieved) = (Vec::new(), BTreeSet::new());
+    let (mut struck, mut absent) = (Vec::new(), BTreeSet::new());
     for Event { at, process, fact } in history {
         match fact {
             Fact::Harmed => struck.push(*process),
             Fact::Relieved => {
                 struck.iter().position(|it| it == process).map(|it| struck.remove(it));
-                relieved.extend((*at > since).then_some(*process));
+                absent.extend((*at > since).then_some(*process));
+            }
+            Fact::Killed => {
+                let is_second_fault = |other: &Event| {
+                    other.process != *process
+                        && matches!(other.fact, Fact::Harmed | Fact::Relieved | Fact::Leaving)
+                        && other.at.abs_diff(*at) < WORD_OF_DEATH
+                };
+                let is_unheard =
+                    struck.iter().any(|it| it != process) || history.iter().any(is_second_fault);
+                absent.extend(is_unheard.then_some(*process));
             }
             _ => {}
         }
     }
-    relieved.into_iter().chain(struck).collect()
+    absent.into_iter().chain(struck).collect()
 }
