@@ -44,6 +44,8 @@ for part in "${parts[@]}"; do
             run 100000 --from 5000000 --threads "$(nproc)"
         cargo run --locked --profile simulation -p tarn-simulator -- \
             run 20000 --from 6000000 --threads "$(nproc)" --fast-log
+        cargo run --locked --profile simulation -p tarn-simulator -- \
+            run 20000 --from 7000000 --threads "$(nproc)" --drafts
         ;;
     random)
         seq 0 39 | isolate 60m xargs --max-procs $(($(nproc) / 4 + 1)) -I SEED \

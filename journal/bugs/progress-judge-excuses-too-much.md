@@ -18,4 +18,6 @@ My first try let a rewrite end the wait too, and failed seed 83107512: there a v
 
 **A third reader** found one excuse that is still too wide: `EIO` after 30 s passes though the writer has been back, or plainly dead, for up to 15 s.
 
+**With [the marks](../marks-of-unsaved-writes.md)** all those excuses went, and [the judge was written again](../judging-the-marks.md). A vanished mount's overwrite does refuse a grant, until a commit or a failed fsync, which settles what seed 73001968 asked.
+
 **Test.** `tools/simulator/src/judge/progress/tests.rs`.

@@ -238,4 +238,20 @@ without "fix for a stuck successor" names_a_stuck_successor \
     coordination 's/self.failures >= if candidates/false \&\& &/'
 without "a successor waits out long read leases" gives_no_stale_answer \
     coordination 's/read_lease.max(head.long_read_lease())/read_lease/'
+without "a write marks its file" unsaved_files_are_published \
+    fs 's/self.context.mark(file.ino, open.life(), reason).await?;/let _ = reason;/'
+without "the mark of a writer that has gone is a loss" unsaved_files_are_published \
+    fs 's/mark.is_lost || !(transaction.is_live/mark.is_lost || false \&\& !(transaction.is_live/'
+without "a rename waits for a suspended writer" unsaved_files_are_published \
+    fs 's/is_needed: marks/is_needed: false \&\& marks/'
+without "a free name minds no mark" unsaved_files_are_published \
+    fs 's/Self::Name => false/Self::Name => true/'
+without "a grant minds overwritten bytes" unsaved_files_are_published \
+    fs 's/Self::Grant => reason/Self::Grant => false \&\& reason/'
+without "a grant minds only those" unsaved_files_are_published \
+    fs 's/Self::Grant => reason/Self::Grant => true || reason/'
+without "a commit ends a loss" until_a_commit_or_an_fsync \
+    fs 's/=> mark.writer == own && is_still_lost()/=> true || mark.writer == own \&\& is_still_lost()/'
+without "fix for a rename that gains a target" saved_only_while_it_asks \
+    fs 's/asked.contains(&(ino, purpose))/asked.iter().any(|it| it.0 == ino)/'
 exit $missed
