@@ -21,6 +21,8 @@ use crate::{Fault, Plan, chronicle, workload};
 const REFUSED: Result<()> = Err(Errno(libc::EIO));
 /// Longer than a suspension takes, and well short of a lease.
 const BRIEF: Duration = Duration::from_secs(10);
+/// By then the steward has said that a stored batch is durable.
+const PUBLISHING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Change {
@@ -153,6 +155,7 @@ fn lose(seed: u64, change: Change, fate: Fate, remedy: Remedy) {
         other.call(Call::SetMode(ino, 0o777)).await.expect(&scene);
         rename(&other, "draft", "saved").await.expect(&scene);
         workload::sync(&other).await.expect(&scene);
+        sleep(PUBLISHING).await;
     }));
 }
 
