@@ -19,7 +19,7 @@ Patching had made more bugs than it mended, so these remove causes first, and th
 | Running it as a platform | [Replacing a daemon](replacing-a-daemon.md) | [Two releases on one volume](tagged-format.md), [the agent](agent.md) |
 | Looking after data | [History](history.md) | [Remembered encryption](remembered-encryption.md) |
 
-The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [other mounts' writes](register-of-unsaved-writes.md), [failed calls](failed-calls.md), [purges](checked-purges.md) and [leaving a fast log](leaving-a-fast-log.md), among others, and [have their costs](cost-of-correctness.md).
+The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [other mounts' writes](marks-of-unsaved-writes.md), [failed calls](failed-calls.md), [purges](checked-purges.md) and [leaving a fast log](leaving-a-fast-log.md), among others, and [have their costs](cost-of-correctness.md).
 
 ## Many writers, one tree
 

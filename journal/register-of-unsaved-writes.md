@@ -1,6 +1,6 @@
 # How does a mount learn of another's unsaved or lost writes?
 
-**From a register that the steward keeps in memory, and of which each mount has the part that it must heed.**
+**From a register that the steward keeps in memory, and of which each mount has the part that it must heed.** [A key in the index](marks-of-unsaved-writes.md) has since replaced it.
 
 ## The problem
 

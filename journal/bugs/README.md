@@ -11,7 +11,7 @@ These entries have the causes and exact conditions of [the known issues](../../d
 
 | Subject | Entries |
 | --- | --- |
-| Lost work | [`syncfs`](../syncfs.md), [direct reads into mappings](unseen-read-into-mapping-lost.md), [writes that other mounts miss](../register-of-unsaved-writes.md), [programs that outlive their writes](../programs-that-outlive-their-writes.md) |
+| Lost work | [`syncfs`](../syncfs.md), [direct reads into mappings](unseen-read-into-mapping-lost.md), [writes that other mounts miss](../marks-of-unsaved-writes.md#what-is-left), [programs that outlive their writes](../programs-that-outlive-their-writes.md) |
 | Wrong answers | [zeros from `sendfile`](chmod-zeros-the-last-page.md), [switched appends](switched-append-shows-the-wrong-record.md), [a new watch](../limbo.md#what-is-left), [SQLite's error](sqlite-calls-an-intact-database-corrupt.md), [git's hook](../fsmonitor.md#what-we-built), [`EINTR` in a run](../run-network.md#can-calls-that-never-wait-go-unstopped), [two that were not traced](../hunt-through-the-fixes.md) |
 | Waits after a fault | [three rare stalls in the simulator](five-seeds-in-32000.md), [healthy mounts that are blamed](healthy-mount-is-blamed.md) |
 | Unmounting | [rival commands](rival-umounts-remove-the-mount-beneath.md), [plain `umount`](plain-umount-race-removes-the-mount-beneath.md), [a frozen command](resumed-umount-removes-a-later-mount.md) |

@@ -12,6 +12,6 @@
 
 **Cost.** None without a loss. After one, each rename of a directory reads the attributes of every inode with an unreported loss, and of those files' ancestors. That was not measured.
 
-**Tests.** `directorys-rename-publishes-a-file-that-a-kill-has-emptied` and `lost-write-holds-back-only-the-directories-above-it`.
+**Tests.** `directorys-rename-publishes-a-file-that-a-kill-has-emptied` and a second that is now `lost-write-holds-back-no-directory`.
 
 **Since withdrawn**, with its test, when [marks](../marks-of-unsaved-writes.md) replaced the register.

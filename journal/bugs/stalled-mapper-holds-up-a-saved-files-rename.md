@@ -8,4 +8,6 @@
 
 **Still open.** Commit ed0cdb3d looked at the mappings of the process that faults, and did not wait for those that were read-only. This case held, but [stores after an `mprotect` were lost](stores-after-an-mprotect-are-published-as-zeros.md), so that was undone.
 
-**Test.** `stalled-mapper-holds-up-a-saved-files-rename`, which is expected to fail.
+**Test.** `stalled-mapper-holds-up-a-saved-files-rename`.
+
+**Since fixed** by [the marks](../marks-of-unsaved-writes.md).

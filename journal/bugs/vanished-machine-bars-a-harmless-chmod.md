@@ -18,4 +18,6 @@
 - It would not mend those. Their mounts all keep the file mapped through an `O_RDWR` descriptor, and so [could have overwritten any byte](stalled-mapper-holds-up-a-saved-files-rename.md) unknown to their daemons. Beside a mount that was paused for 10 s and had only used `sendfile`, a `chmod` took 10.1 s if that descriptor was `O_RDWR`, and 1.6 s if it was read-only.
 - By reading, it would leak. A mount that is entered as only adding can be cut off, and [then overwrite the secret](write-behind-a-cut-is-published-empty.md). Today its entry bars that grant.
 
-**Test.** `vanished-machine-bars-a-harmless-chmod`, which is expected to fail.
+**Test.** `vanished-machine-bars-a-harmless-chmod`.
+
+**Since fixed** by [the marks](../marks-of-unsaved-writes.md).

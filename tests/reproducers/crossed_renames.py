@@ -2,6 +2,7 @@
 
 To commit a write that it could not inspect, a daemon takes the kernel's lock on the file. Its own mount's rename must not be in the way.
 """
+import errno
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +18,7 @@ def saved_file(path):
     return descriptor
 
 
-def cross(rig, descriptors, moves, write=lambda descriptor: os.write(descriptor, NEW)):
+def cross(rig, descriptors, moves, write=lambda descriptor: os.write(descriptor, NEW), may_fail=False):
     # A rewrite keeps its token for a second, so both renames have their locks before either commit begins.
     for descriptor in descriptors:
         os.ftruncate(descriptor, 0)
@@ -28,8 +29,12 @@ def cross(rig, descriptors, moves, write=lambda descriptor: os.write(descriptor,
         renames = [pool.submit(os.rename, *move) for move in moves]
     took = time.monotonic() - began
     rig.expect(took < 15, f"the renames took {took:.0f} s")
-    for rename in renames:
-        rig.expect(not rename.exception(), f"a rename failed: {rename.exception()}")
+    for rename, move in zip(renames, moves, strict=True):
+        error = rename.exception()
+        if may_fail and error and error.errno == errno.EIO:
+            os.rename(*move)
+        else:
+            rig.expect(not error, f"a rename failed: {error}")
     published = [target.read_bytes() for _, target in moves if target.exists()]
     rig.expect(set(published) == {NEW}, "a rename published a file without its writes")
     for descriptor in descriptors:

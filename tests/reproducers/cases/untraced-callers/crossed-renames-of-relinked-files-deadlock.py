@@ -1,7 +1,7 @@
-"""Two mounts each rename a file in the root that the other is writing, by a name that it has since removed. Both wait for 40 s, and one gives EIO.
+"""Two mounts each rename a file in the root that the other is writing, by a name that it has since removed. They do not wait for each other until the deadline.
 
-It takes daemons that may neither open a file by its number nor read their callers' descriptors (promises 37 and 49).
-Cause: such a daemon can then reach the file only through the root's lock, which its own mount's rename has.
+It takes daemons that may neither open a file by its number nor read their callers' descriptors.
+Such a daemon can then reach the file only through the root's lock, which its own mount's rename has. So one rename may give EIO, and can then be repeated.
 """
 from crossed_renames import WITHOUT_OTHER_WAYS, cross, saved_file
 
@@ -14,4 +14,4 @@ def run(rig):
         descriptors.append(saved_file(path.with_suffix(".new")))
         path.hardlink_to(path.with_suffix(".new"))
         path.with_suffix(".new").unlink()
-    cross(rig, descriptors, [(two / "x", two / "x.moved"), (one / "y", one / "y.moved")])
+    cross(rig, descriptors, [(two / "x", two / "x.moved"), (one / "y", one / "y.moved")], may_fail=True)

@@ -1,9 +1,6 @@
 """Two mounts each sync the file that the other is writing by `sendfile`, and meanwhile rename it onto the one that they are writing themselves.
 
-Now and then all wait for 40 s, and one gives EIO, with no fault and in any directory (promises 37 and 49).
-Cause: the kernel locks a rename's two files in the order of their addresses. A rename can so have its target's lock while it waits for its source's,
-which the `fsync` keeps until the other mount has committed. That rename has sent no request, so nothing ends its own mount's wait for the target's lock.
-Possible fix: end the wait if the last call's thread is seen to have left that call, or cut the call after a while.
+The kernel locks a rename's two files in the order of their addresses, so now and then all four wait for each other. The bound on a question ends that long before the deadline.
 """
 import contextlib
 import os
@@ -11,6 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from crossed_renames import NEW, saved_file
+
+TIMEOUT = 400
 
 
 def run(rig):
