@@ -321,6 +321,8 @@ impl Handles {
             }
             return Err(errno);
         }
+        // The file may have been made and not written.
+        self.context.update_marks(open.file.ino).await?;
         let mut has_loss = false;
         if !open.is_directory {
             let collected = Box::pin(self.commits.collect_for_sync(&open)).await;

@@ -265,7 +265,7 @@ impl Filesystem {
             }
         }
         // An abandoned rewrite keeps its mark, so that no other mount puts the file in place as it is.
-        self.context.update_all_marks().await;
+        self.context.update_marks_for_good().await;
         self.context.mount.leave().await?;
         // Whatever kept one file from being committed, the caller asked about none of them.
         committed.map_err(|_| Errno(libc::EIO))

@@ -81,8 +81,14 @@ impl Context {
         self.update_marks_keeping(ino, is_mapped).await
     }
 
-    /// The same for every file, on a mount whose kernel has no pages left.
+    /// The same for every file, as far as that can be done now.
     pub(crate) async fn update_all_marks(&self) {
+        let update = |ino| async move { _ = self.update_marks(ino).await };
+        stream::iter(self.open.marks.files()).for_each_concurrent(UPDATES_MAX, update).await;
+    }
+
+    /// The same on a mount whose kernel has no pages left.
+    pub(crate) async fn update_marks_for_good(&self) {
         let update = |ino| async move { _ = self.update_marks_keeping(ino, || false).await };
         stream::iter(self.open.marks.files()).for_each_concurrent(UPDATES_MAX, update).await;
     }

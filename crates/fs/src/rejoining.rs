@@ -36,7 +36,9 @@ impl Rejoining {
             return Ok(confirmed.map(|()| false)?);
         }
         mount.await_revival(false).await?;
+        // Its programs may now tell other mounts to go on, so those must know first.
         self.context.update_losses();
+        self.context.update_all_marks().await;
         Ok(true)
     }
 

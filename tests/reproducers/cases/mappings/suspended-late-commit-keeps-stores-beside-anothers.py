@@ -5,6 +5,7 @@ The other's commit holds the whole page, so the late commit must neither give wa
 import ctypes
 import mmap
 import os
+import threading
 
 from late_mappings import libc
 
@@ -22,11 +23,13 @@ def run(rig):
     # Unmapping any part has the stores written back, so the last unmapping does not wait for the daemon.
     libc.munmap(ctypes.c_void_p(pages.value + PAGE), PAGE)
     rig.pause("a")
+    resuming = threading.Timer(8, rig.resume, ["a"])  # The other's sync waits for it.
+    resuming.start()
     libc.munmap(pages, PAGE)
     with open(b / "file", "r+b") as file, mmap.mmap(file.fileno(), PAGE) as other:
         other[1:2] = b"b"
-        other.flush()
-    rig.resume("a")
+        os.fsync(file.fileno())
+    resuming.join()
     (a / "stamp").write_text("done")
     found = (b / "file").read_bytes()[:3]
     rig.expect(found == b"abo", f"the file begins with {found}")

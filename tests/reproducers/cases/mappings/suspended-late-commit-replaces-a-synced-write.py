@@ -1,5 +1,6 @@
 """If a mount stalls just as a closed file is unmapped, another reads the stores, and what it writes and syncs stays. The control does not stall."""
 import os
+import threading
 
 from late_mappings import SIZE, first_byte, store
 
@@ -10,14 +11,16 @@ def run(rig):
     for name in "control", "stalled":
         (a / name).write_bytes(b"o" * SIZE)
         unmap = store(a / name)
+        resuming = threading.Timer(8 if name == "stalled" else 0, rig.resume, ["a"])  # The other's fsync waits for it.
         if name == "stalled":
             rig.pause("a")
+        resuming.start()
         unmap()
         is_fresh = first_byte(b / name) == b"n"
         with open(b / name, "r+b", 0) as file:
             file.write(b"w")
             os.fsync(file.fileno())
-        rig.resume("a")
+        resuming.join()
         (a / "stamp").write_text("done")
         is_kept = first_byte(b / name) == b"w"
         assert name != "control" or (is_fresh and is_kept), "the control failed"
