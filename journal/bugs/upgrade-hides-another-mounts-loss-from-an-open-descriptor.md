@@ -11,3 +11,5 @@
 **Cost.** An entry in the estate for each file that has lost writes elsewhere, up to 65,536.
 
 **Test.** `upgrade-hides-another-mounts-loss-from-an-open-descriptor`.
+
+**Since withdrawn**, with its test, when [marks](../marks-of-unsaved-writes.md) replaced the register.

@@ -169,7 +169,9 @@ impl Commits {
             !staged.is_empty() && transaction.has_lapsed_since(staged.life)
         });
         require(!is_doomed || purpose != Purpose::Replace, libc::EIO)?;
-        self.context.require_no_loss(transaction, ino, purpose)
+        // Pages that have been refused say why.
+        (self.context.require_no_loss(transaction, ino, purpose))
+            .or_else(|errno| self.context.open.require_complete(ino).and(Err(errno)))
     }
 
     /// The same for a call that commits `file` first, which would end the loss. Only a rewrite makes up for one.
