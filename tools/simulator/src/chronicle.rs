@@ -183,7 +183,13 @@ impl Chronicle {
         {
             let at = self.history.len();
             // A write that has given up waiting goes by what its mount knew when it began.
-            let looked_at = if self.now() - began.1 < Writes::PATIENCE { at } else { began.0 };
+            let is_blind = self.now() - began.1 >= Writes::PATIENCE;
+            // One that marks its file has looked before that, and may have lost its token since.
+            let has_marked = self.history[began.0..].iter().any(|it| {
+                it.process == process
+                    && matches!(it.fact, Fact::Marked(Call::Stage(marked, _), _) if marked == *ino)
+            });
+            let looked_at = if is_blind || has_marked { began.0 } else { at };
             let staged = Staged { edit: edit.clone(), maker: process, at, looked_at };
             self.staged.entry((process, *ino)).or_default().push(staged);
         }

@@ -62,6 +62,8 @@ pub(super) struct Debts<'a> {
     pub(super) certain: Vec<Debt>,
     /// The files whose last mark by this mount is lost too, as when its keeper died with it.
     unmarked: BTreeSet<(ProcessId, Ino)>,
+    /// The commits that had returned and are lost, of files that nobody has committed to since.
+    lost_commits: Vec<(ProcessId, Ino)>,
     owners: BTreeMap<WriterId, ProcessId>,
     sealed: BTreeSet<ProcessId>,
     disturbed_at: Duration,
@@ -69,7 +71,8 @@ pub(super) struct Debts<'a> {
 
 impl<'a> Debts<'a> {
     pub(super) fn new(chronicle: &'a Chronicle) -> Self {
-        let (possible, certain, unmarked, owners, sealed, disturbed_at) = Default::default();
+        let (possible, certain, unmarked, lost_commits, owners, sealed, disturbed_at) =
+            Default::default();
         let (position, tree) = (0, Reference::new());
         Self {
             chronicle,
@@ -78,6 +81,7 @@ impl<'a> Debts<'a> {
             possible,
             certain,
             unmarked,
+            lost_commits,
             owners,
             sealed,
             disturbed_at,
@@ -96,6 +100,7 @@ impl<'a> Debts<'a> {
             Fact::Joined(writer) => _ = self.owners.insert(*writer, process),
             Fact::Sealing(writer) => self.sealed.extend(self.owners.get(writer)),
             Fact::Resumed => _ = self.sealed.remove(&process),
+            Fact::Revived => self.admit_lost_commits(process),
             Fact::Marked(call, batch) => {
                 self.note_marking(process, call, self.chronicle.survives(*batch))
             }
@@ -171,10 +176,19 @@ impl<'a> Debts<'a> {
                 let debt = self.reason_of(ino, edit).map(|it| self.debt(process, ino, it));
                 self.certain.extend(debt);
             }
-            (&Call::Refuse(ino, _), _) => (self.debts_of(process).filter(|it| it.ino == ino))
-                .for_each(|debt| (debt.is_lost, debt.is_admitted) = (true, true)),
+            (&Call::Refuse(ino, ref edits), _) => {
+                // Appends have had no mark, and get one now.
+                let has_appends = edits.iter().any(|it| it.edit.is_append());
+                self.possible
+                    .extend(has_appends.then(|| self.debt(process, ino, Reason::Extended)));
+                (self.debts_of(process).filter(|it| it.ino == ino))
+                    .for_each(|debt| (debt.is_lost, debt.is_admitted) = (true, true));
+            }
             (&Call::Commit(ino, ref edits), _) if survives => {
                 self.note_commit(process, ino, edits, at)
+            }
+            (&Call::Commit(ino, _), _) if returned.ended.is_some() => {
+                self.lost_commits.push((process, ino))
             }
             _ => {}
         }
@@ -186,11 +200,22 @@ impl<'a> Debts<'a> {
 
     fn note_commit(&mut self, process: ProcessId, ino: Ino, edits: &[Staged], at: Duration) {
         let empties = edits.iter().any(|it| matches!(it.edit, Edit::Truncate(0)));
+        self.lost_commits.retain(|(_, file)| *file != ino);
         let is_known = at - self.disturbed_at > NEWS_MAX;
         let is_paid = |debt: &Debt| debt.ino == ino && debt.debtor == process && !debt.is_lost;
         self.possible.retain(|debt| !is_paid(debt));
         self.certain.retain(|debt| !(is_paid(debt) || empties && debt.ino == ino));
         self.end_losses(ino, |debt| debt.is_lost && (empties || is_known));
+    }
+
+    /// A mount that writes again marks the files whose commits its lapse has taken.
+    fn admit_lost_commits(&mut self, process: ProcessId) {
+        for (_, ino) in Vec::from_iter(self.lost_commits.extract_if(.., |it| it.0 == process)) {
+            let reason =
+                if self.tree.size(ino) > 0 { Reason::Overwritten } else { Reason::Extended };
+            let debt = self.debt(process, ino, reason);
+            self.possible.push(Debt { is_lost: true, is_admitted: true, ..debt });
+        }
     }
 
     /// Any loss of `ino` may have ended, and those that pass `is_sure` have.

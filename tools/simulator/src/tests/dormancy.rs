@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, Timing};
+use tarn_fs::{Errno, RenameMode, Timing};
 use tarn_volume::{Uncheckpointed, destroy, move_log};
 use tokio::time::{Instant, sleep};
 
@@ -127,11 +127,12 @@ fn a_mount_that_has_lost_the_store_in_its_sleep_works_through_its_last_steward()
 }
 
 #[test]
-fn a_loss_that_only_a_sleeper_knows_of_outlasts_its_steward() {
+fn a_loss_outlasts_its_steward_while_the_other_mounts_sleep() {
     for (seed, dies) in (0..4).zip([false, true].into_iter().cycle()) {
         assert_sound(&simulate(&Plan::calm(), seed, async |world| {
             let clients = mounts(world, 3).await;
             let [steward, loser] = [0, 1].map(|it| world.node(clients[it].process.id).unwrap());
+            make_file(&clients[1], "saved").await;
             let file = make_file(&clients[1], "file").await;
             let lapse = world.inflict(&loser, Fault::Pause, Duration::from_secs(40));
             clients[1].edit(file, vec![Edit::Truncate(5)], lapse, Finish::Close).await.unwrap_err();
@@ -144,8 +145,8 @@ fn a_loss_that_only_a_sleeper_knows_of_outlasts_its_steward() {
             } else {
                 world.leave(&steward).await;
             }
-            let link = mount(world).await.call(Call::Link(file, root("link"))).await;
-            assert_eq!(link.err(), Some(Errno(libc::EIO)));
+            let rename = Call::Rename(root("file"), root("saved"), RenameMode::Replace);
+            assert_eq!(mount(world).await.call(rename).await, Err(Errno(libc::EIO)));
         }));
     }
 }

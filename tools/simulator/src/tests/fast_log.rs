@@ -270,7 +270,8 @@ fn a_stall_does_not_keep_an_emptied_logs_commits_from_their_checkpoint() {
             let stall = world.inflict(&node, Fault::Pause, Duration::from_secs(8));
             assert!(!join(stall, denies(&clients[1 - first], first as u64)).await.1);
             sleep(Duration::from_secs(20)).await;
-            is_saved = world.head().await.members.iter().all(|it| it.checkpointed_sequence >= 2);
+            is_saved =
+                world.head().await.members.iter().all(|it| it.checkpointed_sequence >= SAVED);
         });
         assert!(is_saved, "{}seed {seed}", outcome.transcript());
     }
@@ -280,6 +281,9 @@ async fn save_file(client: &Client, name: &str) {
     let (ino, edits) = (make_file(client, name).await, vec![Edit::Append(Data("entry".into()))]);
     client.edit(ino, edits, async {}, Finish::Close).await.unwrap();
 }
+
+/// The batch that has the bytes of a mount's first [`save_file`], after one that makes the file and one that marks it.
+const SAVED: u64 = 3;
 
 /// The last mount dies with the log, and the steward stalls. What the others have saved after that mount's last
 /// commit may depend on it, and so must stay out of the index.
@@ -302,7 +306,7 @@ fn a_recovery_that_cannot_end_checkpoints_only_what_needs_no_unread_lane() {
             let _ = join(stall, timeout(Duration::from_secs(30), denies(other, 0))).await;
             sleep(Duration::from_secs(20)).await;
             let members = world.head().await.members;
-            sequences.extend(members.iter().map(|it| it.checkpointed_sequence >= 2));
+            sequences.extend(members.iter().map(|it| it.checkpointed_sequence >= SAVED));
         });
         let expected = [!has_written, !has_written, false];
         assert_eq!(sequences, expected, "{}seed {seed}", outcome.transcript());
@@ -327,7 +331,8 @@ fn a_checkpoint_stops_short_of_bytes_that_went_with_the_log() {
             }
             sleep(Duration::from_secs(30)).await;
             let head = world.head().await;
-            let saved = Vec::from_iter(head.members.iter().map(|it| it.checkpointed_sequence >= 2));
+            let saved =
+                Vec::from_iter(head.members.iter().map(|it| it.checkpointed_sequence >= SAVED));
             found = Some((saved, head.stranded.len()));
         });
         assert_eq!(found, Some((vec![true, !dies], 0)), "{}seed {seed}", outcome.transcript());

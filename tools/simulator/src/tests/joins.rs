@@ -166,7 +166,8 @@ fn a_join_keeps_no_secret_whose_key_it_was_giving_back() {
         };
         join(cast.expect(&cast.reader, 1), breaking).await;
     };
-    play(script, logs("offers=2"));
+    // The mode, the mark and the commit.
+    play(script, logs("offers=3"));
 }
 
 /// The writer's batch is durable in the dead steward's lane, and it comes last with it.
