@@ -244,11 +244,11 @@ without "the mark of a writer that has gone is a loss" unsaved_files_are_publish
     fs 's/mark.is_lost || !(transaction.is_live/mark.is_lost || false \&\& !(transaction.is_live/'
 without "a rename waits for a suspended writer" unsaved_files_are_published \
     fs 's/is_needed: marks/is_needed: false \&\& marks/'
-without "a free name minds no mark" unsaved_files_are_published \
+without "a free name minds no mark" until_a_commit_or_an_fsync \
     fs 's/Self::Name => false/Self::Name => true/'
 without "a grant minds overwritten bytes" unsaved_files_are_published \
     fs 's/Self::Grant => reason/Self::Grant => false \&\& reason/'
-without "a grant minds only those" unsaved_files_are_published \
+without "a grant minds only those" until_a_commit_or_an_fsync \
     fs 's/Self::Grant => reason/Self::Grant => true || reason/'
 without "a commit ends a loss" until_a_commit_or_an_fsync \
     fs 's/=> mark.writer == own && is_still_lost()/=> true || mark.writer == own \&\& is_still_lost()/'

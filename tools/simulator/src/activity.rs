@@ -3,6 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
+/// What a program logs once it has written a [draft](Activity::Draft).
+pub(crate) const DRAFTED: &str = "leaving a draft unsaved";
+
 /// What the programs of a run do.
 #[derive(Clone, Debug)]
 pub struct Workload {

@@ -110,7 +110,7 @@ fn main() -> ExitCode {
 
 fn plan_of(seed: u64, Variant { fast_log, contested, sleepy, drafts }: Variant) -> Plan {
     let plan = if fast_log { Plan::with_fast_log_from_seed(seed) } else { Plan::from_seed(seed) };
-    let plan = if drafts { plan.with_drafts() } else { plan };
+    let plan = if drafts { plan.with_drafts_from_seed(seed) } else { plan };
     let plan = if sleepy { plan.with_sleep_from_seed(seed) } else { plan };
     if contested { plan.with_one_contested_file() } else { plan }
 }

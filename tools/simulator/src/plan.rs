@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tarn_format::Quota;
 
-use crate::activity::{Activity, Workload};
+use crate::activity::{Activity, DRAFTED, Workload};
 use crate::dice::Dice;
 use crate::fault::{Fault, Side, Strike, Target};
 use crate::machine::network::CutKind;
@@ -207,9 +207,17 @@ impl Plan {
     }
 
     /// Has the programs leave files unsaved for long, while others rename, link, sync and grant access to them.
+    /// One more fault lies in wait for such a file.
     #[must_use]
-    pub fn with_drafts(mut self) -> Self {
+    pub fn with_drafts_from_seed(mut self, seed: u64) -> Self {
         use Activity::*;
+        let dice = Dice::new(seed.rotate_left(8));
+        self.strikes.push(Strike {
+            at: dice.millis(0, 3000),
+            target: Target::Logging(DRAFTED),
+            fault: dice.pick(&[Fault::Kill, Fault::Kill, Fault::PowerLoss, Fault::Pause]),
+            duration: dice.millis(0, dice.pick(&[3000, 10_000, 45_000])),
+        });
         let writing = [Draft, Draft, Draft, Jumble, Append, Unlink, Directory];
         let publishing =
             [Rename, Rename, Rename, SetMode, SetMode, Link, SyncFile, MoveDirectory, Read];

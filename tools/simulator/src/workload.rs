@@ -8,7 +8,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, RenameMode, Result};
 use tokio::time::sleep;
 
-use crate::activity::{Activity, Workload};
+use crate::activity::{Activity, DRAFTED, Workload};
 use crate::chronicle;
 use crate::client::{Client, Finish};
 use crate::dice::Dice;
@@ -175,7 +175,10 @@ impl Program {
     async fn draft(&self, name: Name) -> Result<()> {
         let (client, job, dice) = (&self.client, &self.job, &self.job.dice);
         let first = dice.pick(&[Edit::Write(0, job.data()), Edit::Append(job.data())]);
-        let dawdling = sleep(dice.millis(0, dice.pick(&[50, 1500, 5000])));
+        let dawdling = async {
+            chronicle::within(client.process.id, || tracing::info!("{DRAFTED}"));
+            sleep(dice.millis(0, dice.pick(&[50, 1500, 5000]))).await;
+        };
         match client.find(Call::Lookup(name.clone())).await {
             Err(Errno(libc::ENOENT)) => {
                 client.edit_new(name, vec![first], dawdling, self.finish()).await

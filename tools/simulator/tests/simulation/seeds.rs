@@ -21,7 +21,7 @@ fn random_plans_keep_every_promise_while_mounts_sleep() {
 
 #[test]
 fn random_plans_keep_every_promise_while_unsaved_files_are_published() {
-    check_seeds(SEEDS / 2, |seed| Plan::from_seed(seed).with_drafts(), " --drafts");
+    check_seeds(SEEDS / 2, |seed| Plan::from_seed(seed).with_drafts_from_seed(seed), " --drafts");
 }
 
 /// Every run ends with a compaction, which compares the count with the files.

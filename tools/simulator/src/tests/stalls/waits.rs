@@ -101,7 +101,11 @@ fn waiters_for_one_key_are_served_in_turn() {
         // Most calls that wait at all wait for one round of the queue.
         let waits = outcome.waits(|_| true);
         let (round, longest) = (waits[waits.len() * 9 / 10], waits[waits.len() - 1]);
-        assert!(longest < 4 * round, "seed {seed}: {longest:?} against {round:?}");
+        assert!(
+            longest < 4 * round,
+            "{}seed {seed}: {longest:?} against {round:?}",
+            outcome.transcript()
+        );
     }
 }
 
