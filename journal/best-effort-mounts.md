@@ -46,4 +46,4 @@ and all 1,200 mounts got a device (`MOUNTS=400`, `many-mounts-race-for-loop-devi
 
 We took a loop device to be enough for `syncfs`, since both kernels that the tests have run on pass it on.
 
-**Tests.** `mount-that-cannot-inspect-or-sync-is-refused` and `hidden-caller-may-only-read`. No test has Yama's scope 3.
+**Tests.** `mount-that-cannot-inspect-or-sync-is-refused` and `hidden-caller-may-only-read`. The first poses as an older kernel by changing its offer. No test has a real one, or Yama's scope 3.

@@ -13,13 +13,14 @@ So it waits for the store by default, and not in a run or a batch. A large write
 | --- | --- |
 | The writer is not the opener | So it is for every shell's child. And releases with `directfs` open in the sandbox itself. |
 | The thread's name | `exe` in Debian's release, and `gvisor_sentry` in later ones. |
-| **The first argument**, `runsc-gofer` or `runsc-sandbox` | Chosen. It is the same in the oldest and the newest source that we read, and needs no right to trace. Only an opener with a seccomp filter and several threads is asked. |
+| **The first argument**, `runsc-gofer` or `runsc-sandbox` | Chosen. Old and new releases have the same, and it needs no right to trace. Only an opener with a seccomp filter and several threads is asked. |
 | Tell users to pass `--dcache=0` | It passes closes on, but a default must be safe. |
 
 We first meant to treat such a write as one through a ring's direct descriptor. But that is an `fsync`, which waits for the store even in a run, and gives a large write a short count.
 
-**Cost.** Outside a run each write takes a PUT. Other mounts can see half a rewrite, and a crash can leave one. Every open for writing reads `/proc` once more.
+**Cost.** Outside a run each write takes a PUT. Two git commits of 30 new files and a SQLite transaction took 12.1 s, and 4.3 s in a run (once each, a debug build on a busy machine, a store of 20 to 80 ms).
+Other mounts can see half a rewrite, and a crash can leave one. Every open for writing reads `/proc` once more.
 
 **What is left.** Locks, watches and `O_APPEND` are gVisor's own work, and never reach the kernel. Stores to a mapping that stays are not saved by a close. Only Debian's release of December 2022 was run, which has no `directfs`.
 
-**Tests.** `close-in-gvisor-saves-nothing` and `write-in-gvisor-is-saved-as-a-close-is`.
+**Tests.** `close-in-gvisor-saves-nothing`, `write-in-gvisor-is-saved-as-a-close-is` and `writes-in-gvisor-outlast-faults`.

@@ -8,6 +8,19 @@ import time
 
 from rig import WITHOUT_BREAKPOINTS
 
+OLDER_KERNEL = r"""
+#include <linux/fuse.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+/* Has the kernel offer the protocol of Linux 6.17. */
+ssize_t read(int file, void *buffer, size_t room) {
+    struct { struct fuse_in_header header; struct fuse_init_in offer; } *request = buffer;
+    ssize_t length = syscall(SYS_read, file, buffer, room);
+    if (length > 48 && request->header.len == length && request->header.opcode == FUSE_INIT) request->offer.minor = 44;
+    return length;
+}
+"""
+
 
 def run(rig):
     rig.start(latency="5")
@@ -28,6 +41,7 @@ def run(rig):
         "/proc is not": rig.container(),
         "perf_event_open": refusing("perf_event_open", "ptrace"),
         "loop device": ["setpriv", "--bounding-set=-mknod"],
+        "before Linux 6.18": ["env", f"LD_PRELOAD={rig.compile(OLDER_KERNEL, '-shared', '-fPIC')}"],
     }.items():
         prefix = (*rig.host("point"), *prefix)
         done = rig.tarn("mount", rig.url, point, *common, prefix=prefix)
