@@ -6,7 +6,7 @@ import time
 
 def start(rig, **options):
     """Returns the log's endpoint."""
-    log = rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log", "--latency-ms", "2-5")
+    log = rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log", "--latency-ms", "2-5", *options.get("store_flags", ()))
     rig.start("--log", "s3://l/v", **options)
     return log
 

@@ -1,6 +1,10 @@
 """A PUT with a secret in it, which is held up on its way until after a purge."""
 import os
+import subprocess
 import threading
+
+# Flags for a store at which a purge waits 14 s for unanswered requests, and not half an hour.
+BRIEF_SIGNATURES = ("--signature-seconds", "5")
 
 
 class LatePut:
@@ -24,6 +28,20 @@ class LatePut:
         pieces = [self.secret[at:at + 64] for at in range(0, len(self.secret), 1 << 19)]
         stored = [path for name in ("store", "log") for path in (self.rig.home / name).rglob("*.o")]
         return [str(path.relative_to(self.rig.home)) for path in stored if any(piece in path.read_bytes() for piece in pieces)]
+
+    def land_during_purge(self):
+        """It lands while a purge waits for it, and that purge removes it."""
+        rig = self.rig
+        assert self.held.is_set(), "no PUT was held up"
+        purge = subprocess.Popen([rig.binary, "history", rig.url, "--purge", "--yes"], env=rig.env, stderr=subprocess.PIPE, text=True)
+        has_waited = any(line.startswith("Waiting") for line in purge.stderr)
+        self.released.set()
+        assert self.landed.wait(10)
+        rig.expect(has_waited, "the purge did not say that it waits")
+        assert self.holders(), "the PUT stored nothing"
+        rig.expect(purge.wait() == 0, f"the purge failed: {purge.stderr.read()}")
+        rig.expect(not self.holders(), f"after a purge, the secret is in {self.holders()}")
+        rig.tarn("fsck", rig.url, "--data", check=True)
 
     def check_purge(self):
         """It lands after a purge, another mount and a cleanup, and stores nothing."""

@@ -25,6 +25,9 @@ pub enum MountError {
     /// The volume's fast log cannot be reached, or has been emptied.
     #[error(transparent)]
     Log(StoreError),
+    /// It does not enforce conditions, or an object could not be read.
+    #[error(transparent)]
+    Store(StoreError),
     /// It is a fork, and what it has inherited is out of reach.
     #[error(transparent)]
     Ancestor(#[from] LostAncestor),
@@ -62,6 +65,14 @@ pub enum MountError {
 }
 
 impl MountError {
+    /// Why the store could not be found to enforce conditions.
+    pub(crate) fn of_probe(error: StoreError) -> Self {
+        match error {
+            StoreError::Refused(why) => Self::HeadUnwritable(why),
+            error => Self::Store(error),
+        }
+    }
+
     /// Whether waiting is unlikely to help.
     pub(crate) fn is_lasting(&self) -> bool {
         self.is_final() || matches!(self, Self::NoVolume | Self::Full | Self::OtherProtocol(_))

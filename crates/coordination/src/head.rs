@@ -8,7 +8,9 @@ use tarn_host::Moment;
 use tarn_store::{Condition, Copies, Object, RequestError, Version};
 use tokio::time::{sleep, timeout};
 
-use crate::timing::{COMPLAINT, EXCHANGE, FIRST_CONTACT, FIRST_SILENCE, GRACE, MOMENT, TRIP, TURN};
+use crate::timing::{
+    COMPLAINT, EXCHANGE, FIRST_CONTACT, FIRST_SILENCE, GRACE, HICCUP, LEASE, MOMENT, TRIP, TURN,
+};
 use crate::{MountError, Setup};
 
 /// A request for the head that takes this long is sent again, since the read lease is running out.
@@ -160,6 +162,13 @@ pub(crate) async fn swap(
     precedence: Precedence,
 ) -> Swap {
     let Setup { host, store, .. } = setup;
+    // Nothing is known of an earlier release's PUTs.
+    if next.level.is_outdated() {
+        next.unanswered_at = Some(store.clock());
+    }
+    if next.steward.is_none() {
+        store.await_answers(HICCUP).await;
+    }
     next.level = next.raised_level();
     next.revision += 1;
     next.nonce = host.random();
@@ -167,7 +176,9 @@ pub(crate) async fn swap(
     next.kinship.get_or_insert_default().has_pins = true;
     // A volume that names no encryption comes to name the first that it is mounted with.
     next.encryption = next.encryption.or(store.chosen_encryption());
-    tarn_upkeep::begin_history(&mut next, host);
+    tarn_upkeep::begin_history(&mut next, store);
+    store.enter_findings(&mut next);
+    store.enter_term(&mut next);
     let body = next.encode();
     if let Err(error) = Head::decode(&body) {
         return Swap::Refused(format!("the new head was not sent, since {error}"));
@@ -257,6 +268,7 @@ pub(crate) async fn swap(
             },
             () = sleep(look_at.unwrap_or(write_at).min(write_at) - now) => continue,
         };
+        store.lease().extend(sent + LEASE);
         return Swap::Won { current: Box::new(Versioned { head: next, version: landed }), sent };
     }
 }

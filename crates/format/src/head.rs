@@ -12,13 +12,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchId, Damaged, Encryption, Epoch, FastLog, ForkId, History, Identity, KeyRange, Kinship,
-    Level, Levels, Manifest, ObjectId, Origin, Phase, Seat, StandIn, VolumeId, WriterId, frame,
-    tagged,
+    Level, Levels, Manifest, Millis, ObjectId, Origin, Phase, Seat, StandIn, Term, VolumeId,
+    WriterId, frame, tagged,
 };
 
 /// The format of the heads that this build writes. It reads every earlier one too.
 pub const FORMAT_VERSION: u32 = 9;
 
+/// To forget a place only costs another probe.
+const PROBED_MAX: usize = 16;
 const MAGIC: &[u8; 4] = b"TARN";
 const UNDECODABLE: Damaged = Damaged("it does not decode");
 
@@ -76,6 +78,14 @@ pub struct Head {
     #[n(21)] pub rolled_back_in: Option<Epoch>,
     /// Set if `tarn copy` made it.
     #[n(22)] pub origin: Option<Box<Origin>>,
+    /// Digests of the endpoints and buckets that have been found to enforce conditional writes, oldest first.
+    #[n(23)] pub probed: Option<Vec<u64>>,
+    /// The last stewards' terms, oldest first. Earlier ones are in [blocks](crate::TermBlock).
+    #[n(28)] pub terms: Option<Vec<Term>>,
+    /// No PUT of files' bytes that went unanswered was sent later, except by the members.
+    #[n(29)] pub unanswered_at: Option<Millis>,
+    /// The fast logs that it has left, and that a purge has yet to empty.
+    #[n(30)] pub old_logs: Option<Vec<FastLog>>,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -219,6 +229,21 @@ impl Head {
             history: None,
             rolled_back_in: None,
             origin: None,
+            probed: None,
+            terms: None,
+            unanswered_at: None,
+            old_logs: None,
+        }
+    }
+
+    /// Adds `places` to [`Self::probed`].
+    pub fn add_probed(&mut self, places: impl IntoIterator<Item = u64>) {
+        for place in places {
+            let probed = self.probed.get_or_insert_default();
+            if !probed.contains(&place) {
+                probed.push(place);
+                probed.drain(..probed.len().saturating_sub(PROBED_MAX));
+            }
         }
     }
 
@@ -236,6 +261,11 @@ impl Head {
     /// The members whose lanes have not ended.
     pub fn live_members(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.end.is_none())
+    }
+
+    /// Whether it lists a member that could write, and whose lane has been sealed.
+    pub fn has_suspended_writers(&self) -> bool {
+        self.members.iter().any(|it| !it.is_read_only && it.end.is_some_and(|end| end.sealed))
     }
 
     /// The same as [`Self::long_read_lease_ms`].

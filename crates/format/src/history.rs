@@ -10,7 +10,7 @@ use crate::{
     Damaged, Epoch, Identity, InodeRanges, Manifest, ObjectId, VolumeId, WriterId, frame, tagged,
 };
 
-/// Milliseconds since 1970, by the clock of whoever wrote them.
+/// Milliseconds since 1970, by the store's clock. Before level 2 it was by the clock of whoever wrote them.
 pub type Millis = u64;
 
 /// The part of the head that says what the volume was before. Its manifest is the latest point.
@@ -68,7 +68,7 @@ pub struct Timeline {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Point {
-    /// Rises with every point. Times may not, since stewards' clocks differ.
+    /// Rises with every point. Times may not, since a clock can be set back.
     #[n(0)] pub number: u64,
     /// It holds every change that its steward knew to be durable by then, and no other.
     #[n(1)] pub time: Millis,

@@ -24,6 +24,7 @@ mod quota;
 pub mod segment;
 mod stand_in;
 pub mod tagged;
+mod term;
 mod unsaved;
 mod value;
 
@@ -46,5 +47,6 @@ pub use origin::Origin;
 pub use pack::{CHUNK_BYTES_MAX, PackBuilder};
 pub use quota::{Accounts, Quota, QuotaKey, RequestCap, Reservation, Usage};
 pub use stand_in::{Stage, StandIn};
+pub use term::{Term, TermBlock};
 pub use unsaved::{Reason, UnsavedMark};
 pub use value::{Attributes, Entry, Extent, FileLock, Kind, LockFamily, Tally, Time, Value};

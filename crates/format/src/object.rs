@@ -10,8 +10,6 @@ use crate::{Epoch, WriterId};
 
 /// Set in the number of a hint that was named at random. Earlier builds used a writer's id.
 const RANDOM_HINT: u64 = 1 << 63;
-/// Set in the slot of a warning, which no lane ever reaches.
-const WARNING: u64 = 1 << 63;
 
 /// An immutable object. Its `Display` form is its key under the volume's prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,17 +49,6 @@ impl ObjectId {
     /// Whether [`Self::hint`] made this name.
     pub(crate) fn is_random_hint(self) -> bool {
         matches!(self, Self::Hint { number, .. } if number & RANDOM_HINT != 0)
-    }
-
-    /// The seal, far beyond the end of `writer`'s lane, that says that PUTs of its slots up to `last_slot` went unanswered.
-    pub fn warning(writer: WriterId, last_slot: u64) -> Self {
-        Self::Segment { writer, slot: last_slot | WARNING }
-    }
-
-    /// The last slot that it warns of, if [`Self::warning`] made this name.
-    pub fn warned_through(self) -> Option<u64> {
-        let Self::Segment { slot, .. } = self else { return None };
-        slot.checked_sub(WARNING)
     }
 
     /// Whether a fork that was made when its parent had this epoch and this next writer can only have inherited it.

@@ -124,7 +124,12 @@ impl Gate {
             });
             bail!("the write is late");
         }
-        let response = self.service.call(request).await.map_err(|error| anyhow!("{error:?}"))?;
+        let response = self.service.call(request).await;
+        let mut response = response.map_err(|error| anyhow!("{error:?}"))?;
+        // A purge waits for signatures to expire, and S3 has no way to say when they do.
+        response
+            .headers_mut()
+            .insert("x-tarn-signature-seconds", settings.signature_seconds.into());
         let bytes_out = object_bytes(summary, &response);
         if wait_until(reply_at + settings.transfer_time(bytes_out)).await.is_err() {
             // The timer takes a descriptor. To hang up would say that the store is down.

@@ -11,7 +11,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::auth::SimpleAuth;
-use s3s::config::{S3Config, StaticConfigProvider};
+use s3s::config::{S3Config, S3ConfigProvider};
 use s3s::service::S3ServiceBuilder;
 use s3s::validation::NameValidation;
 use tokio::net::{TcpListener, TcpSocket};
@@ -108,15 +108,13 @@ impl Server {
         auth.register(READER.to_owned(), keys.secret.into());
         service.set_auth(auth);
         service.set_validation(AnyBucket);
-        // Unlike S3, take requests from any clock, so that tests can set clocks hours apart.
-        let mut config = S3Config::default();
-        config.presigned_url_max_skew_time_secs = u32::MAX;
-        service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+        let settings = watch::Sender::new(args.settings);
+        service.set_config(Arc::new(Expiry(settings.subscribe())));
         let gate = Gate {
             service: service.build(),
             prefix_depth: args.prefix_depth,
             initial_settings: args.settings,
-            settings: watch::Sender::new(args.settings),
+            settings,
             ledger: Default::default(),
             luck: Default::default(),
         };
@@ -144,6 +142,17 @@ impl Server {
             let service = service_fn(move |request| gate.clone().handle(request));
             tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
         }
+    }
+}
+
+/// Has signatures expire as the settings say at the time.
+struct Expiry(watch::Receiver<Settings>);
+
+impl S3ConfigProvider for Expiry {
+    fn snapshot(&self) -> Arc<S3Config> {
+        let mut config = S3Config::default();
+        config.presigned_url_max_skew_time_secs = self.0.borrow().signature_seconds;
+        Arc::new(config)
     }
 }
 

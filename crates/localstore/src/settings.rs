@@ -32,6 +32,9 @@ pub struct Settings {
     /// Reads a second for each prefix, then 503 SlowDown; 0 is no limit
     #[arg(long, value_name = "N", default_value_t = 5500)]
     pub reads_per_second: u32,
+    /// How far from the store's clock a request's signature may be dated when it takes effect
+    #[arg(long, value_name = "N", default_value_t = 900)]
+    pub signature_seconds: u32,
     // Imitates a bucket that S3 has not yet split by prefix, so there is no gain to measure. It is
     // off because one volume would throttle the others. Turn it on to try many volumes in a new
     // bucket. See `journal/earlier-figures.md`.

@@ -41,6 +41,8 @@ pub(crate) struct NoAnswer {
 #[derive(Clone, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 pub(crate) struct Page {
+    /// The bucket's.
+    pub(crate) name: Option<String>,
     prefix: Option<String>,
     pub(crate) is_truncated: bool,
     pub(crate) next_continuation_token: Option<String>,

@@ -1,8 +1,8 @@
 //! The four requests that Tarn makes, in the terms of S3.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,9 +18,11 @@ use object_store::{
 use parking_lot::Mutex;
 use tarn_format::{Cipher, FastLog};
 use tarn_store::{
-    Backend, Condition, Listed, Listing, Object, Page, Progress, RequestError, Version,
+    Backend, Clock, Condition, Lease, Listed, Listing, Object, Page, Progress, RequestError,
+    Version,
 };
 
+use crate::clock::Dates;
 use crate::credentials::Credentials;
 use crate::rejection::{Rejection, classify};
 use crate::route::zone_of;
@@ -40,6 +42,10 @@ pub struct S3Backend {
     writer: Arc<Mutex<Option<(Cipher, AmazonS3)>>>,
     /// Whether a listing can start after a key. A directory bucket's cannot.
     has_order: Arc<AtomicBool>,
+    /// Whether the endpoint is known to lead to the bucket, by its name or by a listing.
+    is_bucket_known: Arc<AtomicBool>,
+    dates: Dates,
+    lease: OnceLock<Arc<Lease>>,
     /// None if the keys are in the environment.
     credentials: Option<Arc<Credentials>>,
     config: Arc<S3Config>,
@@ -64,7 +70,8 @@ impl S3Backend {
     pub fn of_bucket(bucket: &str, config: &S3Config) -> Result<Self, ConfigError> {
         let config = config.with_files_read()?;
         let credentials = config.credentials().map(Arc::new);
-        let builder = config.builder(bucket, credentials.clone())?;
+        let (dates, route) = (Dates::default(), config.route(bucket));
+        let builder = config.builder(bucket, credentials.clone(), dates.clone())?;
         // Reads need a customer's key too. Any other is for `encrypt_with` to give, since the settings
         // may be meant for another volume.
         let cipher = config.cipher()?.filter(|cipher| cipher.method == config::BY_CUSTOMER);
@@ -73,8 +80,11 @@ impl S3Backend {
             builder: Arc::new(builder),
             writer: Arc::default(),
             has_order: Arc::new(AtomicBool::new(zone_of(bucket).is_none())),
+            is_bucket_known: Arc::new(AtomicBool::new(!route.may_name_another(bucket))),
+            dates,
+            lease: OnceLock::new(),
             credentials,
-            endpoint: config.route(bucket).endpoint,
+            endpoint: route.endpoint,
             config: Arc::new(config),
             bucket: bucket.to_owned(),
             prefix: String::new(),
@@ -87,6 +97,7 @@ impl S3Backend {
             true => Ok(Self {
                 prefix: format!("{}/", url.volume()),
                 writer: Arc::default(),
+                lease: OnceLock::new(),
                 ..self.clone()
             }),
             false => Self::new(url, &self.config),
@@ -101,6 +112,23 @@ impl S3Backend {
     fn path(&self, key: &str) -> Result<Path, RequestError> {
         Path::parse(format!("{}{key}", self.prefix))
             .map_err(|error| RequestError::Refused(error.to_string()))
+    }
+
+    /// Asks the store which bucket the endpoint leads to, if the name leaves that open.
+    async fn require_bucket(&self) -> Result<(), RequestError> {
+        if self.is_bucket_known.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let options = PaginatedListOptions { max_keys: Some(1), ..PaginatedListOptions::default() };
+        let found =
+            self.signed(|| self.client.list_paginated(Some(&self.prefix), options.clone())).await;
+        let page = found.map_err(|error| self.classify(error))?.result.extensions.remove();
+        if page.and_then(|page: answer::Page| page.name).as_ref() != Some(&self.bucket) {
+            let error = ConfigError::OtherBucket(self.endpoint.clone(), self.bucket.clone());
+            return Err(RequestError::Refused(error.to_string()));
+        }
+        self.is_bucket_known.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     fn classify(&self, error: object_store::Error) -> RequestError {
@@ -208,12 +236,25 @@ impl Backend for S3Backend {
         Some(&self.endpoint)
     }
 
+    fn place(&self) -> Option<String> {
+        Some(format!("{}/{}", self.endpoint.trim_end_matches('/'), self.bucket))
+    }
+
+    fn clock(&self) -> Option<Clock> {
+        self.dates.clock()
+    }
+
+    fn heed(&self, lease: &Arc<Lease>) {
+        self.lease.get_or_init(|| lease.clone());
+    }
+
     async fn get_watched(
         &self,
         key: &str,
         range: Option<Range<u64>>,
         progress: Progress<'_>,
     ) -> Result<Object, RequestError> {
+        self.require_bucket().await?;
         let path = self.path(key)?;
         if range.as_ref().is_some_and(Range::is_empty) {
             return self.get_nothing(&path).await;
@@ -262,6 +303,7 @@ impl Backend for S3Backend {
         condition: Condition,
         progress: Progress<'_>,
     ) -> Result<Version, RequestError> {
+        self.require_bucket().await?;
         let mode = match condition {
             Condition::Absent => PutMode::Create,
             Condition::Unchanged(Version(e_tag)) => {
@@ -271,6 +313,9 @@ impl Backend for S3Backend {
         let (path, watch, mut options) =
             (self.path(key)?, UploadWatch::default(), PutOptions::from(mode));
         options.extensions.insert(watch.clone());
+        if let Some(lease) = self.lease.get().filter(|_| Lease::covers(key, &body)) {
+            options.extensions.insert(lease.clone());
+        }
         let writer = self.writer.lock().as_ref().map_or(&self.client, |(_, it)| it).clone();
         let put = self.signed(|| writer.put_opts(&path, in_pieces(&body), options.clone()));
         match watch.follow(put, progress).await {
@@ -296,6 +341,7 @@ impl Backend for S3Backend {
     }
 
     async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
+        self.require_bucket().await?;
         let prefix = format!("{}/", self.path(listing.prefix)?);
         // The root of a bucket has no slash.
         let prefix = prefix.trim_start_matches('/');
@@ -326,6 +372,7 @@ impl Backend for S3Backend {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
+        self.require_bucket().await?;
         let paths: Vec<_> = keys.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
         let delete = || {
             let deleted = self.client.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
@@ -349,5 +396,9 @@ const _: fn(S3Backend) = |it| {
         // They are found out again.
         writer: _,
         has_order: _,
+        is_bucket_known: _,
+        dates: _,
+        // The heir's store gives it.
+        lease: _,
     } = it;
 };

@@ -14,6 +14,7 @@ use reqsign_aws_core::SharedConfig;
 use reqwest::Certificate;
 use tarn_format::{Cipher, Encryption};
 
+use crate::clock::Dates;
 use crate::credentials::{self, Credentials, KEYS_FROM_PROFILE, are_keys_from_profile};
 use crate::http_client::{Roots, is_yes};
 use crate::rejection::root_cause;
@@ -316,6 +317,7 @@ impl S3Config {
         &self,
         bucket: &str,
         credentials: Option<Arc<Credentials>>,
+        dates: Dates,
     ) -> Result<AmazonS3Builder, ConfigError> {
         let is_passed_on = |name: &str| name.starts_with("AWS_") && !CIPHER.contains(&name);
         let variables = self.variables.iter().filter(|(name, _)| is_passed_on(name));
@@ -344,12 +346,12 @@ impl S3Config {
             .with_virtual_hosted_style_request(is_virtual_hosted)
             .with_bucket_name(bucket)
             .with_region(self.region())
-            .with_http_connector(self.connector(endpoint)?)
+            .with_http_connector(self.connector(endpoint, dates)?)
             // A hidden retry would report our own write as somebody else's.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }))
     }
 
-    fn connector(&self, endpoint: String) -> Result<Connector, ConfigError> {
+    fn connector(&self, endpoint: String, dates: Dates) -> Result<Connector, ConfigError> {
         let is_plain = match endpoint.split_once("://") {
             Some(("http", _)) => true,
             Some(("https", _)) => false,
@@ -362,7 +364,7 @@ impl S3Config {
             return Err(ConfigError::Unencrypted(endpoint));
         }
         // Loading the system's roots takes up to 36 ms.
-        Ok(Connector::new(if is_plain { Some(Vec::new()) } else { self.roots() }))
+        Ok(Connector::new(if is_plain { Some(Vec::new()) } else { self.roots() }, dates))
     }
 
     fn roots(&self) -> Roots {

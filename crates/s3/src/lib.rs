@@ -2,6 +2,7 @@
 
 mod answer;
 mod backend;
+mod clock;
 mod config;
 mod confinement;
 mod credentials;

@@ -71,6 +71,13 @@ impl Route {
                 None => host_of(&self.endpoint).strip_prefix(bucket).is_some_and(is_service),
             }
     }
+
+    /// Whether an endpoint that [seems to lead](Self::leads_to) to `bucket` may be that of one with a longer name, as
+    /// `acme.live.example.com` is of `acme` or of `acme.live`.
+    pub(crate) fn may_name_another(&self, bucket: &str) -> bool {
+        let rest = host_of(&self.endpoint).strip_prefix(bucket).unwrap_or_default();
+        self.is_virtual_hosted && rest.matches('.').count() > 1 && !rest.starts_with(".s3")
+    }
 }
 
 /// The zone in the name of a directory bucket, or of an access point to one.

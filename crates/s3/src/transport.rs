@@ -4,7 +4,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,9 +14,11 @@ use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use tarn_store::Lease;
 use tokio::time::timeout;
 
 use crate::answer::Question;
+use crate::clock::Dates;
 use crate::http_client::{PlainClient, Roots};
 use crate::rejection::Rejection;
 
@@ -36,16 +38,21 @@ const EMPTY_PAGE: &str = "<ListBucketResult></ListBucketResult>";
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Age(pub(crate) Duration);
 
+#[derive(Debug, thiserror::Error)]
+#[error("this mount's lease ran out before the request could leave")]
+struct LeaseOver;
+
 /// All the clients that are made with it and its clones share their connections.
 #[derive(Clone, Debug)]
 pub(crate) struct Connector {
     roots: Roots,
+    dates: Dates,
     made: Arc<OnceLock<HttpClient>>,
 }
 
 impl Connector {
-    pub(crate) fn new(roots: Roots) -> Self {
-        Self { roots, made: Arc::default() }
+    pub(crate) fn new(roots: Roots, dates: Dates) -> Self {
+        Self { roots, dates, made: Arc::default() }
     }
 }
 
@@ -57,7 +64,7 @@ impl HttpConnector for Connector {
         let client = PlainClient::new(options, self.roots.clone(), None)
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         let (sparing, missed_sessions) = Default::default();
-        let transport = Transport { client, sparing, missed_sessions };
+        let transport = Transport { client, dates: self.dates.clone(), sparing, missed_sessions };
         Ok(self.made.get_or_init(|| HttpClient::new(transport)).clone())
     }
 }
@@ -65,6 +72,7 @@ impl HttpConnector for Connector {
 #[derive(Debug)]
 struct Transport {
     client: PlainClient,
+    dates: Dates,
     /// How many more requests are to close their connection.
     sparing: AtomicU32,
     /// How many requests for session keys have timed out in a row.
@@ -94,6 +102,11 @@ impl Transport {
         if self.sparing.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
             request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
+        // The request has been signed by now.
+        if request.extensions().get::<Arc<Lease>>().is_some_and(|lease| !lease.holds()) {
+            return Err(HttpError::new(HttpErrorKind::Unknown, LeaseOver));
+        }
+        let sent = Instant::now();
         let response = self.client.call(request).await?;
         if response.status() == StatusCode::INTERNAL_SERVER_ERROR {
             self.sparing.store(SPARING_REQUESTS, Relaxed);
@@ -105,6 +118,7 @@ impl Transport {
             return Err(HttpError::new(HttpErrorKind::Unknown, rejection));
         }
         let mut response = checked(&question, response).await?;
+        self.dates.note(sent, response.headers());
         if let Some(age) = age(response.headers()) {
             response.extensions_mut().insert(age);
         }
@@ -158,7 +172,7 @@ mod tests {
         let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}/?session", silent.local_addr().unwrap());
         let options = ClientOptions::new().with_allow_http(true);
-        let client = Connector::new(Some(Vec::new())).connect(&options).unwrap();
+        let client = Connector::new(Some(Vec::new()), Dates::default()).connect(&options).unwrap();
         let request = http::Request::get(url).body(HttpRequestBody::empty()).unwrap();
         let outcome = timeout(Duration::from_secs(60), client.execute(request)).await;
         assert_eq!(outcome.expect("it never ended").unwrap_err().kind(), HttpErrorKind::Timeout);

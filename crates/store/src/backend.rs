@@ -1,11 +1,14 @@
 //! One request to a store, and all that it can come to.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tarn_format::Cipher;
+use tarn_format::{Cipher, Millis};
+
+use crate::Lease;
 
 /// The store's name for one content of an object: its ETag.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,6 +109,20 @@ pub enum RequestError {
     Unknown(String),
 }
 
+/// What the store's last reply says about its clock.
+#[derive(Clone, Debug)]
+pub struct Clock {
+    /// The earliest and the latest that it can show now.
+    pub now: Range<Millis>,
+    /// How far from that a request's signature may be dated.
+    pub signature_life: Duration,
+}
+
+impl Clock {
+    /// The [`Self::signature_life`] of S3, and of any store that does not say.
+    pub const SIGNATURE_LIFE: Duration = Duration::from_secs(15 * 60);
+}
+
 /// Called whenever part of a reply arrives, whatever the reply says, or part of a long upload
 /// leaves.
 pub type Progress<'a> = &'a (dyn Fn() + Sync);
@@ -117,6 +134,19 @@ pub trait Backend: Send + Sync + 'static {
     fn endpoint(&self) -> Option<&str> {
         None
     }
+
+    /// Its endpoint and its bucket, if it has any.
+    fn place(&self) -> Option<String> {
+        None
+    }
+
+    /// The store's clock, if a reply has shown it.
+    fn clock(&self) -> Option<Clock> {
+        None
+    }
+
+    /// Has it check `lease` between signing a write and sending that. By default it signs nothing.
+    fn heed(&self, _lease: &Arc<Lease>) {}
 
     /// Reads an object or part of it. A range that starts past the end gives no bytes.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {

@@ -12,18 +12,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tarn_host::HostRef;
+use tokio::time::timeout;
 
 use self::persist::Operation;
 pub use self::probe::ProbeError;
 pub(crate) use self::probe::is_probe;
 use crate::meter::{Meter, size_of};
+use crate::places::Places;
 use crate::turnstile::Turnstiles;
+use crate::unanswered::Unanswered;
 use crate::{
-    Backend, Condition, Health, Listed, Listing, Object, Page, Progress, RequestError, StoreError,
-    Version,
+    Backend, Condition, Health, Lease, Listed, Listing, Object, Page, Progress, RequestError,
+    StoreError, Version,
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A write that has waited so long for the lease looks whether it is still needed.
+const LEASE_WAIT: Duration = Duration::from_millis(200);
 const KEYS_PER_DELETE: usize = 1000;
 
 /// Who is waiting for a request, from the most pressing to the least.
@@ -52,6 +57,10 @@ pub enum Created {
 pub(crate) struct Bucket {
     pub(crate) host: HostRef,
     pub(crate) meter: Arc<Meter>,
+    /// The backend that [`Self::meter`] leads to in the end, to be asked about itself.
+    pub(crate) origin: Arc<dyn Backend>,
+    pub(crate) places: Arc<Places>,
+    pub(crate) lease: Arc<Lease>,
     turnstiles: Arc<Turnstiles>,
     /// How long an operation may go without a verdict before it is given up.
     pub(crate) patience: Duration,
@@ -60,9 +69,24 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
-    pub(crate) fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
-        let meter = Arc::new(Meter::new(host.clone(), backend));
-        Self { host, meter, turnstiles: Arc::default(), patience: PATIENCE, races: true }
+    /// Its requests go to `backend`, which is wrapped around `origin`.
+    pub(crate) fn new(
+        host: HostRef,
+        (backend, origin): (Arc<dyn Backend>, Arc<dyn Backend>),
+        places: Arc<Places>,
+    ) -> Self {
+        let (lease, turnstiles) = (Lease::new(host.clone()), Arc::default());
+        let meter = Arc::new(Meter::new(host.clone(), backend, Unanswered::new(host.clone())));
+        origin.heed(&lease);
+        Self { host, meter, origin, places, lease, turnstiles, patience: PATIENCE, races: true }
+    }
+
+    /// Another bucket of the same volume.
+    pub(crate) fn beside(&self, origin: Arc<dyn Backend>) -> Self {
+        let meter = Meter::new(self.host.clone(), origin.clone(), self.meter.unanswered.clone());
+        let (meter, turnstiles) = (Arc::new(meter), Arc::default());
+        origin.heed(&self.lease);
+        Self { meter, origin, turnstiles, patience: PATIENCE, races: true, ..self.clone() }
     }
 
     pub(crate) fn with_patience(&self, patience: Duration) -> Self {
@@ -129,6 +153,7 @@ impl Bucket {
         body: Bytes,
         urgency: Urgency,
     ) -> Result<Created, StoreError> {
+        self.require_conditions_for(key).await?;
         let size = body.len() as u64;
         let hedge_delay = self.meter.readings.lock().writes.hedge_delay(size);
         let copies_sent = AtomicU32::new(0);
@@ -155,18 +180,24 @@ impl Bucket {
         body: &Bytes,
         progress: Progress<'_>,
     ) -> Result<Created, RequestError> {
-        let found =
-            match self.meter.put_watched(key, body.clone(), Condition::Absent, progress).await {
-                Ok(_) => return Ok(Created::Won),
-                // What is in the way may be an earlier copy of this very write.
-                Err(RequestError::ConditionFailed) => {
-                    self.meter.get_watched(key, None, progress).await
-                }
-                Err(error) => Err(error),
-            };
+        let is_admitted = timeout(LEASE_WAIT, self.lease.admit(key, body)).await.is_ok();
+        let put = match is_admitted {
+            true => self.meter.put_watched(key, body.clone(), Condition::Absent, progress).await,
+            // An earlier copy may have landed, or a seal.
+            false => Err(RequestError::ConditionFailed),
+        };
+        let found = match put {
+            Ok(_) => return Ok(Created::Won),
+            // What is in the way may be an earlier copy of this very write.
+            Err(RequestError::ConditionFailed) => self.meter.get_watched(key, None, progress).await,
+            Err(error) => Err(error),
+        };
         match found {
             Ok(object) if object.bytes == body => Ok(Created::Won),
             Ok(object) => Ok(Created::Taken(object.bytes)),
+            Err(RequestError::NotFound) if !is_admitted => {
+                Err(RequestError::Unknown("this mount's write lease has run out".to_owned()))
+            }
             Err(RequestError::NotFound) => {
                 Err(RequestError::Unknown(format!("{key} can be neither created nor read")))
             }
@@ -180,6 +211,7 @@ impl Bucket {
         version: &Version,
         body: Bytes,
     ) -> Result<Option<Bytes>, StoreError> {
+        self.require_conditions_for(key).await?;
         let send = || async {
             match self.meter.put(key, body.clone(), Condition::Unchanged(version.clone())).await {
                 Ok(_) => Ok(body.clone()),

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_format::{Encryption, Head};
 
-use crate::{Backend, Condition, Listing, Object, Page, Progress, RequestError, Version};
+use crate::{
+    Backend, Clock, Condition, Lease, Listing, Object, Page, Progress, RequestError, Version,
+};
 
 /// What a store knows of its volume's encryption.
 #[derive(Default)]
@@ -85,6 +87,18 @@ impl Encrypting {
 impl Backend for Encrypting {
     fn endpoint(&self) -> Option<&str> {
         self.backend.endpoint()
+    }
+
+    fn place(&self) -> Option<String> {
+        self.backend.place()
+    }
+
+    fn clock(&self) -> Option<Clock> {
+        self.backend.clock()
+    }
+
+    fn heed(&self, lease: &Arc<Lease>) {
+        self.backend.heed(lease);
     }
 
     async fn get_watched(

@@ -22,6 +22,9 @@ pub enum StoreError {
         /// Whether its store answered, and refused.
         is_refusal: bool,
     },
+    /// The volume has been copied to a store that fails the probe, or its endpoint leads to one.
+    #[error("{0}, so writing there could lose files")]
+    Unsafe(String),
     /// The bucket at this URL answers, but does not have the volume's fast log.
     #[error("the fast log is missing from {0}")]
     LogLost(String),

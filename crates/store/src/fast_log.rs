@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tarn_format::{FastLog, Head, HeadError, ObjectId};
 
 use crate::bucket::Bucket;
+use crate::places::Places;
 use crate::{
     Backend, Condition, Listing, Object, Page, ProbeError, Progress, RequestError, StoreError,
     Urgency, Version,
@@ -44,10 +45,10 @@ pub(crate) struct LogState {
 
 impl LogState {
     /// Wraps the volume's own backend, so that its heads are noticed.
-    pub(crate) fn watch(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {
+    pub(crate) fn watch(&self, backend: Arc<dyn Backend>, places: Arc<Places>) -> Arc<dyn Backend> {
         let (named, last_head_sent) = (self.named.clone(), self.last_head_sent.clone());
         let is_superseded = self.is_superseded.clone();
-        Arc::new(HeadWatcher { backend, named, last_head_sent, is_superseded })
+        Arc::new(HeadWatcher { backend, places, named, last_head_sent, is_superseded })
     }
 
     /// A state that learns from the same heads, and reaches the log through `connect`.
@@ -145,7 +146,7 @@ impl LogState {
             why,
             is_refusal: false,
         })?;
-        Ok(Bucket::new(main.host.clone(), backend))
+        Ok(main.beside(backend))
     }
 }
 
@@ -156,9 +157,10 @@ impl StoreError {
     }
 }
 
-/// A volume's own backend, which notes what its heads say about the log.
+/// A volume's own backend, which notes what its heads say about the log and about places.
 struct HeadWatcher {
     backend: Arc<dyn Backend>,
+    places: Arc<Places>,
     named: Arc<OnceLock<Option<FastLog>>>,
     last_head_sent: Arc<Mutex<Option<Bytes>>>,
     is_superseded: Arc<AtomicBool>,
@@ -191,6 +193,7 @@ impl Backend for HeadWatcher {
             return Ok(object);
         }
         let head = Head::decode(&object.bytes);
+        head.iter().for_each(|head| self.places.note_head(head));
         let has_moved = head.as_ref().is_ok_and(|Head { log, .. }| {
             self.named.get_or_init(|| log.clone()) != log && !self.has_named(log.as_ref())
         });

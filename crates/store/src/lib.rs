@@ -9,24 +9,27 @@ mod encryption;
 mod error;
 mod fast_log;
 mod latency;
+mod lease;
 mod memory;
 mod meter;
+mod places;
 mod races;
 mod relatives;
 mod store;
+mod terms;
 mod turnstile;
 mod unanswered;
 
 pub use backend::{
-    Backend, Condition, Listed, Listing, Object, Page, Progress, RequestError, Version,
+    Backend, Clock, Condition, Listed, Listing, Object, Page, Progress, RequestError, Version,
 };
 pub use bucket::{Created, ProbeError, Urgency};
 pub use congestion::Health;
 pub use copies::Copies;
 pub use error::StoreError;
 pub use fast_log::ConnectToLog;
+pub use lease::{Lease, LeaseInForce};
 pub use memory::MemoryBackend;
 pub use meter::Usage;
 pub use relatives::{ConnectToVolume, stray_key};
 pub use store::Store;
-pub use unanswered::{Doubt, REQUEST_LIFE};

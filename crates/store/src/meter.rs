@@ -114,13 +114,12 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    pub(crate) fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
-        Self {
-            unanswered: Unanswered::new(host.clone()),
-            host,
-            backend,
-            readings: Mutex::default(),
-        }
+    pub(crate) fn new(
+        host: HostRef,
+        backend: Arc<dyn Backend>,
+        unanswered: Arc<Unanswered>,
+    ) -> Self {
+        Self { host, backend, readings: Mutex::default(), unanswered }
     }
 
     pub(crate) fn health(&self) -> Health {
@@ -219,10 +218,6 @@ fn weight(size: u64) -> u32 {
 
 #[async_trait]
 impl Backend for Meter {
-    fn endpoint(&self) -> Option<&str> {
-        self.backend.endpoint()
-    }
-
     async fn get_watched(
         &self,
         key: &str,

@@ -202,12 +202,9 @@ impl Backend for Router {
         let outcome = ancestor.get_watched(key, range.clone(), progress).await;
         // A mount that has stalled through a detaching can find its next steward without reading the head, and
         // the reader of a snapshot or a point has no other reason to read it.
-        let may_be_gone = match &outcome {
-            // A purge leaves an empty object where it has deleted one.
-            Ok(found) => found.bytes.is_empty() && !range.as_ref().is_some_and(Range::is_empty),
-            Err(error) => matches!(error, RequestError::NotFound | RequestError::Refused(_)),
-        };
-        if may_be_gone && let Some(later) = self.read_lineage(progress).await? {
+        if let Err(RequestError::NotFound | RequestError::Refused(_)) = outcome
+            && let Some(later) = self.read_lineage(progress).await?
+        {
             self.relatives.follow_detaching(later);
             if adopted().is_some() || self.relatives.redirected.get().is_some() != was_redirected {
                 return self.get_watched(key, range, progress).await;

@@ -1,25 +1,28 @@
 //! A volume's objects, in its own bucket and perhaps a fast log.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join};
-use parking_lot::Mutex;
-use tarn_format::{Encryption, FastLog, Head, ObjectId, VolumeId, WriterId};
+use tarn_format::{Encryption, FastLog, Head, Millis, ObjectId, Term, VolumeId};
 use tarn_host::HostRef;
 
 use crate::bucket::{self, Bucket};
 use crate::encryption::{Ciphers, Holder};
 use crate::fast_log::LogState;
+use crate::places::Places;
 use crate::relatives::Relatives;
+use crate::terms::{self, Terms};
 use crate::{
-    Backend, ConnectToLog, ConnectToVolume, Created, Doubt, Health, Listed, Listing, Object, Page,
-    ProbeError, StoreError, Urgency, Usage, Version,
+    Backend, Clock, ConnectToLog, ConnectToVolume, Created, Health, Lease, Listed, Listing, Object,
+    Page, ProbeError, StoreError, Urgency, Usage, Version,
 };
+
+/// A reply's date is rounded down to a second, and may be stamped a little before it leaves.
+const CLOCK_SLACK: Millis = 2000;
 
 /// A volume's objects. Operations retry, back off and hedge, for up to 30 seconds.
 ///
@@ -31,16 +34,21 @@ pub struct Store {
     log: Arc<LogState>,
     relatives: Arc<Relatives>,
     ciphers: Arc<Ciphers>,
-    deleted: Option<Arc<Mutex<BTreeSet<String>>>>,
+    terms: Arc<Terms>,
 }
 
 impl Store {
     /// Wraps `backend`.
     pub fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
+        Self::knowing(host, backend, Arc::default())
+    }
+
+    fn knowing(host: HostRef, origin: Arc<dyn Backend>, places: Arc<Places>) -> Self {
         let (log, relatives) = (Arc::<LogState>::default(), Arc::<Relatives>::default());
-        let ciphers = Arc::<Ciphers>::default();
-        let backend = log.watch(relatives.route(ciphers.apply(Holder::Main, backend)));
-        Self { main: Bucket::new(host, backend), log, relatives, ciphers, deleted: None }
+        let (ciphers, terms) = (Arc::<Ciphers>::default(), Arc::<Terms>::default());
+        let own = terms.watch(ciphers.apply(Holder::Main, origin.clone()));
+        let backend = log.watch(relatives.route(own), places.clone());
+        Self { main: Bucket::new(host, (backend, origin), places), log, relatives, ciphers, terms }
     }
 
     /// The same store, giving up after `patience`: for commands that a person is waiting on.
@@ -185,9 +193,6 @@ impl Store {
 
     /// Deletes any number of objects. A segment is deleted from the main bucket too, where it is if it is older than the fast log.
     pub async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        if let Some(deleted) = &self.deleted {
-            deleted.lock().extend(keys.iter().cloned());
-        }
         let in_log = Vec::from_iter(keys.iter().filter(|key| self.log.holds(key)).cloned());
         let delete_from_log = async {
             match in_log.first() {
@@ -219,9 +224,9 @@ impl Store {
     }
 
     /// Whether the head that was last read shows that this process can never use the volume again:
-    /// it has been destroyed, replaced or rolled back, or its log has been moved. Waiting does not help then.
+    /// it has been destroyed, replaced, restored or rolled back, or its log has been moved. Waiting does not help then.
     pub fn is_superseded(&self) -> bool {
-        self.log.is_superseded() || self.relatives.is_replaced()
+        self.log.is_superseded() || self.relatives.is_replaced() || self.terms.is_restored()
     }
 
     /// Whether `key` is one that an interrupted check could have left behind.
@@ -236,38 +241,101 @@ impl Store {
     }
 }
 
-/// What a late PUT could bring back.
+/// Where the store is known to enforce conditions. Every write but a pin's probes it first anywhere else.
 impl Store {
-    /// The lanes in which a PUT of this process may yet land.
-    pub fn doubts(&self) -> BTreeMap<WriterId, Doubt> {
-        self.buckets_in_use().flat_map(|bucket| bucket.meter.unanswered.doubts()).collect()
-    }
-
-    /// Counts another process's PUT of that slot among the [doubts](Self::doubts).
-    pub fn doubt(&self, writer: WriterId, slot: u64) {
-        if let Ok(bucket) = self.bucket_of(ObjectId::LANES) {
-            drop(bucket.meter.unanswered.expect(writer, slot));
+    /// Probes the bucket and the fast log now, if they need it: for a mount, whose swaps are [direct](Self::direct).
+    pub async fn require_conditions(&self) -> Result<(), StoreError> {
+        self.main.require_conditions().await?;
+        match self.log.bucket(&self.main)? {
+            Some(bucket) => bucket.require_conditions().await,
+            None => Ok(()),
         }
     }
 
-    /// Takes a lane that has ended out of the [doubts](Self::doubts).
-    pub fn forget_doubt(&self, writer: WriterId) {
-        self.buckets_in_use().for_each(|bucket| bucket.meter.unanswered.forget(writer));
+    /// Whether this process looks for the fast log in a place that has been probed, and so not at a wrong endpoint.
+    pub fn is_log_probed(&self) -> bool {
+        self.log.bucket_in_use().is_some_and(Bucket::is_probed)
     }
 
-    /// The same store, noting each key that it or a clone deletes.
-    #[must_use]
-    pub fn noting_deletions(self) -> Self {
-        Self { deleted: Some(Arc::default()), ..self }
+    /// Takes the word of another volume's `head`.
+    pub fn trust_places_of(&self, head: &Head) {
+        self.main.places.note_head(head);
     }
 
-    /// The keys that have been [noted](Self::noting_deletions), even if the store did not answer.
-    pub fn deleted(&self) -> BTreeSet<String> {
-        self.deleted.as_ref().map(|it| it.lock().clone()).unwrap_or_default()
+    /// The places that this process has probed, for a head to list.
+    pub fn probed(&self) -> Vec<u64> {
+        self.main.places.passed()
+    }
+}
+
+/// The store's clock, and what a late PUT could bring back.
+impl Store {
+    /// The time by the store's clock, to a few seconds. It is this machine's own wherever the two agree.
+    pub fn clock(&self) -> Millis {
+        let own = Millis::try_from(self.main.host.wall_clock_ns() / 1_000_000).unwrap_or(0);
+        self.main.origin.clock().map_or(own, |Clock { now, .. }| {
+            own.clamp(now.start.saturating_sub(CLOCK_SLACK), now.end + CLOCK_SLACK)
+        })
     }
 
-    fn buckets_in_use(&self) -> impl Iterator<Item = &Bucket> {
-        [&self.main].into_iter().chain(self.log.bucket_in_use())
+    /// For how long a request can take effect after it was signed, by a clock that is as far ahead as the store bears.
+    pub fn request_life(&self) -> Duration {
+        let clocks = [&self.main].into_iter().chain(self.log.bucket_in_use());
+        let lives = clocks.filter_map(|it| Some(it.origin.clock()?.signature_life));
+        2 * lives.max().unwrap_or(Clock::SIGNATURE_LIFE) + Duration::from_millis(2 * CLOCK_SLACK)
+    }
+
+    /// What a mount's writes of files' bytes need.
+    pub fn lease(&self) -> &Arc<Lease> {
+        &self.main.lease
+    }
+
+    /// Whether a PUT of files' bytes is on its way, if only as the loser of a race.
+    pub fn awaits_answers(&self) -> bool {
+        self.main.meter.unanswered.is_awaiting()
+    }
+
+    /// Waits until none is. Any that is left after `patience` counts as unanswered.
+    pub async fn await_answers(&self, patience: Duration) {
+        self.main.meter.unanswered.settle(patience).await;
+    }
+
+    /// Takes it that such a PUT of another process, which this one succeeds, has just gone unanswered.
+    pub fn suspect_unanswered(&self) {
+        self.main.meter.unanswered.give_up();
+    }
+
+    /// When this process last gave up waiting for the answer to one, by the [store's clock](Self::clock).
+    pub fn unanswered_at(&self) -> Option<Millis> {
+        let ago = self.main.host.now() - self.main.meter.unanswered.given_up_at()?;
+        Some(self.clock().saturating_sub(ago.as_millis() as Millis))
+    }
+
+    /// Enters the places that this process has probed, and its unanswered PUTs, in a `head` that it is about to write.
+    pub fn enter_findings(&self, head: &mut Head) {
+        if !head.level.is_outdated() {
+            head.add_probed(self.probed());
+            let unanswered_at = head.unanswered_at.max(self.unanswered_at());
+            head.unanswered_at = unanswered_at.map(|at| at.min(self.clock()));
+        }
+    }
+}
+
+/// Restored prefixes. A head that does not follow from the last one is refused.
+impl Store {
+    /// Enters its term in a steward's `next` head, which has its revision and its nonce.
+    pub fn enter_term(&self, next: &mut Head) {
+        self.terms.record(&self.main, next);
+    }
+
+    /// The last term of the latest head that this store has read or written.
+    pub fn last_term(&self) -> Option<Term> {
+        self.terms.last()
+    }
+
+    /// Whether `head` follows from one that another process saw, and whose last term was `earlier`.
+    pub async fn follows(&self, head: &Head, earlier: Term) -> Result<bool, StoreError> {
+        terms::follows(head, earlier, |key| async move { self.read_if_present(&key).await }).await
     }
 }
 
@@ -364,13 +432,13 @@ impl Store {
             log: Arc::default(),
             relatives: Arc::default(),
             ciphers: self.ciphers.clone(),
-            deleted: None,
+            terms: Arc::default(),
         })
     }
 
     /// The address at which this process looks for `log`.
     pub fn log_endpoint(&self, log: &FastLog) -> Result<String, StoreError> {
-        Ok(self.log.connect(&self.main, log)?.meter.endpoint().unwrap_or_default().to_owned())
+        Ok(self.log.connect(&self.main, log)?.origin.endpoint().unwrap_or_default().to_owned())
     }
 
     /// The volume's own bucket, with no routing: for destroying it.
@@ -396,7 +464,9 @@ impl Store {
     /// Another volume at the same endpoint. It has no way to a fast log.
     pub fn relative(&self, url: &str) -> Result<Self, StoreError> {
         let (_, connect) = self.relatives.reach()?;
-        let relative = Self::among_relatives(self.main.host.clone(), url, connect.clone())?;
+        let backend = connect(url).map_err(StoreError::Refused)?;
+        let relative = Self::knowing(self.main.host.clone(), backend, self.main.places.clone());
+        relative.relatives.set_reach(url, connect.clone());
         Ok(relative.choosing(self.chosen_encryption()))
     }
 
@@ -442,14 +512,14 @@ impl Store {
 // What becomes of each field under an heir. All are named, so that a new one cannot be forgotten.
 const _: fn(Store) = |it| {
     let Store {
-        // Its measurements only save time. The segments whose PUTs may yet land are in the mount's record.
+        // Its measurements only save time. An heir takes it that some PUT went unanswered, and gets its lease anew.
         main: _,
         // They have tables of their own.
         log: _,
         relatives: _,
         // The environment and the head give them again.
         ciphers: _,
-        // No daemon notes them.
-        deleted: _,
+        // The last is in the mount's record.
+        terms: _,
     } = it;
 };

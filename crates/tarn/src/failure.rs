@@ -11,6 +11,8 @@ use tarn_store::{Store, StoreError};
 use tarn_volume::VolumeError;
 
 const CHECK_URL: &str = "Check the URL, or make a volume there with `tarn create`.";
+const CHECK_CONDITIONS: &str =
+    "Tarn needs atomic If-None-Match and If-Match. Check that the endpoint supports both.";
 const CHECK_KEYS: &str =
     "Check the bucket's name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.";
 const CHECK_ENDPOINT: &str = "Check AWS_ENDPOINT_URL, and that this machine can reach it.";
@@ -93,11 +95,12 @@ impl From<StoreError> for Failure {
         let kind = match error {
             StoreError::Refused(_) | StoreError::Log { is_refusal: true, .. } => Kind::Refused,
             StoreError::Unavailable(_) | StoreError::Log { .. } => Kind::Unreachable,
-            StoreError::LogLost(_) | StoreError::NotFound(_) => Kind::Other,
+            StoreError::LogLost(_) | StoreError::NotFound(_) | StoreError::Unsafe(_) => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
             StoreError::Refused(_) => CHECK_KEYS,
             StoreError::Unavailable(_) => CHECK_ENDPOINT,
+            StoreError::Unsafe(_) => CHECK_CONDITIONS,
             StoreError::Log { .. } => CHECK_LOG,
             StoreError::LogLost(_) => return Self::new(error).hint(CHECK_LOG).hint(REPLACE_LOG),
             StoreError::NotFound(_) => "`tarn fsck` shows what else is missing.",
@@ -142,7 +145,7 @@ impl From<MountError> for Failure {
             MountError::Superseded => "Try again.",
             MountError::Overslept => "Unmount it first.",
             MountError::Head(error) => return error.into(),
-            MountError::Log(error) => return error.into(),
+            MountError::Log(error) | MountError::Store(error) => return error.into(),
             MountError::Ancestor(_) => CHECK_ANCESTOR,
             MountError::NoVolume => CHECK_URL,
             MountError::StoreRefused(_) => CHECK_KEYS,
@@ -232,8 +235,9 @@ impl From<VolumeError> for Failure {
             VolumeError::SourceChanged(_) => "Stop what is writing to the tree, and try again.",
             VolumeError::OverQuota { .. } => "Give it a larger quota, or a smaller tree.",
             VolumeError::NotEmpty(_) => "Choose an empty directory, or one that does not exist.",
-            VolumeError::Probe(_) => {
-                "Tarn needs atomic If-None-Match and If-Match. Check that the endpoint supports both."
+            VolumeError::Probe(_) => CHECK_CONDITIONS,
+            VolumeError::OldLog(..) => {
+                "Set TARN_LOG_* as they were for that log. If it has been deleted, `tarn move-log --accept-loss` forgets it."
             }
             VolumeError::Read(_) | VolumeError::Upkeep(_) | VolumeError::PartlyRestored(..) | VolumeError::PartlyRekeyed(_) => return Self::new(error),
         })

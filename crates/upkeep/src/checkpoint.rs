@@ -9,7 +9,6 @@ use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 
 use crate::chunk::LiveChunk;
-use crate::history::wall_clock;
 use crate::liveness::{Fact, Liveness};
 use crate::moving::{self, Changes};
 use crate::policy::{self, REREAD_PAUSES, UPLOADS_MAX};
@@ -24,7 +23,7 @@ impl Upkeep {
         batches: &[DurableBatch],
         frozen_runs: usize,
     ) -> Result<Revision, UpkeepError> {
-        let (mut manifest, began) = (manifest.clone(), wall_clock(&self.destination.host));
+        let (mut manifest, began) = (manifest.clone(), self.destination.store.clock());
         let mut changes = Changes::new();
         for durable in batches {
             changes.extend(durable.changes());

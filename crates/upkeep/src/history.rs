@@ -14,7 +14,6 @@ use std::collections::BTreeSet;
 
 use tarn_chunks::ReadError;
 use tarn_format::{Head, History, Manifest, Millis, ObjectId, Purge, Timeline, VolumeId};
-use tarn_host::HostRef;
 use tarn_store::{Created, Store, Urgency};
 use tokio::time::sleep;
 
@@ -28,15 +27,10 @@ use crate::{Upkeep, UpkeepError};
 /// An archive that still cannot be read when the head has this many points is given up, lest the head grow for ever.
 const UNARCHIVED_POINTS_MAX: usize = 256;
 
-/// The time by `host`'s clock, as a history records it.
-pub fn wall_clock(host: &HostRef) -> Millis {
-    Millis::try_from(host.wall_clock_ns() / 1_000_000).unwrap_or(0)
-}
-
 /// Gives a history to a head of formats 1 to 8. Nobody knows when such a volume last changed, so its point is of now.
-pub fn begin_history(head: &mut Head, host: &HostRef) {
+pub fn begin_history(head: &mut Head, store: &Store) {
     if head.history.is_none() {
-        head.history = Some(Box::new(History { time: wall_clock(host), ..history_of(head) }));
+        head.history = Some(Box::new(History { time: store.clock(), ..history_of(head) }));
     }
 }
 
@@ -77,7 +71,9 @@ impl Upkeep {
         manifest: &Manifest,
     ) -> Result<Thinned, UpkeepError> {
         let mut timeline = self.timeline_to_thin(&history).await?;
-        let at = wall_clock(&self.destination.host);
+        // A gateway may date the replies, so a point goes only once this machine's clock agrees.
+        let own = Millis::try_from(self.destination.host.wall_clock_ns() / 1_000_000).unwrap_or(0);
+        let at = self.destination.store.clock().min(own);
         let owed = undo::owed(&self.destination.store, &timeline.points, &history, at).await?;
         let was_crowded = thinning::thin(&mut timeline, &history, manifest, &owed, at).await;
         let mut garbage = match self.give_up_unneeded(&mut timeline, manifest).await {

@@ -8,15 +8,15 @@ use std::collections::BTreeSet;
 use tarn_format::{Epoch, Head, ObjectId, WriterId};
 use tarn_store::Listed;
 
-/// A writer leaves the head only once its lane has ended and is checkpointed, and never returns.
-pub(crate) fn has_left(head: &Head, writer: WriterId) -> bool {
-    writer < head.next_writer && head.member(writer).is_none()
-}
-
-/// Whether no later head than `head` can start to use `object`.
-fn is_beyond_commit(head: &Head, object: ObjectId) -> bool {
+/// Whether no later head than `head` can start to use `object`, which is `size` bytes long.
+///
+/// A seal never qualifies, since deleting it would let its writer carry on.
+fn is_beyond_commit(head: &Head, object: ObjectId, size: u64) -> bool {
+    // A writer leaves the head only once its lane has ended and is checkpointed, and never returns.
+    let is_gone = |writer: WriterId| writer < head.next_writer && head.member(writer).is_none();
     match object {
-        ObjectId::Segment { writer, .. } | ObjectId::Pack { writer, .. } => has_left(head, writer),
+        ObjectId::Segment { writer, .. } => size > 0 && is_gone(writer),
+        ObjectId::Pack { writer, .. } => is_gone(writer),
         // An earlier steward's swaps all fail. Epoch 0's only write is the first head.
         ObjectId::Repack { epoch, .. }
         | ObjectId::Run { epoch, .. }
@@ -27,21 +27,9 @@ fn is_beyond_commit(head: &Head, object: ObjectId) -> bool {
 
 /// The listed objects that `head` does not use and that nothing ever will, with their sizes, given which objects
 /// its index keeps chunks in or its history retains, and which ones its own steward has `abandoned`.
-///
-/// An empty object is none: it is a seal or a plug, and keeps a PUT out.
 pub fn find_leaks(
     head: &Head,
     listing: &[Listed],
-    is_kept: impl Fn(&ObjectId) -> bool,
-    abandoned: &BTreeSet<ObjectId>,
-) -> Vec<(ObjectId, u64)> {
-    find_unused(head, listing.iter().filter(|listed| listed.size > 0), is_kept, abandoned)
-}
-
-/// The same among any objects, even empty ones.
-pub(crate) fn find_unused<'a>(
-    head: &Head,
-    listing: impl Iterator<Item = &'a Listed>,
     is_kept: impl Fn(&ObjectId) -> bool,
     abandoned: &BTreeSet<ObjectId>,
 ) -> Vec<(ObjectId, u64)> {
@@ -53,8 +41,8 @@ pub(crate) fn find_unused<'a>(
     let leak = |listed: &Listed| {
         let object = ObjectId::parse(&listed.key)?;
         let unused = !known.contains(&object) && !is_kept(&object);
-        let hopeless = abandoned.contains(&object) || is_beyond_commit(head, object);
+        let hopeless = abandoned.contains(&object) || is_beyond_commit(head, object, listed.size);
         (unused && hopeless).then_some((object, listed.size))
     };
-    listing.filter_map(leak).collect()
+    listing.iter().filter_map(leak).collect()
 }

@@ -25,7 +25,6 @@ mod liveness;
 mod moving;
 mod output;
 mod pins;
-mod plugs;
 mod policy;
 mod receiving;
 mod residue;
@@ -53,14 +52,12 @@ pub use difference::{Difference, Step};
 pub use error::UpkeepError;
 pub use history::{
     Thinned, begin_history, history_bytes_max, history_of, read_timeline, record, thinning_is_due,
-    wall_clock,
 };
 pub use holders::Holders;
 pub use leaks::find_leaks;
 pub use moving::packs_in;
 pub use output::{Destination, Output};
 pub use pins::{Pins, list_pins, packs_of};
-pub use plugs::{plug_lanes, plug_objects};
 pub use residue::{Residue, find_residue};
 pub use survey::Survey;
 pub use tails::{Flaw, Tails};

@@ -6,7 +6,6 @@ use tarn_format::{Key, Manifest, ObjectId, Part, Value};
 use tarn_store::Urgency;
 
 use crate::chunk::LiveChunk;
-use crate::history::wall_clock;
 use crate::{Changed, Output, Revision, Step, Upkeep, UpkeepError, moving};
 
 /// How many packs are being fetched, and how many sent, at once.
@@ -50,7 +49,7 @@ impl Upkeep {
             }
         }
         manifest.totals.freed_bytes += freed_bytes;
-        let changed = Changed::by(&changes, wall_clock(&self.destination.host));
+        let changed = Changed::by(&changes, self.destination.store.clock());
         let revision = self.add_run(manifest, changes, output, 0).await?;
         let read_back = async |load: &[LiveChunk]| {
             let wanted = Vec::from_iter(load.iter().map(|chunk| (chunk.id, chunk.place)));

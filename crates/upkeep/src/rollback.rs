@@ -8,7 +8,7 @@ use tarn_format::{
 use tarn_index::Merge;
 
 use crate::chunk::{LiveChunk, Used};
-use crate::history::{history_of, wall_clock};
+use crate::history::history_of;
 use crate::liveness::decode;
 use crate::moving::{self, Changes};
 use crate::pins::packs_of;
@@ -87,11 +87,8 @@ impl Upkeep {
         reader: &Reader,
     ) -> Result<History, UpkeepError> {
         let (history, then) = (history_of(present), history_of(target));
-        let point = history.latest(
-            &present.manifest,
-            &present.stranded,
-            wall_clock(&self.destination.host),
-        );
+        let point =
+            history.latest(&present.manifest, &present.stranded, self.destination.store.clock());
         let (number, time) = (point.number + 1, point.until);
         let mut timeline = self.timeline(&history).await?;
         let is_point = target.fork_id() == present.fork_id();

@@ -9,11 +9,9 @@ use tarn_format::{Accounts, Change, Head, Ino, ObjectId, QuotaKey, Usage, Value}
 
 use crate::chunk::LiveChunk;
 use crate::history::history_of;
-use crate::leaks::find_unused;
 use crate::liveness::Fact;
 use crate::moving::Changes;
 use crate::pins::is_pack;
-use crate::plugs::spare_plugs;
 use crate::policy::{ORPHANS_MAX, Occupancy};
 use crate::walk::{Entry, Walk};
 use crate::{Upkeep, UpkeepError, find_leaks};
@@ -71,9 +69,12 @@ impl Upkeep {
                 || survey.occupancy.contains_key(object)
                 || retained.contains(object)
         };
-        let leaks = find_unused(head, listing.iter(), is_kept, &self.destination.abandoned.lock());
-        let mut leaks = BTreeMap::from_iter(leaks);
-        spare_plugs(store, &mut leaks).await;
+        let leaks = BTreeMap::from_iter(find_leaks(
+            head,
+            &listing,
+            is_kept,
+            &self.destination.abandoned.lock(),
+        ));
         let unpinned = self.pins.unpinned(head, leaks.keys().copied().collect()).await?;
         survey.leaks = unpinned.into_iter().map(|object| (object, leaks[&object])).collect();
         Ok(survey)

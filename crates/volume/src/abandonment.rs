@@ -15,7 +15,7 @@ use crate::VolumeError;
 use crate::first_contact::{first_contact, read_first};
 use crate::stored_view::current_head;
 
-const SUSPECT_AGE: Duration = Timing::LEASE.saturating_mul(2);
+pub(crate) const SUSPECT_AGE: Duration = Timing::LEASE.saturating_mul(2);
 /// Time is counted in looks, so that one which waits for the store counts no more than another.
 const LEASE_LOOKS: u64 = Timing::LEASE.as_secs() + 2;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);

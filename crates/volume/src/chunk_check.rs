@@ -71,8 +71,6 @@ async fn bad_chunks(
         return Ok(Vec::new());
     }
     let stored = store.read_if_present(&object.to_string()).await?;
-    // An empty object is a purge's plug.
-    let stored = stored.filter(|stored| !stored.bytes.is_empty());
     let problem = |(id, place)| match &stored {
         Some(stored) => (chunk_in(&stored.bytes, reader.volume(), id, place).err())
             .map(|why| Problem::Damaged(object, why)),

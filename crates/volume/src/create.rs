@@ -13,13 +13,15 @@ use tarn_format::{
 };
 use tarn_host::HostRef;
 use tarn_store::{Object, Store, Version};
-use tarn_upkeep::{Destination, wall_clock};
+use tarn_upkeep::Destination;
 
-use crate::head::{read_head, swap_head, writer_of};
+use crate::head::{enter_findings, read_head, swap_head, writer_of};
 use crate::import::import;
 use crate::pins::check_no_orphans;
 use crate::source::{Owner, Source};
 use crate::{OnProgress, VolumeError};
+
+const CLAIMS_MAX: usize = 3;
 
 /// What a new volume may have besides its files.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,7 +51,7 @@ pub async fn create(
             None => Source::empty(owner, host.wall_clock_ns()),
         }
     };
-    let (source, (found, next_writer)) = futures::try_join!(read_source, check_vacant(&store))?;
+    let (source, vacancy) = futures::try_join!(read_source, check_vacant(&store))?;
     let Usage { bytes, inodes } = source.usage;
     if quota.is_some_and(|it| !it.allows_bytes(bytes as u64) || !it.allows_inodes(inodes as u64)) {
         return Err(VolumeError::OverQuota { bytes, inodes });
@@ -63,14 +65,15 @@ pub async fn create(
     let volume = VolumeId(u128::from(host.random()) << 64 | u128::from(host.random()));
     let mut secret = [0; 32];
     secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
-    let claim = claim(&store, found, next_writer).await?;
+    let (claim, next_writer) = claim(&store, vacancy).await?;
     let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
     let manifest = import(source.into(), quota, volume, &destination, progress).await?;
     let encryption = store.encryption();
     let horizon = Horizon::before(Epoch(1), next_writer);
-    let history = Some(Box::new(History::new(keep, wall_clock(store.host()), horizon)));
-    let head =
+    let history = Some(Box::new(History::new(keep, store.clock(), horizon)));
+    let mut head =
         Head { next_writer, log, history, encryption, ..Head::new(volume, secret, manifest) };
+    enter_findings(&store, &mut head).await;
     match store.replace(Head::KEY, &claim, head.encode()).await?.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.
         Some(Ok(found)) if found.volume == volume => Ok(head),
@@ -79,22 +82,24 @@ pub async fn create(
     }
 }
 
-/// Replaces what was `found` with a claim, or shares a rival's.
+/// Replaces what was `found` with a claim, or shares a rival's. Gives its version, and the first writer's id.
 async fn claim(
     store: &Store,
-    found: Option<Object>,
-    next_writer: WriterId,
-) -> Result<Version, VolumeError> {
-    let claim = StandIn { stage: Stage::Creating, next_writer }.encode();
-    // Where versions are random, writing a rival's claim again would take it away from the rival.
-    if found.as_ref().is_none_or(|found| found.bytes != claim) {
-        swap_head(store, found.map(|found| found.version), claim.clone()).await?;
+    (mut found, mut next_writer): (Option<Object>, WriterId),
+) -> Result<(Version, WriterId), VolumeError> {
+    for _ in 0..CLAIMS_MAX {
+        let claim = StandIn { stage: Stage::Creating, next_writer }.encode();
+        // Where versions are random, writing a rival's claim again would take it away from the rival.
+        if found.as_ref().is_none_or(|found| found.bytes != claim) {
+            swap_head(store, found.map(|found| found.version), claim.clone()).await?;
+        }
+        if let Some(stored) = read_head(store).await?.filter(|stored| stored.bytes == claim) {
+            return Ok((stored.version, next_writer));
+        }
+        // An import that was destroyed there may have replaced the marker, as it deleted what it had sent since.
+        (found, next_writer) = check_vacant(store).await?;
     }
-    match read_head(store).await? {
-        Some(stored) if stored.bytes == claim => Ok(stored.version),
-        Some(stored) if Head::decode(&stored.bytes).is_ok() => Err(VolumeError::Exists),
-        _ => Err(VolumeError::Destroyed),
-    }
+    Err(VolumeError::Destroyed)
 }
 
 /// Checks that no name which the new volume needs is taken. Gives what stands in for the head,
@@ -118,5 +123,9 @@ pub(crate) async fn check_vacant(store: &Store) -> Result<(Option<Object>, Write
         try_join4(no_head, list("log"), list("pack"), check_no_orphans(store)).await?;
     let mut keys = segments.into_iter().chain(packs).map(|listed| listed.key);
     let in_the_way = keys.find(|key| writer_of(key) >= Some(first));
+    if found.is_some() {
+        // The earlier volume, or an import that was killed, may have left a PUT on its way.
+        store.suspect_unanswered();
+    }
     in_the_way.map_or(Ok((found, first)), |key| Err(VolumeError::Remains(key)))
 }

@@ -8,7 +8,7 @@ use crate::deletion::{Destroyed, after, list_doomed};
 use crate::head::{read_head, swap_head, writer_of};
 use crate::history::volume_of;
 use crate::pins::check_no_orphans;
-use crate::purge::await_readers_signs;
+use crate::purge::{await_readers_signs, sweep_log};
 use crate::snapshots::free_damaged_name;
 use crate::{SnapshotName, VolumeError, list_snapshots, open_snapshot, retire};
 
@@ -113,6 +113,12 @@ async fn destroy_by_retiring(
     // Change nothing unless the fast log can be deleted too. One that is not there may only be
     // at another endpoint.
     store.check_log().await?;
+    for log in head.old_logs.iter().flatten() {
+        // Whoever moved away from it may have deleted it since.
+        if let Err(error) = sweep_log(store, log).await {
+            tracing::warn!("files' bytes may be left in the old fast log at {}: {error}", log.url);
+        }
+    }
     finish_beside_readers(store, retire::retire(store, head, &stored.version).await?).await
 }
 

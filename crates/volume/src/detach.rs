@@ -16,7 +16,7 @@ use tarn_store::{Store, StoreError};
 use self::adoption::adopt;
 use self::dependants::{check_dependants, redirect_snapshots};
 use crate::destroy::sweep_after;
-use crate::head::{check_paused, check_same_volume, read_head};
+use crate::head::{check_paused, check_same_volume, enter_findings, read_head};
 use crate::stored_view::current_head;
 use crate::{OnProgress, VolumeError, retire};
 
@@ -101,6 +101,7 @@ async fn amend(
     check_paused(&next)?;
     (next.revision, next.nonce) = (next.revision + 1, store.host().random());
     change(&mut next);
+    enter_findings(store, &mut next).await;
     match store.replace(Head::KEY, &stored.version, next.encode()).await?.as_ref().map(Head::decode)
     {
         // If our reply was lost, a mount may have swapped our head before we looked again.

@@ -50,7 +50,7 @@ pub enum VolumeError {
     PointDropped,
     /// A rollback's pin has been taken away, so its target's objects may have been deleted.
     #[error(
-        "its target was deleted, or this command stalled for so long that it is no longer kept"
+        "its target was deleted, or this command stalled for so long that it may no longer be kept"
     )]
     PinLost,
     /// The point or snapshot has nothing at this path.
@@ -131,6 +131,9 @@ pub enum VolumeError {
     /// The store did not answer, or refused.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// A purge could not empty the fast log at this URL, which the volume has left.
+    #[error("removed bytes may still be in the old fast log at {0}: {1}")]
+    OldLog(String, StoreError),
     /// A purge has had to leave these.
     #[error("removed bytes may still be stored: {}", name_some(.0))]
     Unpurged(Vec<Residue>),

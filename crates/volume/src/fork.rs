@@ -25,11 +25,11 @@ use tarn_format::{
 };
 use tarn_host::{HostRef, Network};
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
-use tarn_upkeep::{Revision, Tails, Upkeep, packs_in, wall_clock};
+use tarn_upkeep::{Revision, Tails, Upkeep, packs_in};
 
 use crate::abandonment::check_gone;
 use crate::create::check_vacant;
-use crate::head::{check_same_volume, new_secret, read_head, swap_head};
+use crate::head::{check_same_volume, enter_findings, new_secret, read_head, swap_head};
 use crate::history::{reopen, volume_of};
 use crate::pins::lacks_pin;
 use crate::stored_view::reader_of;
@@ -61,6 +61,7 @@ pub async fn fork_into(
 ) -> Result<Head, VolumeError> {
     let encryption = target.chosen_encryption().or(source.store.encryption());
     target.anticipate_encryption(encryption.clone());
+    target.trust_places_of(&source.head);
     if bucket(source.store.url()?) != bucket(target.url()?) {
         target.check_conditional_writes().await?;
     }
@@ -380,8 +381,9 @@ impl Claim {
         };
         let next_writer = self.draft.next_writer.max(moment.head.next_writer);
         let horizon = Horizon::before(Epoch(epoch.0 + 1), next_writer);
-        let history = History::new(History::DEFAULT_WINDOW, wall_clock(self.store.host()), horizon);
-        let head = Head {
+        let history = History::new(History::DEFAULT_WINDOW, self.store.clock(), horizon);
+        let mut head = Head {
+            probed: moment.head.probed.clone(),
             level: moment.head.raised_level(),
             epoch,
             next_writer,
@@ -390,6 +392,7 @@ impl Claim {
             kinship: Some(Box::new(kinship)),
             ..self.draft.clone()
         };
+        enter_findings(&self.store, &mut head).await;
         let stored = self.store.replace(Head::KEY, &version, head.encode()).await?;
         match stored.as_ref().map(Head::decode) {
             // If our reply was lost, a mount may have swapped our head before we looked again.

@@ -1,11 +1,16 @@
 //! Reading and replacing the head, with no steward.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tarn_format::{Head, ObjectId, WriterId};
 use tarn_store::{Created, Object, Store, StoreError, Urgency, Version};
 
 use crate::VolumeError;
 use crate::first_contact::read_first;
+
+/// For the spare copies of its PUTs.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Fails if the volume was destroyed between two reads of its head, and another made in its place.
 /// Relatives have one volume id, so that alone does not tell.
@@ -22,6 +27,12 @@ pub(crate) fn check_paused(head: &Head) -> Result<(), VolumeError> {
             Err(VolumeError::Mounted(head.live_members().map(|it| it.address.clone()).collect()))
         }
     }
+}
+
+/// Enters in `head` what a command that has stored all its objects has found out about the store.
+pub(crate) async fn enter_findings(store: &Store, head: &mut Head) {
+    store.await_answers(ANSWER_PATIENCE).await;
+    store.enter_findings(head);
 }
 
 pub(crate) fn new_secret(store: &Store) -> [u8; 32] {

@@ -3,7 +3,7 @@
 use tarn_chunks::ReadError;
 use tarn_format::{Head, History, Manifest, Millis, Point, Timeline};
 use tarn_store::Store;
-use tarn_upkeep::{begin_history, history_bytes_max, history_of, read_timeline, wall_clock};
+use tarn_upkeep::{begin_history, history_bytes_max, history_of, read_timeline};
 
 use crate::VolumeError;
 use crate::head::{check_same_volume, read_head};
@@ -27,13 +27,15 @@ pub struct Points {
 impl Points {
     /// Takes two requests, and writes nothing.
     pub async fn read(store: &Store) -> Result<Self, VolumeError> {
-        let asked_at = wall_clock(store.host());
+        let began = store.host().now();
         let stored = read_head(store).await?.ok_or(VolumeError::Missing)?;
+        let asked_at =
+            store.clock().saturating_sub((store.host().now() - began).as_millis() as Millis);
         let mut head = Head::decode(&stored.bytes)?;
         let age = stored.age.unwrap_or_default().as_millis() as Millis + AGE_STEP;
         let undated_since = head.history.is_none().then(|| asked_at.saturating_sub(age));
         loop {
-            begin_history(&mut head, store.host());
+            begin_history(&mut head, store);
             let history = history_of(&head);
             let error = match read_timeline(store, head.volume, &history).await {
                 Err(error @ ReadError::Missing(_)) => error,
@@ -60,7 +62,7 @@ impl Points {
 
     fn show(&self, store: &Store, point: Point) -> Result<Store, VolumeError> {
         let Point { number, time, manifest, stranded, horizon, .. } = point;
-        let Head { level, volume, epoch, next_writer, kinship, encryption, secret, .. } =
+        let Head { level, volume, epoch, next_writer, kinship, encryption, secret, probed, .. } =
             self.head.clone();
         let history = Some(Box::new(History { number, time, horizon, ..History::default() }));
         let paused = Head::new(volume, secret, Manifest::default());
@@ -73,6 +75,7 @@ impl Points {
             stranded,
             encryption,
             history,
+            probed,
             ..paused
         })?)
     }
@@ -82,7 +85,7 @@ impl Points {
 pub async fn open_point(store: &Store, time: Millis) -> Result<(Store, Millis), VolumeError> {
     let points = Points::read(store).await?;
     // It is most likely in the wrong time zone, and the latest point is not the one meant.
-    if time > wall_clock(store.host()) + SKEW_MAX && points.iter().all(|point| point.time < time) {
+    if time > store.clock() + SKEW_MAX && points.iter().all(|point| point.time < time) {
         return Err(VolumeError::FutureTime);
     }
     let has_stood = points.undated_since.is_some_and(|since| since <= time);

@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tarn_format::{ForkId, Level, Pin, PinKey};
+use tarn_format::{ForkId, Level, Millis, Pin, PinKey};
 use tarn_host::Task;
 use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::{Tails, list_pins};
 
+use crate::abandonment::SUSPECT_AGE;
 use crate::fork::{Moment, Source, base, has_same_ancestors, new_id};
 use crate::head::read_head;
 use crate::history::{reopen, volume_of};
@@ -42,6 +43,9 @@ pub struct Hold {
     fresh_for: Duration,
     /// Whether the pin was rewritten before its check, so that to find it in its first form shows that it has been lost.
     is_provable: bool,
+    /// When the pin was written, as it was last read, by the store's clock. Nobody takes a pin away before it is old, so
+    /// late copies of its PUTs cannot bring one back without a gap. There is none once a gap has been seen.
+    written_at: Arc<Mutex<Option<Millis>>>,
 }
 
 impl Hold {
@@ -74,7 +78,7 @@ impl Hold {
 
     fn new(fork: ForkId, store: Store, pin: Pin) -> Self {
         let key = Arc::new(Mutex::new(PinKey { digest: pin.base.digest(), fork }));
-        Self { store, key, pin, fresh_for: RENEWAL, is_provable: false }
+        Self { store, key, pin, fresh_for: RENEWAL, is_provable: false, written_at: Arc::default() }
     }
 
     /// What another process needs to [go on keeping](Self::inherit) this pin: its key, its bytes, and whether it is a point's.
@@ -129,9 +133,23 @@ impl Hold {
 
     /// Gives the pin of a point, if it has been in the store ever since it was checked.
     pub(crate) async fn prove(&self) -> Result<Pin, VolumeError> {
-        let stored = self.store.read_if_present(&self.key().to_string()).await?;
-        let is_kept = stored.is_some_and(|it| it.bytes == self.pin.encode_rewritten());
+        let stored = self.read(self.key()).await?;
+        let is_kept = stored.is_some_and(|it| it.bytes == self.pin.encode_rewritten())
+            && self.written_at.lock().is_some();
         (self.is_provable && is_kept).then(|| self.pin.clone()).ok_or(VolumeError::PinLost)
+    }
+
+    /// Reads the pin, and notes when it was written.
+    async fn read(&self, key: PinKey) -> Result<Option<Object>, StoreError> {
+        let (before, earliest) = (*self.written_at.lock(), self.store.clock());
+        let stored = self.store.read_if_present(&key.to_string()).await?;
+        let age = stored.as_ref().and_then(|it| it.age).unwrap_or_default().as_millis() as Millis;
+        let latest = self.store.clock().saturating_sub(age);
+        let has_gap = before.is_none_or(|at| latest >= at + SUSPECT_AGE.as_millis() as Millis);
+        let mut written_at = self.written_at.lock();
+        *written_at =
+            written_at.filter(|_| !has_gap).map(|at| at.max(earliest.saturating_sub(age)));
+        Ok(stored)
     }
 
     /// Keeps the pin for as long as `work` takes, and then tries to remove it.
@@ -191,6 +209,7 @@ impl Hold {
     /// Whoever deletes the snapshot retires its head and then lists the pins, so one sees the other. So it is with
     /// a steward that drops the point.
     async fn pin(&self, key: PinKey) -> Result<(), VolumeError> {
+        let began = self.store.clock();
         let _ = self.store.create(&key.to_string(), self.pin.encode(), Urgency::Foreground).await?;
         // A late copy of that request could bring a lost pin back, so a point's must be told from what that would write.
         if self.is_provable
@@ -199,7 +218,7 @@ impl Hold {
             self.rewrite(key, &stored).await?;
         }
         match self.check().await {
-            Ok(()) => *self.key.lock() = key,
+            Ok(()) => (*self.key.lock(), *self.written_at.lock()) = (key, Some(began)),
             Err(error @ VolumeError::Store(_)) => return Err(error),
             Err(error) => return self.remove(key).await.and(Err(error)),
         }
@@ -219,7 +238,7 @@ impl Hold {
 
     async fn renew(&self) -> Result<(), VolumeError> {
         let key = self.key();
-        if let Some(stored) = self.store.read_if_present(&key.to_string()).await? {
+        if let Some(stored) = self.read(key).await? {
             let was_lost = self.is_provable && stored.bytes == self.pin.encode();
             if was_lost {
                 self.store.delete(&[key.to_string()]).await?;

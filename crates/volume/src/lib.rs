@@ -60,7 +60,7 @@ pub use hold::Hold;
 pub use losses::list_losses;
 pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
-pub use purge::{check_purged, release_dead_pins, shut_out_late_puts};
+pub use purge::{Outset, check_purged, pass_epochs_of, release_dead_pins, sweep_old_logs};
 pub use recovery::{Stalled, recover};
 pub use rekey::rekey;
 pub use restore::{Existing, Restored, restore};

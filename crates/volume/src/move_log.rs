@@ -1,21 +1,17 @@
 //! Giving a paused volume another fast log, or none.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use tarn_coordination::WINDOW;
 use tarn_format::{Encryption, FastLog, Head, HeadError, ObjectId};
 use tarn_host::HostRef;
-use tarn_store::Store;
-use tarn_upkeep::{UpkeepError, history_of, plug_lanes, read_timeline};
-use tokio::time::timeout;
+use tarn_store::{Store, StoreError};
+use tarn_upkeep::{UpkeepError, history_of, read_timeline};
 
 use crate::abandonment::check_gone;
 use crate::first_contact::first_contact;
 use crate::head::read_head;
+use crate::purge::requests_end_in;
 use crate::{VolumeError, retire};
-
-const PLUGGING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What to do if the old log holds commits that have not been checkpointed into the main bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +28,10 @@ pub enum Uncheckpointed {
 pub struct Moved {
     /// Its seals are left where they are, since they may still have writers to stop.
     pub old_log: Option<FastLog>,
-    /// Whether it may still hold files' bytes, which no purge will reach.
+    /// Whether it may still hold files' bytes, or come to.
     pub may_hold_data: bool,
+    /// Whether the head then names it, so that a purge reaches it.
+    pub is_left_to_purge: bool,
     /// How many lanes may have held commits that are now lost.
     pub abandoned_lanes: usize,
 }
@@ -51,6 +49,7 @@ pub async fn move_log(
             return Ok(Moved {
                 old_log: retire::give_up_log(&store).await?,
                 may_hold_data: true,
+                is_left_to_purge: false,
                 abandoned_lanes: 0,
             });
         }
@@ -67,8 +66,14 @@ pub async fn move_log(
     }
     // A log that is down or lost must not stop the move away from it.
     let may_hold_data = old.log.is_some()
-        && !(delete_spent_segments(&store, &old).await.unwrap_or(false)
-            && shut_out_late_segments(&store, &old).await);
+        && match delete_spent_segments(&store, &old).await {
+            Ok(is_empty) => !is_empty || !requests_end_in(&store, &old, &stored).is_zero(),
+            // It has been deleted, or this volume is a copy of another's prefix.
+            Err(UpkeepError::Store(StoreError::LogLost(_))) => !store.is_log_probed(),
+            Err(_) => true,
+        };
+    let is_left_to_purge =
+        may_hold_data && uncheckpointed == Uncheckpointed::Refuse && !old.level.is_outdated();
     let (chosen, kept) = (store.chosen_encryption(), store.encryption());
     let encryption = Encryption { log: chosen.log.or(kept.log), objects: kept.objects };
     store.anticipate_encryption(encryption.clone());
@@ -88,6 +93,15 @@ pub async fn move_log(
         stranded: BTreeSet::new(),
         ..old.clone()
     };
+    if is_left_to_purge {
+        next.old_logs.get_or_insert_default().extend(old.log.clone());
+    } else if uncheckpointed == Uncheckpointed::Abandon {
+        next.old_logs = None;
+    }
+    if old.members.iter().any(|member| member.may_return()) {
+        store.suspect_unanswered();
+    }
+    store.enter_findings(&mut next);
     // A compaction then looks for the packs that those writers left.
     next.manifest.totals.sealed_lanes += abandoned_lanes as u64;
     // A process that knows the old log must not join the new mounts without reading this head.
@@ -96,7 +110,7 @@ pub async fn move_log(
     match found.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.
         Some(Ok(found)) if found.secret == next.secret => {
-            Ok(Moved { old_log: old.log, may_hold_data, abandoned_lanes })
+            Ok(Moved { old_log: old.log, may_hold_data, is_left_to_purge, abandoned_lanes })
         }
         _ => Err(VolumeError::Overtaken),
     }
@@ -125,13 +139,6 @@ async fn delete_spent_segments(store: &Store, head: &Head) -> Result<bool, Upkee
     let spent = &Vec::from_iter(keys.filter(|key| ObjectId::parse(key).is_some_and(is_spent)));
     first_contact(store, |store| async move { store.delete(spent).await }).await?;
     Ok(spent.len() == segments.len())
-}
-
-/// Plugs the log's slots in which a segment may yet land, since no purge will look there again. Returns whether it could.
-async fn shut_out_late_segments(store: &Store, head: &Head) -> bool {
-    let plugged = timeout(PLUGGING_PATIENCE, plug_lanes(store, head, WINDOW)).await;
-    // A member's lane is not plugged, since it may yet resume.
-    matches!(plugged, Ok(Ok(()))) && !head.members.iter().any(|member| member.may_return())
 }
 
 /// Fails if the volume was closed through `store` while some file still depended on its fast log.

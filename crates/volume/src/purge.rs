@@ -1,15 +1,21 @@
 //! The steps with which a purge begins and ends.
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, future, stream};
-use tarn_coordination::WINDOW;
-use tarn_format::{ObjectId, Pin, PinKey, WriterId};
-use tarn_store::Store;
-use tarn_upkeep::{Pins, find_residue, list_pins, plug_lanes, plug_objects};
+use tarn_coordination::Timing;
+use tarn_format::{Epoch, FastLog, Head, ObjectId, Pin, PinKey, WriterId};
+use tarn_store::{Object, Store, StoreError};
+use tarn_upkeep::{Pins, Residue, find_residue, list_pins};
 
 use crate::abandonment::await_sign;
+use crate::first_contact::first_contact;
+use crate::head::{check_paused, read_head};
 use crate::stored_view::{current_head, reader_of};
 use crate::{VolumeError, release_stale_pins};
 
+/// No volume has had so many stewards, so an object of a later epoch is not Tarn's.
+const EPOCH_MAX: Epoch = Epoch(1 << 48);
 const PINS_AT_ONCE: usize = 256;
 
 /// Like [`release_stale_pins`], but it waits to tell the readers that have only just died from the living.
@@ -34,22 +40,106 @@ pub(crate) async fn await_readers_signs(store: &Store) -> Result<bool, VolumeErr
     signs.try_fold(false, |any, it| future::ok(any || it)).await
 }
 
-/// Keeps PUTs that are still on their way from undoing a purge, whose mount has left. That mount's `store` must have
-/// been [noting its deletions](Store::noting_deletions).
-pub async fn shut_out_late_puts(store: &Store) -> Result<(), VolumeError> {
-    let (head, mut deleted) = (current_head(store).await?, store.deleted());
-    // A detach's copies lie under other keys, and no mount has sent those.
-    let fork = head.kinship.as_ref().and_then(|kinship| kinship.adopted);
-    deleted.retain(|key| {
-        !ObjectId::parse(key).zip(fork).is_some_and(|(it, at)| it.is_before_fork(at))
-    });
-    plug_objects(store, &deleted).await?;
-    plug_lanes(store, &head, WINDOW).await?;
-    if head.log.is_some() {
-        // The lanes from before the fast log.
-        plug_lanes(&store.main_bucket(), &head, WINDOW).await?;
+/// For how much longer a PUT can land that nobody waits for any more, in a volume whose `head` was just read as `stored`.
+pub(crate) fn requests_end_in(store: &Store, head: &Head, stored: &Object) -> Duration {
+    // No lease outlasts the head by more, and no mount signs a PUT without one.
+    let at_most =
+        (store.request_life() + Timing::LEASE).saturating_sub(stored.age.unwrap_or_default());
+    if head.level.is_outdated() || head.members.iter().any(|member| member.may_return()) {
+        return at_most;
     }
-    Ok(())
+    let since = |at| Duration::from_millis(store.clock().saturating_sub(at));
+    let left = head.unanswered_at.map(|at| store.request_life().saturating_sub(since(at)));
+    left.unwrap_or_default().min(at_most)
+}
+
+/// How a volume stood before a purge's mount joined it.
+pub struct Outset {
+    epoch: Epoch,
+    /// Whether every request until then had ended, even those of mounts that are yet to be found dead.
+    is_settled: bool,
+}
+
+impl Outset {
+    /// Takes one request, and one more for a fast log, whose signatures may last longer.
+    pub async fn read(store: &Store) -> Result<Self, VolumeError> {
+        let (head, stored) = stored_head(store).await?;
+        store.check_log().await?;
+        Ok(Self { epoch: head.epoch, is_settled: requests_end_in(store, &head, &stored).is_zero() })
+    }
+
+    /// For how long the purge must wait, now that its mount has left through `store`, before no earlier PUT can land.
+    pub async fn wait_needed(&self, store: &Store) -> Result<Duration, VolumeError> {
+        let (head, stored) = stored_head(store).await?;
+        let was_alone = head.epoch.0 == self.epoch.0 + 1 && store.unanswered_at().is_none();
+        Ok(match self.is_settled && was_alone {
+            true => Duration::ZERO,
+            false => requests_end_in(store, &head, &stored),
+        })
+    }
+}
+
+async fn stored_head(store: &Store) -> Result<(Head, Object), VolumeError> {
+    let stored = read_head(store).await?.ok_or(VolumeError::Missing)?;
+    Ok((Head::decode(&stored.bytes)?, stored))
+}
+
+/// Changes the head of a volume that has had no mount since the one before `next_writer`.
+async fn amend(
+    store: &Store,
+    next_writer: WriterId,
+    change: impl FnOnce(&mut Head),
+) -> Result<(), VolumeError> {
+    let (mut head, stored) = stored_head(store).await?;
+    if head.next_writer != next_writer {
+        return Err(VolumeError::Overtaken);
+    }
+    check_paused(&head)?;
+    (head.revision, head.nonce) = (head.revision + 1, store.host().random());
+    change(&mut head);
+    let found = store.replace(Head::KEY, &stored.version, head.encode()).await?;
+    if found == Some(head.encode()) { Ok(()) } else { Err(VolumeError::Overtaken) }
+}
+
+/// Has the next steward take the unused objects of `residue` for leaks, and returns whether there are any. A killed
+/// rollback or an earlier volume at this URL may have named them after epochs that are yet to come.
+pub async fn pass_epochs_of(
+    store: &Store,
+    residue: &[Residue],
+    next_writer: WriterId,
+) -> Result<bool, VolumeError> {
+    let epochs = residue.iter().filter_map(|residue| match residue {
+        Residue::Unused(
+            ObjectId::Repack { epoch, .. }
+            | ObjectId::Run { epoch, .. }
+            | ObjectId::Archive { epoch, .. }
+            | ObjectId::Hint { epoch, .. },
+        ) => Some(*epoch),
+        _ => None,
+    });
+    let Some(last) = epochs.filter(|epoch| *epoch < EPOCH_MAX).max() else { return Ok(false) };
+    amend(store, next_writer, |head| head.epoch = head.epoch.max(last)).await.map(|()| true)
+}
+
+/// Deletes the segments in the fast logs that the volume has left, and then forgets those. No earlier PUT may be on its way.
+pub async fn sweep_old_logs(store: &Store, next_writer: WriterId) -> Result<(), VolumeError> {
+    let Some(logs) = current_head(store).await?.old_logs else { return Ok(()) };
+    for log in logs {
+        sweep_log(store, &log).await.map_err(|error| VolumeError::OldLog(log.url, error))?;
+    }
+    amend(store, next_writer, |head| head.old_logs = None).await
+}
+
+pub(crate) async fn sweep_log(store: &Store, log: &FastLog) -> Result<(), StoreError> {
+    let bucket = store.log_bucket(log)?;
+    let listing = first_contact(&bucket, |it| async move { it.list("", None).await }).await?;
+    // It may only be at another endpoint.
+    if !listing.iter().any(|listed| listed.key == FastLog::ANCHOR) {
+        return Err(StoreError::NotFound(FastLog::ANCHOR.to_owned()));
+    }
+    // A seal is empty, and may still have a writer to stop.
+    let segments = listing.into_iter().filter(|listed| listed.size > 0);
+    bucket.delete(&Vec::from_iter(segments.map(|listed| listed.key))).await
 }
 
 /// Fails if an object of the volume's own may hold a removed byte, unless it is pinned. The purge's mount must have left,

@@ -20,6 +20,7 @@ use tarn_store::{Store, StoreError, Urgency};
 use tarn_upkeep::{Upkeep, begin_history, history_of};
 
 use crate::deletion::after;
+use crate::head::enter_findings;
 use crate::history::volume_of;
 use crate::recovery::{Stalled, at_rest};
 use crate::stored_view::current_head;
@@ -72,7 +73,7 @@ async fn to_pinned(
     if then.volume != old.volume {
         return Err(VolumeError::Overtaken);
     }
-    begin_history(&mut old, &host);
+    begin_history(&mut old, &store);
     let (epoch, next_writer) = (Epoch(old.epoch.0 + 1), after(old.next_writer));
     let [own, earlier] = [&store, target].map(|store| {
         let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
@@ -104,6 +105,7 @@ async fn to_pinned(
     };
     // A zombie must not join the new mounts without reading this head.
     next.secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
+    enter_findings(&store, &mut next).await;
     let outcome = store.replace(Head::KEY, &stored.version, next.encode()).await;
     // If our reply was lost, our own store refuses to show the new head.
     let has_won = outcome.as_ref().is_ok_and(|found| *found == Some(next.encode()))

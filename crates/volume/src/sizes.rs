@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use tarn_chunks::{CacheConfig, ReadError, Reader};
-use tarn_format::{Head, Kinship, ObjectId, PinKey};
+use tarn_format::{Head, Kinship, ObjectId, PinKey, TermBlock};
 use tarn_index::Merge;
 use tarn_store::Store;
 use tarn_upkeep::check_ancestors;
@@ -94,6 +94,7 @@ fn is_own(key: &str) -> bool {
     key == Head::KEY
         || ObjectId::parse(key).is_some()
         || Kinship::parse_adopted(key).is_some()
+        || TermBlock::parse(key).is_some()
         || PinKey::parse(key).is_some()
         || SnapshotName::of_key(key).is_some()
 }

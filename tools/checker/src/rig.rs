@@ -92,6 +92,9 @@ pub(crate) fn play(
     } else {
         volume.run("create", settings)?;
     }
+    if scenario.skewed_clocks {
+        stores.iter().try_for_each(|store| store.set("signature_seconds", 86_400))?;
+    }
     if let Some(cap) = scenario.request_cap {
         volume.run("quota", &["--requests", &cap.to_string()])?;
     }
@@ -183,6 +186,8 @@ pub(crate) fn play(
         Some(Finale::Imports) => imports::interrupt(&surveyor, &recorder, &mut random),
         Some(Finale::Forks | Finale::Replica) => forks::orphan(&surveyor, &forks, &recorder),
         Some(Finale::History) => {
+            // Its purge waits out the signatures of the mounts that were killed.
+            stores.iter().try_for_each(|store| store.set("signature_seconds", 5))?;
             points::roll_back_and_forth(&surveyor, &recorder)?;
             forks::orphan(&surveyor, &forks, &recorder)
         }

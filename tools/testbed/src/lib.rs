@@ -98,6 +98,11 @@ impl Testbed {
         succeed(curl.arg(format!("{}/_tarn/settings", self.endpoint)));
     }
 
+    /// Has a purge that must wait out unanswered requests take seconds.
+    pub fn shorten_signatures(&self) {
+        self.set_store(r#"{"signature_seconds": 5}"#);
+    }
+
     /// Lets the store have only so many descriptors, or as many as this process may.
     pub fn limit_store_descriptors(&self, count: Option<u64>) {
         let maximum = getrlimit(Resource::Nofile).maximum;

@@ -92,6 +92,7 @@ pub(super) fn greetings() -> Vec<Greeting> {
         levels: LEVELS,
         namespace: 19,
         doubted,
+        probed: Some(vec![7]),
         memoirs: None,
     };
     let taken = Taken { keys: vec![Key::everything()], is_spared: true };
@@ -133,7 +134,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Willing { took: Duration::new(1, 2) },
         ToSteward::CollectGarbage,
         ToSteward::Reads("report".into()),
-        ToSteward::Leave,
+        ToSteward::Leave(Some(1_800_000_000_000)),
         ToSteward::Forfeit,
         ToSteward::Revived,
         ToSteward::Yielding { recall: 5 },

@@ -15,6 +15,7 @@ use tarn_host::Moment;
 use super::copies::Urge;
 use super::outbox::{Loss, OFFER_BYTES_MAX, Pending};
 use super::pacing::Role;
+use super::session::Session;
 use super::shared::{Mount, Shared};
 use super::state::State;
 use super::withheld::Party;
@@ -23,6 +24,7 @@ use crate::Unavailable;
 use crate::message::ToSteward;
 use crate::news::News;
 use crate::timing::FLUSH;
+use crate::timing::HICCUP;
 
 const SLOW_OFFER_BYTES_MAX: usize = 4 << 20;
 const SEGMENT_BYTES_MAX: usize = 4 << 20;
@@ -366,7 +368,7 @@ impl Shared {
         None
     }
 
-    fn leave_if_ready(&self, state: &mut State) {
+    fn leave_if_ready(self: &Arc<Self>, state: &mut State) {
         // The steward's own mount comes here again after a handover, and otherwise its steward checkpoints by itself.
         if state.is_leaving_for_good()
             && self.writes_to_fast_log()
@@ -382,12 +384,31 @@ impl Shared {
             // carrying something. It asks once its own batches are stored, and is let go only when
             // it has none left at all.
             && (writer.outbox.is_empty() || (session.hosts_steward && !writer.outbox.has_own()))
+            && self.has_last_answers(session)
             && !std::mem::replace(&mut session.has_asked_to_leave, true)
         {
             tracing::debug!(is_sending = writer.lane.is_sending(), "asking to leave");
             self.report_reads(state);
-            state.send(&ToSteward::Leave);
+            state.send(&ToSteward::Leave(self.setup.store.unanswered_at()));
         }
+    }
+
+    /// Whether a leaving mount can say if any of its PUTs may yet land. The losers of its last races may still be on their way.
+    fn has_last_answers(self: &Arc<Self>, session: &mut Session) -> bool {
+        if session.has_awaited_answers.is_none() && self.setup.store.awaits_answers() {
+            session.has_awaited_answers = Some(false);
+            let shared = self.clone();
+            self.setup.host.spawn(Box::pin(async move {
+                shared.setup.store.await_answers(HICCUP).await;
+                shared.with_state(|state| {
+                    let awaited =
+                        state.session.as_mut().and_then(|it| it.has_awaited_answers.as_mut());
+                    awaited.into_iter().for_each(|is_over| *is_over = true);
+                    shared.dispatch(state);
+                });
+            }));
+        }
+        session.has_awaited_answers != Some(false)
     }
 }
 

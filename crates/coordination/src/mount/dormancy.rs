@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tarn_host::Moment;
 use tokio::sync::oneshot;
 
@@ -66,7 +65,6 @@ impl Mount {
     pub async fn outlast_leaving(&self) {
         let is_leaving = |state: &State| matches!(state.dormancy, Dormancy::Leaving { .. });
         self.shared.until(|state| (!is_leaving(state)).then_some(())).await;
-        self.shared.setup.host.spawn(self.shared.clone().warn_of_late_segments().boxed());
     }
 
     /// Wakes this mount if it is dormant, and waits until it has caught up. Transactions do that by themselves.
@@ -89,14 +87,12 @@ impl Mount {
         let is_shut_out = || setup.store.is_superseded() || shared.state.read().is_turned_away();
         let before = slumber(&shared.state.read());
         let Some(before) = before else { return is_shut_out() };
-        let known = shared.state.read().revision;
         let head = match head::read(setup, Precedence::Last, GRACE).await {
             _ if is_shut_out() => return true,
             Ok((current, _)) => current.head,
             Err(error) => return matches!(error, MountError::NoVolume | MountError::Head(_)),
         };
         shared.with_state(|state| {
-            state.require_revision(&head, known);
             // A glance that began later may have ended sooner.
             if slumber(state) == Some(before) && head.secret == state.secret {
                 let watermarks = Vec::from_iter(head.members.iter().map(Watermark::checkpointed));
@@ -186,6 +182,8 @@ impl Shared {
             (Dormancy::Asleep, Kept::default(), false);
         (state.read_lease_max, state.read_leases_end) = (None, None);
         state.mount_failure.take_if(|failure| !failure.is_final());
+        state.term = self.setup.store.last_term();
+        state.record_standing();
         state.record_writer();
         self.signal(Signal::Dormant);
     }

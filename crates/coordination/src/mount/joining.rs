@@ -104,6 +104,7 @@ impl Shared {
             levels: Levels::SPOKEN,
             namespace: self.setup.network.namespace(),
             memoirs: Some(state.memoirs.lock().clone()).filter(|it| !it.is_empty()),
+            probed: Some(self.setup.store.probed()).filter(|it| !it.is_empty()),
             doubted: state.doubt.map(|doubt| doubt.last_returned),
             read_leases_left: state
                 .read_leases_end
@@ -180,6 +181,7 @@ impl Shared {
             sender,
             hosts_steward: joining.hosts_steward,
             has_asked_to_leave: false,
+            has_awaited_answers: None,
             awaits_checkpoint: false,
             is_selective: false,
             wants_all: false,

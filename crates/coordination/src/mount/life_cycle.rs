@@ -49,6 +49,10 @@ impl Mount {
             // sealed to get rid of it, which needs the log. An heir's programs must go on reading without it.
             setup.store.check_log().await.map_err(MountError::Log)?;
         }
+        if !is_heir(&estate) && setup.may_store {
+            setup.store.require_conditions().await.map_err(MountError::of_probe)?;
+        }
+        let lease = setup.store.lease().enforce();
         setup.network.trust(&head.secret);
         let host = setup.host.clone();
         let network = Some(setup.network.clone());
@@ -82,11 +86,17 @@ impl Mount {
             next_name: AtomicU64::new(host.random() >> 32),
         });
         shared.inherit(had_stakes)?;
-        shared.doubt_inherited_lane();
         if let Some(running_at) = running_at {
             shared.state.write().now = running_at;
         }
         if shared.state.read().secret != head.secret {
+            return Err(MountError::Overslept);
+        }
+        let store = &shared.setup.store;
+        let earlier = std::mem::replace(&mut shared.state.write().term, store.last_term());
+        if let Some(earlier) = earlier
+            && !store.follows(head, earlier).await.map_err(MountError::Store)?
+        {
             return Err(MountError::Overslept);
         }
         let generation = shared.state.read().generation;
@@ -98,7 +108,7 @@ impl Mount {
             Task::spawn(&host, ticker::tick(shared.clone())),
             Task::spawn(&host, shared.clone().fetch_ahead()),
         ];
-        let mount = Self { shared, _tasks: tasks };
+        let mount = Self { shared, _tasks: tasks, _lease: lease };
         let joined = mount.shared.until(|state| match &state.mount_failure {
             Some(error) => Some(Err(error.clone())),
             None => (!state.is_mounting()).then_some(Ok(())),
@@ -155,9 +165,7 @@ impl Mount {
             }
             has_left
         };
-        if timeout(CLOSE_DEADLINE, has_left).await == Ok(true) {
-            self.shared.clone().warn_of_late_segments().await;
-        } else {
+        if timeout(CLOSE_DEADLINE, has_left).await != Ok(true) {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
             if self.shared.writes_to_fast_log() {
                 tracing::error!(

@@ -222,7 +222,6 @@ fn show(shared: &Shared, state: &mut State, head: &Head, tails: &Tails) {
     state.taps.clear();
     let watermarks: Vec<_> = head.members.iter().map(Watermark::checkpointed).collect();
     state.view.reset(&head.manifest, &watermarks);
-    state.note_revision(head.revision);
     tails.batches().for_each(|durable| state.view.apply_durable(durable));
     // No steward has said which files have changed.
     state.alert(None, Vec::new());

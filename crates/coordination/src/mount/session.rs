@@ -37,6 +37,8 @@ pub(super) struct Session {
     /// Whether the steward is in this process, so that this mount's lane is the shared one.
     pub(super) hosts_steward: bool,
     pub(super) has_asked_to_leave: bool,
+    /// Set once it has begun to wait for its last PUTs' answers, so as to leave, and true once that is over.
+    pub(super) has_awaited_answers: Option<bool>,
     /// Whether the mount has asked for a checkpoint since the last.
     pub(super) awaits_checkpoint: bool,
     /// Whether the steward is leaving batches out (`steward/selection.rs`), and whether it has been asked not to.

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tarn_chunks::Reader;
 use tarn_format::Ino;
 use tarn_host::Task;
+use tarn_store::LeaseInForce;
 use tokio::sync::{Notify, mpsc};
 
 use super::in_use::Registry;
@@ -33,6 +34,7 @@ pub type Executor = Box<dyn Fn(&[u8]) + Send + Sync>;
 pub struct Mount {
     pub(super) shared: Arc<Shared>,
     pub(super) _tasks: [Task; 5],
+    pub(super) _lease: LeaseInForce,
 }
 
 pub(super) struct Shared {

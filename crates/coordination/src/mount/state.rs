@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_estate::Estate;
-use tarn_format::{BatchId, Epoch, Head, Ino, Key, KeyRange, WriterId};
+use tarn_format::{BatchId, Epoch, Head, Ino, Key, KeyRange, Term, WriterId};
 use tarn_host::{Moment, Secret, Task};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -66,10 +66,10 @@ pub(super) struct State {
     /// The time when the lock was taken.
     pub(super) now: Moment,
     pub(super) view: View,
-    /// As in the first head that this mount read, in whichever process, until [the volume goes back](Self::require_revision).
+    /// As in the first head that this mount read, in whichever process.
     pub(super) secret: Secret,
-    /// The highest revision that the head is known to have had.
-    pub(super) revision: u64,
+    /// The last term that it knew of when it started or fell asleep. An heir's first head must follow from that.
+    pub(super) term: Option<Term>,
     pub(super) writer: Option<Writer>,
     pub(super) session: Option<Session>,
     /// What a read-only mount has instead of a session while no steward is at work.
@@ -191,7 +191,7 @@ impl State {
             now,
             view: View::new(reader, &head.manifest),
             secret: head.secret,
-            revision: head.revision,
+            term: None,
             writer: None,
             session: None,
             polling: None,
@@ -257,25 +257,11 @@ impl State {
     /// Takes in a `head` that has just been read.
     pub(super) fn note_head(&mut self, head: &Head) {
         self.hear_of(head.epoch);
-        self.note_revision(head.revision);
         if let Some((_, longest)) = self.read_lease_max.filter(|(epoch, _)| *epoch == head.epoch)
             && self.read_leases_end.is_none_or(|(revision, _)| revision < head.revision)
         {
             let longest = longest.max(head.long_read_lease());
             self.read_leases_end = Some((head.revision, self.now + longest + drift_over(longest)));
-        }
-    }
-
-    pub(super) fn note_revision(&mut self, revision: u64) {
-        self.revision = self.revision.max(revision);
-    }
-
-    /// Has this mount and its heirs take the volume for another if `head` is older than a revision that was `known` before it
-    /// was asked for. A copy of the prefix has then been put back, which has the same secret, and gives inode numbers out again.
-    pub(super) fn require_revision(&mut self, head: &Head, known: u64) {
-        if head.revision < known && head.secret == self.secret {
-            self.secret = head.secret.map(|byte| !byte);
-            self.record_standing();
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use tarn_estate::{Estate, Id, Section, Unreadable};
-use tarn_format::{BatchId, Ino, Key, LooseBatch, Seat, WriterId};
+use tarn_format::{BatchId, Ino, Key, LooseBatch, Seat, Term, WriterId};
 use tarn_host::{HostRef, Moment, Secret};
 
 use super::in_use::Stake;
@@ -21,7 +21,7 @@ use super::shared::{Mount, Shared};
 use super::state::{EarlierLoss, State};
 use super::writer::{Life, Writer};
 use crate::MountError;
-use crate::head::{self, Precedence, Versioned};
+use crate::head::{self, Precedence};
 use crate::message::{GENERATION_SHIFT, Stored};
 use crate::news::News;
 use crate::timing::{GRACE, HEARTBEAT, LEASE};
@@ -51,6 +51,7 @@ struct Standing {
     #[n(8)] dead: BTreeSet<WriterId>,
     #[n(9)] secret: Secret,
     #[n(11)] lost_changes: Option<Vec<ByteVec>>,
+    #[n(30)] term: Option<Term>,
     #[n(55)] lost_commits: Option<Vec<(Ino, u64)>>,
 }
 
@@ -129,11 +130,8 @@ impl Mount {
 
     /// Fails if an heir would find another volume than this mount's.
     pub async fn require_same_volume(&self) -> Result<(), MountError> {
-        let known = self.shared.state.read().revision;
         let is_same = match head::read(&self.shared.setup, Precedence::Last, GRACE).await {
-            Ok((Versioned { head, .. }, _)) => {
-                head.secret == self.shared.state.read().secret && head.revision >= known
-            }
+            Ok((current, _)) => current.head.secret == self.shared.state.read().secret,
             Err(_) => !self.shared.setup.store.is_superseded(),
         };
         is_same.then_some(()).ok_or(MountError::Overslept)
@@ -183,6 +181,7 @@ impl Shared {
             dropped: state.dropped,
             dead: state.dead,
             secret: state.secret,
+            term: state.term,
             lost_changes,
             lost_commits,
         } = standing;
@@ -221,6 +220,9 @@ impl Shared {
         let (settled, segments) =
             (estate.take::<Stored>(Section::Stored)?, estate.take::<Contents>(Section::Segment)?);
         let news = estate.take::<News>(Section::News)?;
+        if self.setup.may_store {
+            self.setup.store.suspect_unanswered();
+        }
         let mut writer = Writer {
             inodes_created: record.inodes_created,
             outbox: Outbox::new(record.open_id),
@@ -282,6 +284,7 @@ impl State {
             dropped: self.dropped.clone(),
             dead: self.dead.clone(),
             secret: self.secret,
+            term: self.term,
             lost_commits: Some(self.lost_commits.clone()),
             lost_changes: Some(
                 self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),

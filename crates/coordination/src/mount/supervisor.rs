@@ -34,8 +34,8 @@ struct Supervisor {
     log_probe: LogProbe,
     /// Mounts that have come to join a steward that may be about to start here.
     early: Vec<(Moment, Applicant)>,
-    /// If the mount has slept since it last read the head, the revision that it knew of then.
-    slept_at: Option<u64>,
+    /// Whether the mount has slept since it last read the head.
+    has_slept: bool,
     /// The version of the head with which the mount began.
     first_version: Version,
 }
@@ -49,7 +49,7 @@ pub(super) async fn supervise(
     let (setup, host) = (&shared.setup, shared.setup.host.clone());
     let election = Election::new(setup.network.address(), setup.may_store, host.now());
     let identity = shared.with_state(|state| state.writer.as_ref().map(|writer| writer.identity()));
-    let (request, link, steward, log_probe, early, slept_at) = Default::default();
+    let (request, link, steward, log_probe, early, has_slept) = Default::default();
     let first_version = first.0.version.clone();
     let mut supervisor = Supervisor {
         shared,
@@ -59,7 +59,7 @@ pub(super) async fn supervise(
         steward,
         log_probe,
         early,
-        slept_at,
+        has_slept,
         first_version,
     };
     supervisor.answered(Answer::Head { current: Box::new(first.0), age: first.1, identity });
@@ -95,7 +95,7 @@ impl Supervisor {
             (Signal::Dormant, _) => {
                 self.election.fall_asleep(self.shared.setup.host.now());
                 (self.request, self.link, self.steward, self.log_probe) = Default::default();
-                self.slept_at = Some(self.shared.state.read().revision);
+                self.has_slept = true;
             }
             (Signal::Steward(event), Some(steward)) => steward.tell(*event),
             (Signal::Steward(event), None) => {
@@ -133,15 +133,12 @@ impl Supervisor {
     fn take_in(&mut self, current: &Versioned) -> Result<(), MountError> {
         let (shared, head) = (&self.shared, &current.head);
         raising::check_still_usable(&shared.setup, current, &self.first_version)?;
-        if let Some(known) = self.slept_at {
-            shared.with_state(|state| state.require_revision(head, known));
-        }
         if shared.with_state(|state| state.has_woken() && head.secret != state.secret) {
             return Err(MountError::Overslept);
         } else if head.volume != shared.reader.volume() {
             return Err(MountError::NoVolume);
         }
-        let has_slept = self.slept_at.take().is_some();
+        let has_slept = std::mem::take(&mut self.has_slept);
         let missing = has_slept.then(|| will::missing_here(&*shared.setup.network, head));
         shared.with_state(|state| {
             state.missing.extend(missing.into_iter().flatten());

@@ -104,6 +104,7 @@ impl Steward {
         Applicant { join, sender, receiver, is_host }: Applicant,
     ) -> Result<(), End> {
         tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), offers = join.offers.len(), "a mount has joined");
+        self.probed.extend(join.probed.into_iter().flatten());
         self.take_slots(writer, join.segments)?;
         self.offer_kept(writer);
         self.links_opened += 1;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tarn_format::{Epoch, Head, WriterId};
+use tarn_format::{Epoch, Head, Millis, WriterId};
 
 use super::peer::{Peer, Standing};
 use super::quorum_check::Situation;
@@ -55,6 +55,12 @@ impl Steward {
             testimony: self.testimony(),
             long_read_lease_ms: self.renewal.long_read_lease_ms(self.now),
             ..self.renewal.head().clone()
+        };
+        head.add_probed(self.probed.iter().copied());
+        head.unanswered_at = match self.renewal.head().has_suspended_writers() {
+            // Their leases may last until they leave the head. The swap brings this down to the store's clock.
+            true => Some(Millis::MAX),
+            false => head.unanswered_at.max(self.unanswered_at),
         };
         if let Some(steward) = &mut head.steward {
             steward.writer = self.peers.host.unwrap_or_default();

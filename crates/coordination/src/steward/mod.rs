@@ -63,10 +63,10 @@ mod traffic;
 mod unknown_readers;
 mod vacated;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tarn_format::{Level, WriterId};
+use tarn_format::{Level, Millis, WriterId};
 use tarn_host::Moment;
 
 use self::chores::{Chores, Context};
@@ -175,6 +175,9 @@ struct Steward {
     next_writer: WriterId,
     /// The volume's level, as the next head will have it.
     level: Level,
+    /// What the other mounts have said for [`tarn_format::Head::probed`] and [`tarn_format::Head::unanswered_at`].
+    probed: BTreeSet<u64>,
+    unanswered_at: Option<Millis>,
     links_opened: u64,
     evictions: Evictions,
     holders: Holders,
@@ -224,6 +227,8 @@ impl Steward {
             turned_away_at: None,
             next_writer: current.head.next_writer,
             level: current.head.level,
+            probed: BTreeSet::new(),
+            unanswered_at: None,
             links_opened: 0,
             evictions: Evictions::default(),
             holders: Holders::default(),

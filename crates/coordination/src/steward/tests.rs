@@ -126,6 +126,7 @@ impl Rig {
             levels: self.levels,
             namespace: 0,
             doubted: None,
+            probed: None,
             memoirs: None,
         };
         let (ours, theirs) = Link::pair();

@@ -123,6 +123,26 @@ fn a_head_with_a_members_namespace_at_level_2() {
 }
 
 #[test]
+fn a_head_with_its_probes_terms_and_late_puts_at_level_2() {
+    let terms = vec![Term { epoch: Epoch(33), nonce: 0xabc, revision: 70 }];
+    let head = Head {
+        level: Level(2),
+        probed: Some(vec![0x0102_0304_0506_0708]),
+        terms: Some(terms.clone()),
+        unanswered_at: Some(1_800_000_000_000),
+        old_logs: Some(Vec::from_iter(samples::full_head().log)),
+        ..samples::head()
+    };
+    let [stored, current] = golden("head-with-terms", head.encode());
+    assert_eq!(Head::decode(&stored).unwrap(), head);
+    assert_eq!(samples::head_content(&current), samples::head_content(&stored));
+    assert_eq!(TermBlock::parse("term/0000000000000001"), Some(terms[0].block()));
+    for block in golden("term-block", TermBlock::encode(&terms)) {
+        assert_eq!(TermBlock::decode(&block), Some(terms.clone()));
+    }
+}
+
+#[test]
 fn an_archive() {
     let timeline = samples::history().recent;
     assert_eq!(ObjectId::parse("history/00000011/0000000000000abc"), Some(samples::ARCHIVE));
@@ -150,18 +170,16 @@ fn a_head_of_a_later_level_is_refused_whatever_else_it_holds() {
 fn a_head_with_a_field_that_this_build_would_drop_is_refused() {
     let mut head = samples::full_head();
     head.members[0].namespace = Some(1);
+    head.old_logs = Some(Vec::new());
     let content = tagged::encode(&head);
     let parts =
         [content.clone(), tagged::encode(&head.members[0]), tagged::encode(&head.testimony)];
     for part in parts {
         let start = content.windows(part.len()).position(|it| it == part).unwrap();
         let mut longer = content.clone();
-        // The first byte holds the number of fields, or says that the next does if there are 24.
-        longer[start] += 1;
+        // The first byte holds the number of fields, or says that the next does if there are 24 or more.
+        longer[start + usize::from(content[start] == 0x98)] += 1;
         longer.insert(start + part.len(), 7);
-        if longer[start] == 0x98 {
-            longer.insert(start + 1, 24);
-        }
         let outcome = Head::decode(&samples::stored_head(9, &longer));
         assert!(matches!(outcome, Err(HeadError::BeyondLevel(_))), "{outcome:?}");
     }

@@ -1,7 +1,7 @@
 //! A reply that is not positively the store's answer to its request leaves the outcome unknown.
 
 use tarn_s3::{S3Backend, S3Config};
-use tarn_store::RequestError::Unknown;
+use tarn_store::RequestError::{Refused, Unknown};
 use tarn_store::{Backend, Condition};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -18,6 +18,10 @@ fn reply(status: u16, headers: &str, body: &str) -> String {
 
 /// A client of a server that gives these replies in turn, and the last from then on.
 async fn answered(replies: &[String]) -> S3Backend {
+    answered_for("s3://bucket/v", "false", replies).await
+}
+
+async fn answered_for(url: &str, is_virtual_hosted: &str, replies: &[String]) -> S3Backend {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let replies = replies.to_vec();
@@ -32,10 +36,27 @@ async fn answered(replies: &[String]) -> S3Backend {
     let config = S3Config::from_variables([
         ("AWS_ENDPOINT_URL", endpoint.as_str()),
         ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", is_virtual_hosted),
         ("AWS_ACCESS_KEY_ID", "tarn"),
         ("AWS_SECRET_ACCESS_KEY", "tarn-secret"),
     ]);
-    S3Backend::new(&"s3://bucket/v".parse().unwrap(), &config).unwrap()
+    S3Backend::new(&url.parse().unwrap(), &config).unwrap()
+}
+
+/// The host `127.0.0.1` could be that of the bucket `127`, or of `127.0`.
+#[tokio::test]
+async fn a_virtual_hosted_endpoint_does_not_pass_for_a_bucket_with_a_shorter_name() {
+    let put_where_listings_name = async |bucket: &str| {
+        let page = format!(
+            "<ListBucketResult><Name>{bucket}</Name><IsTruncated>false</IsTruncated></ListBucketResult>"
+        );
+        let replies = [reply(200, "", &page), reply(200, DIGEST, "")];
+        let backend = answered_for("s3://127/v", "true", &replies).await;
+        backend.put("key", "body".into(), Condition::Absent).await
+    };
+    put_where_listings_name("127").await.unwrap();
+    let outcome = put_where_listings_name("127.0").await;
+    assert!(matches!(&outcome, Err(Refused(why)) if why.contains("does not name the bucket 127;")));
 }
 
 #[tokio::test]

@@ -6,3 +6,4 @@ mod faults;
 mod fixture;
 mod gateway;
 mod https;
+mod signatures;

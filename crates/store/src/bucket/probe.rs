@@ -3,9 +3,11 @@
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
+use tarn_format::PinKey;
 
 use super::Bucket;
 use super::persist::Operation;
+use crate::places::digest;
 use crate::{Backend, Condition, RequestError, StoreError, Version};
 
 /// SeaweedFS stalls the third and later writers of one key for a second each.
@@ -28,6 +30,30 @@ pub enum ProbeError {
 }
 
 impl Bucket {
+    pub(crate) fn is_probed(&self) -> bool {
+        self.origin.place().is_none_or(|it| self.places.is_known(digest(&it)))
+    }
+
+    /// Probes this place, unless it is known to have passed.
+    pub(crate) async fn require_conditions(&self) -> Result<(), StoreError> {
+        if self.is_probed() {
+            return Ok(());
+        }
+        let _turn = self.places.turn.lock().await;
+        let verdict = if self.is_probed() { Ok(()) } else { self.check_conditional_writes().await };
+        match verdict {
+            // Keys that may not delete have only left the probe's objects.
+            _ if self.is_probed() => Ok(()),
+            Err(ProbeError::Store(error)) => Err(error),
+            verdict => verdict.map_err(|error| StoreError::Unsafe(error.to_string())),
+        }
+    }
+
+    /// No two processes write one pin, and a reader's keys may be good for nothing else.
+    pub(super) async fn require_conditions_for(&self, key: &str) -> Result<(), StoreError> {
+        if PinKey::parse(key).is_some() { Ok(()) } else { self.require_conditions().await }
+    }
+
     /// Races several writes against each other under `probe/`, and deletes them again.
     pub(crate) async fn check_conditional_writes(&self) -> Result<(), ProbeError> {
         let key = |name| format!("probe/{:016x}-{name}", self.host.random());
@@ -40,6 +66,9 @@ impl Bucket {
             // The store is failing, so do not wait for it all over again.
             let _ = self.with_patience(self.patience / 10).delete(&keys).await;
             return verdict;
+        }
+        if let (Ok(()), Some(place)) = (&verdict, self.origin.place()) {
+            self.places.note_passed(digest(&place));
         }
         let cleaned = self.delete(&keys).await;
         verdict.and(cleaned.map_err(ProbeError::from))

@@ -25,6 +25,7 @@ impl Bucket {
         body: Bytes,
         copies_max: u32,
     ) -> Result<Created, StoreError> {
+        self.require_conditions_for(key).await?;
         let may_race = self.races && body.len() <= RACED_BYTES_MAX && !self.is_strained();
         let (copies, hedge_delay) = {
             let mut readings = self.meter.readings.lock();
@@ -55,6 +56,7 @@ impl Bucket {
 
     /// The losers run to their end too: abandoning a request costs its connection.
     async fn send_copies(self, key: String, body: Bytes, copies: u32, landed: oneshot::Sender<()>) {
+        self.lease.admit(&key, &body).await;
         let sent_at = self.host.now();
         let send = |_| self.meter.put(&key, body.clone(), Condition::Absent);
         let mut answers: FuturesUnordered<_> = (0..copies).map(send).collect();

@@ -11,7 +11,7 @@ use tarn_coordination::{Mount, Retention, Unavailable};
 use tarn_format::{History, Point, WriterId};
 use tarn_s3::VolumeUrl;
 use tarn_store::Store;
-use tarn_volume::{Points, VolumeError};
+use tarn_volume::{Outset, Points, VolumeError};
 
 use crate::failure::Failure;
 use crate::output::Format;
@@ -62,62 +62,99 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         if args.purge && !args.yes {
             consent::ask(&format!("Delete all that {} was before now, for good?", args.url))?;
         }
-        let pins = if is_change { change(&args).await? } else { None };
+        let pins = match (args.purge, is_change) {
+            (true, _) => Some(purge(&args).await?),
+            (false, true) => change(&args).await.map(|()| None)?,
+            (false, false) => None,
+        };
         let store = Volume::at(&args.url)?.store;
         let points = Points::read(&store).await?;
         if args.purge && points.history.purge.is_some() {
             return Err(unfinished(&store, None));
         }
-        show(&args, &points, pins, (store.host().wall_clock_ns() / 1_000_000) as u64)
+        show(&args, &points, pins, store.clock())
     };
     let verb = if is_change { "change" } else { "read" };
     runtime::on_few_cores(visit)
         .map_err(|failure| failure.during(format!("cannot {verb} the history of {}", args.url)))
 }
 
-/// Joins the volume as one more mount, so it is safe beside any others. After a purge, it gives the number of pins.
-async fn change(args: &Args) -> Result<Option<usize>, Failure> {
-    let volume = Volume::at(&args.url)?;
+async fn retention(args: &Args, volume: &Volume) -> Result<Retention, Failure> {
     let old = volume.head().await?.history.unwrap_or_default();
-    let retention = Retention {
+    Ok(Retention {
         keep_seconds: args.keep.map_or(old.keep_seconds, |keep| keep.as_secs()),
         bytes_max: args.limit.map_or(old.bytes_max, |Limit(bytes)| bytes),
         purges: old.purges + u64::from(args.purge),
         spared: Some((args.keep.is_none(), args.limit.is_none())),
-    };
-    let mut setup = volume.setup(&args.network, None).await?;
-    setup.store = setup.store.noting_deletions();
-    let store = setup.store.clone();
-    if args.purge {
-        tarn_volume::release_dead_pins(&store).await?;
+    })
+}
+
+/// Joins the volume as one more mount, so it is safe beside any others.
+async fn change(args: &Args) -> Result<(), Failure> {
+    let volume = Volume::at(&args.url)?;
+    let (store, retention) = (volume.store.clone(), retention(args, &volume).await?);
+    let mount = Mount::start(volume.setup(&args.network, None).await?).await?;
+    let changed = mount.retain(retention).await.map_err(Failure::from);
+    changed.and(mount.leave().await.map_err(|why| unfinished(&store, Some(why))))
+}
+
+/// Gives the number of pins. What its second pass sends holds no removed byte, so nothing waits for that.
+async fn purge(args: &Args) -> Result<usize, Failure> {
+    let volume = Volume::at(&args.url)?;
+    let store = volume.store.clone();
+    let outset = Outset::read(&store).await?;
+    let mut next_writer = pass(args, volume, None).await?;
+    let wait = outset.wait_needed(&store).await?;
+    if !wait.is_zero() {
+        eprintln!(
+            "Waiting {:#}, until no request that went unanswered can land. Leave the volume unmounted, or purge again after that.",
+            SignedDuration::from_secs(wait.as_secs() as i64 + 1)
+        );
+        tokio::time::sleep(wait).await;
+        next_writer = pass(args, Volume::at(&args.url)?, Some(next_writer)).await?;
     }
+    let mut checked = tarn_volume::check_purged(&store, next_writer).await;
+    if let Err(VolumeError::Unpurged(residue)) = &checked
+        && tarn_volume::pass_epochs_of(&store, residue, next_writer).await?
+    {
+        next_writer = pass(args, Volume::at(&args.url)?, Some(next_writer)).await?;
+        checked = tarn_volume::check_purged(&store, next_writer).await;
+    }
+    let pins = checked?;
+    tarn_volume::sweep_old_logs(&store, next_writer).await?;
+    Ok(pins)
+}
+
+/// Joins the volume, purges it and leaves. Gives the id that the next mount will get. A later pass is told what the `last`
+/// gave, since nobody has consented to the loss of another mount's points.
+async fn pass(args: &Args, volume: Volume, last: Option<WriterId>) -> Result<WriterId, Failure> {
+    let (store, retention) = (volume.store.clone(), retention(args, &volume).await?);
+    let setup = volume.setup(&args.network, None).await?;
+    tarn_volume::release_dead_pins(&store).await?;
     let address = setup.network.address();
     let mount = Mount::start(setup).await?;
-    let changed = match args.purge {
-        true => purge(&mount, &store, &address, retention).await.map(Some),
-        false => mount.retain(retention).await.map(|()| None).map_err(Failure::from),
-    };
+    let purged = purge_alone(&mount, &store, &address, retention, last).await;
     let left = mount.leave().await.map_err(|why| unfinished(&store, Some(why)));
-    let Some(next_writer) = changed.and_then(|purged| left.map(|()| purged))? else {
-        return Ok(None);
-    };
-    tarn_volume::shut_out_late_puts(&store).await?;
-    Ok(Some(tarn_volume::check_purged(&store, next_writer).await?))
+    purged.and_then(|next_writer| left.map(|()| next_writer))
 }
 
 /// Another mount may have a removed file open, and one that is silent has them all kept. So `mount`, which is at `address`, must be alone.
 /// Gives the id that the next mount will get.
-async fn purge(
+async fn purge_alone(
     mount: &Mount,
     store: &Store,
     address: &str,
     retention: Retention,
+    last: Option<WriterId>,
 ) -> Result<WriterId, Failure> {
     let collect =
         async || mount.collect_garbage().await.map_err(|why| unfinished(store, Some(why)));
     // This seals the lanes of the dead, and puts the latest deletions in the index.
     collect().await?;
     let next_writer = tarn_volume::await_solitude(store, address).await?.next_writer;
+    if last.is_some_and(|last| next_writer.0 != last.0 + 1) {
+        return Err(VolumeError::Overtaken.into());
+    }
     mount.retain(retention).await?;
     collect().await?;
     match tarn_volume::current_head(store).await?.next_writer == next_writer {

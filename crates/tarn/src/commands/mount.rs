@@ -512,6 +512,11 @@ async fn may_store(store: Store) -> Result<(bool, Option<Head>), StoreError> {
     let has_learnt = (may_write && store.fast_log().is_some())
         || store.encryption() != store.chosen_encryption();
     let may_write = if has_learnt { store.may_write().await? } else { may_write };
+    let may_write = may_write
+        && match store.require_conditions().await {
+            Err(StoreError::Unsafe(_) | StoreError::Refused(_)) => false,
+            probed => probed.map(|()| true)?,
+        };
     Ok((may_write, head.and_then(|it| Head::decode(&it.bytes).ok())))
 }
 

@@ -46,7 +46,7 @@ async fn move_log(Args { url, to, accept_loss, format, .. }: &Args) -> Result<()
     let to = to.as_ref().map(VolumeUrl::to_string);
     let uncheckpointed =
         if *accept_loss { Uncheckpointed::Abandon } else { Uncheckpointed::Refuse };
-    let Moved { old_log, may_hold_data, abandoned_lanes } =
+    let Moved { old_log, may_hold_data, is_left_to_purge, abandoned_lanes } =
         tarn_volume::move_log(host, store, to.as_deref(), uncheckpointed).await?;
     let old_log = old_log.map(|old| old.directory(&url.to_string()));
     let place = to.as_deref().unwrap_or("its own bucket");
@@ -56,9 +56,12 @@ async fn move_log(Args { url, to, accept_loss, format, .. }: &Args) -> Result<()
             "It is back at its last checkpoint. What its mounts saved after that is lost.".into(),
         );
     }
-    text.extend(old_log.iter().map(|old| format!("Nothing needs {old}/ any more.")));
+    text.extend(old_log.iter().map(|old| match is_left_to_purge {
+        true => format!("No file needs {old}/ any more, but it may hold files' bytes. The next purge removes those, and must be able to reach it."),
+        false => format!("Nothing needs {old}/ any more."),
+    }));
     let may_hold_data = may_hold_data && old_log.is_some();
-    if may_hold_data {
+    if may_hold_data && !is_left_to_purge {
         text.push(
             "If that still exists, it may hold files' bytes, which no purge will remove.".into(),
         );

@@ -182,6 +182,7 @@ fn a_detached_fork_keeps_its_snapshots_and_history_and_frees_their_space_in_the_
     tarn(&testbed, &["snapshot", FORK, "all"]);
     let all = cold_tree(&testbed, FORK);
     edited(&testbed, FORK, "rm a");
+    testbed.shorten_signatures();
     tarn(&testbed, &["history", FORK, "--purge", "--yes"]);
     let (two, point) = edited(&testbed, FORK, "echo > own");
     let (one, _) = edited(&testbed, FORK, "rm b");
@@ -202,6 +203,7 @@ fn a_detached_fork_keeps_its_snapshots_and_history_and_frees_their_space_in_the_
     assert_eq!(cold_tree(&testbed, FORK), all);
     edited(&testbed, FORK, "rm a");
     tarn(&testbed, &["snapshot", FORK, "all", "--delete"]);
+    testbed.shorten_signatures();
     tarn(&testbed, &["history", FORK, "--purge", "--yes"]);
     assert!(testbed.stored().bytes < 50 * MIB, "{:?}", testbed.stored());
     tarn(&testbed, &["destroy", FORK, "--yes"]);

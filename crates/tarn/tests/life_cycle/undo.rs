@@ -77,6 +77,7 @@ fn a_point_outlasts_cleanup_and_its_mount_and_its_fork_outlast_a_purge() {
     let mount = testbed.mount_placed(Placement { url, ..Placement::default() });
     assert_eq!(fs::write(mount.join("new"), "").unwrap_err().raw_os_error(), Some(libc::EROFS));
     tarn(&testbed, &["fork", url, FORK]);
+    testbed.shorten_signatures();
     assert_eq!(report(&testbed, &["history", VOLUME, "--purge", "--yes"])["pins_left_by_purge"], 2);
     assert_refused(&testbed, &["fsck", url], 3, "goes back to");
     assert_eq!(tree_at(&testbed, FORK), tree);
@@ -140,6 +141,7 @@ fn a_rollback_to_a_snapshot_keeps_what_was_only_in_a_lane_and_shuts_out_a_zombie
     tarn(&testbed, &["snapshot", VOLUME, "first", "--delete"]);
     testbed.collect_garbage();
     assert!(tree_at(&testbed, &format!("{VOLUME}@{undo}")).contains("./late"));
+    testbed.shorten_signatures();
     tarn(&testbed, &["history", VOLUME, "--purge", "--yes"]);
     assert_eq!(tree_at(&testbed, VOLUME), tree);
 }
@@ -242,6 +244,7 @@ fn a_purge_leaves_no_byte_of_a_deleted_file_even_if_the_history_is_damaged() {
         .find(|it| it.to_string_lossy().contains("/history.d/"));
     fs::remove_file(archive.unwrap()).unwrap();
     assert_refused(&testbed, &["fsck", VOLUME], 1, "history of");
+    testbed.shorten_signatures();
     tarn(&testbed, &["history", VOLUME, "--purge", "--yes"]);
     assert!(!is_stored());
     assert_eq!(tree_at(&testbed, VOLUME), tree);

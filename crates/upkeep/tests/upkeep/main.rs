@@ -3,7 +3,6 @@
 mod bounds;
 mod damage;
 mod model;
-mod plugs;
 mod purge;
 mod space;
 mod world;

@@ -12,12 +12,12 @@ use tarn_format::{
 };
 use tarn_index::stored_bytes;
 use tarn_store::{Store, Version};
-use tarn_upkeep::{Changed, Revision, Upkeep, history_of, record, thinning_is_due, wall_clock};
+use tarn_upkeep::{Changed, Revision, Upkeep, history_of, record, thinning_is_due};
 
 use crate::VolumeError;
 use crate::create::check_vacant;
 use crate::fork::{Source, new_id};
-use crate::head::{new_secret, read_head, swap_head};
+use crate::head::{enter_findings, new_secret, read_head, swap_head};
 use crate::history::volume_of;
 use crate::recovery::Stalled;
 use crate::stored_view::reader_of;
@@ -60,6 +60,9 @@ impl Target {
             }
             Stalled::Outwait.check_unmounted(&head)?;
             let (version, is_resumed) = (Some(stored.version), found.draft.is_some());
+            if is_resumed {
+                store.suspect_unanswered();
+            }
             return Ok(Self {
                 store,
                 head,
@@ -169,6 +172,7 @@ impl Target {
             Vec::from_iter(garbage.into_keys().chain(hint).chain(self.merged.iter().copied()));
         let mut doomed = std::mem::replace(&mut head.garbage.objects, garbage.clone());
         doomed.extend(garbage);
+        enter_findings(&self.store, &mut self.head).await;
         // A store that has read the old head would refuse to show the new one.
         self.store = volume_of(&self.store)?;
         match self.swap().await? {
@@ -181,7 +185,7 @@ impl Target {
 
     /// The history in which `manifest` is the latest point, and what that does not keep of the present index.
     fn history_with(&mut self, mut manifest: Manifest) -> (History, Revision) {
-        let (old, at) = (&self.head, wall_clock(self.store.host()));
+        let (old, at) = (&self.head, self.store.clock());
         if old.phase() == Phase::Forking {
             // They are full and in inode order, as a compaction would leave them.
             manifest.totals.new_packs = 0;
@@ -218,6 +222,7 @@ impl Target {
 
     /// Gives the head that is there afterwards.
     async fn swap(&mut self) -> Result<Option<Head>, VolumeError> {
+        enter_findings(&self.store, &mut self.head).await;
         (self.head.revision, self.head.nonce) =
             (self.head.revision + 1, self.store.host().random());
         let found = swap_head(&self.store, self.version.take(), self.head.encode()).await?;

@@ -49,8 +49,6 @@ pub(super) async fn check(
         match sizes.get(&object) {
             None => report.note_in_history(Problem::Missing(object)),
             Some(size) if size == bytes => {}
-            // A purge's plug.
-            Some(0) => report.note_in_history(Problem::Missing(object)),
             Some(_) => report.note_in_history(Problem::Damaged(object, super::WRONG_SIZE)),
         }
     }

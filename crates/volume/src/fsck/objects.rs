@@ -118,8 +118,6 @@ impl References {
                     report.lost_hint = hint;
                 }
                 None => report.problems.push(Problem::Missing(object)),
-                // A purge's plug.
-                Some(0) if !expected.contains(&0) => report.problems.push(Problem::Missing(object)),
                 Some(size) if !expected.contains(size) => {
                     report.problems.push(Problem::Damaged(object, WRONG_SIZE));
                 }
@@ -172,7 +170,7 @@ impl References {
         let mut bodies = stream::iter(objects).map(read).buffered(READS_MAX);
         while let Some((object, body)) = bodies.next().await {
             let chunks = chunks.get(self.holders[&object].group)?.into_iter();
-            match body?.filter(|found| !found.bytes.is_empty()) {
+            match body? {
                 Some(Object { bytes, .. }) => {
                     problems.extend(chunks.filter_map(|chunk| chunk.check(volume, &bytes)))
                 }

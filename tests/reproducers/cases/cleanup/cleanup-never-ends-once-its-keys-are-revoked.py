@@ -5,6 +5,8 @@ import subprocess
 import threading
 import time
 
+from late_puts import BRIEF_SIGNATURES
+
 TIMEOUT = 240
 PATIENCE = 150
 REPLIES = {5: (403, [], b"<Error><Code>AccessDenied</Code></Error>"), 7: None}
@@ -22,7 +24,7 @@ def run(rig):
         rig.tarn("create", url := f"s3://b/{command}-{status}", check=True)
         return status, subprocess.Popen([rig.binary, command, url, *flags], env=rig.env | rig.proxy(hook))
 
-    rig.start(latency="2")
+    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
     end = time.monotonic() + PATIENCE
     for status, process in [start(status, *words) for status in REPLIES for words in (["gc"], ["history", "--purge", "--yes"])]:
         with contextlib.suppress(subprocess.TimeoutExpired):

@@ -1,13 +1,15 @@
 """A fork that is purged and then detached does not copy the removed bytes from its parent."""
 import os
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     tree, fork, secret, kept = rig.home / "tree", "s3://b/f", os.urandom(64), os.urandom(64)
     tree.mkdir()
     (tree / "secret").write_bytes(secret)
     (tree / "kept").write_bytes(kept)
-    rig.start("--from", tree, latency="1-3")
+    rig.start("--from", tree, latency="1-3", store_flags=BRIEF_SIGNATURES)
     rig.tarn("fork", rig.url, fork, check=True)
     (rig.mount("a", url=fork) / "secret").unlink()
     rig.umount("a").check_returncode()

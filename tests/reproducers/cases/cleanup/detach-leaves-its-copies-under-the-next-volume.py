@@ -3,12 +3,14 @@ import os
 import subprocess
 import threading
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     source, secret, fork = rig.home / "source", os.urandom(4096), "s3://b/fork"
     source.mkdir()
     (source / "secret").write_bytes(secret)
-    rig.start("--from", source, latency="2")
+    rig.start("--from", source, latency="2", store_flags=BRIEF_SIGNATURES)
     rig.tarn("fork", rig.url, fork, check=True)
     asked, replaced = threading.Event(), threading.Event()
 

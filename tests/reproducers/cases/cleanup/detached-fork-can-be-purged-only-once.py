@@ -1,13 +1,15 @@
 """A detached fork can be purged of one adopted object after another, and `tarn destroy` then leaves nothing."""
 import os
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     source, fork = rig.home / "source", "s3://b/fork"
     source.mkdir()
     for name in "first", "second":
         (source / name).write_bytes(os.urandom(4096))
-    rig.start("--from", source, latency="2")
+    rig.start("--from", source, latency="2", store_flags=BRIEF_SIGNATURES)
     rig.tarn("fork", rig.url, fork, check=True)
     if not os.environ.get("CONTROL"):
         rig.tarn("detach", fork, check=True)

@@ -1,9 +1,11 @@
 """A purge fails, and a run of the index is lost. A rollback to a sound snapshot must still succeed."""
 import os
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
-    rig.start(latency="2")
+    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
     (rig.mount("a") / "old").write_bytes(old := os.urandom(100_000))
     rig.umount("a").check_returncode()
     rig.tarn("snapshot", rig.url, "monday", check=True)

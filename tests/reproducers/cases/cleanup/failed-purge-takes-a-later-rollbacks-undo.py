@@ -2,9 +2,11 @@
 import json
 import os
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
-    rig.start(latency="2")
+    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
     a = rig.mount("a")
     (a / "old").write_bytes(os.urandom(100_000))
     rig.umount("a").check_returncode()

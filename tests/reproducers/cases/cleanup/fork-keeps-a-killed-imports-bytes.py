@@ -6,12 +6,14 @@ import contextlib
 import os
 import subprocess
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     source, secret, kept = rig.home / "source", os.urandom(1 << 20), os.urandom(1 << 20)
     source.mkdir()
     (source / "file").write_bytes(kept)
-    rig.start("--from", source, latency="2")
+    rig.start("--from", source, latency="2", store_flags=BRIEF_SIGNATURES)
     (source / "file").write_bytes(secret)
 
     def holders(name):

@@ -3,13 +3,15 @@ import os
 import subprocess
 import threading
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     source = rig.home / "source"
     source.mkdir()
     for name in "secret", "other":
         (source / name).write_bytes(os.urandom(300_000))
-    rig.start("--from", source, latency="2")
+    rig.start("--from", source, latency="2", store_flags=BRIEF_SIGNATURES)
     (rig.mount("a") / "secret").unlink()
     rig.umount("a").check_returncode()
     asked, purged = threading.Event(), threading.Event()

@@ -1,10 +1,7 @@
 """`tarn destroy` ends an import that is still sending, and the user runs `tarn create` at that URL again.
 
-If the first import ends while the second is still reading its tree or probing the store, the second fails, and says that its volume
-was destroyed, though the only `tarn destroy` had ended before it began. Nothing is lost, and a third try succeeds.
-
-Cause: the first import's sweep replaces the marker, which the second has read at its start and expects to find when it claims the URL.
-Possible fix: have `create` check again that the URL is vacant when its claim loses to a marker. CONTROL=1 lets the first import end last.
+The second succeeds, even if the first ends while it is probing the store, and so replaces the marker that it has read.
+CONTROL=1 lets the first import end last.
 """
 import os
 import subprocess
@@ -26,7 +23,7 @@ def run(rig):
                 released.wait()
             return forward()
 
-        process = subprocess.Popen([rig.binary, "create", url, "--from", source], env=rig.env | rig.proxy(hold), stderr=subprocess.PIPE, text=True)
+        process = subprocess.Popen([rig.binary, "create", url, "--from", source], env=rig.env | rig.proxy(hold, shows_probes=True), stderr=subprocess.PIPE, text=True)
         assert held.wait(30)
 
         def finish():

@@ -1,18 +1,11 @@
-"""A mount is killed while the only PUT of a pack is on its way. That lands after a purge, and stores bytes that no file has, until a later `tarn gc`.
-
-Kind: security
-Needs: a crash, and one request that is delayed across the purge
-Promise: 175.
-Cause: no object of that name was ever stored, and names start at random, so the purge cannot know which key to plug.
-Possible fix: have a purge wait for 20 minutes after any crash.
-"""
+"""A mount is killed while the only PUT of a pack is on its way. The purge waits until that can no longer land (promise 175)."""
 import subprocess
 
-from late_puts import LatePut
+from late_puts import BRIEF_SIGNATURES, LatePut
 
 
 def run(rig):
-    rig.start(latency="2")
+    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
     late = LatePut(rig, "pack", size=12 << 20)
 
     def let_no_repeat_through(method, path, headers, forward):

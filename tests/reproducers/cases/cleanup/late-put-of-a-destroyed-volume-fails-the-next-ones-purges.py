@@ -1,18 +1,13 @@
 """A mount's PUT of a checkpoint's pack is held up, and sent again. The volume is unmounted and destroyed, another is made at its URL, and the first PUT lands.
-The destroyed volume's bytes then stay: `tarn gc` does not delete them, and every purge of the new volume fails, until that has had
-more stewards than the old one had (promises 85 and 94).
-
-Cause: the head that `destroy` leaves carries the next writer's id on, but not the epoch, which begins again. `is_beyond_commit` spares an object of a
-later epoch than the head's, though nobody can have been given that epoch, and `find_residue` reports it.
-Possible fix: carry the epoch on too. Or have a steward that finds such an object raise its own epoch beyond it.
+A purge of the new volume removes those bytes, though their name is of an epoch that it has yet to reach (promises 85 and 94).
 """
 import os
 
-from late_puts import LatePut
+from late_puts import BRIEF_SIGNATURES, LatePut
 
 
 def run(rig):
-    rig.start(latency="2")
+    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
     for _ in range(12):
         rig.mount("a")
         rig.umount("a").check_returncode()

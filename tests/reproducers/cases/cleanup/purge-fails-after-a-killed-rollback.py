@@ -1,16 +1,12 @@
-"""`tarn rollback` is killed before it has changed the head. The next purge fails, with "removed bytes may still be stored"
-and a hint about detaching and damaged files, of which there are none. So a cleanup has left a leak (promise 85). A second purge succeeds.
-
-Cause: a rollback names its objects after the head's epoch plus one, without committing that. The next steward gets that very epoch, so
-`is_beyond_commit` spares them, and `find_residue` reports them.
-Possible fix: have a rollback commit its epoch first, as a copy does. Or have a purge that finds only such objects go round once more.
-"""
+"""`tarn rollback` is killed before it has changed the head. The next purge succeeds, and removes what that had stored (promise 85)."""
 import os
 import subprocess
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
-    rig.start(latency="2")
+    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
     rig.tarn("snapshot", rig.url, "empty", check=True)
     (rig.mount("a") / "file").write_text("file")
     rig.umount("a").check_returncode()

@@ -2,6 +2,8 @@
 import os
 import subprocess
 
+from late_puts import BRIEF_SIGNATURES
+
 TIMEOUT = 300
 
 
@@ -9,7 +11,7 @@ def run(rig):
     tree, secret = rig.home / "tree", os.urandom(3000)
     tree.mkdir()
     (tree / "secret").write_bytes(secret)
-    rig.start("--from", tree, latency="1")
+    rig.start("--from", tree, latency="1", store_flags=BRIEF_SIGNATURES)
 
     def hook(method, path, headers, forward):
         reply = forward()

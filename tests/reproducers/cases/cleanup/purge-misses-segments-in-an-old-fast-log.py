@@ -3,6 +3,8 @@ import os
 import subprocess
 import threading
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     unmounting, deleting = threading.Event(), threading.Event()
@@ -13,7 +15,7 @@ def run(rig):
             return None
         return forward()
 
-    rig.start("--log", "s3://fast/v", latency="2")
+    rig.start("--log", "s3://fast/v", latency="2", store_flags=BRIEF_SIGNATURES)
     secret = os.urandom(200)
     a = rig.mount("a", env=rig.proxy(hook))
     (a / "secret").write_bytes(secret)

@@ -6,9 +6,11 @@ import subprocess
 import threading
 import time
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
-    rig.start(latency="1-3")
+    rig.start(latency="1-3", store_flags=BRIEF_SIGNATURES)
     a, secret = rig.mount("a"), os.urandom(3000)
     rig.refuse("operator")
     (a / "secret").write_bytes(secret)

@@ -2,12 +2,14 @@
 import json
 import os
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     source, secret = rig.home / "source", os.urandom(4096)
     source.mkdir()
     (source / "secret").write_bytes(secret)
-    rig.start("--from", source, latency="2")
+    rig.start("--from", source, latency="2", store_flags=BRIEF_SIGNATURES)
     rig.tarn("snapshot", rig.url, "old", check=True)
     (rig.mount("a") / "secret").unlink()
     rig.umount("a").check_returncode()

@@ -3,13 +3,15 @@ import os
 import subprocess
 import threading
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     tree, fork, secret, kept = rig.home / "tree", "s3://b/f", os.urandom(64), os.urandom(64)
     tree.mkdir()
     (tree / "secret").write_bytes(secret)
     (tree / "kept").write_bytes(kept)
-    rig.start("--from", tree, latency="1-3")
+    rig.start("--from", tree, latency="1-3", store_flags=BRIEF_SIGNATURES)
     rig.tarn("fork", rig.url, fork, check=True)
     copied, killed = threading.Event(), threading.Event()
 

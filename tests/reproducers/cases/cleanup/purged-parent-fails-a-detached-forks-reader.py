@@ -1,15 +1,17 @@
 """With read-only keys, a mount of a fork's snapshot goes on reading once the fork has been detached and its former parent purged (promise 215).
 
-CONTROL=1 has `tarn gc` delete the same objects, without plugs.
+CONTROL=1 has `tarn gc` delete the same objects.
 """
 import os
+
+from late_puts import BRIEF_SIGNATURES
 
 
 def run(rig):
     source, fork, saved = rig.home / "source", "s3://b/fork", os.urandom(3 << 20)
     source.mkdir()
     (source / "file").write_bytes(saved)
-    rig.start("--from", source, latency="2")
+    rig.start("--from", source, latency="2", store_flags=BRIEF_SIGNATURES)
     rig.tarn("fork", rig.url, fork, check=True)
     rig.tarn("snapshot", fork, "monday", check=True)
     reader = rig.mount("reader", "--read-only", url=f"{fork}@monday", env={"AWS_ACCESS_KEY_ID": "reader"})

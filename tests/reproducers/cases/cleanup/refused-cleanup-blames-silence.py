@@ -1,6 +1,8 @@
 """`tarn gc` and a purge exit with 5 if the store refuses their deletions."""
 import subprocess
 
+from late_puts import BRIEF_SIGNATURES
+
 TIMEOUT = 240
 
 
@@ -8,7 +10,7 @@ def run(rig):
     def hook(method, path, headers, forward):
         return (403, [], b"<Error><Code>AccessDenied</Code></Error>") if method in ("POST", "DELETE") else forward()
 
-    rig.start("--keep", "off", latency="1-3")
+    rig.start("--keep", "off", latency="1-3", store_flags=BRIEF_SIGNATURES)
     (rig.mount("a") / "file").write_bytes(b"bytes")
     rig.umount("a").check_returncode()
     env = rig.env | rig.proxy(hook)

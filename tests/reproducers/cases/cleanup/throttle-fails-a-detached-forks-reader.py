@@ -6,12 +6,14 @@ CONTROL=1 leaves the file in the parent.
 import os
 import time
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     source, fork, saved, throttled_until = rig.home / "source", "s3://b/fork", os.urandom(100_000), 0
     source.mkdir()
     (source / "file").write_bytes(saved)
-    rig.start("--from", source, latency="2")
+    rig.start("--from", source, latency="2", store_flags=BRIEF_SIGNATURES)
     rig.tarn("fork", rig.url, fork, check=True)
     rig.tarn("snapshot", fork, "monday", check=True)
 

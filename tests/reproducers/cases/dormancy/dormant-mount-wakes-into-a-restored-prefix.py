@@ -10,7 +10,7 @@ import time
 TIMEOUT = 400
 
 
-def restore_beside_a_sleeper(rig):
+def restore_beside_a_sleeper(rig, *flags):
     """Returns a function that has the sleeper's shell run `rm *`."""
     rig.start(latency="2")
     prefix, backup = rig.home / "store/b.d/v.d", rig.home / "backup"
@@ -18,7 +18,7 @@ def restore_beside_a_sleeper(rig):
     rig.umount("a").check_returncode()
     shutil.copytree(prefix, backup)
 
-    scratch = rig.mount("a") / "scratch"
+    scratch = rig.mount("a", *flags) / "scratch"
     scratch.mkdir()
     shell = subprocess.Popen(["sh", "-c", "while read go; do rm -f *; echo; done"], cwd=scratch, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     while "is dormant" not in rig.log("a"):

@@ -1,8 +1,9 @@
-"""`tarn move-log --json` says so if the old log, which no purge reaches, may still hold files' bytes."""
+"""`tarn move-log --json` says so if the old log may still hold files' bytes. No purge then succeeds until it has emptied that."""
 import json
 import os
 
 import fast_logs
+from late_puts import BRIEF_SIGNATURES
 
 
 def shape(done):
@@ -10,7 +11,7 @@ def shape(done):
 
 
 def run(rig):
-    log, secret = fast_logs.start(rig, latency="2"), os.urandom(4096)
+    log, secret = fast_logs.start(rig, latency="2", store_flags=BRIEF_SIGNATURES), os.urandom(4096)
     rig.tarn("create", "s3://b/clean", "--log", "s3://l/v", check=True)
     clean = rig.tarn("move-log", "s3://b/clean", "--remove", "--json", check=True)
 
@@ -23,6 +24,9 @@ def run(rig):
     rig.umount("a").check_returncode()
     rig.control(log, down=True)
     moved = rig.tarn("move-log", rig.url, "--remove", "--json", check=True)
+    rig.expect(shape(moved) != shape(clean), f"the old log keeps a secret, and move-log said only {moved.stdout}")
+    purge = rig.tarn("history", rig.url, "--purge", "--yes")
+    rig.expect(purge.returncode and "old fast log" in purge.stderr, f"beside a log that is down, the purge said {purge.stderr!r}")
+    rig.control(log, down=False)
     rig.tarn("history", rig.url, "--purge", "--yes", check=True)
-    is_left = any(secret in it.read_bytes() for it in (rig.home / "log").rglob("*.o"))
-    rig.expect(not is_left or shape(moved) != shape(clean), f"the old log keeps a purged secret, and move-log said only {moved.stdout}")
+    rig.expect(not any(secret in it.read_bytes() for it in (rig.home / "log").rglob("*.o")), "the old log keeps a purged secret")

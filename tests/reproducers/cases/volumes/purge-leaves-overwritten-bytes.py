@@ -2,6 +2,8 @@
 import os
 import random
 
+from late_puts import BRIEF_SIGNATURES
+
 TIMEOUT = 400
 
 
@@ -15,7 +17,7 @@ def run(rig):
     def is_stored():
         return any(secret in path.read_bytes() for path in (rig.home / "store").rglob("*") if path.is_file())
 
-    rig.start(latency="1")
+    rig.start(latency="1", store_flags=BRIEF_SIGNATURES)
     chance = random.Random(1)
     for way in "overwrite", "truncate", "rollback", "crash":
         for length in 20, (1 << 20) - 74, (16 << 20) - 74:

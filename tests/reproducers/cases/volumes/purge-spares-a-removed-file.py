@@ -2,9 +2,11 @@
 import os
 import subprocess
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
-    rig.start(latency="1")
+    rig.start(latency="1", store_flags=BRIEF_SIGNATURES)
     a, secret = rig.mount("a"), os.urandom(64)
     (a / "key").write_bytes(secret)
     subprocess.Popen(["sh", "-c", "exec 3<key; rm key; sync .; echo; exec sleep infinity"], cwd=a, stdout=subprocess.PIPE).stdout.readline()

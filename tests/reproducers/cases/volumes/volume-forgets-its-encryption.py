@@ -33,7 +33,7 @@ def run(rig):
         return {"AWS_SERVER_SIDE_ENCRYPTION": "aws:kms", "AWS_SSE_KMS_KEY_ID": name}
 
     rig.start(latency="1")
-    rig.env |= rig.proxy(note)
+    rig.env |= rig.proxy(note, shows_probes=True)
     url = "s3://b/secret"
     rig.tarn("create", url, "--log", "s3://fast/one", env=key("tenant") | {"TARN_LOG_SSE_KMS_KEY_ID": "zonal"}, check=True)
     check("create", b_secret="tenant", fast_one="zonal")

@@ -325,10 +325,6 @@ impl Backend for Wire {
         condition: Condition,
     ) -> Result<Version, RequestError> {
         match ObjectId::parse(key) {
-            // It is in no slot that a writer uses, so it suspends nobody and excuses nothing.
-            Some(object) if object.warned_through().is_some() => {
-                tracing::info!("sending a warning")
-            }
             Some(ObjectId::Segment { writer, .. }) if body.is_empty() => {
                 tracing::info!("sending a seal");
                 chronicle::record(self.process, Fact::Sealing(writer));

@@ -176,15 +176,19 @@ fn a_rollback_first_finishes_a_purge_that_would_take_its_undo() {
 
 #[test]
 fn a_rollback_whose_lost_pin_a_late_request_has_brought_back_fails() {
-    for countdown in 0..20 {
+    for (countdown, is_rewrite_late_too) in (0..20).flat_map(|it| [(it, false), (it, true)]) {
         on_a_volume(async |operator, _| {
             let stalled = Operator::new(&operator.endpoint, Trap::default());
             let mut rollback = pin!(stalled.roll_back(ROOT, State::Point(1)));
             while keys(operator, PinKey::DIRECTORY).is_empty() {
                 run_until_sprung(&stalled.trap, 0, &mut rollback).await;
             }
-            let earlier = operator.endpoint.contents().remove(ROOT).unwrap();
+            let mut earlier = operator.endpoint.contents().remove(ROOT).unwrap();
             run_until_sprung(&stalled.trap, countdown, &mut rollback).await;
+            if is_rewrite_late_too {
+                let now = operator.endpoint.contents().remove(ROOT).unwrap();
+                earlier.extend(now.into_iter().filter(|(key, _)| PinKey::parse(key).is_some()));
+            }
             stalled.process.pause();
             sleep(Duration::from_secs(70)).await;
             operator

@@ -1,9 +1,9 @@
 """A segment's PUT that lands after its repeat, its mount's crash and a purge stores nothing, though its lane has gone on far beyond it."""
-from late_puts import LatePut
+from late_puts import BRIEF_SIGNATURES, LatePut
 
 
 def run(rig):
-    rig.start(latency="2")
+    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
     late = LatePut(rig, "log")
     a = rig.mount("a", env=rig.proxy(late.delay))
     (a / "secret").write_bytes(late.secret)

@@ -4,6 +4,8 @@ import subprocess
 import threading
 import time
 
+from late_puts import BRIEF_SIGNATURES
+
 
 def run(rig):
     secret, stored, awake = os.urandom(20000), threading.Event(), threading.Event()
@@ -18,7 +20,7 @@ def run(rig):
         stored.set()
         return None
 
-    rig.start(latency="2")
+    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
     b, a = rig.mount("b"), rig.mount("a", env=rig.proxy(lose_answers))
     (rig.home / "secret").write_bytes(secret)
     subprocess.Popen(["cp", rig.home / "secret", a / "secret"])
