@@ -1,4 +1,4 @@
-# A dormant mount wakes into a restored prefix (partly open)
+# A dormant mount wakes into a restored prefix
 
 **Found by** a tester of the operator's tools.
 
@@ -6,11 +6,6 @@
 
 **Cause.** A waking mount compared the volume's ids, its last rollback and its secret, which a copy shares.
 
-**Fix.** A mount keeps the highest revision of the head that it has heard of. If the first head that it reads after a sleep is older, it takes the volume for another, for good, and so do its heirs.
-
-**Cost.** None is known.
-
-**What is left.** The built fix fails once the restored volume has had more swaps of its head than the lost one had after the copy, before the sleeper first looks (`dormant-mount-wakes-into-a-restored-prefix-that-has-caught-up`).
-By the code it also fails if the sleeper's daemon is killed and restarted before that look. Epochs and writers' ids catch up likewise. A random mark for each writer in its inodes would tell the two apart, but changes the format, and was not built.
+**Fix.** The head lists [the terms that have led to it](../copied-prefixes.md). The first fix compared revisions. It failed once the restored volume had caught up, and if the sleeper's daemon was restarted.
 
 **Tests.** `dormant-mount-wakes-into-a-restored-prefix`, and the simulator's `a_mount_does_not_wake_into_an_earlier_copy_of_its_prefix`.

@@ -6,7 +6,9 @@
 
 **Cause.** `If-None-Match` is all that stops a PUT, and the key was free. This entry first blamed the purge for that. Listings show that the unmount's own checkpoint deletes the segment, so a purge cannot know a segment's key by itself.
 
-**Fix.** A purge ends by putting a *plug*, an empty object, at each free key that may have a PUT on its way. It creates them only if absent, and so replaces nothing. A request is taken to live for 20 minutes, since a signature does for 15.
+**Fix.** [A purge now waits](../late-puts.md) until such a request can no longer land. The rest of this entry describes the first fix, which that has replaced.
+
+A purge ends by putting a *plug*, an empty object, at each free key that may have a PUT on its way. It creates them only if absent, and so replaces nothing. A request is taken to live for 20 minutes, since a signature does for 15.
 
 | Key | How the purge knows of it |
 | --- | --- |
@@ -36,4 +38,4 @@ A compaction by f13bc70f also removes the plugs outside lanes early.
 - *A note of unanswered keys* would close the second. It is a new kind of object, which [the format](../../docs/format.md#levels) allows only at a new level.
 - *An ordinary seal after each doubtful goodbye.* Such seals could be told from a crash's neither to sweep them nor to spare their surroundings.
 
-**Test.** `late-put-brings-a-purged-secret-back`, `late-pack-meets-a-purges-plug`, the `late-segment-*` cases, and `plugs.rs` in the `upkeep` crate.
+**Test.** `late-put-brings-a-purged-secret-back`, and the `late-pack-*` and `late-segment-*` cases.

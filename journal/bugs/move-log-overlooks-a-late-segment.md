@@ -11,4 +11,6 @@ It goes by the head from before the move, since a copy of a prefix shares its lo
 
 **Cost.** A listing, and up to 32 empty objects for each sealed lane, or more after a recent crash.
 
+That has since been replaced: the head names the old log, and [the next purge](../late-puts.md) empties it.
+
 **Test.** `move-log-overlooks-a-late-segment`.
