@@ -1,0 +1,81 @@
+# Where does the main job's time go?
+
+This is the table to read before choosing what to speed up. Make it again after each big change.
+
+    tarn-bench resume --cold-only --mounts 25 --target run --resumes 3 --breakdown    # and tarn, and disk
+
+It is of e7c3a9d1: a cold round on 25 workers, as root, with no fault. They were processes on one idle virtual machine of 32 cores (AMD EPYC, Linux 6.18), which also ran the store.
+So nothing crossed a wire, and no worker was a slower machine. Every answer was right. Each cell is the median of three rounds.
+
+## The whole, and its limit
+
+| Seconds | The three rounds | The limit | Over it | Processor time, and the daemons' part |
+| --- | --- | --- | --- | --- |
+| A local disk | 0.72, 0.72, 0.71 | | | 15.8 |
+| In runs | 5.21, 5.13, 5.08 | 1.9 | **2.7 times** | 39.2, 19.8 |
+| The same, with the sampler | 6.15, 5.96, 5.59 | | | 45.7, 21.7 |
+| By default, with the sampler | 23.35, 22.24, 22.35 | 16.7 | 1.3 times | 61.9, 25.7 |
+
+**The limit** is counted, and not measured. It is the disk's time plus the waits for the store that must follow one another, at 28.6 ms, the mean of the quickest of six PUTs.
+In runs those are 20 `fsync`s (0.6 s) and five barriers at a plain PUT's time (0.3), with 0.2 for the mount and 0.1 for the first fetches.
+By default they are about 550, of which 500 are `tar`'s closes, with the same 0.3 for the start.
+
+The sampler slowed a round in runs by 16%, though those rounds also had more time stolen by the host. So trust the shares below more than the seconds.
+
+## The phases
+
+*Half*, *90%* and *last* are the seconds until so many of the workers that had work were done. The shares are of the tools' threads, sampled every 5 ms until the 90%.
+A thread that only waits for another is left out, and so is the gate's wait at a phase's end. No thread was ever seen waiting for a local disk.
+
+| In runs | Workers | Half | 90% | Last | Disk's last | Computing | In a close or sync | In a read or fault | In other calls | MB fetched, sent | Processor, s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Mount | 25 | 0.36 | 0.38 | 0.38 | 0 | | | | | 3.4, 0.05 | 2.7 |
+| `git status` | 1 | | | 0.67 | 0.02 | 15% | 0% | 0% | **85%** | 12.6, 0 | 1.7 |
+| Save | 1 | | | 0.82 | 0.03 | 8% | **82%** | 0% | 12% | 124, 0.1 | 1.9 |
+| Unpack | 1 | | | 1.52 | 0.03 | 30% | 1% | 0% | **71%** | 0, 0.6 | 4.5 |
+| Compile | 12 | 1.04 | 1.12 | 1.19 | 0.51 | **85%** | 2% | 4% | 9% | 0, 0.3 | 25.3 |
+| Link | 10 | 0.36 | 0.41 | 0.43 | 0.04 | 39% | 1% | 19% | 41% | 0, 0.1 | 2.9 |
+| Test | 12 | 0.28 | 0.35 | 0.39 | 0.05 | 26% | 9% | 40% | 28% | 24.3, 0 | 5.1 |
+| Commit | 1 | | | 0.47 | 0.03 | 12% | 2% | 1% | **85%** | 0, 0.3 | 1.1 |
+
+| By default | Workers | Half | 90% | Last | PUTs | Computing | In a close or sync | In a read or fault | In other calls | MB fetched, sent | Processor, s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Mount | 25 | 0.23 | 0.27 | 0.27 | 27 | | | | | 3.4, 0.05 | 1.4 |
+| `git status` | 1 | | | 0.78 | 3 | 28% | 1% | 0% | **71%** | 13.6, 0 | 3.6 |
+| Save | 1 | | | 0.75 | 116 | 4% | **90%** | 0% | 5% | 110, 0.1 | 1.2 |
+| Unpack | 1 | | | 16.5 | 3,540 | 6% | **88%** | 0% | 6% | 14.2, 5.3 | 17.2 |
+| Compile | 12 | 1.14 | 1.22 | 1.42 | 549 | 55% | 33% | 1% | 6% | 0, 1.3 | 26.7 |
+| Link | 10 | 0.38 | 0.39 | 0.39 | 20 | 36% | 15% | 6% | 44% | 0, 0.1 | 2.6 |
+| Test | 12 | 0.30 | 0.38 | 0.38 | 61 | 20% | 55% | 19% | 9% | 24.3, 0 | 4.4 |
+| Commit | 1 | | | 1.79 | 160 | 29% | 9% | 0% | **61%** | 0, 2.4 | 5.2 |
+
+"Computing" includes threads that were ready and had no core. Sending has no share of its own, since it is the daemons that send. What is fetched during the saves is prefetch.
+
+## Single requests
+
+These are the editor's, from `tarn top` over one further round each, as its daemon timed them. It rounds up to a power of two.
+
+| Count; median and slowest 1% in ms | In runs | By default |
+| --- | --- | --- |
+| Lookup | 2,103; 0.064, 0.51 | 26,205; 0.016, 0.26 |
+| Attributes | 9,018; 0.064, 0.26 | 112,760; 0.016, 0.26 |
+| Create | 598; 0.26, 2.0 | 598; 0.51, 2.0 |
+| Change of attributes | 1,600; 0.26, 2.0 | 1,600; 0.13, 1.0 |
+| Read | 193; 0.13, 8.2 | 193; 0.064, 8.2 |
+| Close | 685; 0.13, 1.0 | 685; 33, 66 |
+| `fsync` | 20; 33, 66 | 20; 33, 66 |
+
+## Why the last were last
+
+**There is hardly a tail.** From the 90% to the last is 0.14 s over a whole round in runs, and 0.2 s by default. The last to mount and to compile was another worker each time.
+In runs, worker 21 was last to link and worker 24 last to test, in all three rounds. They have no more work than others, and their lag of 20 to 40 ms was not traced.
+
+**The long wait is for one worker.** For 3.5 of a round's 6 s in runs, 24 workers wait for the editor, whose one thread waits for one request after another.
+
+## What that says to do
+
+1. **Fewer requests, and cheaper ones.** Status, unpack and commit take 2.7 s against the disk's 0.08, and spend 71 to 85% of it in calls that are neither closes nor reads. A run's lookup also takes four times as long as another's.
+2. **Less to compute.** The compile is short of cores: it takes 25 s of processor time against the disk's 15.
+3. **Not the store, in runs.** The saves are near their 0.6 s. By default the round is within twice its limit already, and only a run removes `tar`'s waits.
+
+Faults, wires and packed workers are not in this table. [Packed workers](packed-workers.md) have a long tail.
