@@ -73,10 +73,11 @@ fn a_writer_whose_writes_were_dropped_adds_nothing_to_them() {
     File::create(there.join("file")).unwrap();
     append(&there, "file", b"a note");
     here.signal(Signal::CONT);
-    // A reader finds the conflict, and is shown what is confirmed.
-    assert_eq!(text(&here, "file"), "a note");
+    // A reader finds the conflict, and is shown what is confirmed only once the writer has heard of it.
+    assert_eq!(errno(fs::read(here.join("file"))), Errno::IO);
     assert_eq!(errno(file.write_all_at(b"second", 5)), Errno::IO);
     drop(file);
+    assert_eq!(text(&here, "file"), "a note");
     let reader = File::open(here.join("file")).unwrap();
     assert_eq!(errno(reader.sync_all()), Errno::IO);
     reader.sync_all().unwrap();
