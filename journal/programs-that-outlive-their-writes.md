@@ -24,7 +24,7 @@ The line is drawn at the close, and not at the loss. A close is a request that i
 The kernel dates processes in ticks of 10 ms, so that close is answered only in the next tick. A command that follows it is then surely later.
 
 The refusal ends when any fsync of the file has failed, or the writer's own `close`, or when the file is written afresh. The close must count, or a long-lived program could not open its SQLite database again.
-A conflict after a short stall now counts as a kill does. Stores that a quota has refused do not: nothing that was staged has gone.
+A conflict after a short stall now counts as a kill does, but not for faults: our first try gave `SIGBUS` to two mappers that would have synced and stored again. Stores that a quota has refused do not: nothing that was staged has gone.
 
 ## Which calls are refused
 

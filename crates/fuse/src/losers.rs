@@ -35,6 +35,14 @@ pub(crate) struct Losers {
     pub(crate) movers: Movers,
 }
 
+/// How a program is shown a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Way {
+    Call,
+    /// Through the kernel's pages, as in a mapping.
+    Pages,
+}
+
 impl Losers {
     pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
         Self {
@@ -49,7 +57,7 @@ impl Losers {
     pub(crate) async fn guard<T, F: Future<Output = Result<T>>>(
         &self,
         caller: Caller,
-        target: (Ino, Handle),
+        target: (Ino, Handle, Way),
         look: impl FnOnce() -> F,
     ) -> Result<T> {
         self.admit(caller, target).await?;
@@ -67,9 +75,13 @@ impl Losers {
     }
 
     /// Fails if `caller` must not be shown that.
-    pub(crate) async fn admit(&self, caller: Caller, (ino, handle): (Ino, Handle)) -> Result<()> {
+    pub(crate) async fn admit(
+        &self,
+        caller: Caller,
+        (ino, handle, way): (Ino, Handle, Way),
+    ) -> Result<()> {
         let is_barred = !caller.is_own() && self.cache.filesystem.handles.has_lost_for_good(handle)
-            || self.bars(caller, ino).await;
+            || self.bars(caller, ino, way).await;
         if is_barred { Err(Errno(libc::EIO)) } else { Ok(()) }
     }
 
@@ -90,7 +102,9 @@ impl Losers {
             true => self.movers.admit_writer(ino),
             // `sync FILE` opens with this flag, and must pass to end the loss.
             false if flags & libc::O_NONBLOCK != 0 => Ok(()),
-            false if lacks_writes && self.bars(caller, ino).await => Err(Errno(libc::EIO)),
+            false if lacks_writes && self.bars(caller, ino, Way::Call).await => {
+                Err(Errno(libc::EIO))
+            }
             false => Ok(()),
         }
     }
@@ -100,7 +114,7 @@ impl Losers {
     /// A `stat` by name must not fail: programs take that to mean that the file is missing, and start it afresh. So it shows
     /// the file as they left it, like one on a disk that cannot be read.
     pub(crate) async fn screen(&self, caller: Caller, mut stat: Stat) -> Result<Stat> {
-        if !self.bars(caller, stat.ino).await {
+        if !self.bars(caller, stat.ino, Way::Call).await {
             return Ok(stat);
         }
         if Box::pin(caller.thread.waiting_call()).await.is_some_and(|call| call.is_fstat()) {
@@ -116,13 +130,15 @@ impl Losers {
     }
 
     /// Whether `ino` lacks writes that `caller` may be relying on.
-    async fn bars(&self, caller: Caller, ino: Ino) -> bool {
+    async fn bars(&self, caller: Caller, ino: Ino, way: Way) -> bool {
         let KernelCache { filesystem, files, .. } = &*self.cache;
         if caller.is_own() || !filesystem.handles.lacks_writes(ino) {
             return false;
         }
         let mut unheard = filesystem.handles.with_discarded(ino);
         unheard.retain(|handle| !self.closes.was_heard(ino, *handle));
+        // After a conflict a writer can go on, once an fsync has told it. A fault that failed would kill it first.
+        unheard.retain(|handle| way == Way::Call || filesystem.handles.has_lost_for_good(*handle));
         // A release that is under way has been noted already.
         if unheard.into_iter().any(|handle| files.get(handle).is_ok()) {
             return true;

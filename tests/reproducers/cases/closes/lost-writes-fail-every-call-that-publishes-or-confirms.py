@@ -44,8 +44,8 @@ def run(rig):
     restart()
     writer.communicate()
     (a / "rewritten").write_text("new")
-    with open(a / "appended", "a") as file:
-        file.write("more")
+    file = os.open(a / "appended", os.O_WRONLY | os.O_APPEND)
+    os.write(file, b"more"), os.close(file)
     restart()
 
     for name in "synced", "removed":
@@ -60,8 +60,9 @@ def run(rig):
     found = [newcomer(), newcomer()] + [libc.syncfs(it) for it in (first, first, second, second)]
     rig.expect(found == [1, 0, -1, 0, -1, 0], f"two new descriptors, and two old ones twice each, had {found} from syncfs")
 
-    with open(a / "synced") as file:
-        rig.expect(fails(os.fsync, file), "no fsync reported the loss")
+    file = os.open(a / "synced", os.O_RDONLY | os.O_NONBLOCK)
+    rig.expect(fails(os.fsync, file), "no fsync reported the loss")
+    os.close(file)
     (a / "removed").unlink()
     for name in "synced", "appended", "rewritten":
         rig.expect(not fails(os.rename, a / name, a / "saved"), f"`{name}` could not be renamed")
