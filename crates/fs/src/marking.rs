@@ -1,4 +1,4 @@
-//! Setting and clearing this mount's [marks](crate::marks), and ending losses.
+//! Setting and clearing this mount's [marks], and ending losses.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! What this mount remembers of the [marks](crate::marks) of the files that it writes, so as not to read them at every write.
+//! What this mount remembers of the [marks] of the files that it writes, so as not to read them at every write.
 //!
 //! The key is the truth. Only a loss is ever known here first, and it counts as part of the key until it is there.
 

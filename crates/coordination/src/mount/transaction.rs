@@ -269,7 +269,7 @@ impl Transaction<'_> {
         self.effects.is_awaited = true;
     }
 
-    /// Has the call wait for this change's second copy even in a [burst](super::bursts), towards which it does not count.
+    /// Has the call wait for this change's second copy even in a burst, towards which it does not count.
     pub fn await_copy(&mut self) {
         self.effects.needs_copy = true;
     }
