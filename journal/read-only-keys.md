@@ -14,6 +14,8 @@ the reader's own network namespace. A mount that is starting gives up after 5 s 
 
 **The price.** A crashed volume must be recovered before such keys can mount it on another machine. `tarn export` and `tarn fsck` still read it, since they promise only what is stored.
 
+Five cases and three of the simulator's tests had made the reader poll by stopping the writers, which no longer works. They now cut the writers off from the store first. The three cases about stale pages still fail if the steward's wait for such readers is taken out.
+
 ## LMDB
 
 LMDB takes `EROFS` on its lock file to mean that nobody can write, and then reads with no lock. We first refused such a reader any page of a changed file, which killed it with `SIGBUS`. Then its mount posted a lock that kept writers out,
