@@ -41,6 +41,8 @@ A trial build ran the 44 cases that bear on the register. 35 held before, and 9 
 - **An `fsync` through a writable descriptor ignores a dead writer's mark.** Marks outlast a crash, and a database syncs its journal before it rolls back.
 - **Appends to a file that has bytes set no mark.** A log would otherwise pay for a second transaction every second, wait out outages, and be barred from its rotation after every crash.
 - **A fork, a snapshot, a point and a copy keep the marks**, as a crash at that moment would. Their writers' ids are never used again, so they count as losses there. Dropping them would let a fork put a half-written file in place.
+- **A rejoin marks the commits that its lapse has taken.** The first guess was that their marks would say so by staying. But a lone mount loses the mark with the commit, and both mounts then put an empty file in place (`lapse-takes-a-commit-with-its-mark`).
+  The mount remembers the version that each such commit was made on. If the file still has it, nothing has been committed since.
 - **A question to a mount that is at work ends after 5 s.** A rename asks while its kernel holds locks, and the other mount's commit may need the like.
 
 ## What it costs
@@ -50,6 +52,7 @@ That first write waits out an outage, which was the reason for which the registe
 
 ## What is left
 
+- A file that was made for writing and never written, such as a lock file, counts as having lost writes if its mount dies before its first close or `fsync`.
 - A mount with no keeper can die before the mark of its first write to an existing file is stored, which takes about a second. A rename then publishes that file's last commit.
 - No call waits for a stalled mount's appends to a file that has bytes.
 - A mount cannot tell whether a program has stored through a mapping. So one that dies with a writable descriptor's pages leaves a loss, even if it had only read them.

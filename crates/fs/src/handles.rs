@@ -120,6 +120,10 @@ impl Handles {
         let stat = latest.await.unwrap_or(stat);
         let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
         self.context.mount.void_replica_of(ino);
+        if !mode.write {
+            // Nothing will be written, as to the file that `flock` makes.
+            self.context.open.marks.note_due(ino);
+        }
         Ok((handle, stat))
     }
 

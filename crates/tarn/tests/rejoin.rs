@@ -181,7 +181,7 @@ fn new_descriptors_work_and_old_ones_only_if_they_have_lost_nothing() {
         clean.sync_all().unwrap();
         clean.write_all_at(b"late", 8192).unwrap();
         assert_eio(open_to_write(&zombie, "dirty"));
-        assert_eio(fs::rename(zombie.join("dirty"), zombie.join("published")));
+        assert_eio(fs::rename(zombie.join("dirty"), zombie.join(round)));
         assert_eio(close(dirty));
         close(clean).unwrap();
 

@@ -84,7 +84,9 @@ fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
     let sizes: Result<Sizes, String> = Daemon::connect(&entry)?.ask(Question::Sizes)?;
     // It reads the same index, and would wait as long again.
     let losses = match &sizes {
-        Ok(_) => Daemon::connect(&entry)?.ask(Question::Losses)?,
+        Ok(_) => (Daemon::connect(&entry)?.ask(Question::Losses)).unwrap_or_else(|_| {
+            Err("the daemon does not say, and may be of the last release".into())
+        }),
         Err(why) => Err(why.clone()),
     };
     Ok(Status {

@@ -8,7 +8,8 @@ import os
 import subprocess
 
 WRITER = """
-import os, sys
+import os, sys, time
+os.open("lock", os.O_RDONLY | os.O_CREAT), time.sleep(2)
 for name in "again", "accepted", "exchanged", "recovered", "moved":
     os.write(os.open(name, os.O_WRONLY | os.O_CREAT), b"new")
 os.close(os.open("empty", os.O_WRONLY | os.O_CREAT))
@@ -55,5 +56,5 @@ def run(rig):
     (b / "again").write_text("again")
     with open(b / "recovered", "r+") as file:
         file.write("recovered")
-    for name in "empty", "accepted", "recovered", "again":
+    for name in "lock", "empty", "accepted", "recovered", "again":
         rig.expect(not error_of(os.rename, b / name, saved), f"the rename of {name} failed")
