@@ -30,4 +30,6 @@ A gateway can date replies, so a point expires only by the earlier of the two cl
 A rollback's pin could be brought back by late copies of its first two PUTs. Nobody takes a pin away before it is a minute old, so such a pin shows a gap between its times of writing, and the proof now fails on one.
 That also fails a rollback which has stalled for a minute and lost nothing. Taking a new pin at each gap was rejected, since a mount of a point would then let go of a pin that it still had.
 
+The first case for this moved the mounts' clocks with a preloaded library, and held without the fix. A mount reads its wall clock past the C library, so that moved only its signatures, as the checker's skewed clocks do. The case now moves the store's.
+
 **Tests.** The `late-*` cases, `purge-waits-though-no-request-is-left`, `wrong-clock-drops-points`, and `late_puts.rs` in the simulator and in the `store` crate.

@@ -1,4 +1,7 @@
-"""Mounts and commands whose clocks are two days ahead or behind neither drop a history's points nor misdate their own (promise 170)."""
+"""Mounts and commands whose clocks are two days ahead of the store's, or behind it, date points by the store's and drop none (promise 170).
+
+It is the store's clock that is moved, since a mount reads its own without the C library.
+"""
 import datetime
 import json
 import time
@@ -20,13 +23,17 @@ def run(rig):
         points = json.loads(rig.tarn("history", rig.url, "--json", check=True).stdout)["points"]
         return [datetime.datetime.fromisoformat(point["time"]).timestamp() for point in points]
 
-    began, library = time.time(), rig.compile(CLOCK, "-shared", "-fPIC")
-    rig.start(latency="2", store_flags=("--signature-seconds", "1000000"))
-    for number, days in enumerate((0, 2, -2, 0, 2)):
-        env = {"LD_PRELOAD": str(library), "SKEW": str(days * 86400)}
-        before = times()
-        (rig.mount("a", env=env) / str(number)).write_text("file")
-        rig.umount("a").check_returncode()
-        rig.tarn("gc", rig.url, env=env, check=True)
-        rig.expect(set(before) < set(times()), f"a clock that is {days} days ahead has dropped a point, or made none")
-    rig.expect(all(began - 600 < it < time.time() + 600 for it in times()), f"points are misdated: {times()}")
+    library = rig.compile(CLOCK, "-shared", "-fPIC")
+    for name, skew in ("behind", -2 * 86400), ("ahead", 2 * 86400):
+        began, usual = time.time() + skew, rig.env
+        rig.env = usual | {"LD_PRELOAD": str(library), "SKEW": str(skew)}
+        endpoint = rig.store(name, "--latency-ms", "2", "--signature-seconds", "1000000")
+        rig.env = usual | {"AWS_ENDPOINT_URL": endpoint}
+        rig.tarn("create", rig.url, check=True)
+        for number in range(3):
+            before = times()
+            (rig.mount("a") / str(number)).write_text("file")
+            rig.umount("a").check_returncode()
+            rig.tarn("gc", rig.url, check=True)
+            rig.expect(set(before) < set(times()), f"at a store that is {name}, a point was dropped, or none was made")
+        rig.expect(all(began - 600 < it < time.time() + skew + 600 for it in times()), f"at a store that is {name}, points are misdated")
