@@ -21,6 +21,6 @@ We first meant to treat such a write as one through a ring's direct descriptor. 
 **Cost.** Outside a run each write takes a PUT. Two git commits of 30 new files and a SQLite transaction took 12.1 s, and 4.3 s in a run (once each, a debug build on a busy machine, a store of 20 to 80 ms).
 Other mounts can see half a rewrite, and a crash can leave one. Every open for writing reads `/proc` once more.
 
-**What is left.** Locks, watches and `O_APPEND` are gVisor's own work, and never reach the kernel. Stores to a mapping that stays are not saved by a close. Only Debian's release of December 2022 was run, which has no `directfs`.
+**What is left.** Locks, watches and `O_APPEND` are gVisor's own work, and never reach the kernel. Stores to a mapping that stays are not saved by a close. Nor is a file that is created with `O_RDONLY`, since only openers for writing are looked at. Only Debian's release of December 2022 was run, which has no `directfs`.
 
 **Tests.** `close-in-gvisor-saves-nothing`, `write-in-gvisor-is-saved-as-a-close-is` and `writes-in-gvisor-outlast-faults`.
