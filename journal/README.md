@@ -87,6 +87,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How are races with the kernel's caches tested?](mirror.md) | By seed, against a model of the kernel, which found five. |
 | [How is `fuse` divided, and who owns its state?](split-of-fuse.md) | Into four crates with no circles. A request borrows the state, unless it has to wait. |
 | [Where do the twins of a large mapping go?](twins-on-disk.md) | Whole into a local file, and no longer into hashes. |
+| [What do the others do while a mount that maps a file is stalled?](stalled-mappers.md) | Their changes to that file wait, as for a lock. |
 | [What becomes of a mapping's stores in an outage?](stores-in-an-outage.md) | They are staged without the rest of their pages, and wait on the local disk. |
 | [Who commits what no close will follow?](changes-that-no-close-follows.md) | The request that brings it, before it is answered. |
 | [And what does it answer without asking?](telling-the-kernel.md) | `sendfile` and mappings, so a close waits until it has been told. |

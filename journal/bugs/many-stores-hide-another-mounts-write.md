@@ -1,4 +1,4 @@
-# Many stores hide another mount's write (open for a paused daemon)
+# Many stores hide another mount's write (open beyond 30 s)
 
 **Found by** a developer who was timing [the holding of pages](direct-read-into-mapping-lost.md). It is older than that.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The kernel drops pages in order, and waits for each dirty one to be written back. A revocation has 200 ms, which is enough for some thousands. With 51,200 dirty among 102,400, it took between 4 and 5 s on a busy machine.
 
-**Fix.** A store to a clean page sends no request, so any page that a writable mapping has may be dirty. A mount with over 2,048 of one file enters their number in [the register](../register-of-unsaved-writes.md), at each doubling.
+**The first fix.** A store to a clean page sends no request, so any page that a writable mapping has may be dirty. A mount with over 2,048 of one file enters their number in [the register](../register-of-unsaved-writes.md), at each doubling.
 A change to that file then waits until that mount has answered its alert, or has been silent for its read lease and 200 µs a page, up to 15 s (`steward/rounds.rs`). The register outlasts that mount's suspension and a change of steward.
 
 | Option | Why not |
@@ -16,9 +16,8 @@ A change to that file then waits until that mount has answered its alert, or has
 | Let a writable mapping have only 2,048 pages | Each drop can [lose a direct read](direct-read-into-mapping-lost.md). |
 | Wait until the silent mount lapses | A cut of a few seconds would cost it all its stores. |
 
-**What is left.** The wait is an allowance, and no proof. It is too short if the daemon is paused, since each dirty page then holds up one of the sentinel's 512 threads, if a write-back must wait for the store, or beyond some 150,000 dirty pages.
-A steward of f13bc70f keeps no register.
+That wait was an allowance, and no proof. It was too short if the daemon was paused, since each dirty page then holds up one of the sentinel's 512 threads.
 
-**Cost.** A close of such a file waits for up to 15 s longer beside a stalled mapper, even if no page is dirty. Each fill of pages looks at one more count.
+**The second fix** replaced it: [the close waits for the mapper's answer](../stalled-mappers.md).
 
-**Tests.** `many-stores-hide-another-mounts-write` and `many-stores-of-a-cut-off-steward-hide-a-write`. `many-stores-of-a-paused-mount-hide-a-write` is expected to fail.
+**Tests.** `many-stores-hide-another-mounts-write`, `many-stores-of-a-cut-off-steward-hide-a-write` and `many-stores-of-a-paused-mount-hide-a-write`. `many-stores-of-a-long-paused-mount-hide-a-write` is expected to fail.

@@ -12,6 +12,6 @@ and it [saved wrong bytes](short-stall-commits-a-store-as-wrong-bytes.md), so it
 **A second attempt.** Commit 8dfd6f0e kept the committed bytes beneath each staged page, up to 16 MiB. After a conflict it laid the bytes that differed over the new commit's, unless that had changed their values too.
 This case held, but it [blended a store with a synced write](short-stall-blends-a-store-with-a-synced-write.md), and was undone too.
 
-**Still open.** A third could keep the old extents beside the old bytes, and merge only where those have not changed.
+**Fix.** Nothing is merged. [The other mount's write waits](../stalled-mappers.md) until these pages are committed.
 
-**Tests.** `short-stall-loses-stores-beside-other-bytes` and `staged-pages-take-in-another-mounts-bytes` are expected to fail.
+**Tests.** `short-stall-loses-stores-beside-other-bytes` and `staged-pages-take-in-another-mounts-bytes`.

@@ -2,13 +2,16 @@
 import mmap
 import os
 import subprocess
+import threading
 import time
 
 SIZE = 200 << 20
+# The close may wait for the mapping's mount, whose fault then ends after this many seconds.
+STALL = 20
 CUT = "nft 'table ip cut { chain i { type filter hook input priority 0; iifname eth0 drop; }; }'"
 
 
-def check(rig, fault, recovery, delay=0, mounts="ba"):
+def check(rig, fault, recovery, delay=0, mounts="ba", stall=STALL):
     """`fault` and `recovery` are commands, which have the pid of the mapping's daemon in $0. The first of `mounts` is the steward."""
     rig.start(latency="2")
     points = {name: rig.mount(name) for name in mounts}
@@ -22,9 +25,11 @@ def check(rig, fault, recovery, delay=0, mounts="ba"):
     pages[::4096] = b"y" * (SIZE // 4096)
     shell.stdin.write(b"\n")
     shell.stdout.readline()
+    (timer := threading.Timer(stall, shell.stdin.write, [b"\n"])).start()
     if delay:
         os.listdir(points["b"]), os.stat(points["b"] / "file"), time.sleep(delay)
     with open(points["b"] / "file", "r+b") as there:
         os.pwrite(there.fileno(), b"x", place)
-    shell.stdin.write(b"\n")
+    if timer.is_alive():
+        timer.cancel(), shell.stdin.write(b"\n")
     rig.expect(pages[place] == ord("x"), "the mapping has the old byte")

@@ -32,6 +32,7 @@ mod locks;
 mod losses;
 mod lost_pages;
 mod makings;
+mod mappers;
 mod marking;
 mod marks;
 mod names;

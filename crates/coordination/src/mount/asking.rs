@@ -35,8 +35,18 @@ impl Mount {
     /// Returns once each of the `holders` has committed its writes to `ino`, has said that they are lost, or has gone.
     /// Fails if one is at work and does not answer, if the caller is killed, or if its time is up.
     pub async fn have_saved(&self, ino: Ino, holders: &[Holder]) -> Result<(), Unavailable> {
+        self.have_saved_within(QUESTION, ino, holders).await
+    }
+
+    /// The same, with this much `patience` for one that is at work.
+    pub async fn have_saved_within(
+        &self,
+        patience: Duration,
+        ino: Ino,
+        holders: &[Holder],
+    ) -> Result<(), Unavailable> {
         let _waiting = self.shared.waiting();
-        let answers = pin!(try_join_all(holders.iter().map(|holder| self.ask(*holder, ino))));
+        let answers = pin!(try_join_all(holders.iter().map(|it| self.ask(*it, ino, patience))));
         tokio::select! {
             biased;
             () = self.shared.caller_killed() => Err(Unavailable::Unreachable),
@@ -46,7 +56,7 @@ impl Mount {
     }
 
     /// The question is repeated, since either link may break, and a holder that is away is sent nothing.
-    async fn ask(&self, holder: Holder, ino: Ino) -> Result<(), Unavailable> {
+    async fn ask(&self, holder: Holder, ino: Ino, patience: Duration) -> Result<(), Unavailable> {
         let Holder { writer: holder, is_needed } = holder;
         let (shared, (answered, mut answer)) = (&self.shared, oneshot::channel());
         let number = shared.setup.host.random();
@@ -61,7 +71,7 @@ impl Mount {
             let (asker, is_live, may_resume) = standing.await?;
             if !(is_live || may_resume && is_needed) {
                 return Ok(());
-            } else if is_live && unanswered_for >= QUESTION {
+            } else if is_live && unanswered_for >= patience {
                 // The caller's kernel holds locks, and that mount's commit may be waiting for the like.
                 tracing::warn!(%holder, "another mount is slow to save inode {ino}: try again");
                 return Err(Unavailable::Unreachable);

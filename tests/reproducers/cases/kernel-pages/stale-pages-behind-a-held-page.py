@@ -7,6 +7,8 @@ import os
 import signal
 import time
 
+from outage_stores import commit_beside_mapper
+
 PAGE, PAGES = mmap.PAGESIZE, 3000
 HELD, LOOKED_AT = (0, 5, 6, 1500), (1, 7, 1501, PAGES - 1)
 
@@ -32,14 +34,14 @@ def run(rig):
             assert all(pages[page * PAGE] == ord("o") for page in LOOKED_AT)
             for page in HELD if holder == "stores" else ():
                 pages[page * PAGE] = ord("s")
+            os.write(other := os.open(a / name, os.O_WRONLY), b"n" * PAGE * PAGES)
             rig.pause(name)
             for page in HELD if holder == "faults" else ():
                 in_child(lambda: pages[page * PAGE])
             time.sleep(0.2)
             if blow == "killed":
                 os.kill(rig.pids[name], signal.SIGKILL)
-            with open(a / name, "r+b") as other:
-                other.write(b"n" * PAGE * PAGES)
+            closed = commit_beside_mapper(other)
             # Children look, since they may rightly have to wait, or get SIGBUS.
             answer, answers = os.pipe()
             children = [in_child(lambda: os.write(answers, pages[page * PAGE:page * PAGE + 1])) for page in LOOKED_AT]
@@ -48,6 +50,7 @@ def run(rig):
                 rig.resume(name)
             for child in children:
                 os.waitpid(child, 0)
+            closed.result()
             os.close(answers)
             seen = os.read(answer, len(LOOKED_AT))
             rig.expect(seen == (b"n" * len(LOOKED_AT) if blow == "paused" else b""), f"behind {holder} on a {blow} mount, a mapping gave {seen}")

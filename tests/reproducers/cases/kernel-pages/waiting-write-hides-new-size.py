@@ -15,7 +15,7 @@ def run(rig):
     rig.start(latency="5")
     a, b = rig.mount("a"), rig.mount("b")
     (a / "file").write_bytes(OLD)
-    writing, reading = os.open(b / "file", os.O_RDWR), os.open(b / "file", os.O_RDONLY)
+    writing, reading = os.open(b / "file", os.O_WRONLY), os.open(b / "file", os.O_RDONLY)
     assert send(reading) == OLD
     writer = threading.Thread(target=os.pwrite, args=(writing, OWN, len(NEW)))
     with open(a / "file", "wb") as rewrite:  # which keeps the other write waiting for a second

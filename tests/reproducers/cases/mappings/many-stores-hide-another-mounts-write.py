@@ -2,6 +2,9 @@
 import mmap
 import os
 import subprocess
+import threading
+
+from dirty_mappings import STALL
 
 SIZE = 400 << 20
 
@@ -19,7 +22,9 @@ def run(rig):
     assert pages[SIZE] == 0
     shell.stdin.write(b"nft 'table ip cut { chain i { type filter hook input priority 0; iifname eth0 drop; }; }'; echo\n")
     shell.stdout.readline()
+    (timer := threading.Timer(STALL, shell.stdin.write, [b"nft flush ruleset\n"])).start()
     with open(b / "file", "r+b") as there:
         os.pwrite(there.fileno(), b"x", SIZE)
+    timer.cancel()
     shell.stdin.write(b"sleep 0.3; nft flush ruleset\n")
     rig.expect(pages[SIZE:] == b"x", "the mapping has the old byte")

@@ -1,8 +1,4 @@
-"""A mapping shows an old byte after another mount's close, if its own daemon is paused with hundreds of pages dirty.
-
-Kind: wrong-answer
-Cause: each dirty page holds up one of the sentinel's 512 threads (journal/bugs/many-stores-hide-another-mounts-write.md).
-"""
+"""A mapping shows no old byte after another mount's close, even if its own daemon is paused for 20 s with tens of thousands of pages dirty."""
 from dirty_mappings import check
 
 

@@ -7,6 +7,8 @@ import mmap
 import os
 import time
 
+from outage_stores import commit_beside_mapper
+
 SMALL, LARGE = 1 << 19, 66 << 20
 
 
@@ -20,9 +22,9 @@ def run(rig):
     assert b"x" not in large[::4096]
     shared = LARGE - 8192
     large[shared] = ord("x")
+    os.pwrite(other := os.open(a / "large", os.O_RDWR), b"other", shared + 100)
     rig.pause("b")
-    with open(a / "large", "r+b") as other:
-        os.pwrite(other.fileno(), b"other", shared + 100)
+    closed = commit_beside_mapper(other)
     rig.control(down=True)
     time.sleep(2)
     rig.resume("b")
@@ -32,6 +34,7 @@ def run(rig):
         small.flush()
     except OSError as error:
         rig.expect(False, f"msync failed after the outage: {error.strerror}")
+    closed.result()
     lost = (a / "small").read_bytes().count(b".")
     rig.expect(lost == 0, f"{lost} stores are lost")
     large.flush()

@@ -1,12 +1,15 @@
 """A store that is written back in an outage is saved, though another mount has since stored to other bytes of its page, and so committed all of it."""
 import mmap
+import os
 
 from outage_stores import store_beside
 
 
 def store(file, data, offset):
-    with mmap.mmap(file, 0) as pages:
-        pages[offset : offset + len(data)] = data
+    pages = mmap.mmap(file, 0)
+    pages[offset : offset + len(data)] = data
+    os.pread(file, 1, offset)  # This has the page written back.
+    return pages
 
 
 def run(rig):

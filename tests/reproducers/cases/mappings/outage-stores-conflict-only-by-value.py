@@ -7,6 +7,8 @@ import os
 import random
 import time
 
+from outage_stores import commit_beside_mapper
+
 SIZE = 256 << 10
 OURS, THEIRS = range(0, SIZE, 100), range(50, SIZE, 100)
 
@@ -29,13 +31,17 @@ def run(rig):
     mappings = {name: mmap.mmap(file, 0) for name, file in files.items()}
     for pages in mappings.values():
         flip(pages, OURS, 1)
-    rig.pause("b")
+    others = {}
     for name, data in expected.items():
         places = [*THEIRS, OURS[1000]] if name == "contested" else THEIRS
-        with open(a / name, "r+b") as other, mmap.mmap(other.fileno(), 0) as pages:
-            flip(pages, places, 2)
+        other = os.open(a / name, os.O_RDWR)
+        others[other] = mmap.mmap(other, 0)
+        flip(others[other], places, 2)
+        os.pread(other, SIZE, 0)  # This has the pages written back.
         flip(data, places, 2)
         flip(data, [] if name == "contested" else OURS, 1)
+    rig.pause("b")
+    closed = commit_beside_mapper(*others)
     rig.control(down=True)
     time.sleep(2)
     rig.resume("b")
@@ -44,6 +50,7 @@ def run(rig):
     rig.expect(os.pread(files["read"], SIZE, 0) == expected["read"], "a read does not show both mounts' stores")
     os.pwrite(files["written"], b"w", 25)
     expected["written"][25:26] = b"w"
+    closed.result()
     for name, pages in mappings.items():
         try:
             pages.flush()

@@ -2,6 +2,7 @@
 import contextlib
 import mmap
 import os
+import threading
 
 WRITES = {"changed": b"balance=1005", "reset": b"balance=1000"}
 
@@ -16,11 +17,12 @@ def run(rig):
         os.pread(file, 8192, 0)  # This has the page written back, as the kernel would in time.
     if not os.environ.get("CONTROL"):
         rig.pause("a")
+    (timer := threading.Timer(4, rig.resume, ["a"])).start()
     for name, record in WRITES.items():
         with open(b / name, "r+b", buffering=0) as other:
             other.write(record)
             os.fsync(other)
-    rig.resume("a")
+    timer.join()
     for name, record in WRITES.items():
         outcome = "failed"
         with contextlib.suppress(OSError):

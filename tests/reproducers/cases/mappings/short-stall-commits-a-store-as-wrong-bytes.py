@@ -1,6 +1,7 @@
 """If a mount stalls while another writes other bytes of a page that it has stored to, `msync` saves those stores or fails."""
 import mmap
 import os
+import threading
 import time
 
 
@@ -15,9 +16,10 @@ def run(rig):
         os.pread(file, 4096, 0)  # This has the page written back.
         if not os.environ.get("CONTROL"):
             rig.pause("a")
+        (timer := threading.Timer(4, rig.resume, ["a"])).start()
         with open(b / name, "r+b") as other:
             os.pwrite(other.fileno(), b"your", 2000)
-        rig.resume("a")
+        timer.join()
         time.sleep(1)
         try:
             pages.flush()

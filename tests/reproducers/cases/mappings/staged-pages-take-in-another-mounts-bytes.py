@@ -1,7 +1,8 @@
-"""Pages are staged, their mount stalls, and another writes among their stores. Every byte of both is saved, unless both have changed one, in which case `msync` fails."""
+"""Pages are staged, their mount stalls, and another writes among their stores. Every byte of both is saved, and a byte that both have changed has the later value."""
 import mmap
 import os
 import random
+import threading
 
 SIZES = 100, 4096, 70_000, 3 << 20, 10 << 20
 
@@ -22,20 +23,19 @@ def run(rig):
         store(file, pages, expected), store(file, pages, expected)
         files.append((name, then, file, pages, expected, theirs))
     rig.pause("a")
+    (timer := threading.Timer(5, rig.resume, ["a"])).start()
     for name, then, _, _, expected, theirs in files:
         with open(b / name, "r+b") as other:
             for place in [*dice.sample(range(1, len(theirs), 2), 30), *[98] * (then == "clashes")]:
                 expected[place] = theirs[place] = theirs[place] ^ 2
                 os.pwrite(other.fileno(), theirs[place:place + 1], place)
-    rig.resume("a")
-    for name, then, file, pages, expected, theirs in files:
+    timer.join()
+    for name, then, file, pages, expected, _ in files:
         if then == "stores":
             store(file, pages, expected)
         try:
             pages.flush()
-            has_failed = False
         except OSError:
-            has_failed = True
-        rig.expect(has_failed == (then == "clashes"), f"{name}: msync {'failed' if has_failed else 'succeeded'}")
-        rig.expect((b / name).read_bytes() == (theirs if has_failed else expected), f"{name} has the wrong bytes")
+            rig.expect(False, f"{name}: msync failed")
+        rig.expect((b / name).read_bytes() == expected, f"{name} has the wrong bytes")
     rig.tarn("fsck", "--data", rig.url, check=True)

@@ -1,11 +1,12 @@
 """A mount stays responsive while it hands over many separate changes to a file of many fragments, which another then replaces.
 
-So it does if it was stalled meanwhile, and must find that its changes have been overtaken.
+So it does if it was stalled meanwhile, and must find that its changes have been overtaken. Stores are not, since the other waits for them.
 """
 import contextlib
 import ctypes
 import mmap
 import os
+import threading
 
 from lost_tokens import stalled, succeeds
 
@@ -31,11 +32,13 @@ def run(rig):
         else:
             for at in range(1, SIZE, 4):
                 os.pwrite(here, b"a", at)
-        began = processor_seconds()
+        began, is_overtaken = processor_seconds(), stalls and how == "written"
+        if stalls and not is_overtaken:
+            threading.Timer(4, rig.resume, ["a"]).start()
         with stalled(rig, "a") if stalls else contextlib.nullcontext(), open(b / name, "r+b") as there:
             there.write(b"b" * (SIZE - 4))
-        rig.expect(succeeds(os.fsync, here) != stalls, f"the fsync of the {name} file had the wrong outcome")
-        expected = b"b" * (SIZE - 4) + (b"x\0x" if stalls else b"xax")
+        rig.expect(succeeds(os.fsync, here) != is_overtaken, f"the fsync of the {name} file had the wrong outcome")
+        expected = b"b" * (SIZE - 4) + (b"x\0x" if is_overtaken else b"xax")
         rig.expect(os.pread(here, SIZE, 0) == expected, f"the {name} file reads wrongly")
         used = processor_seconds() - began
         rig.expect(used < 2, f"the commit and the read of the {name} file took {used:.1f} s of processor")

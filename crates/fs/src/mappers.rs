@@ -1,0 +1,88 @@
+//! Waiting for the other mounts that have a file mapped for writing (journal/stalled-mappers.md).
+//!
+//! A suspended mount keeps such a file, as it keeps its locks. Its stores are staged as whole pages, which would fit no
+//! other commit to those pages. And its kernel may need longer than a read lease to drop the dirty ones.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tarn_coordination::{Holder, Mount, Timing, Transaction};
+use tarn_format::{Ino, Reason, WriterId};
+use tarn_host::Moment;
+
+use crate::context::Context;
+use crate::{Result, marks};
+
+/// The files whose bytes this mount has changed, each with the mappers that may still show the old ones.
+#[derive(Default)]
+pub(crate) struct StaleMappers(Mutex<BTreeMap<Ino, Stale>>);
+
+#[derive(Clone, PartialEq, Eq)]
+struct Stale {
+    mappers: Vec<WriterId>,
+    /// When the change was committed.
+    since: Moment,
+}
+
+/// The other mounts that may have `ino` mapped for writing.
+pub(crate) fn all(transaction: &mut Transaction<'_>, ino: Ino) -> Result<Vec<WriterId>> {
+    others_with(transaction, ino, Reason::Mapped)
+}
+
+/// Those that may have staged pages without the token, for a mount that has it.
+pub(crate) fn without_token(transaction: &mut Transaction<'_>, ino: Ino) -> Result<Vec<WriterId>> {
+    let (mut mappers, staged) =
+        (all(transaction, ino)?, others_with(transaction, ino, Reason::Overwritten)?);
+    mappers.retain(|it| !transaction.is_live(*it) || staged.contains(it));
+    Ok(mappers)
+}
+
+fn others_with(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    reason: Reason,
+) -> Result<Vec<WriterId>> {
+    let mut marks = marks::load(transaction, ino)?;
+    marks.retain(|it| {
+        it.reason == reason && it.writer != transaction.writer() && !marks::is_loss(transaction, it)
+    });
+    Ok(marks.into_iter().map(|it| it.writer).collect())
+}
+
+/// Returns once each of the `mappers` has dropped its pages of `ino` and tried to commit their stores, or has gone.
+///
+/// The call goes on whatever the answer. A mapper that could not commit tells its own programs.
+pub(crate) async fn outwait(mount: &Mount, ino: Ino, mappers: &[WriterId]) {
+    let ask = async |writer: &WriterId| {
+        let holder = [Holder { writer: *writer, is_needed: true }];
+        // Each dirty page takes a request to drop.
+        let _ = mount.have_saved_within(Timing::LEASE, ino, &holder).await;
+    };
+    join_all(mappers.iter().map(ask)).await;
+}
+
+impl StaleMappers {
+    /// Notes a commit that has changed bytes of `ino` which those `mappers` may have.
+    pub(crate) fn note(&self, context: &Context, ino: Ino, mappers: Vec<WriterId>) {
+        if mappers.is_empty() {
+            return;
+        }
+        let (mut files, since) = (self.0.lock(), context.host.now());
+        // Not every commit has a call that waits for it.
+        files.retain(|ino, it| {
+            since - it.since < Timing::LEASE || context.open.file(*ino).is_some()
+        });
+        files.insert(ino, Stale { mappers, since });
+    }
+
+    /// Returns once no mapping on another mount shows bytes that this one's commits to `ino` have replaced.
+    pub(crate) async fn outwait(&self, mount: &Mount, ino: Ino) {
+        let Some(stale) = self.0.lock().get(&ino).cloned() else { return };
+        Box::pin(outwait(mount, ino, &stale.mappers)).await;
+        let mut files = self.0.lock();
+        if files.get(&ino) == Some(&stale) {
+            files.remove(&ino);
+        }
+    }
+}

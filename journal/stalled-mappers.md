@@ -1,0 +1,50 @@
+# What do the others do while a mount that maps a file is stalled?
+
+**Their changes to that file wait, as for a lock** (`fs/src/mappers.rs`).
+
+## The problem
+
+The others used to go on after 2.5 s, which did two kinds of harm.
+
+- Stores are staged as whole pages, under the token. A suspension takes the token, so another mount's write to any other byte of such a page [lost them](bugs/short-stall-loses-stores-beside-other-bytes.md). Two attempts to merge the pages saved wrong bytes.
+- A kernel drops dirty pages one request at a time, and none while its daemon is paused. So a mapping [showed old bytes](bugs/many-stores-hide-another-mounts-write.md) after another mount's close.
+
+## The rules
+
+A mount that may have a file mapped for writing has a [mark](marks-of-unsaved-writes.md) on it. To ask that mount has it drop all its pages and commit their stores. The question waits until it answers or is dropped, and the call goes on whatever the answer.
+
+1. **The first change since a commit asks each mapper that may have staged pages without the token.** It finds those once it has the token itself, and gives that up meanwhile. They are the suspended ones, and those with a mark for overwritten bytes, which a write-back now sets.
+2. **A call that waits for a commit's alerts then asks every mapper.** An `fsync` did so already.
+
+Appends do neither. They replace no bytes, and a log's writers must go on without a stalled reader.
+
+| Option | Outcome |
+| --- | --- |
+| Wait for every marked file, mapped or not | Tried. It failed 10 of 157 cases about stalls and shared files, where the marks alone failed 3, and two of those published an incomplete file. |
+| Only wait before the write | The trial did that. By reasoning, it misses a mapper that stalls between that write and its close. Hence the second rule. |
+| Only wait for a mapper that is suspended | By reasoning, it misses one that is back, and has its pages staged with no token. Hence the write-back's mark. |
+| Have the first change ask every mapper | Not built. Two mounts' write-backs would each hold a page that the other's question must drop. |
+| Have the steward's round wait for the mappers | Not built. It would spare a healthy mapper the question, but is a change of protocol. |
+
+## What we had hoped to delete
+
+The plan was that this wait would replace [the comparison of values](stores-in-an-outage.md#beside-another-mounts-stores), by which stores outlast another mount's commit of the rest of their page.
+It does not, since that mount may have staged its page *before* the mapper stalled. It then has no reason to wait until it has committed. The mapper's dirty page is written back out of touch, over the file as it last knew it.
+
+With the comparison switched off, `outage-refuses-stores-beside-another-mounts-stores` and `outage-stores-conflict-only-by-value` lost their stores, in one run each of just that order. So it stays.
+
+## Cost
+
+A change and its close wait for up to 30 s beside a stalled mapper, even one that has stored nothing: any page that is filled beside an `O_RDWR` descriptor makes a mapper. Beside a healthy one, the close takes one more exchange, and commits that mount's stores.
+The first write-back after each commit takes one more transaction. We timed neither.
+
+## What is left
+
+A daemon that is paused for over 30 s is dropped, and its kernel still has the pages that its sentinel could not reach (`many-stores-of-a-long-paused-mount-hide-a-write`). To wait longer would bar the file for good behind a machine that has vanished.
+A sentinel that took the write-backs itself could end that, and was not built.
+
+A daemon that is replaced between a commit and its close forgets whom to ask. A close also goes on after 30 s without an answer from a mapper that is at work.
+
+## Tests
+
+Those of the two bugs, and `two-mappers-take-turns-through-stalls`, which is seeded. Cases that ended their fault only after the other mount's close had returned now end it by a timer.
