@@ -7,7 +7,7 @@ use std::time::Duration;
 use tarn_chunks::ReadError;
 use tarn_format::{Ino, KeyRange};
 use tarn_host::Moment;
-use tarn_index::{Index, Miss};
+use tarn_index::{Index, Loaded, Miss};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -33,6 +33,8 @@ use crate::timing::{CHECKPOINTING, COMPLAINT, MOMENT, PIN};
 /// Writers wait while this much is not yet durable, which bounds memory.
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
 const PINS_MAX: usize = 3;
+
+type Readiness<'a> = dyn Fn(&State) -> bool + Sync + 'a;
 
 /// What an attempt needs before the next one.
 pub(super) enum Lack {
@@ -76,6 +78,8 @@ struct Gains<'a> {
     pins: Vec<Pin<'a>>,
     /// The files whose write tokens every other mount has given up for it. They may have taken them again.
     recalled: Vec<Ino>,
+    /// Keeps the blocks that it has fetched in memory.
+    blocks: Vec<Loaded>,
 }
 
 impl Gains<'_> {
@@ -152,12 +156,12 @@ impl Shared {
     /// Runs a transaction, at a moment when the state `is_ready` for it.
     pub(super) async fn run<T, U, E: From<Unavailable>>(
         self: &Arc<Self>,
-        is_ready: impl Fn(&State) -> bool + Copy,
+        is_ready: impl Fn(&State) -> bool + Sync,
         mut operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
         mut finish: impl FnMut(T) -> U,
     ) -> Result<U, E> {
         let shared = self;
-        let (mut waiting, mut gains, mut blocks) = (None, Gains::default(), Vec::new());
+        let (mut waiting, mut gains) = (None, Gains::default());
         let (mut first_look, mut turns) = (None, 0);
         let mut may_be_slowed = true;
         loop {
@@ -211,54 +215,62 @@ impl Shared {
                 turns += u32::from(!gains.pins.is_empty());
                 gains.pins.clear();
             }
-            match lack {
-                Lack::ReadLease => shared.wait_for_steward(look, is_ready).await?,
-                Lack::Quiet => {
-                    shared.wait_for_steward(look, |state| !state.roster.has_strays).await?
-                }
-                Lack::Call(ended) => {
-                    let has_ended = |state: &State| {
-                        let in_flight = state.writer.as_ref().map(|writer| &writer.in_flight);
-                        in_flight.is_none_or(|it| it.ended != ended || it.is_empty())
-                    };
-                    shared.wait_for_steward(look, has_ended).await?
-                }
-                Lack::Room => shared.wait_for_steward(look, State::has_room).await?,
-                Lack::Checkpoint => {
-                    shared.wait_for_steward(look, |state| !state.view.is_full()).await?
-                }
-                Lack::Backlog(bytes) => {
-                    // A slow checkpoint slows writers down, but is no reason to fail them.
-                    let has_shrunk =
-                        |state: &mut State| (!state.view.is_backlogged_for(bytes)).then_some(());
-                    let _ = timeout(CHECKPOINTING, shared.until(has_shrunk)).await;
-                    may_be_slowed = false;
-                }
-                Lack::Blocks(missed, generation) => {
-                    match self.await_fetch(pin!(missed.0.load(missed.1))).await? {
-                        Ok(loaded) => blocks.push(loaded),
-                        Err(error @ ReadError::Store(_)) => {
-                            self.note_failed_read(&error);
-                            tracing::error!("{error}");
-                            return Err(Unavailable::Unreachable.into());
-                        }
-                        Err(error) => self.recover_from(&error, generation).await?,
+            may_be_slowed &= !matches!(lack, Lack::Backlog(_));
+            self.make_up_for(lack, look, &is_ready, &mut gains).await?;
+        }
+    }
+
+    /// This is not generic, since a copy of each wait for each operation took much of the build's time.
+    async fn make_up_for<'a>(
+        self: &'a Arc<Self>,
+        lack: Lack,
+        look: Look,
+        is_ready: &Readiness<'_>,
+        gains: &mut Gains<'a>,
+    ) -> Result<(), Unavailable> {
+        match lack {
+            Lack::ReadLease => self.wait_for_steward(look, is_ready).await?,
+            Lack::Quiet => self.wait_for_steward(look, &|state| !state.roster.has_strays).await?,
+            Lack::Call(ended) => {
+                let has_ended = |state: &State| {
+                    let in_flight = state.writer.as_ref().map(|writer| &writer.in_flight);
+                    in_flight.is_none_or(|it| it.ended != ended || it.is_empty())
+                };
+                self.wait_for_steward(look, &has_ended).await?
+            }
+            Lack::Room => self.wait_for_steward(look, &State::has_room).await?,
+            Lack::Checkpoint => self.wait_for_steward(look, &|state| !state.view.is_full()).await?,
+            Lack::Backlog(bytes) => {
+                // A slow checkpoint slows writers down, but is no reason to fail them.
+                let has_shrunk =
+                    |state: &mut State| (!state.view.is_backlogged_for(bytes)).then_some(());
+                let _ = timeout(CHECKPOINTING, self.until(has_shrunk)).await;
+            }
+            Lack::Blocks(missed, generation) => {
+                match self.await_fetch(pin!(missed.0.load(missed.1))).await? {
+                    Ok(loaded) => gains.blocks.push(loaded),
+                    Err(error @ ReadError::Store(_)) => {
+                        self.note_failed_read(&error);
+                        tracing::error!("{error}");
+                        return Err(Unavailable::Unreachable);
                     }
-                }
-                Lack::Grant { request, mut granted, .. } => {
-                    gains.pins.push(Pin { shared, request });
-                    let grant = async {
-                        while timeout(COMPLAINT, &mut granted).await.is_err() {
-                            tracing::warn!(
-                                "an operation is still waiting for another mount to give up a lease"
-                            );
-                        }
-                    };
-                    // A dead mount's leases never move if its lane is damaged.
-                    self.await_patiently(pin!(grant)).await?;
+                    Err(error) => self.recover_from(&error, generation).await?,
                 }
             }
+            Lack::Grant { request, mut granted, .. } => {
+                gains.pins.push(Pin { shared: self, request });
+                let grant = async {
+                    while timeout(COMPLAINT, &mut granted).await.is_err() {
+                        tracing::warn!(
+                            "an operation is still waiting for another mount to give up a lease"
+                        );
+                    }
+                };
+                // A dead mount's leases never move if its lane is damaged.
+                self.await_patiently(pin!(grant)).await?;
+            }
         }
+        Ok(())
     }
 
     async fn recover_from(
@@ -279,7 +291,7 @@ impl Shared {
             let is_current = |state: &State| {
                 state.has_read_lease() && self.liveness.lock().answered_for() >= Some(asked_at)
             };
-            self.wait_for_steward(look, is_current).await?;
+            self.wait_for_steward(look, &is_current).await?;
             let generation = self.with_state(|state| {
                 state.view.switch_index(&self.setup);
                 state.view.generation
@@ -453,7 +465,7 @@ impl Shared {
     async fn wait_for_steward(
         &self,
         look: Look,
-        is_ready: impl Fn(&State) -> bool,
+        is_ready: &Readiness<'_>,
     ) -> Result<(), Unavailable> {
         let is_over = |state: &mut State| {
             !state.is_dormant() && (is_ready(state) || polling::has_looked(self, state, look))
