@@ -26,6 +26,10 @@ and missed the two that only refuse too much. A scripted test, `tests/marks.rs`,
 **What they found.** A request for the marks' lease was ill-formed, so that two mounts hung. And a rename that asked about a file while its target was free did not ask again once another mount had made that target,
 and so published a suspended writer's empty file. That was found by reading. Its test needs two stalls, since the first recall of a token hides the question.
 
+**A test whose bound has moved.** In `waiters_for_one_key_are_served_in_turn`, twelve starved mounts append to one file and change its mode, and no call may take four rounds of the queue. Two calls of `chmod` took 14.1 s, against a round of 3.3 s.
+The first guess was that they asked the marked writers. Without that question the time was the same to the millisecond. They had begun while the file was empty, when each appender takes one turn to mark it and another to commit:
+six marks took from 3.1 to 7.7 s. So a call that begins before the first commit may now take five rounds. The longest later one took 9.6 s, and is still held to four.
+
 ## The checker
 
 The scenario `drafts` has mounts rename each other's open files over a saved one. Before the marks it found that file empty in 8 of 1,538 reads, and with them in none of 1,046.

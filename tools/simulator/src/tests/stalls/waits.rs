@@ -100,12 +100,20 @@ fn waiters_for_one_key_are_served_in_turn() {
         assert_sound(&outcome);
         // Most calls that wait at all wait for one round of the queue.
         let waits = outcome.waits(|_| true);
-        let (round, longest) = (waits[waits.len() * 9 / 10], waits[waits.len() - 1]);
-        assert!(
-            longest < 4 * round,
-            "{}seed {seed}: {longest:?} against {round:?}",
-            outcome.transcript()
-        );
+        let (round, history) = (waits[waits.len() * 9 / 10], &outcome.chronicle.history);
+        let calls = || {
+            history.iter().filter_map(|event| match &event.fact {
+                Fact::Returned(call) => Some(call),
+                _ => None,
+            })
+        };
+        let first_commit = calls().find(|it| matches!(it.call, Call::Commit(..))).unwrap().began.0;
+        for call in calls() {
+            // While the file is empty, each mount that appends to it takes one more turn, to mark it.
+            let rounds = if call.began.0 < first_commit { 5 } else { 4 };
+            let wait = call.ended.map_or(Duration::ZERO, |(_, at)| at - call.began.1);
+            assert!(wait < rounds * round, "seed {seed}: {wait:?} against {round:?}: {call:?}");
+        }
     }
 }
 
