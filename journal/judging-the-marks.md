@@ -25,6 +25,7 @@ and missed the two that only refuse too much. A scripted test, `tests/marks.rs`,
 
 **What they found.** A request for the marks' lease was ill-formed, so that two mounts hung. And a rename that asked about a file while its target was free did not ask again once another mount had made that target,
 and so published a suspended writer's empty file. That was found by reading. Its test needs two stalls, since the first recall of a token hides the question.
+Seed 30512 of `--drafts` had a rename give `ESTALE`, because its file was removed and reclaimed while it waited for the writer. It now looks its names up again.
 
 **A test whose bound has moved.** In `waiters_for_one_key_are_served_in_turn`, twelve starved mounts append to one file and change its mode, and no call may take four rounds of the queue. Two calls of `chmod` took 14.1 s, against a round of 3.3 s.
 The first guess was that they asked the marked writers. Without that question the time was the same to the millisecond. They had begun while the file was empty, when each appender takes one turn to mark it and another to commit:

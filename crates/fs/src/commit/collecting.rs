@@ -118,7 +118,11 @@ impl Commits {
     pub(crate) async fn must_try_again(&self, so_far: &mut Collected) -> Result<bool> {
         let Some((ino, purpose, holders)) = so_far.unasked.take() else { return Ok(false) };
         so_far.asked.push((ino, purpose));
-        Box::pin(self.ask(ino, &holders)).await.map(|()| true)
+        match Box::pin(self.ask(ino, &holders)).await {
+            // The file may have been removed and reclaimed during the wait, and its name given to another.
+            Ok(()) | Err(Errno(libc::ESTALE)) => Ok(true),
+            Err(errno) => Err(errno),
+        }
     }
 
     /// [`Self::recall`], as the last step of a transaction.

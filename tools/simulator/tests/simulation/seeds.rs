@@ -24,6 +24,14 @@ fn random_plans_keep_every_promise_while_unsaved_files_are_published() {
     check_seeds(SEEDS / 2, |seed| Plan::from_seed(seed).with_drafts_from_seed(seed), " --drafts");
 }
 
+/// In this seed a rename waits for a writer that has vanished, while the file is removed and reclaimed.
+#[test]
+fn a_rename_outlasts_the_file_that_it_has_waited_for() {
+    const SEED: u64 = 30512;
+    let violations = run(&Plan::from_seed(SEED).with_drafts_from_seed(SEED), SEED).violations;
+    assert!(violations.is_empty(), "{violations:#?}");
+}
+
 /// Every run ends with a compaction, which compares the count with the files.
 #[test]
 fn no_fault_makes_the_count_of_a_quota_drift() {
