@@ -19,6 +19,7 @@ A sealed writer's mark counts as a loss only if, with hindsight, it never commit
 - A killed writer was taken to be known dead. In seed 157 of `--drafts` its steward was killed 150 ms later, and a writer's fsync rightly waited 30 s. A second fault within 5 s now excuses that.
 - A write was taken to know of every commit before its return. But it looks at the file and then waits for its mark. If it stalls there, and another mount commits, it succeeds and its close fails.
   Four tests failed for that. It is the documented loss of a token in a stall, in a window of one round trip that did not exist before, and it is allowed only for a write that has set a mark.
+- The first change that the loser's own failed close and fsync made was taken for the end of the loss. In seed 81 it was the loss being entered. The history cannot tell the two apart, so that report now ends only the second account.
 
 **The usual plans hardly reach a loss**, since most files are staged for a millisecond. `--drafts` leaves them unsaved for seconds. Even so, of six deliberate bugs, 100 seeds caught four, in 2 to 4 seeds each,
 and missed the two that only refuse too much. A scripted test, `tests/marks.rs`, catches those at once. The plans now also have a fault that lies in wait for a draft.
@@ -35,6 +36,11 @@ six marks took from 3.1 to 7.7 s. So a call that begins before the first commit 
 
 The scenario `drafts` has mounts rename each other's open files over a saved one. Before the marks it found that file empty in 8 of 1,538 reads, and with them in none of 1,046.
 Its other scenarios gain two excuses, each for one file and a few calls: a loss, and a question that went unanswered for 5 s. The checker is not told when a loss ends, so the first lasts until the same mount's fsync has failed.
+
+## The promise check
+
+Its first run with the marks had five calls of `fchmod` fail on healthy mounts, within a second of another's kill. That mount had the file open with `O_RDWR` and mapped only to read, which marks it all the same.
+The judge now allows that until the next commit.
 
 ## Not judged
 

@@ -161,7 +161,8 @@ impl<'a> Debts<'a> {
                 self.mark(self.debt(process, ino, reason), survives);
             }
             Call::Sync(cover) if survives => self.end_losses(cover.ino, |_| !cover.is_writable),
-            Call::Report(ino) if survives => self.end_losses(ino, |debt| debt.debtor == process),
+            // Its close may first put the loss in the key, and only its fsync take that away.
+            Call::Report(ino) if survives => self.end_losses(ino, |_| false),
             _ => {}
         }
     }
