@@ -1,6 +1,7 @@
 //! Attaching a FUSE connection to a directory, and taking it away again.
 
 mod connection;
+mod options;
 mod place;
 mod requirements;
 
@@ -10,7 +11,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use self::connection::MountOptions;
+pub use self::options::MountOptions;
 pub use self::place::Place;
 pub use self::requirements::Lack;
 use self::requirements::lack_for_inspecting;

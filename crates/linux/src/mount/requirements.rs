@@ -4,7 +4,6 @@ use std::{fmt, fs, io};
 
 use rustix::thread::{CapabilitySet, capabilities};
 
-use super::MountOptions;
 use crate::threads::{Thread, Tripwire};
 
 /// Something without which a write could be torn, or lost after `sync` has returned.
@@ -30,22 +29,6 @@ impl Lack {
     /// The one that has caused `error`, if any.
     pub fn behind(error: &io::Error) -> Option<&Self> {
         error.get_ref()?.downcast_ref()
-    }
-}
-
-impl MountOptions {
-    /// Whether a [`Lack`] refuses the mount.
-    pub fn is_strict(&self) -> bool {
-        !self.read_only && !self.is_best_effort
-    }
-
-    /// Fails for `lack`, or else logs it.
-    pub(super) fn do_without(&self, lack: Lack) -> io::Result<()> {
-        if self.is_strict() {
-            return Err(io::Error::other(lack));
-        }
-        tracing::warn!("{lack}");
-        Ok(())
     }
 }
 
