@@ -61,7 +61,7 @@ pub(crate) fn store(
 
 /// Whether the changes of `mark` will never be saved.
 pub(crate) fn is_loss(transaction: &Transaction<'_>, mark: &UnsavedMark) -> bool {
-    mark.is_lost || !(transaction.is_live(mark.writer) || transaction.may_resume(mark.writer))
+    mark.is_lost || !transaction.is_listed(mark.writer)
 }
 
 /// The other mounts that a call must ask to commit, or wait for.

@@ -66,10 +66,10 @@ impl Mount {
         let mut unanswered_for = Duration::ZERO;
         loop {
             let standing = self.transact(|it| {
-                Ok::<_, Unavailable>((it.writer(), it.is_live(holder), it.may_resume(holder)))
+                Ok::<_, Unavailable>((it.writer(), it.is_live(holder), it.is_listed(holder)))
             });
-            let (asker, is_live, may_resume) = standing.await?;
-            if !(is_live || may_resume && is_needed) {
+            let (asker, is_live, is_listed) = standing.await?;
+            if !(is_live || is_listed && is_needed) {
                 return Ok(());
             } else if is_live && unanswered_for >= patience {
                 // The caller's kernel holds locks, and that mount's commit may be waiting for the like.

@@ -356,6 +356,11 @@ impl Transaction<'_> {
         self.roster.members.iter().any(|(member, _)| *member == writer)
     }
 
+    /// Whether `writer` is at work, or any steward could still let it resume, even if it is thought to have crashed.
+    pub fn is_listed(&self, writer: WriterId) -> bool {
+        self.roster.lists(writer)
+    }
+
     /// Whether `writer` is suspended, and is not thought to have crashed.
     pub fn may_resume(&self, writer: WriterId) -> bool {
         self.roster.may_resume(writer)
