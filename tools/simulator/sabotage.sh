@@ -241,7 +241,7 @@ without "a successor waits out long read leases" gives_no_stale_answer \
 without "a write marks its file" unsaved_files_are_published \
     fs 's/self.context.mark(file.ino, open.life(), reason).await?;/let _ = reason;/'
 without "the mark of a writer that has gone is a loss" unsaved_files_are_published \
-    fs 's/mark.is_lost || !(transaction.is_live/mark.is_lost || false \&\& !(transaction.is_live/'
+    fs 's/mark.is_lost || !transaction.is_listed/mark.is_lost || false \&\& !transaction.is_listed/'
 without "a rename waits for a suspended writer" unsaved_files_are_published \
     fs 's/is_needed: marks/is_needed: false \&\& marks/'
 without "a free name minds no mark" until_a_commit_or_an_fsync \
