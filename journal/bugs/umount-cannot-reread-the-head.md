@@ -14,3 +14,6 @@
 **Test.** `umount-cannot-reread-the-head`.
 
 **Attacked.** It held when the replies to the closing mount's writes of the head were lost, and three healthy mounts that left at once all succeeded.
+
+**The case sometimes failed to set its scene.** It killed the writer as soon as its close had returned. If the steward had not yet heard that the batch was stored, it stored its own intact copy, and nothing was stranded.
+The writer now makes a directory first, whose round trip follows that news. With 15 copies on one or two cores, the scene failed in 8 of 120 before, and in none of 180 after. What the case requires is unchanged.

@@ -20,6 +20,7 @@ def run(rig):
 
     rig.mount("a", env=rig.proxy(hide_head) | {"TARN_LOG_ENDPOINT_URL": rig.proxy(damage, log)["AWS_ENDPOINT_URL"]})
     (rig.mount("b") / "file").write_bytes(os.urandom(10_000))
+    (rig.home / "b/later").mkdir()  # Its round trip follows the news that the file is stored, without which the steward stores its own intact copy.
     rig.kill("b")  # An unmount would wait for a checkpoint, and give that its intact copy.
     is_leaving.set()
     unmount = rig.umount("a")
