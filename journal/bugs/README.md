@@ -12,7 +12,7 @@ These entries have the causes and exact conditions of [the known issues](../../d
 | Subject | Entries |
 | --- | --- |
 | Lost work | [`syncfs`](../syncfs.md), [direct reads into mappings](unseen-read-into-mapping-lost.md), [writes that other mounts miss](../marks-of-unsaved-writes.md#what-is-left), [programs that outlive their writes](../programs-that-outlive-their-writes.md) |
-| Wrong answers | [zeros from `sendfile`](chmod-zeros-the-last-page.md), [switched appends](switched-append-shows-the-wrong-record.md), [a new watch](../limbo.md#what-is-left), [SQLite's error](sqlite-calls-an-intact-database-corrupt.md), [git's hook](../fsmonitor.md#what-we-built), [`EINTR` in a run](../run-network.md#can-calls-that-never-wait-go-unstopped), [two that were not traced](../hunt-through-the-fixes.md) |
+| Wrong answers | [zeros from `sendfile`](chmod-zeros-the-last-page.md), [switched appends](switched-append-shows-the-wrong-record.md), [a new watch](../limbo.md#what-is-left), [SQLite's error](sqlite-calls-an-intact-database-corrupt.md), [`EINTR` in a run](../run-network.md#can-calls-that-never-wait-go-unstopped), [two that were not traced](../hunt-through-the-fixes.md) |
 | Waits after a fault | [three rare stalls in the simulator](five-seeds-in-32000.md), [healthy mounts that are blamed](healthy-mount-is-blamed.md) |
 | Unmounting | [rival commands](rival-umounts-remove-the-mount-beneath.md), [plain `umount`](plain-umount-race-removes-the-mount-beneath.md), [a frozen command](resumed-umount-removes-a-later-mount.md) |
 | A daemon that may not trace | [synchronous writes](large-synchronous-write-is-short.md), [writes at the end](unseen-writes-at-the-end-fail.md), [AIO](sendfile-fails-the-next-unseen-append.md), [moved directories](unseen-rename-in-a-moved-directory-stalls.md), [changed files](unproved-reply-stalls-the-locks-next-holder.md), a hostile user's [delays](stalled-callers-take-the-threads.md) and [errors](stalled-writes-of-many-ids-fail-calls-on-open-files.md) |

@@ -1,4 +1,4 @@
-# Many open files took a daemon beyond 1 GiB
+# Many open files take a daemon beyond 1 GiB
 
 **Found by** a tester of limits.
 
@@ -14,7 +14,9 @@
 | The write | 440 |
 | The adapter's handle | 310 |
 
-**Remedy.** The profile rules out the fix that was suggested, since committing early would save less than a tenth. The documented 524,288 files fit in 1 GiB only at about 1,500 bytes each.
-That needs a file's locks, channels and staged writes to be made on first use and dropped when it is idle, in both layers. So the limit is now 100,000 for one user, with a reserve of 25,000 for the others. That withdraws a promise.
+**Still open.** No fix was built. The profile rules out the one that was suggested, since committing early would save less than a tenth. The documented 524,288 files fit in 1 GiB only at about 1,500 bytes each.
+That needs a file's locks, channels and staged writes to be made on first use and dropped when it is idle, in both layers. Refusing beyond about 100,000 different files would be simple, but would lower a documented limit.
 
-**Test.** `many-written-open-files-exhaust-memory`.
+**Test.** `many-written-open-files-exhaust-memory`, which is expected to fail.
+
+**A lower limit was built and taken out again** (a14f243a). At 100,000 open files for a user, a daemon took 730 MiB. But the last release promises 524,288, and the memory harms no data.

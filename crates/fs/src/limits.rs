@@ -27,8 +27,8 @@ pub(crate) const LOCKS: Limit = Limit { each: 4096, all: 4 * 4096 };
 /// How many waiters for a file's locks get a place in its queue. The others race.
 pub(crate) const QUEUED_WAITERS_MAX: usize = 64;
 
-/// How many files and directories one mount may have open, at up to 7 KB each.
-pub(crate) const HANDLES: Limit = Limit { each: 100_000, all: 125_000 };
+/// How many files and directories one mount may have open, at up to a kilobyte each.
+pub(crate) const HANDLES: Limit = Limit { each: 1 << 19, all: 5 << 17 };
 
 /// How many separate runs of inode numbers an heir is told of as having lost writes.
 pub(crate) const LOST_RANGES_MAX: usize = 4096;

@@ -20,7 +20,7 @@ use crate::kernel_cache::KernelCache;
 use crate::names::Listings;
 use crate::open_files::OpenFiles;
 
-/// How many of the open files are caught up with at once. A mount may have over 100,000.
+/// How many of the open files are caught up with at once. A mount may have half a million.
 const SWEEP_WIDTH: usize = 256;
 
 /// Keeps what the kernel has of the open files and directories up to date.

@@ -1,4 +1,4 @@
-"""On a mount that has its 100,000 files open, a create gives ENFILE and leaves no empty file, for which Vim would delete its backup.
+"""On a mount that has its 524,288 files open, a create gives ENFILE and leaves no empty file, for which Vim would delete its backup.
 
 The control is the same save, refused by its program's own limit. A machine that is too busy to fill the table in time gives no finding.
 """
@@ -7,7 +7,7 @@ import resource
 import subprocess
 import time
 
-HANDLES_MAX, AT_ONCE, PATIENCE = 100_000, 4, 45
+HANDLES_MAX, AT_ONCE, PATIENCE = 1 << 19, 4, 45
 HOLDER = """
 import errno, os, resource, sys, time
 path, count, end = sys.argv[1], int(sys.argv[2]), float(sys.argv[3])

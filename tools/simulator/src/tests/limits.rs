@@ -140,7 +140,7 @@ fn a_mount_has_only_so_many_handles() {
         let client = mount(world).await;
         let filesystem = client.filesystem.clone();
         let open_all = async move {
-            for count in 0..=100_000 {
+            for count in 0..=1 << 19 {
                 if let Err(error) = filesystem.handles.open(Ino::ROOT, OpenMode::default()).await {
                     return Some((count, error));
                 }
@@ -149,7 +149,7 @@ fn a_mount_has_only_so_many_handles() {
         };
         outcome = client.process.run(open_all).await.flatten();
     });
-    assert_eq!(outcome, Some((100_000, Errno(libc::ENFILE))));
+    assert_eq!(outcome, Some((1 << 19, Errno(libc::ENFILE))));
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn a_user_who_has_all_the_handles_that_they_may_leaves_some_to_another() {
         };
         counts = client.process.run(open_all).await;
     });
-    assert_eq!(counts, Some([100_000, 20_000]));
+    assert_eq!(counts, Some([524_288, 104_858]));
 }
 
 /// A successor must read a lane's every slot before anybody is served.
