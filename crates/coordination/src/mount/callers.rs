@@ -30,7 +30,10 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
                     sender.send(&true);
                 }
                 Greeting::Unstored(writer) => {
-                    sender.send(&shared.with_state(|state| state.may_have_unstored(writer)))
+                    match shared.with_state(|state| state.may_have_unstored(writer)) {
+                        true => sender.send(&true),
+                        false => shared.tell_steward(steward::Event::Unstored(sender)),
+                    }
                 }
                 Greeting::Status => shared.tell_steward(steward::Event::Status(sender)),
                 Greeting::Checkpoint(segments) => {

@@ -22,6 +22,10 @@ impl Kept {
         }
     }
 
+    pub(super) fn ids(&self) -> impl Iterator<Item = BatchId> {
+        self.0.keys().copied()
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.0.values().map(LooseBatch::size).sum()
     }

@@ -16,26 +16,39 @@ use crate::timing::{COMPLAINT, EXCHANGE, RESPITE};
 use crate::{MountError, Setup};
 
 impl State {
-    /// Whether this mount is `writer`, and has changes to store or could make some.
+    /// Whether this mount is `writer`, and has changes to store or could make some. Those that it carries or keeps count,
+    /// since they outlive their maker.
     pub(super) fn may_have_unstored(&self, writer: WriterId) -> bool {
         let current = self.writer.as_ref().filter(|it| it.id == writer);
-        current.is_some_and(|it| it.outbox.has_own() || self.has_read_lease())
+        current.is_some_and(|it| !it.outbox.is_empty() || self.has_read_lease())
+            || self.kept.ids().any(|batch| !self.view.has_applied(batch))
     }
 }
 
 /// Returns once no writer of `head` has anything more to store. A mount that is starting fails if one stays silent.
 pub(super) async fn outlast(shared: &Shared, head: &Head) {
-    let writers = head.members.iter().filter(|it| !it.is_read_only && it.may_return());
     let own = shared.with_state(|state| state.writer_id());
-    join_all(writers.filter(|it| Some(it.writer) != own).map(|it| outlast_one(shared, it))).await;
+    let writers = head.members.iter().filter(|it| !it.is_read_only && it.may_return());
+    let mut living =
+        Vec::from_iter(writers.filter(|it| Some(it.writer) != own && !is_dead(shared, it)));
+    loop {
+        join_all(living.iter().map(|it| outlast_one(shared, it))).await;
+        // One that has died meanwhile may have left its changes with one that had already answered.
+        if living.extract_if(.., |it| is_dead(shared, it)).count() == 0 {
+            return;
+        }
+    }
+}
+
+fn is_dead(shared: &Shared, member: &Member) -> bool {
+    shared.with_state(|state| state.dead.contains(&member.writer))
+        || is_missing(&*shared.setup.network, member)
 }
 
 async fn outlast_one(shared: &Shared, member: &Member) {
-    let Setup { host, network, .. } = &shared.setup;
+    let host = &shared.setup.host;
     let (mut answered_at, mut has_warned, mut has_complained) = (host.now(), false, false);
-    while !shared.with_state(|state| state.dead.contains(&member.writer))
-        && !is_missing(&**network, member)
-    {
+    while !is_dead(shared, member) {
         match timeout(RESPITE, ask(&shared.setup, member)).await.ok().flatten() {
             Some(false) => return,
             Some(true) => answered_at = host.now(),

@@ -98,11 +98,13 @@ impl Supervisor {
                 self.has_slept = true;
             }
             (Signal::Steward(event), Some(steward)) => steward.tell(*event),
-            (Signal::Steward(event), None) => {
-                if let steward::Event::Applied(applicant) = *event {
-                    self.early.push((self.shared.setup.host.now(), applicant));
+            (Signal::Steward(event), None) => match *event {
+                steward::Event::Applied(applicant) => {
+                    self.early.push((self.shared.setup.host.now(), applicant))
                 }
-            }
+                steward::Event::Unstored(caller) => caller.send(&false),
+                _ => {}
+            },
         }
     }
 

@@ -22,6 +22,8 @@ use crate::message::{Join, Receiver, Sender, Stored, ToSteward, Watermark, WeakS
 pub(crate) enum Event {
     Applied(Applicant),
     Status(Sender),
+    /// A read-only mount asks whether any copy or offer here is not known to be durable.
+    Unstored(Sender),
     /// Its own mount would like to fall asleep.
     IsAtRest(oneshot::Sender<bool>),
     /// Somebody wants to be told when the index holds these segments.

@@ -43,6 +43,11 @@ impl Steward {
         }
     }
 
+    pub(super) fn has_unstored(&self) -> bool {
+        let mut copies = self.peers.iter().flat_map(|peer| &peer.kept);
+        !self.offers.is_empty() || copies.any(|(_, it)| !self.ledger.is_published(it.batch.id))
+    }
+
     pub(super) fn offer_kept(&mut self, writer: WriterId) {
         let kept = Vec::from_iter(self.peers[writer].kept.drain(..).map(|(_, loose)| loose));
         self.take_offers(Some(writer), kept);
@@ -77,7 +82,6 @@ impl Steward {
     pub(super) fn appoint_deputy(&mut self) {
         let Some(host) = self.peers.host.and_then(|host| self.peers.get(host)) else { return };
         let machine = machine_of(&host.record.address);
-        // A read-only mount cannot store a copy, but can bring it to the next steward.
         let live = || self.peers.others().filter(|peer| peer.is_live());
         let is_lone = !live().any(|peer| peer.may_store);
         let present = live().filter(|it| it.standing == Standing::Present);

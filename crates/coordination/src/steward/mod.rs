@@ -322,6 +322,7 @@ impl Steward {
             Event::Applied(applicant) => self.handle_applicant(applicant)?,
             Event::IsAtRest(asker) => _ = asker.send(self.is_at_rest()),
             Event::Status(caller) => caller.send(&self.status()),
+            Event::Unstored(caller) => caller.send(&self.has_unstored()),
             Event::Checkpoint(segments, caller) => {
                 self.chores.requests.add(self.now, segments, caller)
             }

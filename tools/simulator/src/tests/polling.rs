@@ -168,6 +168,37 @@ fn a_read_only_mount_waits_for_stalled_writers() {
     }
 }
 
+/// Its maker dies at once, or after the others have been asked, and the mount with its copy cannot store that yet.
+#[test]
+fn a_read_only_mount_waits_for_a_change_that_has_outlived_its_maker() {
+    for seed in 0..32 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let writers = super::mounts(world, 2 + seed as usize / 16).await;
+            let (maker, other) = (&writers[seed as usize % 2], &writers[1 - seed as usize % 2]);
+            let reader = world.add_node(Role::ReadOnlyMount, None);
+            let reader = world.mount(&reader).await.unwrap().unwrap();
+            let ino = make_file(maker, "file").await;
+            sleep(Duration::from_secs(2)).await;
+            maker.call(Call::SetMode(ino, 2)).await.unwrap();
+            writers.iter().for_each(|it| chronicle::record(it.process.id, Fact::Harmed));
+            *world.bucket.outages.lock() =
+                writers.iter().map(|it| (Some(it.process.id), Outage::Failing)).collect();
+            maker.call(Call::SetMode(ino, 1)).await.unwrap();
+            let faults = async {
+                sleep(Duration::from_millis([50, 800, 2500, 8000][seed as usize / 2 % 4])).await;
+                world.crash(maker);
+                sleep(Duration::from_secs(12)).await;
+                world.bucket.outages.lock().clear();
+            };
+            let (stat, ()) = join(reader.call(Call::Stat(ino)), faults).await;
+            for stat in [other.call(Call::Stat(ino)).await, stat] {
+                assert!(matches!(stat, Ok(Answer::Stat { mode: 1, .. })), "seed {seed}: {stat:?}");
+            }
+        });
+        assert_sound(&outcome);
+    }
+}
+
 /// The steward comes back knowing less than the lanes have shown, in the middle of some `stat`.
 #[test]
 fn a_directorys_time_does_not_go_back_as_polling_ends() {
