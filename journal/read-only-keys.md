@@ -12,6 +12,8 @@ the reader's own network namespace. A mount that is starting gives up after 5 s 
 | A lone writer waits for the store | It made 19 changes a second, where a workspace makes 2,000 ([the earlier trial](bugs/read-only-mount-misses-a-lone-writers-change.md)). |
 | Go on withholding only the keys of the second copies that the reader has | We first meant to keep this. But a burst runs 20 ms ahead of its copies, and a cut loses those without any steward's knowing that the reader went on. That is from the code, and was not run. |
 
+A writer's word covers the changes that it keeps or carries for others too, which [an attack](attacks/level-and-readers.md) showed to be needed.
+
 **The price.** A crashed volume must be recovered before such keys can mount it on another machine. `tarn export` and `tarn fsck` still read it, since they promise only what is stored.
 
 Five cases and three of the simulator's tests had made the reader poll by stopping the writers, which no longer works. They now cut the writers off from the store first. The three cases about stale pages still fail if the steward's wait for such readers is taken out.
