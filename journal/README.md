@@ -169,6 +169,9 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - [One file for each bug](bugs) that a hunt round the protocol found, or [an attack on its fix](hunt-through-the-fixes.md), and [what the fixes cost](cost-of-the-fixes.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
 - [The figures of 53cccdcd](figures-of-53cccdcd.md): every run behind the benchmarks, and what got worse.
+- [Where the main job's time goes](where-the-time-goes.md), phase by phase, beside its limit.
+- [CI's schedule](ci-schedule.md), and the failures that were traced.
+- [Attacks](attacks) on recent changes, by testers who did not write them.
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
 - [The verdicts](verdicts.md) on the cases that no daemon can mend.

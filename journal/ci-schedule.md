@@ -1,0 +1,53 @@
+# How does CI take 15 minutes with no test dropped?
+
+**The problem.** It took 33 minutes on 32 cores, and had refused two submissions. Its steps ran in series, and the first failure hid the rest.
+
+## What the reproducers need
+
+The runner now records each case's seconds and processor time. Its 1,274 cases, 28 at a time on eight cores, took 20,564 s in all, for 2,889 s of processor time. All held.
+So they needed 90 s of the 32 cores, and the old 16 at a time spent over 20 minutes mostly asleep.
+
+| Pool | Cases | Their seconds | Processor time | A case's share of the cores |
+| --- | ---: | ---: | ---: | --- |
+| Waiting: at least 10 s, and under a tenth of a core | 318 | 13,412 | 314 | 0.1, on a sixth of the cores, beside the Rust tests |
+| Busy: the rest, with the races | 956 | 7,152 | 2,575 | Twice what it uses, and at least 0.5, with nothing else running |
+
+Starts are spaced, since even a case that sleeps computes as it sets its scene. The lints and both builds run side by side, each in its own directory.
+
+| Step, in a fresh clone at 21e9b521 | From | To, in seconds |
+| --- | ---: | ---: |
+| Lints, and the two builds | 0 | 258 |
+| Rust tests; the waiting pool | 258 | 592; 565 |
+| The busy pool | 596 | 788 |
+| The checker | 788 | **930** |
+
+That is one run, with a few other cases running beside it.
+
+| Not taken | Why |
+| --- | --- |
+| Pinning each race to two cores | A daemon's threads follow its cores, so that changes the workload. |
+| The lints beside the tests on mounts | A daemon that is starved for 2 s is suspended, which fails a case that has no fault. |
+| Shorter leases and deadlines for tests | CI would not test what ships. |
+| Retries | Nearly every unsteady test has been a real bug. |
+
+## Do crowded cases still catch their bugs?
+
+Forty of each pool were drawn from those added since f13bc70f, and run against it by the new schedule, on four cores that builds also used. Of the waiting 35 failed, and of the busy 32.
+The other 13 also held when they ran two at a time, so crowding hid nothing in this sample.
+
+## The failures, traced
+
+| Failure | Cause |
+| --- | --- |
+| `like-ext4-untraced`, in the first refusal | [A real deadlock](bugs/crossed-renames-deadlock-in-the-root.md). But one pause of 2.5 s does fail `like-ext4` too: 4, 5 and 6 of 200 histories in three runs. Each time the runner's new note named the suspended mount. |
+| The checker's `replacements`, in the second | An heir's loss barred a `link` on another mount. That this run had such a kill is inferred. [The marks](marks-of-unsaved-writes.md) end it, and `restart-fails-other-mounts-links` shows it. |
+| Seed 246 of the sleepy plans | A real bug: a mark was taken for a loss on the guess that its writer had crashed. Only the head's dropping of the writer counts now. |
+| `umount-cannot-reread-the-head` | [Its scene had a race](bugs/umount-cannot-reread-the-head.md). |
+| `watched-tree-shows-a-name-that-never-was` | [An honest error](limbo.md#what-is-left), which is open. |
+
+The note on suspensions also appears for about a dozen cases that inject their faults without the rig.
+
+## The builds
+
+`tarn-fuse` is the long pole: 152 s on four cores, and 324 s of processor time, with the tests' profile. Its symbols showed 212 copies of the wait for a steward, four for each kind of transaction.
+Those waits are now compiled once. That change was not timed by itself. Drop glue, with 3.6 of 11.8 MB, is the largest part that is left.
