@@ -145,7 +145,7 @@ impl Baseline {
         if self.version == committed.version {
             return Ok(true);
         }
-        let is_truncated = (self.version ^ committed.version) & TRUNCATIONS != 0;
+        let is_truncated = is_truncated(self.version, committed.version);
         if self.is_strict || is_truncated || self.misfit == Some(committed.version) {
             return Ok(false);
         }
@@ -162,6 +162,11 @@ impl Baseline {
         }
         Ok(fits)
     }
+}
+
+/// Whether a file has been truncated between these two of its versions.
+pub(crate) fn is_truncated(old: u64, new: u64) -> bool {
+    (old ^ new) & TRUNCATIONS != 0
 }
 
 /// The version that a commit gives to a file that had the version `old`.

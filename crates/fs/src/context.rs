@@ -15,7 +15,7 @@ use crate::limits::FILE_BYTES_MAX;
 use crate::open::kept::KEPT_INTERVAL;
 use crate::open::{OpenFiles, Seen};
 use crate::own_marks::Own;
-use crate::{Errno, References, Result, marks};
+use crate::{Errno, References, Result, baseline, marks};
 
 // Each is a flag of `tarn mount`. What it gains, why it is off and when to turn it on are said
 // beside that flag, in `crates/tarn/src/commands/mount.rs`.
@@ -90,17 +90,23 @@ impl Context {
         Ok(())
     }
 
-    /// If `ino` had a loss when this mount last looked, notes whether another mount has ended it.
-    fn follow_loss(&self, transaction: &mut Transaction<'_>, ino: Ino) -> Result<()> {
-        let has_loss = |own: Own| own.has_loss || own.life < transaction.life();
-        if self.open.marks.get(ino).is_some_and(has_loss) {
-            let marks = self.open.marks.draft(transaction, ino)?.marks;
-            let has_loss = marks.iter().any(|it| marks::is_loss(transaction, it));
-            if transaction.confirm().is_ok()
-                && self.open.marks.note_look(ino, transaction.life(), has_loss)
-            {
-                self.open.note_made_up(ino);
-            }
+    /// If `ino` had a loss when this mount last looked, notes whether another mount has ended it. The file has this `version`.
+    fn follow_loss(&self, transaction: &mut Transaction<'_>, ino: Ino, version: u64) -> Result<()> {
+        let had_loss = |own: &Own| own.has_loss || own.life < transaction.life();
+        let Some(own) = self.open.marks.get(ino).filter(had_loss) else { return Ok(()) };
+        let marks = self.open.marks.draft(transaction, ino)?.marks;
+        let has_loss = marks.iter().any(|it| marks::is_loss(transaction, it));
+        // Any commit clears the key. One that keeps the old bytes neither tells this mount's programs nor makes up for their writes.
+        let is_built_on = version != own.version && !baseline::is_truncated(own.version, version);
+        if !has_loss && is_built_on && self.open.losses.is_incomplete(ino)
+            || transaction.confirm().is_err()
+        {
+            return Ok(());
+        }
+        if self.open.marks.note_look(ino, transaction.life(), has_loss) {
+            self.open.note_made_up(ino);
+        } else if has_loss {
+            self.open.marks.note_version(ino, version);
         }
         Ok(())
     }
@@ -162,7 +168,7 @@ impl Context {
             inode::apply_tallies(transaction, ino, &mut attributes)?;
             return Ok(Stat { ino, attributes });
         }
-        self.follow_loss(transaction, ino)?;
+        self.follow_loss(transaction, ino, attributes.version)?;
         if let Some(file) = self.open.file(ino) {
             *file.seen.lock() = Seen::of(&attributes);
             let mut staged = file.staged.lock();

@@ -36,6 +36,9 @@ impl Context {
         Box::pin(self.edit_marks(ino, |transaction, draft| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
             self.open.marks.note_marking(ino, life, reason);
+            if let Some(version) = self.open.file(ino).map(|file| file.seen.lock().version) {
+                self.open.marks.note_version(ino, version);
+            }
             draft.add(transaction, reason, false);
             Ok(())
         }))
@@ -102,6 +105,8 @@ impl Context {
         if !self.open.marks.get(ino).is_some_and(is_behind) {
             return Ok(());
         }
+        let has_mapped = || self.open.marks.get(ino).is_some_and(|own| own.has_mapped);
+        let had_mapped = has_mapped();
         Box::pin(self.edit_marks(ino, |transaction, draft| {
             // In this order, a write or a fault that begins meanwhile is either seen here or marks the file again.
             self.open.marks.doubt(ino);
@@ -112,7 +117,12 @@ impl Context {
             });
             Ok(())
         }))
-        .await
+        .await?;
+        // No close waits for this, and until it is stored a fork takes the saved file for a loss.
+        if had_mapped && !has_mapped() {
+            self.mount.hurry_unless_member();
+        }
+        Ok(())
     }
 
     /// Updates the marks that no call waits for, through any outage. The future never ends.

@@ -31,8 +31,10 @@ pub(crate) struct Own {
     /// The same for its mappings.
     #[n(2)] pub(crate) has_mapped: bool,
     #[n(3)] pub(crate) untold: Option<Untold>,
-    /// Whether the key had a loss when this mount last looked.
+    /// Whether the key had a loss when this mount last looked, or another mount has only built on one of this mount's.
     #[n(4)] pub(crate) has_loss: bool,
+    /// The last version of the file that is known to lack those changes.
+    #[n(5)] pub(crate) version: u64,
     /// The reasons that it surely has. Other mounts remove the marks only of a writer that is suspended.
     #[cbor(skip)] known: Option<(Stint, Vec<Reason>)>,
 }
@@ -66,6 +68,8 @@ pub(crate) struct Stored {
     stint: Stint,
     reasons: Vec<Reason>,
     has_loss: bool,
+    /// The file's, if a loss has been told.
+    version: Option<u64>,
 }
 
 impl Draft {
@@ -74,8 +78,13 @@ impl Draft {
     }
 
     pub(crate) fn store(self, transaction: &mut Transaction<'_>) -> Result<Stored> {
+        let file: Option<Attributes> = match self.untold {
+            Some(_) => transaction.get(&Key::first_of(self.ino))?,
+            None => None,
+        };
         let own = self.marks.iter().filter(|it| it.writer == transaction.writer() && !it.is_lost);
         let stored = Stored {
+            version: file.map(|it| it.version),
             reasons: own.map(|it| it.reason).collect(),
             has_loss: self.marks.iter().any(|it| marks::is_loss(transaction, it)),
             ..Stored::of(transaction, self.ino, self.untold)
@@ -87,7 +96,7 @@ impl Draft {
 impl Stored {
     fn of(transaction: &Transaction<'_>, ino: Ino, told: Option<Untold>) -> Self {
         let (life, stint) = (transaction.life(), transaction.stint());
-        Self { ino, told, life, stint, reasons: Vec::new(), has_loss: false }
+        Self { ino, told, life, stint, reasons: Vec::new(), has_loss: false, version: None }
     }
 
     /// That of a file which `transaction` makes, and so marks.
@@ -101,7 +110,7 @@ impl Own {
     fn carry_into(&mut self, life: Life) {
         if self.life < life {
             let has_loss = self.has_loss || self.has_staged || self.has_mapped;
-            *self = Self { life, has_loss, ..Self::default() };
+            *self = Self { life, has_loss, version: self.version, ..Self::default() };
         }
     }
 
@@ -167,18 +176,27 @@ impl OwnMarks {
         });
     }
 
+    /// Notes that this `version` of `ino` lacks the changes that are marked or lost.
+    pub(crate) fn note_version(&self, ino: Ino, version: u64) {
+        if let Some(own) = self.files.lock().get_mut(&ino).filter(|own| own.version != version) {
+            own.version = version;
+            self.estate.put(Section::Marks, ino.0, || &*own);
+        }
+    }
+
     /// Has the next write or fault look at the key.
     pub(crate) fn doubt(&self, ino: Ino) {
         self.files.lock().entry(ino).and_modify(|own| own.known = None);
     }
 
     pub(crate) fn note_stored(&self, stored: Stored) {
-        let Stored { ino, told, life, stint, reasons, has_loss } = stored;
+        let Stored { ino, told, life, stint, reasons, has_loss, version } = stored;
         self.change(ino, life, |own| {
             own.untold.take_if(|untold| Some(&*untold) == told.as_ref());
             own.has_staged = reasons.iter().any(|it| *it != Reason::Mapped);
             own.has_mapped = reasons.contains(&Reason::Mapped);
             own.has_loss = has_loss;
+            own.version = version.unwrap_or(own.version);
             own.known = own.untold.is_none().then_some((stint, reasons));
         });
     }
