@@ -19,7 +19,7 @@ So if the second comes before the witness has woken, the wrapper has had two and
 Each only turns extra signals into lost ones, so none was kept.
 
 **Fix.** With no terminal, the command now has a process group of its own, so every signal comes through the wrapper, once. The price is that `SIGSTOP` to the caller's group, and the command's `kill 0`, no longer reach both.
-A run's keeper already ends the members when the wrapper is killed. For a batch, the witness outside the group kills the command's if the wrapper and the other witness die together.
+A run's keeper already ends the members when the wrapper is killed. For a batch, the witness outside the group kills the command's once the wrapper and the other witness have both died. [The first form of this had two faults](../attacks/names-callers-and-signals.md#found).
 
 The plan was to delete the witnesses, and send every signal to the command's whole group, as on a terminal. That was not built: a `SIGTERM` to a container's first process would then have hit the children that its command means to stop in order,
 and a test requires otherwise. So they stay, but now decide only who else gets a signal. If two merge in a witness, the children get one, as the kernel could have arranged too.

@@ -12,15 +12,20 @@ use libc::SIGCHLD;
 use nix::sys::signal::{SigSet, Signal};
 use rustix::process::{DumpableBehavior, Pid, WaitOptions, set_dumpable_behavior, wait};
 
+use crate::group;
 use crate::signals::Blocked;
 use crate::witnesses::Witnesses;
 
 /// Runs `command` to its end. This process must have one thread, and those signals stay blocked in it.
 pub fn run(mut command: Command) -> io::Result<ExitStatus> {
     let blocked = Blocked::new(&[])?;
+    let is_apart = File::open("/dev/tty").is_err();
+    if is_apart {
+        group::set_apart(&mut command);
+    }
     let witnesses = Witnesses::start(&mut command)?;
-    if File::open("/dev/tty").is_err() {
-        witnesses.guard(command.process_group(0))?;
+    if is_apart {
+        witnesses.guard(&mut command)?;
     }
     // SAFETY: it makes two system calls.
     let child = Pid::from_child(&unsafe { command.pre_exec(move || blocked.restore()) }.spawn()?);

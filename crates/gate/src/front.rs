@@ -16,6 +16,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::process::{WaitOptions, wait};
 
+use crate::group;
 use crate::inherited::{Inherited, Lent};
 use crate::launch::{Launch, Session};
 use crate::link::{Link, Report, Resume};
@@ -53,7 +54,8 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
     let flags = SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK;
     let signals = SignalFd::with_flags(&blocked.awaited, flags).map_err(io::Error::from)?;
     // With a terminal, the signals that end a job always go to the whole of it.
-    let witnesses = terminal.is_none().then(|| Witnesses::start(&mut plan.command)).transpose()?;
+    let start_witnesses = || Witnesses::start(group::set_apart(&mut plan.command));
+    let witnesses = terminal.is_none().then(start_witnesses).transpose()?;
     let in_foreground = terminal.as_mut().is_some_and(Terminal::take);
     let may_ask_for_keyboard =
         !in_foreground && terminal.as_ref().is_some_and(Terminal::is_in_foreground);

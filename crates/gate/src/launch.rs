@@ -80,7 +80,6 @@ impl Launch {
         let network = Network::start(gate.clone(), options).await.map_err(not_entered)?;
         let mut channels = stand_ins.install()?;
         channels.extend(screen);
-        command.process_group(0);
         if let Some(session) = &session {
             session.begin(&mut command)?;
         }
@@ -122,6 +121,7 @@ impl Session {
     fn begin(&self, command: &mut Command) -> io::Result<()> {
         setsid()?;
         ioctl_tiocsctty(&self.terminal)?;
+        command.process_group(0);
         if self.in_foreground {
             let terminal = self.terminal.try_clone()?;
             // SAFETY: it makes two system calls.

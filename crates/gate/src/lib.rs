@@ -8,6 +8,7 @@
 pub mod foreground;
 mod front;
 mod gate;
+mod group;
 mod inherited;
 mod job;
 mod keeper;

@@ -13,14 +13,17 @@ use std::time::Duration;
 use nix::sys::signal::{SigSet, Signal, kill, killpg};
 use nix::unistd::{ForkResult, Pid, fork, getpgid, getpgrp, getpid, setpgid};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
 use rustix::process::{PidfdFlags, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid};
 
 /// A witness may have been stopped. Without its answer, a signal is passed on.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// In the place of a signal, this has a witness forget all that it has had, and answer nothing.
 const FORGET: u8 = 0;
-/// This is followed by a process group, which the outside witness kills if its parent dies together with the other witness.
+/// This is followed by the command's id, for the outside witness to [guard](stand_guard) once its parent has died.
 const GUARD: u8 = u8::MAX;
+/// This has a witness stop blocking signals, so that it dies of any that is fatal by default.
+const EXPOSE: u8 = GUARD - 1;
 const NO_SENDER: i32 = -1;
 
 pub(crate) struct Witnesses {
@@ -122,23 +125,40 @@ fn testify(mut line: &UnixStream, in_group: Option<&UnixStream>) -> ! {
         // SAFETY: it uses none of them again.
         unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) };
     }
-    let (mut asked, mut guarded) = ([0], [0; 4]);
+    let (mut asked, mut guarded) = ([0], None);
     while line.read_exact(&mut asked).is_ok() {
         match Signal::try_from(i32::from(asked[0])) {
             Ok(signal) => {
                 _ = line.write_all(&take(signal.into()).unwrap_or(NO_SENDER).to_ne_bytes())
             }
-            Err(_) if asked == [GUARD] => _ = line.read_exact(&mut guarded),
+            Err(_) if asked == [GUARD] => guarded = read_process(line),
+            Err(_) if asked == [EXPOSE] => _ = SigSet::all().thread_unblock(),
             Err(_) => while take(SigSet::all()).is_some() {},
         }
     }
-    if let group @ 1.. = i32::from_ne_bytes(guarded)
-        && in_group.is_some_and(|it| sender_of(it, libc::SIGCHLD).is_err())
-    {
-        _ = killpg(Pid::from_raw(group), Signal::SIGKILL);
+    if let Some((in_group, command)) = in_group.zip(guarded) {
+        stand_guard(in_group, command);
     }
     // SAFETY: it only ends this process.
     unsafe { libc::_exit(0) }
+}
+
+fn read_process(mut line: &UnixStream) -> Option<(Pid, OwnedFd)> {
+    let mut id = [0; 4];
+    line.read_exact(&mut id).ok()?;
+    let id = i32::from_ne_bytes(id);
+    let process = pidfd_open(rustix::process::Pid::from_raw(id)?, PidfdFlags::empty()).ok()?;
+    Some((Pid::from_raw(id), process))
+}
+
+/// Kills the command's group if the witness `in_group` dies first. `timeout` kills its child, and only then its group.
+fn stand_guard(mut in_group: &UnixStream, (command, process): (Pid, OwnedFd)) {
+    _ = in_group.write_all(&[EXPOSE]);
+    let mut ends =
+        [PollFd::new(&in_group, PollFlags::empty()), PollFd::new(&process, PollFlags::IN)];
+    if retry_on_intr(|| poll(&mut ends, None)).is_ok() && ends[1].revents().is_empty() {
+        _ = getpgid(Some(command)).and_then(|group| killpg(group, Signal::SIGKILL));
+    }
 }
 
 /// Takes one of these signals if it is pending, and gives its sender.
