@@ -40,7 +40,8 @@ const THREADS_MAX: usize = 32;
 
 /// The threads that have asked for attributes since the last look.
 pub(crate) struct Callers {
-    threads: Sharded<Thread, Option<Process>>,
+    /// Each has the time at which it first did.
+    threads: Sharded<Thread, (Option<Process>, Instant)>,
     has_some: Notify,
     /// The living processes that ever have, or that have been found with a watch.
     acquaintances: Arc<Mutex<HashSet<Thread>>>,
@@ -60,7 +61,7 @@ pub(crate) struct Lookout {
     /// The watches whose holders have ended, each with the time of the sweep for it, once that has begun.
     adrift: HashMap<(Ino, NodeId), Option<Instant>>,
     sweeps: Sweeps,
-    /// When the last look began.
+    /// When the last look began, or a later time before which nobody can have added a watch.
     looked_at: Instant,
     rests_until: Instant,
 }
@@ -100,7 +101,7 @@ impl Callers {
         if !thread.is_unseen() && !self.threads.contains_key(&thread) {
             let process = thread.process();
             self.acquaintances.lock().extend(process.map(|process| process.leader));
-            self.threads.insert(thread, process);
+            self.threads.insert(thread, (process, Instant::now()));
             self.has_some.notify_one();
         }
     }
@@ -264,11 +265,17 @@ impl Lookout {
 
     /// Hands the callers and the new processes to their users. Returns the processor time that it took.
     async fn gather_suspects(&mut self) -> Duration {
-        let mut callers = Vec::new();
-        self.callers.threads.retain(|thread, process| {
+        let (mut callers, mut quiet_until) = (Vec::new(), Instant::now());
+        self.callers.threads.retain(|thread, (process, called_at)| {
             callers.extend(process.map(|process| (*thread, process)));
+            quiet_until = quiet_until.min(*called_at);
             false
         });
+        // The last look may be from before a sleep or a pause of the feed, in which no new watch has missed anything.
+        if self.users.is_empty() && self.adrift.is_empty() && !callers.is_empty() {
+            let owed_since = self.sweeps.owed_since().unwrap_or(quiet_until);
+            self.looked_at = self.looked_at.max(quiet_until.min(owed_since));
+        }
         // This comes second, so that a caller's heir is listed if the caller is found to have ended.
         let known = std::mem::take(&mut self.known);
         let acquaintances = self.callers.acquaintances();
@@ -387,6 +394,19 @@ mod tests {
         lookout.note_change();
         lookout.sweeps.end_if_searched(during);
         assert!(!lookout.has_suspects());
+    }
+
+    #[tokio::test]
+    async fn a_watch_is_no_older_than_the_first_call_since_a_quiet_time() {
+        let callers = Arc::new(Callers::new());
+        let mut lookout = Lookout::new(callers.clone(), "0:1");
+        std::thread::sleep(Duration::from_millis(1));
+        let woken_at = Instant::now();
+        callers.note(Thread::current());
+        let answered_at = Instant::now();
+        lookout.note_change();
+        lookout.gather_suspects().await;
+        assert!((woken_at..=answered_at).contains(&lookout.told_until()));
     }
 
     #[test]
