@@ -174,6 +174,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - [Attacks](attacks) on recent changes, by testers who did not write them.
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
+- [An attack on true names, inspected callers and signals](attacks/names-callers-and-signals.md).
 - [The verdicts](verdicts.md) on the cases that no daemon can mend.
 - [Where the documents disagreed](where-the-documents-disagreed.md), and which stands.
 - [A second look](changed-tests.md) at every test that was changed after it failed.

@@ -6,7 +6,7 @@
 
 **Cause.** A lookup moves only a directory's name (`d_splice_alias`). A file gets a second one, and the first is dropped when it is next looked up. Only a rename on this mount moves a file's name, and it cannot find one that has been dropped.
 
-**No daemon can keep that path true.** This is from the kernel's source, and has yet to be checked by a second reader.
+**No daemon can keep that path true.** This is from the kernel's source, and [a second reader has checked it](../attacks/names-callers-and-signals.md#the-proof-about-proc).
 
 1. `d_path` (`fs/d_path.c`) builds the link from the dentry's name and parents, and adds the suffix if `d_unlinked`. Its only hook is `d_dname`, which `fuse_dentry_operations` (`fs/fuse/dir.c`) lacks. So no request is sent, and the daemon can neither delay the answer nor refuse it.
 2. Only `__d_move` (`fs/dcache.c`) renames a dentry. `d_splice_alias` calls it for a directory alone, and gives a file a second dentry. So for a file it takes a `rename` on this mount, which needs both parents' locks and a running daemon.

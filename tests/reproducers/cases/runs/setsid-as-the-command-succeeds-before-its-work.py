@@ -7,5 +7,5 @@ def run(rig):
     mount = rig.mount("a")
     for kinds in ["run"], ["batch"], ["run", "batch"], ["run", "run"]:
         wrappers = [word for kind in kinds for word in (rig.binary, kind, ".", "--")]
-        job = subprocess.run([*wrappers, "setsid", "sh", "-c", "exit 7"], cwd=mount, env=rig.env, start_new_session=True)
+        job = subprocess.run([*wrappers, "setsid", "sh", "-c", "exit 7"], cwd=mount, env=rig.env, start_new_session=True, check=False)
         rig.expect(job.returncode == 7, f"in {kinds}, the status is {job.returncode}")
