@@ -20,7 +20,7 @@ A head that has stood for longer than the wait shows that no lease has, so a vol
 
 **It costs** an unmount the wait for its last race's losers, of at most 0.5 s, which it had already. With signatures of 5 s, the cases that wait took 21 to 74 s on three busy cores. No wait of the real length was run.
 
-**What is left.** A detach or a rollback that is killed leaves no word. A request that something on the way duplicates, and whose first copy is answered, is not known. Nor is an upload that a store takes in time and finishes much later.
+**What is left.** A detach or a rollback that was killed left no word, until [a tester](attacks/purges-and-probes.md) showed the leak. A request that something on the way duplicates, and whose first copy is answered, is not known. Nor is an upload that a store takes in time and finishes much later.
 
 ## The store's clock
 

@@ -5,6 +5,8 @@ import threading
 
 # Flags for a store at which a purge waits 14 s for unanswered requests, and not half an hour.
 BRIEF_SIGNATURES = ("--signature-seconds", "5")
+# With these, a held PUT would still be good after a purge that did not wait. It waits 44 s.
+LASTING_SIGNATURES = ("--signature-seconds", "20")
 
 
 class LatePut:
@@ -47,7 +49,9 @@ class LatePut:
         """It lands after a purge, another mount and a cleanup, and stores nothing."""
         rig = self.rig
         assert self.held.is_set(), "no PUT was held up"
-        rig.tarn("history", rig.url, "--purge", "--yes", check=True)
+        purge = rig.tarn("history", rig.url, "--purge", "--yes", check=True, timeout=240)
+        # The signature may have expired anyway, as while a dead mount's lease ran out.
+        rig.expect("Waiting" in purge.stderr, "the purge did not wait")
         rig.expect(not self.holders(), f"the purge left the secret in {self.holders()}")
         (rig.mount("later") / "other").write_text("other")
         rig.umount("later").check_returncode()

@@ -164,7 +164,7 @@ pub(crate) async fn swap(
     let Setup { host, store, .. } = setup;
     // Nothing is known of an earlier release's PUTs.
     if next.level.is_outdated() {
-        next.unanswered_at = Some(store.clock());
+        next.unanswered_at = Some(*store.clocks().end());
     }
     if next.steward.is_none() {
         store.await_answers(HICCUP).await;

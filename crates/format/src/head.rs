@@ -236,6 +236,11 @@ impl Head {
         }
     }
 
+    /// The last of its [terms](Self::terms).
+    pub fn last_term(&self) -> Option<Term> {
+        self.terms.as_ref()?.last().copied()
+    }
+
     /// Adds `places` to [`Self::probed`].
     pub fn add_probed(&mut self, places: impl IntoIterator<Item = u64>) {
         for place in places {

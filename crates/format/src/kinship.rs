@@ -166,7 +166,8 @@ impl std::fmt::Display for PinKey {
     }
 }
 
-/// An empty object that a rollback leaves among the pins, since it may bring back what earlier heads listed as garbage.
+/// An object that a rollback leaves among the pins, since it may bring back what earlier heads listed as garbage.
+/// It is empty once the head tells of that rollback's unanswered PUTs.
 ///
 /// Whoever lists it deletes nothing for a head whose `next_writer` is below this one. It sorts after every pin, so
 /// a listing of several pages that misses a pin which was removed after the rollback still shows the fence.

@@ -1,7 +1,7 @@
 //! A volume's objects, in its own bucket and perhaps a fast log.
 
 use std::borrow::Cow;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -272,10 +272,20 @@ impl Store {
 impl Store {
     /// The time by the store's clock, to a few seconds. It is this machine's own wherever the two agree.
     pub fn clock(&self) -> Millis {
-        let own = Millis::try_from(self.main.host.wall_clock_ns() / 1_000_000).unwrap_or(0);
+        let own = self.own_clock();
         self.main.origin.clock().map_or(own, |Clock { now, .. }| {
             own.clamp(now.start.saturating_sub(CLOCK_SLACK), now.end + CLOCK_SLACK)
         })
+    }
+
+    /// The earlier and the later of that time and this machine's own. A gateway may date the replies, and be wrong by any amount.
+    pub fn clocks(&self) -> RangeInclusive<Millis> {
+        let (own, stores) = (self.own_clock(), self.clock());
+        own.min(stores)..=own.max(stores)
+    }
+
+    fn own_clock(&self) -> Millis {
+        Millis::try_from(self.main.host.wall_clock_ns() / 1_000_000).unwrap_or(0)
     }
 
     /// For how long a request can take effect after it was signed, by a clock that is as far ahead as the store bears.
@@ -305,10 +315,10 @@ impl Store {
         self.main.meter.unanswered.give_up();
     }
 
-    /// When this process last gave up waiting for the answer to one, by the [store's clock](Self::clock).
+    /// When this process last gave up waiting for the answer to one, by the later of the [clocks](Self::clocks).
     pub fn unanswered_at(&self) -> Option<Millis> {
         let ago = self.main.host.now() - self.main.meter.unanswered.given_up_at()?;
-        Some(self.clock().saturating_sub(ago.as_millis() as Millis))
+        Some(self.clocks().end().saturating_sub(ago.as_millis() as Millis))
     }
 
     /// Enters the places that this process has probed, and its unanswered PUTs, in a `head` that it is about to write.
@@ -316,7 +326,7 @@ impl Store {
         if !head.level.is_outdated() {
             head.add_probed(self.probed());
             let unanswered_at = head.unanswered_at.max(self.unanswered_at());
-            head.unanswered_at = unanswered_at.map(|at| at.min(self.clock()));
+            head.unanswered_at = unanswered_at.map(|at| at.min(*self.clocks().end()));
         }
     }
 }
@@ -328,7 +338,12 @@ impl Store {
         self.terms.record(&self.main, next);
     }
 
-    /// The last term of the latest head that this store has read or written.
+    /// Takes a steward's word that a head with this `secret` and last `term` has been stored.
+    pub fn note_term(&self, secret: [u8; 32], term: Term) {
+        self.terms.hear_of(secret, term);
+    }
+
+    /// The last term of the latest head that this store has read, written or heard of.
     pub fn last_term(&self) -> Option<Term> {
         self.terms.last()
     }

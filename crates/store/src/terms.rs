@@ -22,7 +22,7 @@ use crate::{
 /// What a store knows of its volume's terms.
 #[derive(Default)]
 pub(crate) struct Terms {
-    /// The secret and the last term of the latest head that was read or written. Another secret is another volume's.
+    /// The secret and the last term of the latest head that was read, written or heard of. Another secret is another volume's.
     seen: Mutex<Option<([u8; 32], Term)>>,
     is_restored: AtomicBool,
     /// The block that this process is storing, and whether that is done.
@@ -76,8 +76,16 @@ impl Terms {
         }
     }
 
+    pub(crate) fn hear_of(&self, secret: [u8; 32], term: Term) {
+        if let Some((_, last)) = (self.seen.lock().as_mut())
+            .filter(|(known, last)| *known == secret && last.revision < term.revision)
+        {
+            *last = term;
+        }
+    }
+
     fn note(&self, head: &Head) {
-        let Some(&term) = head.terms.as_ref().and_then(|terms| terms.last()) else { return };
+        let Some(term) = head.last_term() else { return };
         let mut seen = self.seen.lock();
         if seen.is_none_or(|(secret, last)| secret != head.secret || last.revision < term.revision)
         {

@@ -72,8 +72,7 @@ impl Upkeep {
     ) -> Result<Thinned, UpkeepError> {
         let mut timeline = self.timeline_to_thin(&history).await?;
         // A gateway may date the replies, so a point goes only once this machine's clock agrees.
-        let own = Millis::try_from(self.destination.host.wall_clock_ns() / 1_000_000).unwrap_or(0);
-        let at = self.destination.store.clock().min(own);
+        let at = *self.destination.store.clocks().start();
         let owed = undo::owed(&self.destination.store, &timeline.points, &history, at).await?;
         let was_crowded = thinning::thin(&mut timeline, &history, manifest, &owed, at).await;
         let mut garbage = match self.give_up_unneeded(&mut timeline, manifest).await {

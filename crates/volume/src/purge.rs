@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tarn_coordination::Timing;
-use tarn_format::{Epoch, FastLog, Head, ObjectId, Pin, PinKey, WriterId};
-use tarn_store::{Object, Store, StoreError};
+use tarn_format::{Epoch, FastLog, Fence, Head, ObjectId, Pin, PinKey, WriterId};
+use tarn_store::{Listed, Object, Store, StoreError, Version};
 use tarn_upkeep::{Pins, Residue, find_residue, list_pins};
 
 use crate::abandonment::await_sign;
@@ -16,6 +17,8 @@ use crate::{VolumeError, release_stale_pins};
 
 /// No volume has had so many stewards, so an object of a later epoch is not Tarn's.
 const EPOCH_MAX: Epoch = Epoch(1 << 48);
+/// No rollback takes so long.
+const ROLLBACK_MAX: Duration = Duration::from_secs(24 * 3600);
 const PINS_AT_ONCE: usize = 256;
 
 /// Like [`release_stale_pins`], but it waits to tell the readers that have only just died from the living.
@@ -42,13 +45,16 @@ pub(crate) async fn await_readers_signs(store: &Store) -> Result<bool, VolumeErr
 
 /// For how much longer a PUT can land that nobody waits for any more, in a volume whose `head` was just read as `stored`.
 pub(crate) fn requests_end_in(store: &Store, head: &Head, stored: &Object) -> Duration {
+    // The age is by the reply's date, which may be a gateway's.
+    let now = *store.clocks().start();
+    let ahead = Duration::from_millis(store.clock().saturating_sub(now));
+    let age = stored.age.unwrap_or_default().saturating_sub(ahead);
     // No lease outlasts the head by more, and no mount signs a PUT without one.
-    let at_most =
-        (store.request_life() + Timing::LEASE).saturating_sub(stored.age.unwrap_or_default());
+    let at_most = (store.request_life() + Timing::LEASE).saturating_sub(age);
     if head.level.is_outdated() || head.members.iter().any(|member| member.may_return()) {
         return at_most;
     }
-    let since = |at| Duration::from_millis(store.clock().saturating_sub(at));
+    let since = |at| Duration::from_millis(now.saturating_sub(at));
     let left = head.unanswered_at.map(|at| store.request_life().saturating_sub(since(at)));
     left.unwrap_or_default().min(at_most)
 }
@@ -58,18 +64,37 @@ pub struct Outset {
     epoch: Epoch,
     /// Whether every request until then had ended, even those of mounts that are yet to be found dead.
     is_settled: bool,
+    /// The fences of rollbacks that did not end.
+    filled: Vec<(String, Version)>,
 }
 
 impl Outset {
-    /// Takes one request, and one more for a fast log, whose signatures may last longer.
+    /// Takes two requests, and one more for a fast log, whose signatures may last longer.
     pub async fn read(store: &Store) -> Result<Self, VolumeError> {
         let (head, stored) = stored_head(store).await?;
         store.check_log().await?;
-        Ok(Self { epoch: head.epoch, is_settled: requests_end_in(store, &head, &stored).is_zero() })
+        let is_settled = requests_end_in(store, &head, &stored).is_zero();
+        let mut filled = Vec::new();
+        for Listed { key, size, .. } in store.list(PinKey::DIRECTORY, None).await? {
+            if size > 0
+                && Fence::parse(&key).is_some()
+                && let Some(fence) = store.read_if_present(&key).await?
+            {
+                if fence.age.is_none_or(|age| age < ROLLBACK_MAX) {
+                    store.suspect_unanswered();
+                }
+                filled.push((key, fence.version));
+            }
+        }
+        Ok(Self { epoch: head.epoch, is_settled, filled })
     }
 
     /// For how long the purge must wait, now that its mount has left through `store`, before no earlier PUT can land.
     pub async fn wait_needed(&self, store: &Store) -> Result<Duration, VolumeError> {
+        // That mount has told the head what they said.
+        for (key, version) in &self.filled {
+            store.replace(key, version, Bytes::new()).await?;
+        }
         let (head, stored) = stored_head(store).await?;
         let was_alone = head.epoch.0 == self.epoch.0 + 1 && store.unanswered_at().is_none();
         Ok(match self.is_settled && was_alone {

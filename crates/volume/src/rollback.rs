@@ -80,10 +80,13 @@ async fn to_pinned(
         Reader::new(host.clone(), store.clone(), None, old.volume, cache)
     });
     let upkeep = Upkeep::new(host.clone(), store.clone(), own, epoch);
+    // A rival's fence of the same name does as well, and stays filled.
+    let (fence, filling) = (Fence(next_writer), Bytes::from(host.random().to_string()));
+    let _ = store.create(&fence.to_string(), filling.clone(), Urgency::Foreground).await?;
     let (manifest, history, ()) = futures::try_join!(
         upkeep.index_after_rollback(&old, &then, &earlier).err_into(),
         upkeep.history_after_rollback(&old, &then, &earlier).err_into(),
-        fence(&store, Fence(next_writer), level.min(then.level), proof)
+        secure(&store, level.min(then.level), proof)
     )?;
     let mut next = Head {
         revision: old.revision + 1,
@@ -113,22 +116,19 @@ async fn to_pinned(
     if !has_won {
         return Err(outcome.map_or_else(Into::into, |_| VolumeError::Overtaken));
     }
-    if let Err(error) = renew(&store, Fence(next_writer)).await {
+    if let Err(error) = renew(&store, fence, &filling).await {
         tracing::warn!("the day for which this can be undone counts from before it ended: {error}");
     }
     let before = history_of(&old);
     Ok(RolledBack { undo: before.time, withdrew_purge: before.purge.is_some() })
 }
 
-/// Stops the deleters of earlier heads, whose builds may be of any level from `level` on.
-async fn fence(
+/// Once the fence stands, this stops the deleters of earlier heads, whose builds may be of any level from `level` on.
+async fn secure(
     store: &Store,
-    fence: Fence,
     level: Level,
     proof: impl AsyncFn() -> Result<Pin, VolumeError>,
 ) -> Result<(), VolumeError> {
-    // A rival's fence of the same name does as well.
-    let _ = store.create(&fence.to_string(), Bytes::new(), Urgency::Foreground).await?;
     let pin = Pin { fork: store.url()?.to_owned(), ..proof().await? };
     if level == Level::POSITIONAL {
         let key = PinKey::for_fence(pin.base.digest());
@@ -139,7 +139,9 @@ async fn fence(
 }
 
 /// The undo stays until the store says that the fence is a day old, and that may have been written long before the swap.
-async fn renew(store: &Store, fence: Fence) -> Result<(), StoreError> {
+/// It loses this rollback's `filling`, since the head now tells of any PUT that went unanswered.
+async fn renew(store: &Store, fence: Fence, filling: &Bytes) -> Result<(), StoreError> {
     let stored = store.read(&fence.to_string(), None, Urgency::Foreground).await?;
-    store.replace(&fence.to_string(), &stored.version, Bytes::new()).await.map(drop)
+    let body = if stored.bytes == filling { Bytes::new() } else { stored.bytes };
+    store.replace(&fence.to_string(), &stored.version, body).await.map(drop)
 }

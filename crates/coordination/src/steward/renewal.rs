@@ -208,6 +208,7 @@ impl Renewal {
             read_lease,
             lease: left_of(timing::LEASE),
             revision: self.head().revision,
+            term: self.head().last_term(),
         });
     }
 }

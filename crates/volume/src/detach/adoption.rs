@@ -30,6 +30,10 @@ pub(super) async fn adopt(
     objects.retain(|object| head.inherits(*object));
     check_chunks(store, head, snapshots).await?;
     let directory = head.kinship.clone().unwrap_or_default().adopted_directory();
+    // An earlier detach did not end, and so could not tell the head of its last PUTs.
+    if !store.list(&directory, None).await?.is_empty() {
+        store.suspect_unanswered();
+    }
     // A purge fails if it finds any copy. So this empty one warns those that are to come, and the head shows the others.
     let notice = format!("{directory}/{}", ObjectId::hint(Epoch(0), store.host().random()));
     swap(store, &notice, None, Bytes::new()).await?;
@@ -38,7 +42,8 @@ pub(super) async fn adopt(
         false => Err(VolumeError::Overtaken),
     };
     // One that stays is an unused hint once the copies have been adopted.
-    if !matches!(outcome, Err(VolumeError::Store(StoreError::Unavailable(_)))) {
+    let is_in_doubt = outcome.is_err() && store.unanswered_at().is_some();
+    if !is_in_doubt && !matches!(outcome, Err(VolumeError::Store(StoreError::Unavailable(_)))) {
         _ = store.delete(&[notice]).await;
     }
     outcome

@@ -1,11 +1,11 @@
 """The only PUT of a killed mount's pack lands while a purge waits for it. That purge removes it (promise 175)."""
 import subprocess
 
-from late_puts import LatePut
+from late_puts import LASTING_SIGNATURES, LatePut
 
 
 def run(rig):
-    rig.start(latency="2", store_flags=("--signature-seconds", "20"))
+    rig.start(latency="2", store_flags=LASTING_SIGNATURES)
     late = LatePut(rig, "pack", size=12 << 20)
 
     def let_no_repeat_through(method, path, headers, forward):

@@ -2,7 +2,7 @@
 import os
 import threading
 
-from late_puts import BRIEF_SIGNATURES
+from late_puts import LASTING_SIGNATURES
 
 
 def run(rig):
@@ -24,7 +24,7 @@ def run(rig):
     def holders():
         return [str(stored.relative_to(store)) for stored in store.rglob("*.o") if secret[:64] in stored.read_bytes()]
 
-    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
+    rig.start(latency="2", store_flags=LASTING_SIGNATURES)
     a = rig.mount("a", env=rig.proxy(delay_one_put))
     (a / "secret").write_bytes(secret)
     (a / "secret").unlink()

@@ -3,11 +3,11 @@ A purge of the new volume removes those bytes, though their name is of an epoch 
 """
 import os
 
-from late_puts import BRIEF_SIGNATURES, LatePut
+from late_puts import LASTING_SIGNATURES, LatePut
 
 
 def run(rig):
-    rig.start(latency="2", store_flags=BRIEF_SIGNATURES)
+    rig.start(latency="2", store_flags=LASTING_SIGNATURES)
     for _ in range(12):
         rig.mount("a")
         rig.umount("a").check_returncode()
@@ -22,6 +22,7 @@ def run(rig):
     rig.tarn("create", rig.url, check=True)
     late.released.set()
     assert late.landed.wait(10)
+    assert late.holders() or os.environ.get("CONTROL"), "the PUT stored nothing"
 
     for _ in range(2):
         rig.tarn("gc", rig.url, check=True)

@@ -2,11 +2,11 @@
 
 Its mount is not the steward, and leaves in good order.
 """
-from late_puts import LatePut
+from late_puts import LASTING_SIGNATURES, LatePut
 
 
 def run(rig):
-    rig.start("--log", "s3://log/v", latency="2", store_flags=("--signature-seconds", "20"))
+    rig.start("--log", "s3://log/v", latency="2", store_flags=LASTING_SIGNATURES)
     late = LatePut(rig, "log/00000002")
     rig.mount("steward")
     secret = rig.mount("a", env=rig.proxy(late.delay)) / "secret"

@@ -4,11 +4,11 @@
 """
 import json
 
-from late_puts import BRIEF_SIGNATURES, LatePut
+from late_puts import LASTING_SIGNATURES, LatePut
 
 
 def run(rig):
-    rig.start("--log", "s3://log/v", latency="2", store_flags=BRIEF_SIGNATURES)
+    rig.start("--log", "s3://log/v", latency="2", store_flags=LASTING_SIGNATURES)
     late = LatePut(rig, "log/00000001")
     secret = rig.mount("a", env=rig.proxy(late.delay)) / "secret"
     secret.write_bytes(late.secret)
