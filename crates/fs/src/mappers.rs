@@ -12,6 +12,7 @@ use tarn_format::{Ino, Reason, WriterId};
 use tarn_host::Moment;
 
 use crate::context::Context;
+use crate::errno::require;
 use crate::{Result, marks};
 
 /// The files whose bytes this mount has changed, each with the mappers that may still show the old ones.
@@ -52,14 +53,23 @@ fn others_with(
 
 /// Returns once each of the `mappers` has dropped its pages of `ino` and tried to commit their stores, or has gone.
 ///
-/// The call goes on whatever the answer. A mapper that could not commit tells its own programs.
-pub(crate) async fn outwait(mount: &Mount, ino: Ino, mappers: &[WriterId]) {
+/// Gives those that have not. One that could not commit tells its own programs.
+pub(crate) async fn outwait(mount: &Mount, ino: Ino, mappers: &[WriterId]) -> Vec<WriterId> {
     let ask = async |writer: &WriterId| {
         let holder = [Holder { writer: *writer, is_needed: true }];
         // Each dirty page takes a request to drop.
-        let _ = mount.have_saved_within(Timing::LEASE, ino, &holder).await;
+        mount.have_saved_within(Timing::LEASE, ino, &holder).await.is_err().then_some(*writer)
     };
-    join_all(mappers.iter().map(ask)).await;
+    join_all(mappers.iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// Fails if one of the `mappers` may yet come back. The wait for it has then ended by a kill or a deadline.
+pub(crate) fn require_none_suspended(
+    transaction: &mut Transaction<'_>,
+    mappers: &[WriterId],
+) -> Result<()> {
+    let is_suspended = |it: &WriterId| !transaction.is_live(*it) && transaction.may_resume(*it);
+    require(!mappers.iter().any(is_suspended), libc::EIO)
 }
 
 impl StaleMappers {
