@@ -11,7 +11,7 @@ The next use of a mapping then gives `SIGBUS`, as after a kill. The daemon ackno
 
 **What is left.** A file of which no program has a readable descriptor, or only one that the daemon may not trace or cannot find within 1.6 s. Also an abort whose daemon is killed or paused before it has acted, and before its sentinel has.
 
-**Why no daemon can drop those pages**, from the source of Linux 6.12.124. No second reader has checked this.
+**Why we thought that no daemon can drop those pages**, from the source of Linux 6.12.124. A second reader found that step 5 does not hold: see below.
 
 1. It cannot prevent or delay the abort. `fuse_umount_begin` spares only a connection with `no_force_umount`, which only virtiofs sets, and sends nothing first.
 2. Afterwards the kernel takes no notification, and fails every request. Of the places in `fs/fuse` that drop a living inode's pages, only two come before a request has succeeded: `fuse_file_mmap`, and a write in `fuse_direct_io`. Both need an open file.
@@ -28,6 +28,20 @@ What remains is to act on the programs, and none of that is both complete and sa
 | Have each call `mprotect`, by `ptrace` | A program that is being debugged cannot be traced, and a seccomp filter may kill one for that call. |
 
 A daemon that is paused or killed at that moment can do none of these.
+
+**A second reading**, of `file.c` and `inode.c` at 493ef1ab of the FUSE maintainer's tree. Steps 1 to 4 stand. But step 5 costs only write leases, and those can be refused with a clear error. **So this is not impossible.**
+
+- A mapping holds its file open. Beside one with no descriptor, `F_SETLEASE` with `F_WRLCK` gives `EAGAIN` already. We ran that on 7.3. So in this very case the daemon's own open would take nothing from anybody.
+- With one more descriptor held by any process, today's daemon gave this case's program `SIGBUS`. We ran that once too.
+
+The way that remains was not built:
+
+1. Before it first fills a file's pages, the daemon opens that file for reading, by its handle, on a private copy of the mount. dc450a44 had such an open. It answers that OPEN itself, with a direct handle that counts for nothing.
+2. It gives the sentinel a copy, and closes both at the RELEASE of the last other handle. After an abort, either of them maps the descriptor, and needs no look through `/proc`.
+3. That open would break a write lease, and `SIGIO` would kill its holder. So it either comes before the answer to the file's first OPEN that can read, which refuses all write leases with `EAGAIN` and slows every open, or is left out while `/proc/locks` shows one, which is a race.
+
+The first is complete, and withdraws leases that no other mount's open ever broke. Both need `CAP_SYS_ADMIN` and `CAP_DAC_READ_SEARCH`, a descriptor for each such file, and that watchers hear one more open and close.
+[Mappings by passthrough](unseen-read-into-mapping-lost.md#the-design-that-is-not-excluded) would mend it too, since `umount -f` aborts only the visible connection.
 
 **Cost.** One look through all processes' descriptors when a connection ends while files have pages.
 

@@ -4,7 +4,7 @@
 The read and `fsync` succeed. [The first entry](direct-read-into-mapping-lost.md) has the measurements, and an attempt that was undone.
 
 **The claim.** While mappings use the FUSE inode's own pages, no daemon with bounded memory can prevent this, or refuse it without also refusing programs that only store. One design lies outside that condition, and is [at the end](#the-design-that-is-not-excluded).
-The source that we read is Linux 6.12.124. Nothing here was built, and no second reader has checked it.
+The source that we read is Linux 6.12.124. Nothing here was built. [A second reader](#a-second-reading) found the steps right, and **the bug not shown to be impossible**.
 
 ## 1. A drop cannot be prevented
 
@@ -56,5 +56,38 @@ None of the four drops would reach its pages. The daemon would bring every write
 
 It needs Linux 6.9 and `CAP_SYS_ADMIN`, and a backing file at every open that can read, since an inode's handles cannot mix the two modes. Twins could not be shed. `sendfile` would miss stores on a kernel that serves it from the first inode's pages.
 It would replace most of `mirror`, and all that rests on dropping a page: revocation, withholding, and the write-back before a close. We have neither built nor probed it.
+
+## A second reading
+
+It used `fs/fuse/file.c` and `inode.c` at 493ef1ab of the FUSE maintainer's tree, `iomode.c` and `notify.c` of about that age, and the text of `folio_unmap_invalidate`. The code of `fuse_do_setattr` and of pinning was not read again.
+
+The rest of steps 1 to 3 stands there. `fuse_file_mmap` still drops every page of a direct handle, `fuse_page_mkwrite` sends nothing, and the drop ignores references. A WRITE that fails does not keep its page either, since `fuse_launder_folio` does not return that error.
+
+But the claim asks too much: that *no* program which only stores is refused. It is enough that SQLite, LMDB and linkers go on. So two ways remain. Neither was built.
+
+**Refusing.** A pin for writing dirties its page, so a WRITE of that page always comes after the pin, and the drop waits for its answer. Before that answer, the daemon decides whether a read *can* be in flight:
+
+1. It finds each process with a shared writable mapping of the file, in `/proc/*/maps`. A child inherits one with no request, so the faults do not name them all.
+2. A thread that `/proc/TID/syscall` shows in a call of the `read` family makes the pages of its buffer *suspect*. So does `process_vm_writev`, in any process. A thread that shows as running is looked at again, or interrupted by `ptrace`.
+3. A process with a context of AIO (`/[aio]` in its maps), or a ring with fewer completions than submissions (`fdinfo`), makes every page of the WRITE suspect. So does one that cannot be inspected.
+4. A read may have ended between the WRITE and that look. So the daemon then takes the page's bytes again, by `FUSE_NOTIFY_RETRIEVE`, which needs no lock on the page.
+5. A suspect page is cleared by its next WRITE that finds no such read. If it is dropped first, which a READ of it or `cachestat` shows, the file has lost writes: `msync`, `fsync` and `close` give `EIO`, as for a refused page.
+
+The daemon must not wait for the read in place of step 5. A read from FUSE ends with `folio_mark_dirty_lock`, and the drop holds that lock.
+The price is a look at `/proc` for each batch of write-backs, and a false `EIO` for a program that keeps a ring or AIO busy, stores to a mapping, and has a page dropped. Exempt SQLite's shared memory and LMDB's lock file, since Node has a ring.
+Suspects must pass to an heir. The case must then accept an `EIO`.
+
+**Keeping the pages**, by [passthrough](#the-design-that-is-not-excluded), is the only way that saves the bytes. `iomode.c` documents just that pair of flags, and this machine's 7.3 has `CONFIG_FUSE_PASSTHROUGH`.
+In the tree that was read, `fuse_splice_read` asks the daemon for a direct handle, which ends the objection about `sendfile`. It would also mend [a forced unmount](forced-unmount-leaves-mappings-stale.md).
+
+**The daemon's own drops matter too.** We held up such a read into the first MiB of a file of 4 MiB, and did one thing meanwhile. Each ran once, with the same outcome before and after [the wait for mappers](../stalled-mappers.md):
+
+| Meanwhile | The bytes |
+| --- | --- |
+| Nothing, another mount's `read`, or this one's `fstat`, or `read` or `write` 2 MiB further on | kept |
+| Another mount's write 2 MiB further on, append, `fsync`, `link`, `chmod` or rename | lost |
+| This mount's rename, or `flock` and unlock | lost |
+
+So it takes neither a fault nor a second `mmap`. A rename, a lock or a question needs only a write-back, but a drop is the one notification that causes one.
 
 **Test.** `unseen-read-into-mapping-lost` is expected to fail.

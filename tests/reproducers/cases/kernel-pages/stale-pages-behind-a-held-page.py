@@ -26,22 +26,24 @@ def run(rig):
     rig.start(latency="5")
     a = rig.mount("a")
     for blow in "paused", "killed":
-        for holder in "faults", "stores":
+        for holder in "faults", "stores", "reads":
             name = f"{blow}-{holder}"
             (a / name).write_bytes(b"o" * PAGE * PAGES)
-            pages = mmap.mmap(os.open(rig.mount(name) / name, os.O_RDWR), 0)
+            flags, access = (os.O_RDONLY, mmap.ACCESS_READ) if holder == "reads" else (os.O_RDWR, mmap.ACCESS_WRITE)
+            pages = mmap.mmap(os.open(rig.mount(name) / name, flags), 0, access=access)
             pages.madvise(mmap.MADV_RANDOM)
             assert all(pages[page * PAGE] == ord("o") for page in LOOKED_AT)
             for page in HELD if holder == "stores" else ():
                 pages[page * PAGE] = ord("s")
             os.write(other := os.open(a / name, os.O_WRONLY), b"n" * PAGE * PAGES)
             rig.pause(name)
-            for page in HELD if holder == "faults" else ():
+            for page in HELD if holder != "stores" else ():
                 in_child(lambda: pages[page * PAGE])
             time.sleep(0.2)
             if blow == "killed":
                 os.kill(rig.pids[name], signal.SIGKILL)
-            closed = commit_beside_mapper(other)
+            # No close waits for a mapping that cannot be written, so its pages must have gone by then.
+            closed = os.close(other) if holder == "reads" else commit_beside_mapper(other)
             # Children look, since they may rightly have to wait, or get SIGBUS.
             answer, answers = os.pipe()
             children = [in_child(lambda: os.write(answers, pages[page * PAGE:page * PAGE + 1])) for page in LOOKED_AT]
@@ -50,7 +52,8 @@ def run(rig):
                 rig.resume(name)
             for child in children:
                 os.waitpid(child, 0)
-            closed.result()
+            if closed:
+                closed.result()
             os.close(answers)
             seen = os.read(answer, len(LOOKED_AT))
             rig.expect(seen == (b"n" * len(LOOKED_AT) if blow == "paused" else b""), f"behind {holder} on a {blow} mount, a mapping gave {seen}")
