@@ -15,7 +15,7 @@ A mount that may have a file mapped for writing has a [mark](marks-of-unsaved-wr
 If a kill or a deadline ends the wait first, a change fails with `EIO` while that mapper is still suspended.
 
 1. **The first change since a commit asks each mapper that may have staged pages without the token.** It finds those once it has the token itself, and gives that up meanwhile. They are the suspended ones, and those with a mark for overwritten bytes, which a write-back now sets.
-2. **A call that waits for a commit's alerts then asks every mapper.** An `fsync` did so already.
+2. **A call that waits for a commit's alerts then asks every mapper.** An `fsync` did so already. An heir does not know what its predecessor has committed, so it asks once for each file that was written and is still open, even a log.
 
 Appends do neither. They replace no bytes, and a log's writers must go on without a stalled reader.
 
@@ -46,8 +46,8 @@ A sentinel that took the write-backs itself could end that, and was not built.
 
 A write-back cannot fail in that way, since its own stores would be lost. So after an outage of over 40 s it goes on, and the stalled mapper loses its staged pages with `EIO` (`long-outage-lets-stores-overtake-a-stalled-mapper`).
 
-A daemon that is replaced between a commit and its close forgets whom to ask. A close also goes on after 30 s without an answer from a mapper that is at work.
+A close also goes on after 30 s without an answer from a mapper that is at work.
 
 ## Tests
 
-Those of the two bugs, and `two-mappers-take-turns-through-stalls`, which is seeded. [An attack](attacks/mappings.md) added `killed-write-overtakes-a-stalled-mapper`. Cases that ended their fault only after the other mount's close had returned now end it by a timer.
+Those of the two bugs, and `two-mappers-take-turns-through-stalls`, which is seeded. [An attack](attacks/mappings.md) added `killed-write-overtakes-a-stalled-mapper` and `upgrade-lets-a-close-pass-a-stalled-mapper`. Cases that ended their fault only after the other mount's close had returned now end it by a timer.

@@ -4,12 +4,14 @@
 //! other commit to those pages. And its kernel may need longer than a read lease to drop the dirty ones.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_coordination::{Holder, Mount, Timing, Transaction};
 use tarn_format::{Ino, Reason, WriterId};
 use tarn_host::Moment;
+use tokio::time::timeout;
 
 use crate::context::Context;
 use crate::errno::require;
@@ -87,9 +89,19 @@ impl StaleMappers {
     }
 
     /// Returns once no mapping on another mount shows bytes that this one's commits to `ino` have replaced.
-    pub(crate) async fn outwait(&self, mount: &Mount, ino: Ino) {
+    pub(crate) async fn outwait(&self, context: &Context, ino: Ino) {
+        if let Some(file) =
+            context.open.file(ino).filter(|it| it.has_inherited_writes.load(Relaxed))
+        {
+            // This outlasts a suspension. A call that has nothing to save does not wait out an outage.
+            let look = timeout(3 * Timing::READ_LEASE, context.inspect(|it| all(it, ino)));
+            if let Ok(Ok(mappers)) = Box::pin(look).await {
+                self.note(context, ino, mappers);
+                file.has_inherited_writes.store(false, Relaxed);
+            }
+        }
         let Some(stale) = self.0.lock().get(&ino).cloned() else { return };
-        Box::pin(outwait(mount, ino, &stale.mappers)).await;
+        Box::pin(outwait(&context.mount, ino, &stale.mappers)).await;
         let mut files = self.0.lock();
         if files.get(&ino) == Some(&stale) {
             files.remove(&ino);

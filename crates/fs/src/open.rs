@@ -61,6 +61,8 @@ pub(crate) struct OpenFile {
     unsaved: Mutex<BTreeMap<Handle, Entry>>,
     /// Whether this mount has appended to it, as to a log.
     pub(crate) is_log: AtomicBool,
+    /// Whether an earlier daemon has written to it, and this one has yet to look for the mappers that may show the old bytes.
+    pub(crate) has_inherited_writes: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -331,6 +333,7 @@ impl OpenFiles {
                 estate: self.estate.clone(),
                 unsaved: Mutex::default(),
                 is_log: AtomicBool::new(false),
+                has_inherited_writes: AtomicBool::new(false),
             })
         };
         let (file, handles) =

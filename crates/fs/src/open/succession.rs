@@ -137,6 +137,7 @@ impl OpenFiles {
                 page_fills: _,
                 seen: _,
                 is_damaged: _,
+                has_inherited_writes: _,
                 // Without it, the file's losses are only remembered for longer.
                 is_removed: _,
                 estate: _,
@@ -193,6 +194,7 @@ impl OpenFiles {
             *open.read_unsaved.lock() = read_unsaved;
             if has_written == Some(true) {
                 open.wrote_in.store(EARLIER_ROUND, Relaxed);
+                open.file.has_inherited_writes.store(true, Relaxed);
             }
             if is_writable {
                 open.file.carry_into(life);
