@@ -163,7 +163,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 ## How we know
 
 - The instruments: [the model](protocol-model.md), [the history checker](history-checker.md) and [the checks made with it](independent-checks.md), [the checks of the promises](promise-checks.md), [the last of all](last-checks.md),
-  [the judges of the marks](judging-the-marks.md), [an attack on them](attacks/marks-and-losses.md), [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
+  [the judges of the marks](judging-the-marks.md), [an attack on them](attacks/marks-and-losses.md), [an attack on mappings](attacks/mappings.md), [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
 - The bugs, by what found them: [simulation](bugs-found-by-simulation.md),
   [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
 - [One file for each bug](bugs) that a hunt round the protocol found, or [an attack on its fix](hunt-through-the-fixes.md), and [what the fixes cost](cost-of-the-fixes.md).
