@@ -16,7 +16,7 @@ def run(rig):
     with open(b / "file", "wb") as file:
         file.truncate(SIZE)
     # They are started first, since closing their copies of the descriptor would write the pages back.
-    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, env=rig.env)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0, "env": rig.env}
     writer = subprocess.Popen([sys.executable, "-c", WRITER, b / "file", str(place)], **pipes)
     upgrader = subprocess.Popen(["sh", "-c", 'read _; exec "$0" upgrade "$1"', rig.binary, b], **pipes)
     waker = subprocess.Popen(["sh", "-c", f"read _; sleep 0.3; kill -CONT {rig.pids['a']}"], **pipes)
