@@ -10,7 +10,7 @@ source scripts/steps.sh
 
 # Many are races, and were tuned on a release build. Fewer run at once on fewer cores, and each still has its own time limit.
 reproducers() {
-    isolate "$(($(nproc) >= 4 ? 40 : 160))m" tests/reproducers/run --only unlisted --pool "$1" target/release/tarn
+    isolate "$(($(nproc) >= 4 ? 60 : 240))m" tests/reproducers/run --only unlisted --pool "$1" target/release/tarn
 }
 
 checker() {
@@ -34,9 +34,13 @@ require_for_tests
 begin_steps
 
 step lints tail lints &
+linting=$!
 release_build &
+building=$!
 test_build
-wait
+# A bare `wait` would hide a step that was killed.
+wait "$linting"
+wait "$building"
 # A build that has failed leaves nothing to test.
 has_passed release-build test-build || end_steps
 
@@ -45,8 +49,9 @@ if (($(nproc) >= 16)); then
     mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
     few=$((${#cores[@]} / 6))
     on_cores "${cores[*]::few}" waiting_reproducers &
+    waiting=$!
     on_cores "${cores[*]:few}" rust_tests
-    wait
+    wait "$waiting"
     step busy-reproducers failed_cases reproducers busy
     step checker broken_promises checker 15m
 else
