@@ -15,20 +15,26 @@ PARENTS, NAMES, STEPS = "pqr", "xyz", 90
 ALL_BUT_READS = 0xFFE
 
 
+@contextlib.contextmanager
+def excusing(numbers):
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in numbers:
+            traceback.print_exc()
+            raise
+
+
 def sit(place, stop, excused):
     """Returns the exit status of a program that works below a directory until `stop` exists."""
     os.chdir(place / "below")
     while not stop.exists():
-        try:
+        with excusing(excused):
             os.close(os.open("..", os.O_RDONLY))
-            with contextlib.suppress(FileNotFoundError):
-                *_, parent, name, _ = os.getcwd().split("/")
-                if parent not in PARENTS or name not in NAMES:
-                    return 255
-        except OSError as error:
-            if error.errno not in excused:
-                traceback.print_exc()
-                raise
+        with excusing(excused), contextlib.suppress(FileNotFoundError):
+            *_, parent, name, _ = os.getcwd().split("/")
+            if parent not in PARENTS or name not in NAMES:
+                return 255
         time.sleep(0.001)
     os.close(os.open("..", os.O_RDONLY))
     return 0
