@@ -51,3 +51,8 @@ The note on suspensions also appears for about a dozen cases that inject their f
 
 `tarn-fuse` is the long pole: 152 s on four cores, and 324 s of processor time, with the tests' profile. Its symbols showed 212 copies of the wait for a steward, four for each kind of transaction.
 Those waits are now compiled once. That change was not timed by itself. Drop glue, with 3.6 of 11.8 MB, is the largest part that is left.
+
+## What a reader found
+
+The first script waited for its background steps with a bare `wait`, so one that was killed passed. It now waits for each by its id.
+The same reader holds that `watched-tree-shows-a-name-that-never-was` is weaker for its split, since CI no longer requires that no call fails there. That is so, until the open case is fixed.

@@ -108,3 +108,20 @@ The method and the machine were as for fae6e847. Every answer was right.
 | The daemons' processor time for that | 7.79 (7.36 to 7.83) | 10.6 (10.5 to 10.9) |
 
 So a run takes 24% longer. By default the ranges overlap.
+
+## The marks, level 2 and the fixes that came with them
+
+8ceece68 and 17bd2074 ran alternately, three times each, on an idle virtual machine of 32 cores (AMD EPYC, Linux 6.18), as root. Every answer was right.
+
+    tarn-bench resume --cold-only --resumes 1 --mounts 5 --target tarn,run --seed 70110
+
+| A cold round on 5 mounts: median (range) | 8ceece68 | 17bd2074 |
+| --- | --- | --- |
+| By default, in seconds | 23.88 (23.60 to 23.96) | 23.54 (23.54 to 24.27) |
+| The daemons' processor time for that | 16.3 (16.2 to 17.0) | 17.0 (16.1 to 18.0) |
+| Its PUTs | 4,489 (4,426 to 4,513) | 4,510 (4,441 to 4,536) |
+| In runs, in seconds | 5.49 (5.44 to 5.74) | 5.76 (5.63 to 5.94) |
+| The daemons' processor time for that | 10.7 (10.6 to 11.3) | 11.3 (11.2 to 11.7) |
+| Its PUTs | 204 (184 to 204) | 193 (192 to 202) |
+
+The default is unchanged. A round in runs is about 5% longer, though the ranges overlap. Which change costs that was not measured. Each change now reads `/proc` once more, and each write that extends a file updates the estate.
