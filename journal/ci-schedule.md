@@ -1,4 +1,4 @@
-# How does CI take 15 minutes with no test dropped?
+# How does CI take half the time with no test dropped?
 
 **The problem.** It took 33 minutes on 32 cores, and had refused two submissions. Its steps ran in series, and the first failure hid the rest.
 
@@ -21,7 +21,8 @@ Starts are spaced, since even a case that sleeps computes as it sets its scene. 
 | The busy pool | 596 | 788 |
 | The checker | 788 | **930** |
 
-That is one run, with a few other cases running beside it.
+That is one run, with a few other cases running beside it, and one case failed. At b2ad5117 all passed in **996 s**, on an idle machine. Its builds took 215 s, but its busy pool 277 and its checker 171.
+The cases' times had been recorded again on idle cores, where they are shorter and so ask for larger shares. That is the likely cause for the pool. The aim of 15 minutes is missed.
 
 | Not taken | Why |
 | --- | --- |
