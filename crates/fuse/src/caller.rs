@@ -17,7 +17,7 @@ use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::id_maps::{self, IdMaps, Mappable};
 use tarn_linux::own_calls::OwnCalls;
-use tarn_linux::request::Request;
+use tarn_linux::request::RawRequest;
 use tarn_linux::threads::{Thread, field};
 
 use crate::membership;
@@ -53,7 +53,7 @@ pub(crate) enum Origin {
 
 impl Caller {
     pub(crate) fn of(
-        request: &Request<'_>,
+        request: &RawRequest<'_>,
         own_calls: &OwnCalls,
         replay: &Replay,
         mappable: Option<Mappable>,

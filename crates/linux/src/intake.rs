@@ -12,7 +12,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::{sleep, timeout};
 
-use crate::request::Request;
+use crate::request::RawRequest;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A busy mount may never be seen with nothing to read, but by then it has read what came before.
@@ -27,7 +27,7 @@ impl Intake {
     pub(crate) fn read(&self, device: &File, buffer: &mut Vec<u8>) -> rustix::io::Result<usize> {
         self.0.fetch_add(1, Ordering::SeqCst);
         let outcome = rustix::io::read(device, spare_capacity(buffer));
-        let kind = Request::parse(buffer).and_then(|request| request.kind().ok());
+        let kind = RawRequest::parse(buffer).and_then(|request| request.opcode());
         if matches!(kind, Some(FUSE_RELEASE | FUSE_IOCTL)) {
             end_if_killed();
         }

@@ -32,7 +32,7 @@ use tokio::sync::Notify;
 use self::followers::Followers;
 use self::post::Post;
 use crate::channel::{Answer, Channel};
-use crate::request::{REQUEST_BYTES_MAX, Request};
+use crate::request::{REQUEST_BYTES_MAX, RawRequest};
 
 /// Beyond this many they only wait for each other, in the kernel's one queue and at the mount's locks.
 const READERS_MAX: usize = 4;
@@ -50,7 +50,7 @@ pub trait Server: Send + Sync + 'static {
     fn channel(&self) -> &Channel<Self::Reply>;
 
     /// Must not block. It returns nothing if `request` will be answered late, or needs no answer.
-    fn serve(self: &Arc<Self>, request: Request<'_>) -> Option<Answer<Self::Reply>>;
+    fn serve(self: &Arc<Self>, request: RawRequest<'_>) -> Option<Answer<Self::Reply>>;
 }
 
 /// The threads that take requests to a [`Server`].
@@ -215,7 +215,7 @@ impl<S: Server> Readers<S> {
     /// Passes `request` to the follower on its caller's processor, or else answers it. The calling thread is
     /// the follower `here`, or a reader.
     fn route(self: &Arc<Self>, request: &[u8], here: Option<&Post>, before_reply: impl FnOnce()) {
-        let Some(parsed) = Request::parse(request) else { return };
+        let Some(parsed) = RawRequest::parse(request) else { return };
         let is_elsewhere = |post: &&Post| here.is_none_or(|here| !std::ptr::eq(here, *post));
         match self.followers.post_for(&parsed).filter(is_elsewhere) {
             None => self.answer(request, before_reply),
@@ -230,7 +230,7 @@ impl<S: Server> Readers<S> {
 
     /// A follower loses its processor as it replies, and `before_reply` lets it say that it has finished.
     fn answer(self: &Arc<Self>, request: &[u8], before_reply: impl FnOnce()) {
-        let answer = Request::parse(request).and_then(|request| self.server.serve(request));
+        let answer = RawRequest::parse(request).and_then(|request| self.server.serve(request));
         before_reply();
         answer.into_iter().for_each(|answer| self.server.channel().send(answer));
     }

@@ -5,27 +5,27 @@ use tarn_fs::Expense;
 
 use super::heading::Heading;
 use super::meter::Operation;
+use super::table::Effect;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 
 /// The daemon's own calls and the kernel's write-backs never wait, since leases may depend on them.
 pub(super) fn pause_for_cap(
     KernelCache { filesystem, files, .. }: &KernelCache,
-    operation: Operation,
     heading: Heading,
     caller: Caller,
 ) -> Option<impl Future<Output = ()>> {
     use Operation::*;
-    let expense = match operation {
-        _ if caller.is_own() || !heading.is_part_of_call => return None,
+    let expense = match heading.operation {
+        _ if caller.is_own() || !heading.effect.is_part_of_call() => return None,
         Close | Fsync => Expense::Save,
         Open | List | Read | Write | Create | Remove | Rename | SetAttr => Expense::Work,
-        Xattr if heading.is_change => Expense::Work,
+        Xattr if heading.effect.is_change() => Expense::Work,
         Lookup | Stat | Xattr | Lock | Release => return None,
     };
-    let file = Ino(heading.copied_to.unwrap_or(heading.node).0);
+    let file = Ino(heading.subject().0);
     let pause = filesystem.quotas.pause_for_cap(expense, file)?;
-    let is_only_read =
-        heading.handle.is_some_and(|it| files.get(it).is_ok_and(|it| !it.access.writes));
+    let closed = heading.handle.filter(|_| heading.effect == Effect::Closes);
+    let is_only_read = closed.is_some_and(|it| files.get(it).is_ok_and(|it| !it.access.writes));
     (!is_only_read).then_some(pause)
 }

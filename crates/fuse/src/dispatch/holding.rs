@@ -8,17 +8,17 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use fuse_abi::linux::fuse_opcode::{FUSE_LOOKUP, FUSE_SETATTR};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::Unsaved;
-use tarn_linux::request::Request;
+use tarn_linux::request::RawRequest;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Dispatcher;
-use super::heading::direct_read;
-use super::predecessor::is_unrepeatable;
+use super::heading::Heading;
+use super::request::{Op, Request};
+use super::table::{Effect, Gives};
 use crate::files::between_calls;
 use crate::kernel_cache::KernelCache;
 use crate::timing::{
@@ -67,32 +67,32 @@ impl Holding {
 
 impl Dispatcher {
     /// Whether `request` counts as a change, since an heir could not simply carry it out again.
-    pub(super) fn must_be_drained(&self, request: &Request<'_>) -> bool {
-        is_unrepeatable(request)
-            || request.is_write_back()
+    pub(super) fn must_be_drained(&self, request: &Request<'_>, heading: &Heading) -> bool {
+        heading.effect.is_unrepeatable()
+            || heading.effect == Effect::WritesBack
             // Its node would count a reply that the kernel never had, and so would never be forgotten.
-            || request.kind() == Ok(FUSE_LOOKUP)
-            || direct_read(request).is_some_and(|read| self.adapter.reads.must_be_drained(request.thread(), read.offset, read.size))
+            || heading.gives == Gives::Node
+            || matches!(request.op, Op::Read(read) if self.adapter.reads.must_be_drained(heading.thread, read.offset, read.size))
     }
 
     /// Returns whether it has kept `request`, which must have been counted as being under way, for later.
-    pub(super) fn holds_back(&self, request: &Request<'_>) -> bool {
+    pub(super) fn holds_back(&self, request: &Request<'_>, heading: &Heading) -> bool {
         if !self.holding.is_on.load(SeqCst) {
             return false;
         }
         let mut held = self.holding.held.lock();
-        let held = held.as_mut().filter(|held| !self.may_pass(request, held.passage));
-        held.map(|held| held.requests.push(request.to_bytes())).is_some()
+        let held = held.as_mut().filter(|held| !self.may_pass(request, heading, held.passage));
+        held.map(|held| held.requests.push(request.raw.to_bytes())).is_some()
     }
 
-    fn may_pass(&self, request: &Request<'_>, passage: Passage) -> bool {
+    fn may_pass(&self, request: &Request<'_>, heading: &Heading, passage: Passage) -> bool {
         let KernelCache { filesystem, files, .. } = &*self.adapter.cache;
-        let written = request.written_file().map(|node| Ino(node.0));
+        let written = heading.written_file().map(|node| Ino(node.0));
         let changed =
-            written.or((request.kind() == Ok(FUSE_SETATTR)).then_some(Ino(request.node().0)));
-        let is_sequel = || match direct_read(request) {
-            Some(read) => self.adapter.reads.calls.is_continued_by(request.thread(), read.offset),
-            None => {
+            written.or((heading.effect == Effect::SetsAttributes).then_some(Ino(heading.node.0)));
+        let is_sequel = || match request.op {
+            Op::Read(read) => self.adapter.reads.calls.is_continued_by(heading.thread, read.offset),
+            _ => {
                 written.and_then(|ino| files.write_calls(ino)).is_some_and(|it| it.awaits_sequel())
             }
         };
@@ -102,10 +102,10 @@ impl Dispatcher {
                 .is_some_and(|it| it.is_rewrite)
         };
         passage != Passage::Nothing
-            && (request.is_write_back()
-                || request.kind() == Ok(FUSE_LOOKUP)
+            && (matches!(heading.effect, Effect::WritesBack | Effect::FindsName)
                 || is_sequel()
-                || passage == Passage::Rewrites && (is_rewrite() || direct_read(request).is_some()))
+                || passage == Passage::Rewrites
+                    && (is_rewrite() || matches!(request.op, Op::Read(_))))
     }
 
     /// Fails, and leaves the daemon at work, unless that takes only a short pause.
@@ -199,7 +199,7 @@ impl Drop for Drained {
         dispatcher.holding.is_on.store(false, SeqCst);
         let held = dispatcher.holding.held.lock().take();
         for bytes in held.into_iter().flat_map(|held| held.requests) {
-            let request = Request::parse(&bytes).expect("it has been parsed before");
+            let request = RawRequest::parse(&bytes).expect("it has been parsed before");
             if let Some(answer) = dispatcher.dispatch(request) {
                 dispatcher.channel.answer_late(answer);
             }

@@ -4,17 +4,16 @@
 //! marks of the keys that it has read. But the kernel also tells outsiders of a member's calls by itself: through a watch, a
 //! mapping, a file's size, a FIFO, a directory's lock or `getcwd`. There the member is the one who waits.
 
-use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
 use tarn_format::Ino;
 use tarn_fs::{CallerId, Errno, Handle, Learnt, Mark, Outsiders, Party, Result};
 use tarn_linux::dentry::NodeId;
-use tarn_linux::request::Request;
 use zerocopy::FromBytes;
 
 use super::Dispatcher;
-use super::heading::Heading;
+use super::heading::{Detail, Heading};
 use super::replies::Reply;
+use super::table::{Effect, Gives};
 use crate::caller::{Caller, Origin};
 
 /// If outsiders are in this many places, any move of a directory is taken to move one.
@@ -24,8 +23,10 @@ impl Dispatcher {
     pub(super) fn party_of(&self, request: Heading, caller: Caller) -> Party {
         let batches = &self.adapter.cache.filesystem.batches;
         match caller.origin {
-            _ if !request.is_part_of_call => (request.handle.filter(|_| batches.has_run()))
-                .map_or(Party::Mount, |handle| self.outsiders().party_behind(handle)),
+            _ if !request.effect.is_part_of_call() => {
+                (request.handle.filter(|_| batches.has_run()))
+                    .map_or(Party::Mount, |handle| self.outsiders().party_behind(handle))
+            }
             Origin::Own(_) | Origin::Replay => Party::Mount,
             Origin::Unseen => Party::Outsider(None),
             Origin::Program => {
@@ -37,20 +38,19 @@ impl Dispatcher {
     }
 
     /// Fails a change by a member of a run that a loss has ended, and which has yet to be killed.
-    pub(super) fn admit_member(&self, request: &Request<'_>, caller: Caller) -> Result<()> {
+    pub(super) fn admit_member(&self, effect: Effect, caller: Caller) -> Result<()> {
         let batches = &self.adapter.cache.filesystem.batches;
-        let tag =
-            || (request.is_change() && !caller.is_own()).then(|| caller.batch_tag(batches))?;
+        let tag = || (effect.is_change() && !caller.is_own()).then(|| caller.batch_tag(batches))?;
         if batches.has_ended_for(tag) { Err(Errno(libc::EIO)) } else { Ok(()) }
     }
 
     /// What a member's request must wait for before it is carried out, since the kernel will tell an outsider of it.
     pub(super) fn mark_before(&self, request: Heading) -> Option<Mark> {
-        let ino = || self.adapter.cache.nodes.ino(request.copied_to.unwrap_or(request.node));
+        let ino = || self.adapter.cache.nodes.ino(request.subject());
         // The kernel shows a change in a mapping, in the size that `FIONREAD` goes by, and to dnotify.
-        let changes_open_inode = request.is_change && self.outsiders().have_open(ino());
+        let changes_open_inode = request.effect.is_change() && self.outsiders().have_open(ino());
         // A close waits afterwards, and so for itself too. dnotify has no event for it.
-        let is_overheard = request.kind != Ok(FUSE_FLUSH)
+        let is_overheard = request.effect != Effect::Closes
             && (self.is_overheard(request) || self.may_reach_dnotify(request));
         let is_told = changes_open_inode || is_overheard || self.moves_outsider(request);
         is_told.then(|| self.outsiders().last_close())?
@@ -75,11 +75,11 @@ impl Dispatcher {
 
     /// Whether `request` may change the path that the kernel gives for an outsider's working directory or open file.
     fn moves_outsider(&self, request: Heading) -> bool {
-        if !matches!(request.kind, Ok(FUSE_UNLINK | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2)) {
+        if !matches!(request.effect, Effect::Removes | Effect::Moves) {
             return false;
         }
         let nodes = &self.adapter.cache.nodes;
-        let moved = self.files_locked_by(Heading { second_node: None, ..request });
+        let moved = Vec::from_iter(self.inodes_named_by(request));
         if request.directories == [None; 2] {
             return moved.iter().any(|file| self.outsiders().have_open(nodes.ino(*file)));
         }
@@ -103,13 +103,13 @@ impl Dispatcher {
         };
         Box::pin(async move {
             let (cache, wait) = (&self.adapter.cache, self.outsiders().await_mark(mark));
-            let waited = match (request.read_from.filter(|_| request.fills_pages), &outcome) {
-                (Some(offset), Ok(reply)) => {
+            let waited = match (request.detail, &outcome) {
+                (Detail::FillsPages(offset), Ok(reply)) => {
                     let (ino, length) = (cache.nodes.ino(request.node), reply.as_ref().len());
                     let _holding = cache.notifier.holding(ino);
                     cache.holding_pages(ino, offset + length as u64, wait).await
                 }
-                (_, Ok(_)) if request.has_lasting_effect() => {
+                (_, Ok(_)) if request.effect.is_lasting() => {
                     self.outsiders().await_mark_through_outage(mark).await
                 }
                 _ => wait.await,
@@ -125,27 +125,27 @@ impl Dispatcher {
     async fn mark_after(&self, request: Heading, reply: Option<&Reply>) -> Option<Mark> {
         let is_member = match Party::current() {
             Party::Mount => return None,
-            _ if !request.is_part_of_call => return None,
+            _ if !request.effect.is_part_of_call() => return None,
             party => party.is_member(),
         };
         let (outsiders, thread) = (self.outsiders(), request.thread);
         let ino = || self.adapter.cache.nodes.ino(request.node);
         let mut is_joined =
             is_member && (self.fifos.is_any_shared() || outsiders.share_any_directory());
-        match request.kind {
-            Ok(FUSE_READ) if request.fills_pages && is_member && outsiders.have_open(ino()) => {
+        match request.effect {
+            Effect::Reads if request.fills_pages() && is_member && outsiders.have_open(ino()) => {
                 outsiders.show_bytes(ino());
             }
-            Ok(FUSE_FLUSH) if is_member => {
+            Effect::Closes if is_member => {
                 is_joined |= self.is_overheard(request)
                     || self.is_on_writable_handle(request)
                         && Box::pin(outsiders.may_execute_early(ino())).await;
             }
-            Ok(FUSE_OPENDIR) if !is_member => {
+            _ if request.gives == Gives::Directory && !is_member => {
                 is_joined = outsiders.share_directory(ino());
                 outsiders.show_lock(ino());
             }
-            Ok(FUSE_GETATTR) => {
+            Effect::ShowsAttributes => {
                 if !is_member && self.adapter.cache.filesystem.batches.has_run() {
                     Box::pin(self.adapter.replay.eavesdroppers.note_stat(thread, ino())).await;
                 }
@@ -159,19 +159,19 @@ impl Dispatcher {
             }
             _ => {}
         }
-        is_joined |= match request.kind {
-            Ok(FUSE_LOOKUP | FUSE_GETATTR) => false,
+        is_joined |= match request.effect {
+            Effect::FindsName | Effect::ShowsAttributes => false,
             // These can begin the sharing, while a close is pending.
-            Ok(FUSE_OPEN | FUSE_READ) if !request.is_change => {
-                self.may_share_pages(|it| it == ino())
-            }
+            Effect::OpensToRead | Effect::Reads => self.may_share_pages(|it| it == ino()),
             _ => self.may_share_pages(|it| is_member || it == ino()),
         };
         let Learnt { keys, tallies } = Learnt::current();
-        let shows_tallies = match request.kind {
+        let shows_tallies = match request.effect {
             _ if tallies.is_none() => false,
-            Ok(FUSE_GETATTR) => !Box::pin(thread.is_checking_permissions()).await,
-            kind => matches!(kind, Ok(FUSE_STATFS | FUSE_IOCTL)),
+            Effect::ShowsAttributes => !Box::pin(thread.is_checking_permissions()).await,
+            effect => {
+                matches!(effect, Effect::ShowsTallies | Effect::BeginsBatch | Effect::EndsBatch)
+            }
         };
         let last_close = is_joined.then(|| outsiders.last_close()).flatten();
         Mark::stricter(Mark::stricter(keys, tallies.filter(|_| shows_tallies)), last_close)
@@ -191,16 +191,16 @@ impl Dispatcher {
     /// `is_watched` is also told whether the event would be that of a mere read.
     fn raises_event(&self, request: Heading, is_watched: impl Fn(NodeId, bool) -> bool) -> bool {
         let cache = &self.adapter.cache;
-        let only_reads = match request.kind {
-            _ if request.is_change => false,
-            Ok(FUSE_FLUSH) if self.is_on_writable_handle(request) => false,
-            Ok(FUSE_OPEN | FUSE_READ | FUSE_FLUSH | FUSE_OPENDIR | FUSE_READDIR) => true,
+        let only_reads = match request.effect {
+            _ if request.effect.is_change() => false,
+            Effect::Closes if self.is_on_writable_handle(request) => false,
+            Effect::OpensToRead | Effect::Reads | Effect::Closes | Effect::Lists => true,
             _ => return false,
         };
         let is_watched = |node| is_watched(node, only_reads);
-        let subject = request.copied_to.unwrap_or(request.node);
-        self.files_locked_by(request).into_iter().chain([request.node]).any(is_watched)
-            || !request.changes_names()
+        let subject = request.subject();
+        self.files_locked_by(request).chain([request.node]).any(is_watched)
+            || !request.effect.changes_names()
                 && subject != NodeId::ROOT
                 && cache.nodes.sole_directory_of(subject).is_none_or(is_watched)
     }
@@ -213,19 +213,17 @@ impl Dispatcher {
     /// Ends the handle and the reference that `reply` would have given the kernel.
     async fn take_back(&self, request: Heading, reply: &Reply) {
         let number_at = |offset| Some(u64::read_from_prefix(reply.as_ref().get(offset..)?).ok()?.0);
-        let (node, handle) = match request.kind {
-            Ok(FUSE_LOOKUP | FUSE_MKNOD | FUSE_MKDIR | FUSE_SYMLINK | FUSE_LINK) => {
-                (number_at(0), None)
-            }
-            Ok(FUSE_CREATE) => (number_at(0), number_at(size_of::<fuse_entry_out>())),
-            Ok(FUSE_OPEN | FUSE_OPENDIR) => (None, number_at(0)),
-            Ok(FUSE_SETATTR) if request.truncates_without_handle => {
+        let (node, handle) = match request.gives {
+            Gives::Node => (number_at(0), None),
+            Gives::NodeAndFile => (number_at(0), number_at(size_of::<fuse_entry_out>())),
+            Gives::File | Gives::Directory => (None, number_at(0)),
+            Gives::Nothing if request.detail == Detail::TruncatesWithoutHandle => {
                 return self.adapter.cache.fail_opening(Ino(request.node.0), request.thread);
             }
-            _ => return,
+            Gives::Nothing => return,
         };
         match handle.map(Handle) {
-            Some(handle) if request.kind == Ok(FUSE_OPENDIR) => {
+            Some(handle) if request.gives == Gives::Directory => {
                 self.adapter.listings.release_directory(handle).await;
             }
             Some(handle) => self.adapter.release(handle).await,

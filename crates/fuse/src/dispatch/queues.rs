@@ -17,14 +17,14 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use fuse_abi::linux::fuse_opcode::*;
 use parking_lot::Mutex;
 use tarn_fs::{Began, Timing};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
 use tokio::time::sleep;
 
-use super::heading::Heading;
+use super::heading::{Detail, Heading};
+use super::table::{Effect, KernelLocks};
 use crate::timing::{GIVING_WAY_INTERVAL, GIVING_WAY_MAX, HEAD_START, SECOND_TRY_MAX, SUCCESSION};
 
 const SLOTS: usize = 4096;
@@ -67,7 +67,7 @@ impl Queues {
         }
         failures.fresh.push_back((now, request));
         failures.first_tries.retain(|(at, _)| now - *at < SECOND_TRY_MAX);
-        if request.fills_pages && had_full_time {
+        if request.fills_pages() && had_full_time {
             failures.first_tries.push((now, request));
         }
         failures.last_of.retain(|_, at| now - *at < Timing::OPERATION_DEADLINE);
@@ -108,7 +108,7 @@ impl Queues {
             arrival.moment().0 < failures.first_arrival + 2 * Timing::OPERATION_DEADLINE;
         if has_been_quiet
             && is_first_round
-            && request.kind == Ok(FUSE_GETATTR)
+            && request.effect == Effect::ShowsAttributes
             && is_directory(request.node)
         {
             return arrival;
@@ -116,13 +116,13 @@ impl Queues {
         let since_failure = failures.last_of.get(&request.thread).map(Instant::elapsed);
         drop(failures);
         // A close may be part of an `exec`, during which a look at its thread would wait for us.
-        let age = || (request.kind != Ok(FUSE_FLUSH)).then(|| request.thread.age())?;
+        let age = || (request.effect != Effect::Closes).then(|| request.thread.age())?;
         since_failure.or_else(age).map_or(Began::LONG_AGO, |age| arrival.queued_for(age))
     }
 
     /// The threads whose time has run out over the page that `request` has locked, just after a failure to read it.
     pub(super) fn overdue_for_page_of(&self, request: Heading) -> Vec<Thread> {
-        if !request.fills_pages || !self.has_failures.load(Ordering::Relaxed) {
+        if !request.fills_pages() || !self.has_failures.load(Ordering::Relaxed) {
             return Vec::new();
         }
         let failures = self.failures.lock();
@@ -136,11 +136,11 @@ impl Queues {
     /// The threads that may have just been woken for a directory's lock, if `request` begins the next call of the
     /// thread whose time ran out under that lock.
     pub(super) fn waiters_ahead_of(&self, request: Heading) -> Vec<Thread> {
-        if !self.has_failures.load(Ordering::Relaxed) || request.kind != Ok(FUSE_GETATTR) {
+        if !self.has_failures.load(Ordering::Relaxed) || request.effect != Effect::ShowsAttributes {
             return Vec::new();
         }
         let failures = self.failures.lock();
-        let may_have_held = |it: Heading| it.changes_names() || is_on_path(it);
+        let may_have_held = |it: Heading| it.effect.changes_names() || is_on_path(it);
         if !failures.fresh.iter().any(|(_, it)| it.thread == request.thread && may_have_held(*it)) {
             return Vec::new();
         }
@@ -179,24 +179,28 @@ pub(super) async fn hurry_for(overdue: Vec<Thread>, reader: Thread) {
 
 /// Whether it is the kernel's second try within one call, and not its program's next call.
 fn repeats(request: Heading, failed: Heading) -> bool {
-    let subject = |it: Heading| (it.thread, it.node, it.kind, it.looked_up);
-    subject(request) == subject(failed) && (request.fills_pages || request.looked_up.is_some())
+    (request.thread, request.node, request.effect) == (failed.thread, failed.node, failed.effect)
+        && match request.detail {
+            Detail::FillsPages(_) => true,
+            Detail::LooksUp(_) => request.detail == failed.detail,
+            _ => false,
+        }
 }
 
 /// Whether both read into the kernel's pages, beginning with the same one.
 fn fill_same_page(a: Heading, b: Heading) -> bool {
-    a.fills_pages && b.fills_pages && (a.node, a.read_from) == (b.node, b.read_from)
+    a.fills_pages() && (a.node, a.detail) == (b.node, b.detail)
 }
 
 /// Whether it is the request with which a call goes on, since the kernel has ignored the failure of the last.
 fn goes_on(request: Heading, failed: Heading) -> bool {
-    (request.thread, request.copied_to.unwrap_or(request.node)) == (failed.thread, failed.node)
-        && match request.kind {
+    (request.thread, request.subject()) == (failed.thread, failed.node)
+        && match request.effect {
             // A create outlives its check of permissions. A new call would have had to pass such a check first.
-            Ok(FUSE_LOOKUP) => failed.kind == Ok(FUSE_GETATTR),
+            Effect::FindsName => failed.effect == Effect::ShowsAttributes,
             // A file whose capabilities cannot be read is taken to have none to remove.
-            Ok(FUSE_SETATTR | FUSE_WRITE | FUSE_FALLOCATE | FUSE_COPY_FILE_RANGE) => {
-                failed.seeks_capabilities
+            Effect::SetsAttributes | Effect::Writes | Effect::Copies => {
+                failed.detail == Detail::SeeksCapabilities
             }
             _ => false,
         }
@@ -209,11 +213,10 @@ fn may_have_awaited(request: Heading, failed: Heading) -> bool {
 
 /// Whether it may be the first that a call sends after waiting for a directory's lock.
 fn follows_directory_lock(request: Heading) -> bool {
-    is_on_path(request)
-        || matches!(request.kind, Ok(FUSE_READDIR | FUSE_READDIRPLUS | FUSE_FSYNCDIR))
+    is_on_path(request) || request.locks == KernelLocks::Listing
 }
 
 /// Whether a call that holds directories' locks may send it. It does not say which those are.
 fn is_on_path(request: Heading) -> bool {
-    matches!(request.kind, Ok(FUSE_LOOKUP | FUSE_GETATTR | FUSE_RENAME | FUSE_RENAME2))
+    matches!(request.locks, KernelLocks::OnPath | KernelLocks::Rename(_))
 }

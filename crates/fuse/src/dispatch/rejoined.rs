@@ -5,14 +5,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use fuse_abi::linux::fuse_opcode::*;
 use futures::future::join_all;
 use tarn_format::Ino;
-use tarn_linux::request::Request;
+use tarn_linux::request::RawRequest;
 use tokio::time::timeout;
 
 use super::Dispatcher;
-use super::heading::Addressee;
+use super::heading::Heading;
+use super::request::Request;
+use super::table::Effect;
 use crate::caller::Caller;
 use crate::timing::LOST_LOCKS_PATIENCE;
 
@@ -21,6 +22,7 @@ impl Dispatcher {
     pub(super) fn start_after_lapse(
         self: &Arc<Self>,
         request: &Request<'_>,
+        heading: Heading,
         caller: Caller,
     ) -> bool {
         let filesystem = &self.adapter.cache.filesystem;
@@ -29,17 +31,16 @@ impl Dispatcher {
             return false;
         }
         let files =
-            Vec::from_iter(files_used_by(request).filter(|ino| rejoining.has_lapsed_handle(*ino)));
+            Vec::from_iter(files_used_by(heading).filter(|ino| rejoining.has_lapsed_handle(*ino)));
         // The open of a newer descriptor has been vetted, and its writes need not be.
-        let is_vetted = request.begins_change()
-            || request.written_file().is_some_and(|node| rejoining.was_open_at_lapse(Ino(node.0)));
+        let is_vetted = heading.effect.begins_change()
+            || heading.written_file().is_some_and(|node| rejoining.was_open_at_lapse(Ino(node.0)));
         let lost = if is_vetted { filesystem.locks.lost() } else { BTreeSet::new() };
         if lost.is_empty() && files.is_empty() {
             return false;
         }
-        let awaits_rejoin = request.written_file().is_some() || request.kind() == Ok(FUSE_FSYNC);
-        let (addressee, bytes) = (Addressee::of(request), request.to_bytes());
-        let this = self.clone();
+        let awaits_rejoin = heading.effect.writes_file() || heading.effect == Effect::Syncs;
+        let (this, bytes) = (self.clone(), request.raw.to_bytes());
         tokio::spawn(async move {
             let rejoining = &this.adapter.cache.filesystem.rejoining;
             let lost = this.still_lost(lost).await;
@@ -54,9 +55,12 @@ impl Dispatcher {
                 // If the file has lost anything, the request fails as it would have.
                 let _ = rejoining.resume(ino).await;
             }
-            let request = Request::parse(&bytes).expect("it has been parsed before");
-            if let Some(outcome) = vetted.and_then(|()| this.start(request, caller)).transpose() {
-                this.answer_late(addressee, outcome);
+            let request =
+                Request::decode(RawRequest::parse(&bytes).expect("it has been parsed before"));
+            if let Some(outcome) =
+                vetted.and_then(|()| this.start(&request, heading, caller)).transpose()
+            {
+                this.answer_late(&heading, outcome);
             }
         });
         true
@@ -76,15 +80,11 @@ impl Dispatcher {
     }
 }
 
-/// Whether it reads the bytes of the file that it is addressed to.
-pub(super) fn reads_file(request: &Request<'_>) -> bool {
-    matches!(request.kind(), Ok(FUSE_READ | FUSE_LSEEK | FUSE_COPY_FILE_RANGE))
-}
-
 /// The files whose handles from before a lapse could fail `request`.
-fn files_used_by(request: &Request<'_>) -> impl Iterator<Item = Ino> {
-    let names_file = reads_file(request)
-        || matches!(request.kind(), Ok(FUSE_OPEN | FUSE_SETATTR | FUSE_FLUSH | FUSE_FSYNC));
-    let nodes = request.written_file().into_iter().chain(names_file.then_some(request.node()));
+fn files_used_by(request: Heading) -> impl Iterator<Item = Ino> {
+    use Effect::*;
+    let names_file = request.effect.reads_file()
+        || matches!(request.effect, OpensToRead | OpensToChange | SetsAttributes | Closes | Syncs);
+    let nodes = request.written_file().into_iter().chain(names_file.then_some(request.node));
     nodes.map(|node| Ino(node.0))
 }

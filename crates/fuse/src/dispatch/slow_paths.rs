@@ -6,12 +6,12 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use fuse_abi::linux::fuse_opcode::*;
 use parking_lot::Mutex;
 use tarn_fs::Began;
 use tarn_linux::threads::{SystemCall, Thread};
 
 use super::heading::Heading;
+use super::table::{Effect, KernelLocks};
 use crate::timing::{SLOW_PATH, SUCCESSION};
 
 #[derive(Default)]
@@ -33,7 +33,7 @@ impl SlowPaths {
     pub(super) async fn note_answer(&self, request: Heading, began: Began, age: Duration) {
         if age >= SLOW_PATH
             && matches!(began, Began::At(_))
-            && matches!(request.kind, Ok(FUSE_LOOKUP | FUSE_GETATTR))
+            && request.locks == KernelLocks::OnPath
             && let Some(call) = request.thread.waiting_call().await.filter(SystemCall::is_known)
         {
             let (thread, answered_at) = (request.thread, Instant::now());
@@ -51,8 +51,8 @@ impl SlowPaths {
         calls.retain(|it| it.answered_at.elapsed() <= SUCCESSION);
         self.has_calls.store(!calls.is_empty(), Ordering::Relaxed);
         let may_wait = matches!(
-            request.kind,
-            Ok(FUSE_RENAME | FUSE_RENAME2 | FUSE_LINK | FUSE_SETATTR | FUSE_SETXATTR)
+            request.effect,
+            Effect::Moves | Effect::Links | Effect::SetsAttributes | Effect::SetsXattr
         );
         let position = calls.iter().position(|it| may_wait && it.thread == request.thread)?;
         Some(calls.remove(position))

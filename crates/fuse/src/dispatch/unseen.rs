@@ -8,15 +8,15 @@
 use std::sync::Once;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use fuse_abi::linux::fuse_opcode::*;
-use fuse_abi::linux::{fuse_ioctl_in, fuse_lk_in, fuse_write_in};
+use fuse_abi::linux::fuse_write_in;
 use tarn_fs::{Errno, Result};
-use tarn_linux::request::Request;
 use tarn_linux::threads::Thread;
 
 use super::Dispatcher;
+use super::heading::Heading;
+use super::request::{Op, Request};
+use super::table::Effect;
 use crate::caller::{Caller, Origin};
-use crate::ioctls::{BEGIN_BATCH, BEGIN_RUN};
 use crate::kernel_cache::KernelCache;
 
 /// Decides who may change or lock.
@@ -34,16 +34,16 @@ impl Admission {
         Self { refuses_hidden, last_seen: 0.into(), unseen: Once::new(), hidden: Once::new() }
     }
 
-    fn refuses(&self, request: &Request<'_>, caller: Caller) -> bool {
+    fn refuses(&self, effect: Effect, caller: Caller) -> bool {
         match caller.origin {
-            Origin::Unseen if changes_or_locks(request) => self.unseen.call_once(|| {
+            Origin::Unseen if changes_or_locks(effect) => self.unseen.call_once(|| {
                 tracing::warn!(
                     "programs outside the daemon's pid namespace may only read, and get EPERM for any \
                      change or lock: run the daemon with hostPID or --pid=host, or in a process \
                      namespace that they share"
                 );
             }),
-            Origin::Program if self.refuses_hidden && changes_or_locks(request) && self.is_hidden(request, caller.thread) => {
+            Origin::Program if self.refuses_hidden && changes_or_locks(effect) && self.is_hidden(effect, caller.thread) => {
                 self.hidden.call_once(|| {
                     tracing::warn!(
                         "programs that a security module keeps the daemon from tracing may only read, and \
@@ -56,8 +56,8 @@ impl Admission {
         true
     }
 
-    fn is_hidden(&self, request: &Request<'_>, thread: Thread) -> bool {
-        if request.written_file().is_some() && self.last_seen.load(Ordering::Relaxed) == thread.0 {
+    fn is_hidden(&self, effect: Effect, thread: Thread) -> bool {
+        if effect.writes_file() && self.last_seen.load(Ordering::Relaxed) == thread.0 {
             return false;
         }
         let is_hidden = thread.is_hidden();
@@ -68,14 +68,19 @@ impl Admission {
 
 impl Dispatcher {
     /// Fails if an unseen or hidden caller asks for a change or a lock.
-    pub(super) fn admit(&self, request: &Request<'_>, caller: Caller) -> Result<()> {
-        if !self.admission.refuses(request, caller) {
+    pub(super) fn admit(
+        &self,
+        request: &Request<'_>,
+        heading: &Heading,
+        caller: Caller,
+    ) -> Result<()> {
+        if !self.admission.refuses(heading.effect, caller) {
             return Ok(());
         }
-        let (KernelCache { nodes, notifier, .. }, node) = (&*self.adapter.cache, request.node());
+        let (KernelCache { nodes, notifier, .. }, node) = (&*self.adapter.cache, heading.node);
         // A write through the kernel's pages has changed them already, and a mapping would go on showing
         // that. Its caller may have one locked, so the reply does not wait.
-        if let Some(fuse_write_in { offset, size, flags, .. }) = request.peek(FUSE_WRITE)
+        if let Op::Write(fuse_write_in { offset, size, flags, .. }, _) = request.op
             && flags as i32 & libc::O_DSYNC != 0
             && nodes.may_be_mapped(nodes.ino(node))
         {
@@ -88,14 +93,6 @@ impl Dispatcher {
 
 /// A write-back, FLUSH, FSYNC, RELEASE or unlock only finishes what was admitted before. The kernel sends
 /// some of those with the id 0 whoever began them.
-fn changes_or_locks(request: &Request<'_>) -> bool {
-    match request.kind() {
-        Ok(kind @ (FUSE_SETLK | FUSE_SETLKW)) => {
-            request.peek::<fuse_lk_in>(kind).is_some_and(|it| it.lk.type_ != libc::F_UNLCK as u32)
-        }
-        Ok(FUSE_IOCTL) => request
-            .peek::<fuse_ioctl_in>(FUSE_IOCTL)
-            .is_some_and(|it| matches!(it.cmd, BEGIN_BATCH | BEGIN_RUN)),
-        _ => request.is_change(),
-    }
+fn changes_or_locks(effect: Effect) -> bool {
+    effect.is_change() || matches!(effect, Effect::Locks | Effect::BeginsBatch)
 }

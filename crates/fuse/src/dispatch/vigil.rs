@@ -8,8 +8,7 @@ use std::fs::File;
 use std::io;
 use std::time::Duration;
 
-use fuse_abi::linux::fuse_opcode::*;
-use fuse_abi::linux::{fuse_interrupt_in, fuse_lk_in, fuse_write_in};
+use fuse_abi::linux::fuse_write_in;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use rustix::buffer::spare_capacity;
@@ -18,13 +17,15 @@ use tarn_fs::{Began, Errno, Timing};
 use tarn_host::{HostRef, Moment};
 use tarn_linux::channel::{Answer, Channel};
 use tarn_linux::dentry::NodeId;
-use tarn_linux::request::{REQUEST_BYTES_MAX, Request};
+use tarn_linux::request::{REQUEST_BYTES_MAX, RawRequest};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use super::heading::{Addressee, Heading};
+use super::heading::Heading;
 use super::queues::Queues;
+use super::request::{Op, Request};
+use super::table::Effect;
 use crate::programs::Sqlite;
 use crate::timing::{VIGIL_DELAY, VIGIL_INTERVAL};
 use crate::write_calls::SavedCall;
@@ -109,25 +110,27 @@ impl Watch {
         buffer.reserve(REQUEST_BYTES_MAX);
         // The first daemon has made the descriptor one that does not block.
         while rustix::io::read(self.channel.device(), spare_capacity(buffer)).is_ok() {
-            Request::parse(buffer).inspect(|request| self.receive(request, arrival));
+            RawRequest::parse(buffer)
+                .map(Request::decode)
+                .inspect(|request| self.receive(request, arrival));
             buffer.clear();
         }
     }
 
     fn receive(&mut self, request: &Request<'_>, arrival: Moment) {
-        let (id, heading) = (Id::from(request.first_id()), Heading::of(request));
-        if let Some(fuse_interrupt_in { unique }) = request.peek(FUSE_INTERRUPT) {
+        let (id, heading) = (Id::from(request.raw.first_id()), Heading::of(request));
+        if let Op::Interrupt { id } = request.op {
             // The kernel repeats this too, whenever it sends that request again.
-            self.held
-                .values_mut()
-                .for_each(|it| it.is_interrupted |= it.heading.addressee.id == unique);
+            self.held.values_mut().for_each(|it| it.is_interrupted |= it.heading.id == id);
             return;
         }
-        if matches!(heading.kind, Ok(FUSE_FORGET | FUSE_BATCH_FORGET)) {
-            return self.record(id, Arrival::Forget(request.to_bytes().into()));
+        if heading.effect == Effect::Forgets {
+            return self.record(id, Arrival::Forget(request.raw.to_bytes().into()));
         }
         // To fail a write-back would lose its stores. After a release or a close, nothing else might free its locks.
-        if !heading.is_part_of_call || request.is_close() && self.locked.contains(&heading.node.0) {
+        if !heading.effect.is_part_of_call()
+            || heading.effect == Effect::Closes && self.locked.contains(&heading.node.0)
+        {
             return;
         }
         let since = match self.arrivals.get(&id) {
@@ -136,23 +139,21 @@ impl Watch {
                 let is_directory = |node| node == NodeId::ROOT;
                 let since =
                     self.queues.start_of(heading, Began::At(arrival), is_directory).moment();
-                let is_untouched = !request.is_resent();
+                let is_untouched = !request.raw.is_resent();
                 self.record(id, Arrival::Waiting { since: since.0, is_untouched });
                 since
             }
         };
-        let lock = request.peek::<fuse_lk_in>(FUSE_SETLK).or_else(|| request.peek(FUSE_SETLKW));
-        let is_unlock = lock.is_some_and(|it| it.lk.type_ == libc::F_UNLCK as u32);
-        let has_deadline = !is_unlock && !heading.fills_pages && !self.is_saved(request);
+        let has_deadline =
+            heading.effect != Effect::Unlocks && !heading.fills_pages() && !self.is_saved(request);
         self.held.insert(id, Held { heading, since, has_deadline, is_interrupted: false });
     }
 
     /// Whether `request` is a piece of a `write` that is stored. To fail it would have its program write it again.
     fn is_saved(&self, request: &Request<'_>) -> bool {
-        request.peek(FUSE_WRITE).is_some_and(|fuse_write_in { fh, offset, .. }| {
-            let call = self.estate.peek::<SavedCall>(Section::SavedCall, Id(request.node().0, fh));
-            call.is_some_and(|call| call.includes(request.thread(), offset))
-        })
+        let Op::Write(fuse_write_in { fh, offset, .. }, _) = request.op else { return false };
+        let call = self.estate.peek::<SavedCall>(Section::SavedCall, Id(request.raw.node().0, fh));
+        call.is_some_and(|call| call.includes(request.raw.thread(), offset))
     }
 
     fn fail_overdue(&mut self) {
@@ -166,12 +167,15 @@ impl Watch {
             if is_overdue(&held) {
                 self.queues.note_failure(held.heading, Began::At(held.since), false);
             }
-            let Addressee { id: unique, read_through } = held.heading.addressee;
-            let Errno(errno) = match read_through {
+            let Errno(errno) = match held.heading.read_through() {
                 Some(handle) => Sqlite::unserved_read_error(&self.estate, handle),
                 None => Errno(libc::EIO),
             };
-            self.channel.send(Answer { id: unique, outcome: Err(errno), ends_change: false });
+            self.channel.send(Answer {
+                id: held.heading.id,
+                outcome: Err(errno),
+                ends_change: false,
+            });
             match self.arrivals.remove(&id) {
                 Some(Arrival::Waiting { is_untouched: true, .. }) => {
                     self.estate.remove(Section::Arrival, id);

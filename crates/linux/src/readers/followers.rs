@@ -25,7 +25,7 @@ use super::post::{Post, state};
 use super::scheduling::{enter_idle_class_on, may_leave_idle_class, usable_processors};
 use super::whereabouts::Whereabouts;
 use super::{Ended, Readers, Server};
-use crate::request::Request;
+use crate::request::RawRequest;
 
 pub(super) struct Followers {
     /// Empty if this daemon may have no followers.
@@ -48,7 +48,7 @@ impl Followers {
     }
 
     /// Notes `request`, and gives the post on its caller's processor if that caller is worth following.
-    pub(super) fn post_for(&self, request: &Request<'_>) -> Option<&Post> {
+    pub(super) fn post_for(&self, request: &RawRequest<'_>) -> Option<&Post> {
         if self.posts.is_empty() || self.escort.is_resting() {
             return None;
         }
