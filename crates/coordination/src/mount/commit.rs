@@ -163,7 +163,7 @@ impl Mount {
         })
     }
 
-    /// Waits until every name of a directory or a symbolic link that this mount has made or seen is durable. A file
+    /// Waits until every move of a directory and every name of a symbolic link that this mount has made or seen is durable. A file
     /// does not know which are on its path, and is not saved while it could come back under another.
     async fn settle_paths(&self) -> Result<(), Unavailable> {
         self.pass(|state| {

@@ -139,7 +139,7 @@ impl Shared {
     /// Whether a program may yet sync a file that it has reached through a change which this mount carries. Working
     /// directories are not known, so any change of paths counts.
     pub(super) fn may_rely_on_carried(&self, state: &State) -> bool {
-        state.writer.as_ref().is_some_and(|writer| writer.outbox.last_change_of_paths().is_some())
+        state.writer.as_ref().is_some_and(|writer| writer.outbox.has_waypoint())
             || !self.in_use.open_among(state.unsaved_inodes()).is_empty()
     }
 

@@ -158,7 +158,7 @@ impl Outbox {
             }
         }
         self.withheld.add(record.changes.keys(), party, (self.marked, durable));
-        self.open_changes_paths |= record.changes.iter().any(|it| waypoint(it).is_some());
+        self.open_changes_paths |= changes_paths(record.changes.iter());
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
         self.open.commits.extend(record.commits);
@@ -193,10 +193,11 @@ impl Outbox {
             freed_bytes,
         });
         self.open_id.sequence += 1;
-        (self.open_bytes, self.open_changes_paths) = (0, false);
+        self.open_bytes = 0;
+        let changes_paths = std::mem::take(&mut self.open_changes_paths);
         let loose = LooseBatch { batch: batch.clone(), frames, is_marked };
         let pending = self.push(now, loose, self.open_after);
-        (pending.due_at, pending.commits) = (due_at, commits);
+        (pending.due_at, pending.commits, pending.changes_paths) = (due_at, commits, changes_paths);
         self.last_own_ticket = self.tickets_issued;
         Some(batch)
     }
@@ -261,11 +262,7 @@ impl Outbox {
         self.tickets.insert(loose.batch.id, self.tickets_issued);
         self.closed.push_back(Pending {
             ticket: self.tickets_issued,
-            changes_paths: loose
-                .batch
-                .changes
-                .iter()
-                .any(|(key, it)| waypoint((key, it)).is_some()),
+            changes_paths: changes_paths(loose.batch.changes.iter().map(|(key, it)| (key, it))),
             loose,
             bytes,
             since: now,
@@ -347,7 +344,7 @@ impl Outbox {
         batch == self.open_id || self.tickets.contains_key(&batch)
     }
 
-    /// Whether the open batch gives a directory or a symbolic link a name, and so may change the paths of many files.
+    /// Whether the open batch [may change the paths](changes_paths) of files that it does not touch.
     pub(super) fn is_changing_paths(&self) -> bool {
         self.open_changes_paths
     }
@@ -355,6 +352,12 @@ impl Outbox {
     /// The ticket of the last closed batch that does.
     pub(super) fn last_change_of_paths(&self) -> Option<u64> {
         self.closed.iter().rfind(|pending| pending.changes_paths).map(|pending| pending.ticket)
+    }
+
+    /// Whether any closed batch gives a name to a directory, even a new one, or to a symbolic link.
+    pub(super) fn has_waypoint(&self) -> bool {
+        let mut changes = self.closed.iter().flat_map(|pending| &pending.loose.batch.changes);
+        changes.any(|(key, value)| waypoint((key, value)).is_some())
     }
 
     /// Whether any of this writer's own changes is not yet durable.
@@ -483,6 +486,16 @@ impl Outbox {
 
 fn is_besides_locks(key: &Key) -> bool {
     key.part() != Some(Part::Locks)
+}
+
+/// Whether `changes` may move a directory, or give a symbolic link a name.
+///
+/// A move changes two names, so a directory's name that changes alone is a `mkdir`. That does not count: whatever is in the
+/// new directory has come there by a later change, and batches become durable in order.
+fn changes_paths<'a>(changes: impl Iterator<Item = (&'a Key, &'a Option<Bytes>)> + Clone) -> bool {
+    let names = changes.filter(|(key, _)| matches!(key.part(), Some(Part::Entry(_))));
+    let may_move = names.clone().nth(1).is_some();
+    names.filter_map(waypoint).any(|entry| may_move || entry.kind == Kind::Symlink)
 }
 
 /// The entry that a change makes, if a path can lead on through it.

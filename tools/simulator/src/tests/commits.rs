@@ -5,11 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Handle, OpenMode, Position, Result};
+use tarn_fs::{Handle, OpenMode, Position, RenameMode, Result};
 use tarn_store::Urgency;
 use tokio::time::{sleep, timeout};
 
-use super::{assert_sound, make_file, mount};
+use super::{assert_sound, make_file, mount, root};
 use crate::client::{Client, Finish};
 use crate::history::{Answer, Call, Data, Edit, Fact};
 use crate::machine::network::{Cut, CutKind};
@@ -205,4 +205,47 @@ fn a_commit_that_has_failed_is_saved_later_only_if_it_replaces_nothing_newer() {
             assert_eq!(content(&there, ino).await, expected);
         }
     });
+}
+
+/// Syncs a file, has `meanwhile` done by its own mount or another, and returns whether its close then needs the store.
+fn does_close_after_fsync_wait(is_by_another: bool, meanwhile: &[Call]) -> bool {
+    let mut has_waited = false;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (other, closer) = (mount(world).await, mount(world).await);
+        let directory = closer.find(Call::Make(root("old"), Kind::Directory)).await.unwrap();
+        closer.call(Call::Make(root("spare"), Kind::Directory)).await.unwrap();
+        let ino = closer.find(Call::Make((directory, "log".into()), Kind::File)).await.unwrap();
+        let file = closer.open(ino, true).await.unwrap();
+        let synced = chronicle::position().0;
+        closer.sync(file, synced).await.unwrap();
+        world.bucket.outages.lock().push((None, Outage::Laneless));
+        for call in meanwhile {
+            if is_by_another { &other } else { &closer }.call(call.clone()).await.unwrap();
+        }
+        closer.call(Call::List(Ino::ROOT)).await.unwrap();
+        let mut close = std::pin::pin!(closer.settle(file, synced));
+        has_waited = timeout(Duration::from_millis(500), &mut close).await.is_err();
+        world.bucket.outages.lock().clear();
+        if has_waited {
+            close.await.unwrap();
+        }
+        workload::sync(&closer).await.unwrap();
+        // The judges count a batch as durable once the steward has heard of it.
+        sleep(Duration::from_secs(1)).await;
+    });
+    assert_sound(&outcome);
+    has_waited
+}
+
+#[test]
+fn a_close_after_an_fsync_waits_for_a_directory_that_has_moved_but_not_for_a_new_one() {
+    let make = |name| Call::Make(root(name), Kind::Directory);
+    let rename = |to, mode| Call::Rename(root("old"), root(to), mode);
+    for is_by_another in [false, true] {
+        let waits = |calls: &[Call]| does_close_after_fsync_wait(is_by_another, calls);
+        assert!(!waits(&[make("new"), make("newer")]));
+        assert!(waits(&[rename("new", RenameMode::Replace)]));
+        assert!(waits(&[rename("spare", RenameMode::Exchange)]));
+        assert!(waits(&[rename("new", RenameMode::Replace), make("old")]));
+    }
 }
