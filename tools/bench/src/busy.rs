@@ -1,6 +1,9 @@
 //! One busy workspace: many writers on a fixed schedule, each operation timed from when it was due.
 
 mod audit;
+mod calls;
+mod direct;
+mod generator;
 mod history;
 mod layout;
 mod operations;
@@ -13,12 +16,15 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
 
+pub(crate) use self::generator::Generator;
 use self::history::History;
 use self::schedule::Rates;
 use self::worker::Worker;
 use crate::crew::Meeting;
 use crate::machine::{self, Meter};
+use crate::mount_log::Log;
 use crate::parallel;
 use crate::process::cpu_seconds;
 use crate::testbed::{RawPut, Target, Testbed, Volume};
@@ -30,7 +36,7 @@ const CLOCK_DRIFT_MAX: f64 = 200e-6;
 // The switches here vary the load, and gain only the answer to another question. They are off so
 // that a plain run gives the figures in `docs/benchmarks.md`. Turn one on to measure its case. See
 // `journal/many-mounts.md`.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args, Serialize, Deserialize)]
 #[command(next_help_heading = "The load")]
 pub(crate) struct Options {
     #[arg(long, default_value_t = 25, value_parser = crate::at_least_one())]
@@ -52,6 +58,15 @@ pub(crate) struct Options {
     /// Begin each name with a hash, so that a mount's names are scattered among the others'.
     #[arg(long)]
     hashed_names: bool,
+    /// Add this many milliseconds to each round trip between mounts. It needs root, and one host.
+    #[arg(long, value_name = "MS")]
+    pub(crate) round_trip: Option<f64>,
+    /// Make the calls inside each daemon, with no kernel, so that one machine can load the steward.
+    #[arg(long)]
+    direct: bool,
+    /// Drop the operations that have not begun when the time is up, as a test of overload must.
+    #[arg(long)]
+    drop_backlog: bool,
     /// Add one file that every mount writes, in this way, and reads.
     #[arg(long)]
     hot: Option<Hot>,
@@ -75,7 +90,7 @@ pub(crate) struct Options {
     plot: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum, Serialize, Deserialize)]
 enum Hot {
     /// Open with O_APPEND, write, close.
     Append,
@@ -85,7 +100,7 @@ enum Hot {
     Replace,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 enum Event {
     /// SIGKILL.
     Kill,
@@ -117,6 +132,15 @@ impl Options {
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     ensure!(options.event.is_none() || options.mounts > 1, "an event needs two mounts or more");
     ensure!(options.event_of(0) != Some(Event::Join), "the steward cannot be the last to join");
+    let is_remote = options.direct || testbed.targets.contains(&Target::Run);
+    ensure!(
+        !is_remote || options.event != Some(Event::Kill),
+        "a kill would take a worker's history with it; use --event pause"
+    );
+    ensure!(
+        !options.direct || testbed.targets == [Target::Tarn],
+        "--direct measures the code in this program, and so takes no --target"
+    );
     let mut hosts = testbed.crew.meet_hosts("busy")?;
     for &load in &options.load {
         for &target in &testbed.targets {
@@ -151,7 +175,7 @@ fn run_once(
     hosts.wait()?;
     let (timeline, round_trip) = (Timeline::start(), round_trip.now());
     let (traffic, cpu_before) = (testbed.traffic(&volume)?, own_and_store_cpu(testbed)?);
-    let meter = Meter::start()?;
+    let (meter, log) = (Meter::start()?, Log::from_now(testbed));
     if leads {
         eprintln!("the load begins");
     }
@@ -164,7 +188,7 @@ fn run_once(
         }
         parallel::all(&workers, |worker| worker.work(timeline, load))
     })?;
-    let usage = meter.stop()?;
+    let (usage, (upsets, _)) = (meter.stop()?, log.read());
     let (seconds, traffic) = (timeline.now(), testbed.traffic_since(&volume, traffic)?);
     let cpu = own_and_store_cpu(testbed)?.into_iter().zip(cpu_before);
     for (name, (now, before)) in ["generator", "store"].iter().zip(cpu) {
@@ -183,6 +207,8 @@ fn run_once(
     let histories: Vec<History> = everything.into_iter().flat_map(|(own, _)| own).collect();
     let samples = report::survivors_samples(options, &histories);
     report::latencies(&column, options, &samples);
+    column.add("new stewards on this host", "", upsets.new_stewards as f64);
+    column.add("suspensions on this host", "", upsets.suspensions as f64);
     report::each_mount(&column, options, &histories);
     report::costs(&column, options, &histories, traffic, seconds);
     machine::report(&column, &machines);

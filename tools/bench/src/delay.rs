@@ -28,20 +28,36 @@ pub(crate) struct Options {
 /// Hands every packet that is routed to the device back to the kernel, later and in its flow's order.
 pub(crate) fn run(options: &Options) -> Result<()> {
     let delay = Duration::from_micros(options.microseconds);
-    // The usual slack of 50 µs is a large part of a short delay. The threads inherit this.
-    rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN))?;
-    let queue = |_| attach(&options.device).with_context(|| format!("no {}", options.device));
-    let queues: Vec<_> = (0..QUEUES).map(queue).collect::<Result<_>>()?;
-    parallel::all(&queues, |queue| carry(queue, delay)).map(drop)
+    parallel::all(&queues(&options.device)?, |queue| carry(queue, delay, |_| {})).map(drop)
 }
 
-fn carry(mut queue: &File, delay: Duration) -> Result<()> {
+/// Does the same in the background, with each packet's addresses exchanged. That leaves its checksums right.
+pub(crate) fn reflect(device: &str, delay: Duration) -> Result<()> {
+    let exchange = |packet: &mut [u8]| {
+        if packet[0] >> 4 == 4 {
+            packet[12..20].rotate_left(4);
+        }
+    };
+    for queue in queues(device)? {
+        std::thread::spawn(move || carry(&queue, delay, exchange).expect("the wire has failed"));
+    }
+    Ok(())
+}
+
+fn queues(device: &str) -> Result<Vec<File>> {
+    (0..QUEUES).map(|_| attach(device).with_context(|| format!("no {device}"))).collect()
+}
+
+fn carry(mut queue: &File, delay: Duration, change: impl Fn(&mut [u8])) -> Result<()> {
+    // The usual slack of 50 µs is a large part of a short delay.
+    rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN))?;
     let (mut held, mut buffer) = (VecDeque::<(Instant, Vec<u8>)>::new(), vec![0; PACKET_BYTES_MAX]);
     loop {
         let wait = held.front().map(|(due, _)| due.saturating_duration_since(Instant::now()));
         let wait = wait.map(Timespec::try_from).transpose()?;
         if poll(&mut [PollFd::new(&queue, PollFlags::IN)], wait.as_ref())? > 0 {
             let length = queue.read(&mut buffer)?;
+            change(&mut buffer[..length]);
             held.push_back((Instant::now() + delay, buffer[..length].to_vec()));
         }
         if let Some((_, packet)) = held.pop_front_if(|(due, _)| *due <= Instant::now()) {

@@ -1,5 +1,6 @@
 //! Benchmarks that know a filesystem only through its command line and POSIX calls, so that the
 //! same job runs on Tarn, on a local disk and on JuiceFS. The method is in `docs/benchmarks.md`.
+//! Only `busy --direct` calls Tarn's own code.
 
 mod bulk;
 mod busy;
@@ -84,6 +85,9 @@ enum Benchmark {
     /// All of one worker's steps, for the target `run`.
     #[command(hide = true)]
     Agent,
+    /// One worker's operations for `busy`, in a run or with no kernel.
+    #[command(hide = true)]
+    Generator(busy::Generator),
     /// A row of `tools` that runs no tool, for the targets that wrap their commands.
     #[command(hide = true)]
     Calls { row: tools::Row, root: std::path::PathBuf },
@@ -109,7 +113,11 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         Benchmark::Micro(options) => Testbed::measure(testbed, |bed| micro::run(bed, &options)),
         Benchmark::Tools(options) => Testbed::measure(testbed, |bed| tools::run(bed, &options)),
         Benchmark::Bulk(options) => Testbed::measure(testbed, |bed| bulk::run(bed, &options)),
-        Benchmark::Busy(options) => Testbed::measure(testbed, |bed| busy::run(bed, &options)),
+        Benchmark::Busy(options) => {
+            Testbed::measure(testbed.with_round_trip(options.round_trip)?, |bed| {
+                busy::run(bed, &options)
+            })
+        }
         Benchmark::Deaths(options) => {
             Testbed::measure(testbed.on_a_bridge()?, |bed| deaths::run(bed, &options))
         }
@@ -122,6 +130,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),
         Benchmark::Step(step) => step.perform(),
         Benchmark::Agent => resume::serve(),
+        Benchmark::Generator(generator) => generator.serve(),
         Benchmark::Calls { row, root } => row.make_calls(&root).map(|answer| println!("{answer}")),
         Benchmark::Echo(echo) => echo.serve(),
         Benchmark::Delay(options) => delay::run(&options),

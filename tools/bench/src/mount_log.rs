@@ -15,6 +15,8 @@ pub(crate) struct Upsets {
     /// Mounts that found their lane sealed, and registered again.
     pub(crate) evictions: usize,
     pub(crate) deposed_stewards: usize,
+    pub(crate) new_stewards: usize,
+    pub(crate) suspensions: usize,
 }
 
 pub(crate) struct Log {
@@ -37,6 +39,8 @@ impl Log {
             lapses: count("this mount has lapsed"),
             evictions: count("this mount's lane has ended"),
             deposed_stewards: count("another mount has taken over"),
+            new_stewards: count("this mount is now the steward"),
+            suspensions: count("suspending a mount"),
         };
         (upsets, text.lines().filter_map(background_reads).collect())
     }

@@ -79,6 +79,9 @@ pub(crate) struct Options {
     store: store::Options,
     #[command(flatten)]
     crew: crew::Options,
+    /// Where Tarn's mounts tell each other to connect.
+    #[arg(skip)]
+    advertise: Option<&'static str>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
@@ -239,6 +242,14 @@ impl Testbed {
         words.push(env::current_exe()?.to_string_lossy().into());
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]);
+        Ok(command)
+    }
+
+    /// This program's `subcommand`, with what it needs to join `volume` by itself.
+    pub(crate) fn join_directly(&self, subcommand: &str, volume: &Volume) -> Result<Command> {
+        let mut command = Command::new(env::current_exe()?);
+        command.envs(self.store.environment()).args([subcommand, "--url", &volume.location]);
+        command.args(self.options.advertise.map(|host| format!("--advertise={host}")));
         Ok(command)
     }
 

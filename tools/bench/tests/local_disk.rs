@@ -26,6 +26,15 @@ fn resumes_without_warm_rounds_pass_their_audits() {
 }
 
 #[test]
+fn a_hot_mount_has_more_than_its_share() {
+    let count = |share| {
+        let arguments = format!("busy --mounts=4 --seconds=1 --warm-up=0 --load=0.1 {share}");
+        sample_counts(&arguments, "every operation")[0]
+    };
+    assert!(count("--zipf --hot-mount=5") > 2 * count("--zipf"));
+}
+
+#[test]
 fn a_busy_run_passes_its_audit() {
     let arguments = "busy --mounts=4 --seconds=1 --warm-up=0 --hot=replace --event=leave";
     assert_ne!(sample_counts(arguments, "write the hot file"), [] as [u64; 0]);

@@ -37,7 +37,7 @@ pub(super) fn problems(
         }
     }
     let found = parallel::map(&Vec::from_iter(files), 256, |&(path, ref file)| {
-        let found = match read_records(&root.join(path), usize::MAX) {
+        let found = match read_records(&root.join(path)) {
             Ok((_, ids)) if path != HOT_FILE => file.check_appended(&ids, 0, skew),
             Ok((_, ids)) if options.hot == Some(Hot::Append) => file.check_appended(&ids, 1, skew),
             Ok((_, ids)) => file.check_rewritten(&ids, skew),

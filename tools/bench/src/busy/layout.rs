@@ -3,12 +3,12 @@
 //! Each worker has files and directories of its own, so no name is contended, but half of them are
 //! in directories that all workers write. It also appends records to logs, which the others read.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
+use super::calls;
 use super::history::Entry;
 use crate::seeded::Seeded;
 use crate::{files, parallel};
@@ -20,7 +20,7 @@ const USUAL_LOGS: usize = 4;
 const LOGS_PER_WORKER: usize = 64;
 /// Enough that a stalled mount still has files to rename and unlink, and the mix stays the same.
 const FIRST_FILES: usize = 200;
-const RECORD_BYTES: usize = 256;
+pub(super) const RECORD_BYTES: usize = 256;
 
 pub(super) const TOP: &str = "busy";
 pub(super) const HOT_FILE: &str = "busy/shared0/hot";
@@ -104,19 +104,18 @@ pub(super) fn record(id: u64) -> Vec<u8> {
     [&id.to_le_bytes()[..], &Seeded::new(id, "record").noise(0, RECORD_BYTES - 8)].concat()
 }
 
-/// How many records a file holds, and the ids of up to `limit` at its end, each checked as whole.
-pub(super) fn read_records(path: &Path, limit: usize) -> Result<(usize, Vec<u64>)> {
-    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
-    let size = file.metadata()?.len() as usize;
-    ensure!(size.is_multiple_of(RECORD_BYTES), "{path:?} ends in part of a record, at {size}");
-    let length = size / RECORD_BYTES;
-    let mut bytes = vec![0; length.min(limit) * RECORD_BYTES];
-    let offset = (size - bytes.len()) as u64;
-    file.read_exact_at(&mut bytes, offset).with_context(|| format!("cannot read {path:?}"))?;
+/// How many records a file holds, and their ids.
+pub(super) fn read_records(path: &Path) -> Result<(usize, Vec<u64>)> {
+    records_in(calls::tail(path, usize::MAX)?).with_context(|| format!("in {path:?}"))
+}
+
+/// How many records a file of `size` holds, and the ids of those in its last `bytes`, each checked as whole.
+pub(super) fn records_in((size, bytes): (usize, Vec<u8>)) -> Result<(usize, Vec<u64>)> {
+    ensure!(size.is_multiple_of(RECORD_BYTES), "it ends in part of a record, at {size}");
     let ids = bytes.chunks(RECORD_BYTES).map(|found| {
         let id = u64::from_le_bytes(found[..8].try_into()?);
-        ensure!(found == record(id), "{path:?} holds a damaged record");
+        ensure!(found == record(id), "it holds a damaged record");
         Ok(id)
     });
-    Ok((length, ids.collect::<Result<_>>()?))
+    Ok((size / RECORD_BYTES, ids.collect::<Result<_>>()?))
 }

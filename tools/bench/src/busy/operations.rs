@@ -1,18 +1,15 @@
 //! The operations themselves, each written into its worker's history.
 
-use std::fs::{self, File, Permissions};
-use std::io::Write as _;
-use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::sync::Arc;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 
-use super::Hot;
+use super::calls::{Calls, Writing};
 use super::history::{Entry, History, Read, Sample, Write};
-use super::layout::{self, HOT_FILE, record};
+use super::layout::{self, HOT_FILE, RECORD_BYTES, record};
 use super::schedule::{Arrival, Kind};
-use crate::files;
+use super::{Hot, Options};
 use crate::seeded::Seeded;
 use crate::timeline::Timeline;
 
@@ -21,27 +18,27 @@ const TAIL_RECORDS: usize = 16;
 /// An operation that has queued for this long is given up, so that a collapsed run ends.
 const LATENESS_MAX_SECONDS: f64 = 60.0;
 
-pub(super) struct Operator {
-    pub(super) root: PathBuf,
+pub(super) struct Operator<C> {
+    pub(super) calls: Arc<C>,
+    pub(super) options: Options,
     pub(super) worker: usize,
-    pub(super) workers: usize,
-    pub(super) hot: Option<Hot>,
-    pub(super) overlap_fsyncs: bool,
-    pub(super) hashed_names: bool,
     pub(super) timeline: Timeline,
     pub(super) history: Mutex<History>,
     pub(super) logs_in_use: Mutex<Vec<String>>,
 }
 
-impl Operator {
-    pub(super) fn perform(&self, arrival: &Arrival) {
+impl<C: Calls> Operator<C> {
+    pub(super) async fn perform(&self, arrival: &Arrival) {
         let started = self.timeline.now();
+        if self.options.drop_backlog && started > self.options.seconds {
+            return;
+        }
         let sample = |kind| {
             let sample = Sample { kind, due: arrival.due, started, ended: self.timeline.now() };
             self.history.lock().samples.push(sample);
         };
         let outcome = match started - arrival.due < LATENESS_MAX_SECONDS {
-            true => self.attempt(arrival, sample),
+            true => self.attempt(arrival, sample).await,
             false => Err(anyhow!("given up, after a minute in the queue")),
         };
         sample(*outcome.as_ref().unwrap_or(&arrival.kind));
@@ -53,7 +50,11 @@ impl Operator {
     }
 
     /// Returns the kind of the last thing that it did: with nothing to change, it makes something.
-    fn attempt(&self, arrival: &Arrival, sample: impl Fn(Kind)) -> Result<Kind> {
+    async fn attempt(
+        &self,
+        arrival: &Arrival,
+        sample: impl Fn(Kind) + Send + Sync,
+    ) -> Result<Kind> {
         let &Arrival { kind, id, .. } = arrival;
         let choices = &mut Seeded::new(id, "choices");
         let history = || self.history.lock();
@@ -62,29 +63,30 @@ impl Operator {
             Kind::Rmdir => take(&mut history().directories, choices),
             _ => None,
         };
-        let at = |entry: &Entry| self.root.join(entry.path());
         match (kind, taken) {
             (Kind::Rename, Some(file)) => {
                 let parent = layout::other_parent(&file, self.worker, choices);
                 let moved = Entry { parent, name: file.name.clone(), mode: file.mode };
-                fs::rename(at(&file), at(&moved))?;
+                self.calls.rename(&file.path(), &moved.path()).await?;
                 history().files.push(moved);
             }
             (Kind::Chmod, Some(file)) => {
                 let mode = 0o600 | choices.below(0o100) as u32;
-                fs::set_permissions(at(&file), Permissions::from_mode(mode))?;
+                self.calls.set_mode(&file.path(), mode).await?;
                 history().files.push(Entry { mode: Some(mode), ..file });
             }
-            (Kind::Unlink, Some(file)) => fs::remove_file(at(&file))?,
-            (Kind::Rmdir, Some(directory)) => fs::remove_dir(at(&directory))?,
+            (Kind::Unlink, Some(file)) => self.calls.remove_file(&file.path()).await?,
+            (Kind::Rmdir, Some(directory)) => {
+                self.calls.remove_directory(&directory.path()).await?
+            }
             (Kind::Mkdir | Kind::Rmdir, _) => {
                 let entry = layout::new_entry(
                     self.worker,
                     &format!("directory{id:x}"),
-                    self.hashed_names,
+                    self.options.hashed_names,
                     choices,
                 );
-                fs::create_dir(at(&entry))?;
+                self.calls.make_directory(&entry.path()).await?;
                 history().directories.push(entry);
                 return Ok(Kind::Mkdir);
             }
@@ -92,41 +94,41 @@ impl Operator {
                 let entry = layout::new_entry(
                     self.worker,
                     &format!("file{id:x}"),
-                    self.hashed_names,
+                    self.options.hashed_names,
                     choices,
                 );
-                let mut file = File::create_new(at(&entry))?;
-                sample(Kind::Create);
-                file.write_all(&layout::contents(&entry))?;
-                files::close(file)?;
+                let made = || sample(Kind::Create);
+                self.calls.create(&entry.path(), &layout::contents(&entry), made).await?;
                 history().files.push(entry);
                 return Ok(Kind::Close);
             }
-            (Kind::Fsync, _) if self.overlap_fsyncs => {
-                self.write(layout::choose_log(self.worker, &[], choices), id, None)?;
+            (Kind::Fsync, _) if self.options.overlap_fsyncs => {
+                self.write(layout::choose_log(self.worker, &[], choices), id, None).await?;
             }
-            (Kind::Fsync, _) => self.append_to_log(id, choices)?,
+            (Kind::Fsync, _) => self.append_to_log(id, choices).await?,
             (Kind::Read, _) => {
-                let mut owner = choices.zipf(self.workers);
+                let mut owner = choices.zipf(self.options.mounts);
                 if owner == self.worker {
-                    owner = (owner + 1) % self.workers;
+                    owner = (owner + 1) % self.options.mounts;
                 }
-                self.read(layout::choose_log(owner, &[], choices))?;
+                self.read(layout::choose_log(owner, &[], choices)).await?;
             }
-            (Kind::HotWrite, _) => self.write(HOT_FILE.to_owned(), id, self.hot)?,
-            (Kind::HotRead, _) => self.read(HOT_FILE.to_owned())?,
+            (Kind::HotWrite, _) => self.write(HOT_FILE.to_owned(), id, self.options.hot).await?,
+            (Kind::HotRead, _) => self.read(HOT_FILE.to_owned()).await?,
         }
         Ok(kind)
     }
 
     /// The kernel locks a file for the length of a FUSE fsync, so two on one file would measure
     /// its queue, whatever the filesystem. Each takes a log of its own, as separate programs would.
-    fn append_to_log(&self, id: u64, choices: &mut Seeded) -> Result<()> {
-        let mut in_use = self.logs_in_use.lock();
-        let log = layout::choose_log(self.worker, &in_use, choices);
-        in_use.push(log.clone());
-        drop(in_use);
-        let outcome = self.write(log.clone(), id, None);
+    async fn append_to_log(&self, id: u64, choices: &mut Seeded) -> Result<()> {
+        let log = {
+            let mut in_use = self.logs_in_use.lock();
+            let log = layout::choose_log(self.worker, &in_use, choices);
+            in_use.push(log.clone());
+            log
+        };
+        let outcome = self.write(log.clone(), id, None).await;
         let mut in_use = self.logs_in_use.lock();
         let ours = in_use.iter().position(|other| *other == log).expect("it was added above");
         in_use.swap_remove(ours);
@@ -134,31 +136,29 @@ impl Operator {
     }
 
     /// Writes a record as `hot` says, or else appends it and calls fsync.
-    fn write(&self, path: String, id: u64, hot: Option<Hot>) -> Result<()> {
-        let (started, whole_path) = (self.timeline.now(), self.root.join(&path));
-        let write = || {
-            if hot == Some(Hot::Replace) {
-                let draft = whole_path.with_extension(format!("{id:x}"));
-                files::write(&draft, &record(id))?;
-                return fs::rename(draft, &whole_path);
+    async fn write(&self, path: String, id: u64, hot: Option<Hot>) -> Result<()> {
+        let (started, calls, bytes) = (self.timeline.now(), &self.calls, record(id));
+        let outcome = match hot {
+            None => calls.write(&path, &bytes, Writing::AppendAndSync).await,
+            Some(Hot::Append) => calls.write(&path, &bytes, Writing::Append).await,
+            Some(Hot::Overwrite) => calls.write(&path, &bytes, Writing::AtStart).await,
+            Some(Hot::Replace) => {
+                let draft = format!("{path}.{id:x}");
+                match calls.create(&draft, &bytes, || {}).await {
+                    Ok(()) => calls.rename(&draft, &path).await,
+                    failed => failed,
+                }
             }
-            let append = hot != Some(Hot::Overwrite);
-            let mut file = File::options().write(true).append(append).open(&whole_path)?;
-            file.write_all(&record(id))?;
-            if hot.is_none() {
-                file.sync_all()?;
-            }
-            files::close(file)
         };
-        let outcome = write();
         let confirmed = outcome.is_ok().then(|| self.timeline.now());
         self.history.lock().writes.push(Write { path, id, started, confirmed });
-        Ok(outcome?)
+        outcome
     }
 
-    fn read(&self, path: String) -> Result<()> {
+    async fn read(&self, path: String) -> Result<()> {
         let started = self.timeline.now();
-        let (length, tail) = layout::read_records(&self.root.join(&path), TAIL_RECORDS)?;
+        let tail = self.calls.tail(&path, TAIL_RECORDS * RECORD_BYTES).await?;
+        let (length, tail) = layout::records_in(tail).with_context(|| format!("in {path}"))?;
         self.history.lock().reads.push(Read { path, started, length, last: tail.last().copied() });
         Ok(())
     }

@@ -35,6 +35,12 @@ pub(super) fn latencies(column: &Column, options: &Options, samples: &[Sample]) 
     ] {
         add(row, &|sample| sample.kind == kind);
     }
+    // The close of a new file is part of the operation that made it.
+    let is_done = |it: &&Sample| {
+        it.kind != Kind::Create && (options.warm_up..options.seconds).contains(&it.ended)
+    };
+    let done = samples.iter().filter(is_done).count() as f64;
+    column.add("operations done", "/s", done / (options.seconds - options.warm_up));
     // A backlog that grows shows here first.
     add("those due in the last tenth", &|sample| sample.due > 0.9 * options.seconds);
     let queued = steady.iter().map(|sample| (sample.started - sample.due) * 1e3);

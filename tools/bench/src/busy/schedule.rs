@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Options;
 use crate::seeded::Seeded;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub(super) struct Rates {
     /// Metadata changes a second, over all mounts. Each new file is also written and closed.
     #[arg(long, default_value_t = 2000.0)]
@@ -19,6 +19,12 @@ pub(super) struct Rates {
     /// Writes a second to the hot file, which is read as often.
     #[arg(long, default_value_t = 100.0)]
     hot_writes: f64,
+    /// Give the last mount this many times its share.
+    #[arg(long, value_name = "TIMES", default_value_t = 1.0)]
+    hot_mount: f64,
+    /// Share the load unevenly: the last mount has twice as much as the one before, three times the one before that, and so on.
+    #[arg(long)]
+    zipf: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,13 +67,17 @@ pub(super) fn arrivals(
     worker: usize,
     seed: u64,
 ) -> impl Iterator<Item = Arrival> {
-    let Rates { changes, fsyncs, reads, hot_writes } = options.rates;
+    let Rates { changes, fsyncs, reads, hot_writes, hot_mount, zipf } = options.rates;
     let mut rates = Vec::from(CHANGES.map(|(kind, share)| (kind, share * changes * load)));
     rates.extend([(Kind::Fsync, fsyncs * load), (Kind::Read, reads * load)]);
     if options.hot.is_some() {
         rates.extend([(Kind::HotWrite, hot_writes), (Kind::HotRead, hot_writes)]);
     }
-    let per_second = rates.iter().map(|(_, rate)| rate).sum::<f64>() / options.mounts as f64;
+    let weight = |rank: usize| if zipf { 1.0 / rank as f64 } else { 1.0 };
+    let rank = options.mounts - worker;
+    let share = weight(rank) / (1..=options.mounts).map(weight).sum::<f64>();
+    let share = if rank == 1 { share * hot_mount } else { share };
+    let per_second = rates.iter().map(|(_, rate)| rate).sum::<f64>() * share;
     let mut choices = Seeded::new(seed, &format!("busy/{worker}"));
     let mut due = 0.0;
     let arrivals = (1..).map(move |serial: u64| {

@@ -1,23 +1,20 @@
-//! One mount's part in the run: starting its operations on time, and meeting its event.
+//! One mount's part in the run: having its operations made, and meeting its event.
 
+use std::fs::File;
 use std::ops::Range;
 use std::process::Command;
-use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
+use super::generator::{Orders, Remote};
 use super::history::History;
-use super::operations::Operator;
-use super::{Event, Options, layout, schedule};
-use crate::process::output;
-use crate::testbed::{Mount, Testbed, Volume};
+use super::{Event, Options};
+use crate::process::{Daemon, output};
+use crate::testbed::{Mount, Target, Testbed, Volume};
 use crate::timeline::Timeline;
-
-/// Beyond this many operations in one mount, new ones queue, and their wait counts.
-const IN_FLIGHT_MAX: usize = 256;
 
 pub(super) struct Worker<'a> {
     testbed: &'a Testbed,
@@ -25,6 +22,10 @@ pub(super) struct Worker<'a> {
     volume: &'a Volume,
     index: usize,
     mount: Mutex<Option<Mount>>,
+    /// In a run, and under `--direct`, another process makes its operations.
+    remote: Mutex<Option<Remote>>,
+    /// Under `--direct`, that process is all the mount that there is.
+    direct: Mutex<Option<Daemon>>,
 }
 
 impl<'a> Worker<'a> {
@@ -34,18 +35,40 @@ impl<'a> Worker<'a> {
         volume: &'a Volume,
         index: usize,
     ) -> Result<Self> {
-        let now = options.event_of(index) != Some(Event::Join);
-        let mount = Mutex::new(now.then(|| testbed.mount_worker(volume, index)).transpose()?);
-        Ok(Self { testbed, options, volume, index, mount })
+        let (mount, remote, direct) = Default::default();
+        let worker = Self { testbed, options, volume, index, mount, remote, direct };
+        if options.event_of(index) != Some(Event::Join) {
+            worker.join()?;
+        }
+        Ok(worker)
+    }
+
+    fn join(&self) -> Result<()> {
+        let Self { testbed, volume, .. } = self;
+        if self.options.direct {
+            let log = File::options().create(true).append(true).open(testbed.tarn_log())?;
+            let remote = Remote::start(testbed.join_directly("generator", volume)?.stderr(log))?;
+            *self.direct.lock() = Some(Daemon::adopt(remote.pid())?);
+            *self.remote.lock() = Some(remote);
+            return Ok(());
+        }
+        let mount = testbed.mount_worker(volume, self.index)?;
+        if volume.target == Target::Run {
+            let mut run = testbed.this_program(Target::Run, &mount.root)?;
+            let remote = Remote::start(run.args(["generator", "--root"]).arg(&mount.root))?;
+            *self.remote.lock() = Some(remote);
+        }
+        *self.mount.lock() = Some(mount);
+        Ok(())
     }
 
     pub(super) fn work(&self, timeline: Timeline, load: f64) -> Result<History> {
         let (event, event_time) = (self.options.event_of(self.index), self.options.event_time());
-        let mut active = 0.0..f64::INFINITY;
+        let mut active = 0.0..f64::MAX;
         match event {
             Some(Event::Join) => {
                 timeline.sleep_until(event_time);
-                *self.mount.lock() = Some(self.testbed.mount(self.volume)?);
+                self.join()?;
                 active.start = timeline.now();
             }
             Some(Event::Kill | Event::Leave) => active.end = event_time,
@@ -65,12 +88,11 @@ impl<'a> Worker<'a> {
     }
 
     pub(super) fn detach(&self) -> Result<()> {
-        let mount = self.mount.lock().take();
-        let Some(mount) = mount.filter(|_| self.options.event_of(self.index) != Some(Event::Kill))
-        else {
-            return Ok(());
-        };
-        let outcome = mount.unmount();
+        let finished = self.remote.lock().take().map_or(Ok(()), Remote::finish);
+        *self.direct.lock() = None;
+        let is_killed = self.options.event_of(self.index) == Some(Event::Kill);
+        let mount = self.mount.lock().take().filter(|_| !is_killed);
+        let outcome = finished.and(mount.map_or(Ok(()), Mount::unmount));
         if self.options.is_victim(self.index) { Ok(()) } else { outcome }
     }
 
@@ -80,33 +102,13 @@ impl<'a> Worker<'a> {
         load: f64,
         active: Range<f64>,
     ) -> Result<History> {
-        let files = layout::first_files(self.index, self.options.hashed_names);
-        let operator = Arc::new(Operator {
-            root: self.mount.lock().as_ref().context("not mounted")?.root.clone(),
-            worker: self.index,
-            workers: self.options.mounts,
-            hot: self.options.hot,
-            overlap_fsyncs: self.options.overlap_fsyncs,
-            hashed_names: self.options.hashed_names,
-            timeline,
-            history: Mutex::new(History { worker: self.index, files, ..History::default() }),
-            logs_in_use: Mutex::default(),
-        });
-        // Used only for its pool of threads, which grows as operations pile up.
-        let pool = tokio::runtime::Builder::new_current_thread()
-            .max_blocking_threads(IN_FLIGHT_MAX)
-            .build()?;
-        let seed = self.testbed.workspace.seed;
-        let mut tasks = Vec::new();
-        for arrival in schedule::arrivals(self.options, load, self.index, seed) {
-            if active.contains(&arrival.due) {
-                timeline.sleep_until(arrival.due);
-                let operator = operator.clone();
-                tasks.push(pool.spawn_blocking(move || operator.perform(&arrival)));
-            }
+        let (options, seed) = (self.options.clone(), self.testbed.workspace.seed);
+        let orders = Orders { options, worker: self.index, load, seed, timeline, active };
+        if let Some(remote) = &mut *self.remote.lock() {
+            return remote.follow(&orders);
         }
-        tasks.into_iter().try_for_each(|task| pool.block_on(task))?;
-        Ok(std::mem::take(&mut *operator.history.lock()))
+        let root = self.mount.lock().as_ref().context("not mounted")?.root.clone();
+        orders.follow_on_mount(root)
     }
 
     fn suffer(&self, timeline: Timeline, event: Option<Event>) -> Result<()> {
@@ -114,9 +116,8 @@ impl<'a> Worker<'a> {
         let start = self.options.event_time();
         let signal = |moment, signal| {
             timeline.sleep_until(moment);
-            let mount = self.mount.lock();
-            let daemon = mount.as_ref().and_then(|mount| mount.daemon.as_ref());
-            daemon.context("this target has no process to signal")?.signal(signal)
+            self.with_daemon(|it| it.signal(signal))
+                .context("this target has no process to signal")?
         };
         match event {
             Some(Event::Kill) => signal(start, Signal::KILL),
@@ -137,6 +138,11 @@ impl<'a> Worker<'a> {
     }
 
     fn cpu_seconds(&self) -> Option<f64> {
-        self.mount.lock().as_ref()?.daemon.as_ref()?.cpu_seconds().ok()
+        self.with_daemon(Daemon::cpu_seconds)?.ok()
+    }
+
+    fn with_daemon<T>(&self, act: impl FnOnce(&Daemon) -> T) -> Option<T> {
+        let (mount, direct) = (self.mount.lock(), self.direct.lock());
+        mount.as_ref().and_then(|mount| mount.daemon.as_ref()).or(direct.as_ref()).map(act)
     }
 }

@@ -1,15 +1,19 @@
-//! Machines that can vanish: each is a network namespace, on a bridge in a namespace of the benchmark's own.
+//! Networks of the benchmark's own: a bridge of machines that can vanish, each a network namespace, and a slow way between mounts.
 
 use std::process::Command;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::{Mount, Options, Testbed, Volume};
+use crate::delay;
 use crate::process::output;
 
 const BRIDGE: &str = "10.200.0.1";
+/// What is sent to the second comes back late, from there to the first.
+const REFLECTED: [&str; 2] = ["10.201.0.1", "10.201.0.2"];
 
 /// A mount on a machine of its own.
 pub(crate) struct Worker {
@@ -25,6 +29,21 @@ impl Options {
         ip("link add br0 address 02:00:00:00:00:01 up type bridge")?;
         ip(&format!("address add {BRIDGE}/16 dev br0"))?;
         self.store.host = Some(BRIDGE);
+        Ok(self)
+    }
+
+    /// Moves this thread, and whatever it starts from now on, to where mounts are `milliseconds` apart. The store is not.
+    pub(crate) fn with_round_trip(mut self, milliseconds: Option<f64>) -> Result<Self> {
+        let Some(milliseconds) = milliseconds else { return Ok(self) };
+        let one_way =
+            Duration::try_from_secs_f64(milliseconds / 2e3).context("bad --round-trip")?;
+        leave_network()?;
+        ip("tuntap add dev slow mode tun multi_queue")?;
+        // Few packets, since every one of them is delayed in user space.
+        ip("link set slow mtu 60000 txqueuelen 10000 up")?;
+        ip(&format!("address add {}/24 dev slow", REFLECTED[0]))?;
+        delay::reflect("slow", one_way)?;
+        self.advertise = Some(REFLECTED[1]);
         Ok(self)
     }
 }

@@ -109,6 +109,7 @@ impl Testbed {
             command.args(["mount", &volume.location]).arg(root);
             command.arg("--cache-dir").arg(cache).arg("--pid-file").arg(&pid_file);
             command.arg("--log-file").arg(self.tarn_log()).args(flags);
+            command.args(self.options.advertise.map(|host| format!("--advertise={host}")));
             if volume.target != Target::Baseline {
                 command.args(&self.options.mount_flags);
             }
