@@ -12,15 +12,13 @@
 
 use rustix::thread::CapabilitySet;
 use tarn_format::Attributes;
-use tarn_fs::{BatchTag, Batches, CallerId, User};
+use tarn_fs::{CallerId, User};
 use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::id_maps::{self, IdMaps, Mappable};
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::request::RawRequest;
 use tarn_linux::threads::{Thread, field};
-
-use crate::membership;
 
 pub(crate) const READ: u16 = 4;
 pub(crate) const WRITE: u16 = 2;
@@ -96,13 +94,6 @@ impl Caller {
     /// Whether it is one of the daemon's threads.
     pub(crate) fn is_own(self) -> bool {
         matches!(self.origin, Origin::Own(_) | Origin::Replay)
-    }
-
-    /// The tag of the batch that it is a member of, if any.
-    ///
-    /// The thread is waiting for our reply, so its id cannot have passed to another.
-    pub(crate) fn batch_tag(self, batches: &Batches) -> Option<BatchTag> {
-        membership::batch_of(batches, self.thread, Some(self.user))
     }
 
     /// Whether `group` is its own, or is seen among its supplementary groups.

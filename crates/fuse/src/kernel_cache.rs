@@ -16,6 +16,7 @@ use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::driver::{KernelReferences, Linux, Mirror};
+use crate::membership::Membership;
 use crate::open_files::OpenFiles;
 use crate::twins::TwinRoom;
 use crate::write_calls::Oversight;
@@ -24,6 +25,7 @@ use crate::write_calls::Oversight;
 /// calls on our own mount.
 pub(crate) struct KernelCache {
     pub(crate) filesystem: Arc<Filesystem>,
+    pub(crate) membership: Membership,
     pub(crate) mirror: Arc<Mirror>,
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) oversight: Arc<Oversight>,
@@ -64,6 +66,7 @@ impl KernelCache {
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
         let (revocations, stopping, withdrawal) = Default::default();
         Self {
+            membership: Membership::new(filesystem.batches.clone()),
             filesystem,
             nodes,
             oversight,

@@ -19,6 +19,7 @@ use crate::write_calls::Proof;
 
 /// Answers IOCTL.
 pub(crate) struct Ioctls {
+    cache: Arc<KernelCache>,
     filesystem: Arc<Filesystem>,
     files: Arc<OpenFiles>,
     replay: Arc<Replay>,
@@ -28,6 +29,7 @@ pub(crate) struct Ioctls {
 impl Ioctls {
     pub(super) fn new(cache: &Arc<KernelCache>, replay: &Arc<Replay>) -> Self {
         Self {
+            cache: cache.clone(),
             filesystem: cache.filesystem.clone(),
             files: cache.files.clone(),
             replay: replay.clone(),
@@ -44,9 +46,7 @@ impl Ioctls {
                 let maker = membership::maker(caller.thread, caller.user);
                 let (maker, batches) = (maker.ok_or(Errno(libc::ESRCH))?, &self.filesystem.batches);
                 let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
-                let outer = caller
-                    .batch_tag(batches)
-                    .or_else(|| membership::batch_above(batches, caller.thread));
+                let outer = self.cache.membership.answerable_for(caller);
                 let BatchTag(tag) = batches.begin(handle, kind, maker, outer)?;
                 if kind == BatchKind::Run {
                     self.replay.eavesdroppers.note_run().await;

@@ -87,7 +87,7 @@ impl Hook for Lookups {
     }
 
     fn is_in_run(&self, process: Thread) -> bool {
-        self.batches.run_of(|| batch_of(&self.batches, process, None)).is_some()
+        self.batches.run_of(|| batch_of(&self.batches, process)).is_some()
     }
 
     async fn await_release(&self) {

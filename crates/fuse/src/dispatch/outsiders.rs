@@ -30,7 +30,7 @@ impl Dispatcher {
             Origin::Own(_) | Origin::Replay => Party::Mount,
             Origin::Unseen => Party::Outsider(None),
             Origin::Program => {
-                let spell = batches.run_of(|| caller.batch_tag(batches));
+                let spell = batches.run_of(|| self.adapter.cache.membership.batch_of(caller));
                 let outsider = Party::Outsider(Some(CallerId(caller.thread.0)));
                 spell.map_or(outsider, Party::Member)
             }
@@ -40,7 +40,10 @@ impl Dispatcher {
     /// Fails a change by a member of a run that a loss has ended, and which has yet to be killed.
     pub(super) fn admit_member(&self, effect: Effect, caller: Caller) -> Result<()> {
         let batches = &self.adapter.cache.filesystem.batches;
-        let tag = || (effect.is_change() && !caller.is_own()).then(|| caller.batch_tag(batches))?;
+        let tag = || {
+            (effect.is_change() && !caller.is_own())
+                .then(|| self.adapter.cache.membership.batch_of(caller))?
+        };
         if batches.has_ended_for(tag) { Err(Errno(libc::EIO)) } else { Ok(()) }
     }
 

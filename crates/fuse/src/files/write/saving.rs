@@ -20,7 +20,7 @@ impl Writes {
         }
         let Filesystem { batches, commits, handles, .. } = &*self.filesystem;
         let close = async {
-            let is_in_batch = batches.enter(handle, || caller.batch_tag(batches));
+            let is_in_batch = batches.enter(handle, || self.cache.membership.batch_of(caller));
             commits.commit(handle).await?;
             match is_in_batch {
                 true => handles.settle_later(handle)?,

@@ -1,0 +1,32 @@
+# How does the daemon know who is in a run?
+
+**The problem.** While a mount has a run, every request must be known for a member's or an outsider's. The tag in a resource limit says so, but anybody can take a tag on
+([the bug](bugs/another-user-fails-a-run.md)), so the daemon read `/proc/TID/status` for the caller's real user. If that was not the run's maker, as with `--user`, it read that of every ancestor, several times over.
+Without `CAP_SYS_RESOURCE` it read `limits` too. No benchmark ran as an ordinary user, so this went unnoticed.
+
+**The decision.** The answer is remembered for each thread (`fuse/src/membership.rs`, `linux/src/threads/memory.rs`). It is decided again if:
+
+- the thread has gone. The daemon keeps its `oom_score_adj` open, and reads a byte of it, which fails once that very thread has ended;
+- the request names another user;
+- its batch has ended;
+- it descends from the maker of a batch that it is not in, and its limit has changed. A command takes its tag between `fork` and `exec`, and may have changed its directory or closed a file before.
+
+| Bytes that the daemon reads for one `stat`, eight shells deep | Before | After |
+| --- | --- | --- |
+| No run | 210 | 223 |
+| In root's run | 3,581 | 202 |
+| With `--user` | 129,634 | 279 |
+| Outside, beside a run | 4,319 | 416 |
+
+Those are from `run-with-a-user-slows-every-request`, with 1,000 calls, and include the one decision.
+
+**Other ways to tell that an id has been reused**, which were weighed and not timed:
+
+| Way | Why not |
+| --- | --- |
+| A thread's pidfd, polled | It needs Linux 6.9, so older kernels would need a second way. |
+| The inode number of `/proc/TID`, or of a new pidfd | It takes no descriptor, but a walk of a path or a new file for every request. |
+| The start time in `stat` | That is the kind of read which had to go, and it blocks during an `exec`. |
+| An entry that expires | `clone3` can ask for an id at once. |
+
+The descriptors are bounded by a sixteenth of the daemon's limit. Without one, the answer is simply not remembered.
