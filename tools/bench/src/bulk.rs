@@ -55,10 +55,11 @@ impl Options {
 }
 
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
-    let is_tarn = |target: &Target| matches!(target, Target::Tarn | Target::Run | Target::Baseline);
+    let is_tarn =
+        |target: &Target| target.is_gated() || matches!(target, Target::Tarn | Target::Baseline);
     ensure!(
         testbed.targets.iter().all(is_tarn),
-        "`bulk` measures only `tarn`, `run` and `baseline`"
+        "`bulk` measures only `tarn`, `run`, `cached` and `baseline`"
     );
     let projects = Projects::open(&options.projects)?;
     for project in [Project::Django, Project::NpmBare] {
@@ -67,10 +68,14 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     if options.prepare {
         return Ok(());
     }
+    for project in [Project::Django, Project::NpmBare] {
+        projects.tree_for(project, testbed.user)?;
+    }
     let on_disk = testbed.fresh_path("expected");
     std::fs::create_dir(&on_disk)?;
+    testbed.user.give(&on_disk)?;
     for (_, script) in options.installs() {
-        output(&mut projects.shell(script, &on_disk, &[]))?;
+        testbed.user.act(|| output(&mut projects.shell(script, &on_disk, &[])))?;
     }
     let expected = Answer::of_tree(&on_disk)?;
     std::fs::remove_dir_all(on_disk)?;
@@ -140,7 +145,7 @@ impl Trial<'_> {
     }
 
     fn deferred(&self, volume: &Volume, root: &Path, script: &str) -> Result<f64> {
-        let wrapper = self.testbed.deferring_wrapper(volume.target, root)?;
+        let wrapper = self.testbed.deferring_wrapper(volume.target, root, self.testbed.user)?;
         let start = Instant::now();
         output(&mut self.projects.shell(script, root, &wrapper))?;
         Ok(start.elapsed().as_secs_f64())

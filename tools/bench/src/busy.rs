@@ -132,7 +132,7 @@ impl Options {
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     ensure!(options.event.is_none() || options.mounts > 1, "an event needs two mounts or more");
     ensure!(options.event_of(0) != Some(Event::Join), "the steward cannot be the last to join");
-    let is_remote = options.direct || testbed.targets.contains(&Target::Run);
+    let is_remote = options.direct || testbed.targets.iter().any(|it| it.is_gated());
     ensure!(
         !is_remote || options.event != Some(Event::Kill),
         "a kill would take a worker's history with it; use --event pause"

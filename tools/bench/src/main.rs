@@ -108,6 +108,9 @@ fn main() -> ExitCode {
 
 fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
     leftovers::remove_on_signal()?;
+    use Benchmark::{Bulk, Peak, Resume, Tools};
+    let has_user = matches!(benchmark, Resume(_) | Peak(_) | Tools(_) | Bulk(_));
+    let testbed = if has_user { testbed } else { testbed.without_user() };
     match benchmark {
         Benchmark::Resume(options) => Testbed::measure(testbed, |bed| resume::run(bed, &options)),
         Benchmark::Micro(options) => Testbed::measure(testbed, |bed| micro::run(bed, &options)),

@@ -136,7 +136,7 @@ pub(crate) fn settled_volume(testbed: &Testbed, target: Target) -> Result<Volume
     let mount = testbed.mount(&volume)?;
     // Git is about to read these one by one, which would take minutes at a request each.
     parallel::map(&testbed.workspace.tracked(), 64, |file| file.verify(&mount.root))?;
-    git(&mount.root, &["update-index", "--refresh"])?;
+    testbed.user.act(|| git(&mount.root, &["update-index", "--refresh"]))?;
     mount.unmount()?;
     Ok(volume)
 }

@@ -6,8 +6,10 @@ mod mount;
 mod occupation;
 mod raw_put;
 mod store;
+mod user;
 mod volume;
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -21,12 +23,13 @@ pub(crate) use self::bridge::Worker;
 pub(crate) use self::mount::Mount;
 pub(crate) use self::raw_put::RawPut;
 pub(crate) use self::store::{Store, Traffic};
+pub(crate) use self::user::User;
 pub(crate) use self::volume::Volume;
 use crate::crew::{self, Crew};
 use crate::figures::Figures;
 use crate::leftovers::{self, Leftover};
 use crate::machine::Machine;
-use crate::process::Daemon;
+use crate::process::{Daemon, output};
 use crate::workspace::{self, Workspace};
 
 #[derive(clap::Args)]
@@ -36,6 +39,9 @@ pub(crate) struct Options {
     /// The filesystems to measure, which take turns.
     #[arg(long = "target", global = true, value_delimiter = ',', default_value = "tarn")]
     targets: Vec<Target>,
+    /// If this program is root's, who runs the tools of `resume`, `peak`, `tools` and `bulk`. The mounts stay root's.
+    #[arg(long, global = true, default_value_t = 4242, value_name = "ID")]
+    user: u32,
     /// The Tarn binary, which also serves the store. By default, the one beside this program.
     #[arg(long, global = true)]
     tarn: Option<PathBuf>,
@@ -93,24 +99,39 @@ pub(crate) enum Target {
     Batch,
     /// Tarn, with each worker of `resume` or `peak`, or command of `tools` or `bulk`, in a `tarn run` of its own.
     Run,
+    /// The same, on mounts that have `--cached`.
+    Cached,
     /// The build given by --baseline.
     Baseline,
     /// A local directory that all workers share: never cold, and not durable at close.
     Disk,
     /// JuiceFS with its kernel caches off, and its metadata in a Redis with no added latency.
     Juicefs,
+    /// The same with its default caches, which are not always fresh.
+    JuicefsDefaults,
 }
 
 impl Target {
+    pub(crate) fn is_tarn(self) -> bool {
+        !matches!(self, Self::Disk | Self::Juicefs | Self::JuicefsDefaults)
+    }
+
+    /// Whether its commands are in runs.
+    pub(crate) fn is_gated(self) -> bool {
+        matches!(self, Self::Run | Self::Cached)
+    }
+
     pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Tarn => "tarn",
             Self::FastLog => "fast-log",
             Self::Batch => "batch",
             Self::Run => "run",
+            Self::Cached => "cached",
             Self::Baseline => "baseline",
             Self::Disk => "disk",
             Self::Juicefs => "juicefs",
+            Self::JuicefsDefaults => "juicefs-defaults",
         }
     }
 }
@@ -118,6 +139,9 @@ impl Target {
 pub(crate) struct Testbed {
     pub(crate) targets: Vec<Target>,
     pub(crate) workspace: Workspace,
+    pub(crate) user: User,
+    /// A copy of this program that `user` can reach.
+    pub(crate) program: PathBuf,
     pub(crate) crew: Crew,
     pub(crate) store: Store,
     /// The second store, if the target `fast-log` is among those measured.
@@ -136,6 +160,7 @@ impl Testbed {
     pub(crate) fn measure(options: Options, benchmark: impl Fn(&Self) -> Result<()>) -> Result<()> {
         let scratch = tempfile::Builder::new()
             .prefix("tarn-bench-")
+            .permissions(fs::Permissions::from_mode(0o755))
             .disable_cleanup(options.keep)
             .tempdir_in(&options.scratch)?;
         let path = scratch.path().canonicalize()?;
@@ -169,7 +194,13 @@ impl Testbed {
         ensure!(!needs_log || crew.hosts == 1, "the target `fast-log` runs on one host only");
         let log_store = tarn.as_deref().filter(|_| needs_log);
         let log_store = log_store.map(|tarn| Store::for_fast_logs(tarn, &scratch)).transpose()?;
+        let (user, program) = (User::with_id(options.user), scratch.join("tarn-bench"));
+        user.require_access(&scratch)?;
+        // By another process, since a child of ours that still had it open would keep it from being run.
+        output(Command::new("install").arg(env::current_exe()?).arg(&program))?;
         Ok(Self {
+            user,
+            program,
             log_store,
             targets: options.targets.clone(),
             workspace: options.workspace.describe(),
@@ -207,6 +238,7 @@ impl Testbed {
             "tarn": self.options.binary(Target::Tarn)?,
             "baseline": self.options.baseline,
             "machine": self.machine.describe()?,
+            "user": self.user.id(),
             "store": self.store.settings(),
             "workspace": self.workspace,
             "figures": self.figures.summaries(),
@@ -226,6 +258,7 @@ impl Testbed {
             eprintln!("generating a workspace of {} files", self.workspace.files);
             let path = self.fresh_path("workspace");
             self.workspace.generate(&path)?;
+            self.user.give(&path)?;
             *generated = Some(path);
         }
         Ok(generated.clone().expect("just generated"))
@@ -238,8 +271,8 @@ impl Testbed {
 
     /// This program, as `target` runs its commands on the mount at `root`.
     pub(crate) fn this_program(&self, target: Target, root: &Path) -> Result<Command> {
-        let mut words = self.wrapper(target, root)?;
-        words.push(env::current_exe()?.to_string_lossy().into());
+        let mut words = self.wrapper(target, root, self.user)?;
+        words.push(self.program.to_string_lossy().into());
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]);
         Ok(command)
@@ -253,21 +286,30 @@ impl Testbed {
         Ok(command)
     }
 
-    /// The words that `target` puts before each command.
-    pub(crate) fn wrapper(&self, target: Target, root: &Path) -> Result<Vec<String>> {
-        match target {
-            Target::Batch | Target::Run => self.deferring_wrapper(target, root),
-            _ => Ok(Vec::new()),
+    /// The words that `target` puts before each command of `user`.
+    pub(crate) fn wrapper(&self, target: Target, root: &Path, user: User) -> Result<Vec<String>> {
+        match target.is_gated() || target == Target::Batch {
+            true => self.deferring_wrapper(target, root, user),
+            false => Ok(user.prefix()),
         }
     }
 
-    /// The words that spare a command's closes their wait: a run for that target, and else a batch.
-    pub(crate) fn deferring_wrapper(&self, target: Target, root: &Path) -> Result<Vec<String>> {
+    /// The words that spare a command's closes their wait: a run for such a target, and else a batch.
+    pub(crate) fn deferring_wrapper(
+        &self,
+        target: Target,
+        root: &Path,
+        user: User,
+    ) -> Result<Vec<String>> {
         let binary = self.options.binary(target)?.canonicalize()?;
-        let verb = if target == Target::Run { "run" } else { "batch" };
-        Ok([&binary.to_string_lossy(), verb, &root.to_string_lossy(), "--"]
-            .map(String::from)
-            .into())
+        let verb = if target.is_gated() { "run" } else { "batch" };
+        let mut words =
+            Vec::from([&binary.to_string_lossy(), verb, &root.to_string_lossy()].map(String::from));
+        match target.is_gated() {
+            true => words.extend(user.run_option().into_iter().chain(["--".into()])),
+            false => words.extend(["--".into()].into_iter().chain(user.prefix())),
+        }
+        Ok(words)
     }
 
     /// The target's own program, with the store's address and keys in its environment.
@@ -280,16 +322,19 @@ impl Testbed {
 }
 
 impl Options {
+    /// For a benchmark whose own calls are most of its load.
+    pub(crate) fn without_user(self) -> Self {
+        Self { user: 0, ..self }
+    }
+
     fn binary(&self, target: Target) -> Result<PathBuf> {
         match target {
-            Target::Juicefs => Ok(self.juicefs.clone()),
+            Target::Juicefs | Target::JuicefsDefaults => Ok(self.juicefs.clone()),
             Target::Baseline => self.baseline.clone().context("`baseline` needs --baseline PATH"),
-            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Disk => {
-                match &self.tarn {
-                    Some(path) => Ok(path.clone()),
-                    None => Ok(env::current_exe()?.with_file_name("tarn")),
-                }
-            }
+            _ => match &self.tarn {
+                Some(path) => Ok(path.clone()),
+                None => Ok(env::current_exe()?.with_file_name("tarn")),
+            },
         }
     }
 }

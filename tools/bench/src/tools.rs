@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 pub(crate) use self::project::{Project, Projects};
 pub(crate) use self::row::{Answer, Row};
 use self::row::{Plan, Usage};
-use crate::testbed::{Mount, Target, Testbed, Volume};
+use crate::testbed::{Mount, Target, Testbed, User, Volume};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The tools")]
@@ -36,9 +36,12 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     for row in rows {
         eprintln!("{row}: preparing");
         let plan = row.plan();
-        plan.also_needs.map(|project| projects.tree(project)).transpose()?;
-        let source = projects.tree(plan.project)?;
-        let trial = Trial { testbed, options, projects: &projects, row, plan, source };
+        // A Rust toolchain is usually in its user's own home.
+        let user =
+            if matches!(plan.project, Project::Cargo) { User::default() } else { testbed.user };
+        plan.also_needs.map(|project| projects.tree_for(project, user)).transpose()?;
+        let source = projects.tree_for(plan.project, user)?;
+        let trial = Trial { testbed, options, projects: &projects, row, plan, source, user };
         trial.run().with_context(|| row.to_string())?;
         testbed.save_progress()?;
     }
@@ -54,6 +57,7 @@ struct Trial<'a> {
     plan: Plan,
     /// The prepared project, which is shared and so never changed.
     source: PathBuf,
+    user: User,
 }
 
 impl Trial<'_> {
@@ -85,11 +89,11 @@ impl Trial<'_> {
 
     fn answer_of_local_disk(&self) -> Result<Answer> {
         if self.plan.leaves_no_trace() {
-            return self.row.perform(&self.source, self.projects, &[]);
+            return self.perform(Target::Disk, &self.source);
         }
         let volume = self.create_volume(Target::Disk)?;
         let root = self.testbed.mount(&volume)?.root.clone();
-        let mut answer = self.row.perform(&root, self.projects, &[])?;
+        let mut answer = self.perform(Target::Disk, &root)?;
         if self.plan.usage == Usage::Install {
             answer = Answer::of_tree(&root)?;
         }
@@ -101,7 +105,7 @@ impl Trial<'_> {
         let volume = self.testbed.create_volume(target, &self.source)?;
         if let Some(settle) = self.plan.settle {
             let mount = self.testbed.mount_alone(&volume)?;
-            settle(&mount.root)?;
+            self.user.act(|| settle(&mount.root))?;
             mount.unmount()?;
         }
         Ok(volume)
@@ -133,11 +137,10 @@ impl Trial<'_> {
     }
 
     fn time(&self, volume: &Volume, mount: &Mount, pass: &str) -> Result<Answer> {
-        let wrapper = self.wrapper(volume.target, &mount.root)?;
         let traffic_before = self.testbed.traffic(volume)?;
         let (requests_before, cpu_before) = (mount.kernel_requests()?, mount.cpu_seconds()?);
         let start = Instant::now();
-        let answer = self.row.perform(&mount.root, self.projects, &wrapper);
+        let answer = self.perform(volume.target, &mount.root);
         let seconds = start.elapsed().as_secs_f64();
         let answer = answer.with_context(|| format!("{}, {pass}", volume.target.name()))?;
         eprintln!("{}: {}, {pass}, {seconds:.3} s", self.row, volume.target.name());
@@ -161,12 +164,12 @@ impl Trial<'_> {
         Ok(answer)
     }
 
-    fn wrapper(&self, target: Target, root: &Path) -> Result<Vec<String>> {
-        if target != Target::Tarn {
-            return self.testbed.wrapper(target, root);
-        }
-        let words = self.options.wrap.iter();
-        Ok(words.map(|word| word.replace("{root}", &root.to_string_lossy())).collect())
+    fn perform(&self, target: Target, root: &Path) -> Result<Answer> {
+        let given = self.options.wrap.iter().filter(|_| target == Target::Tarn);
+        let mut wrapper =
+            Vec::from_iter(given.map(|word| word.replace("{root}", &root.to_string_lossy())));
+        wrapper.extend(self.testbed.wrapper(target, root, self.user)?);
+        self.row.perform(root, self.projects, &wrapper, &self.testbed.program)
     }
 
     fn record(&self, volume: &Volume, section: &str, value: f64) {

@@ -53,7 +53,7 @@ impl<'a> Worker<'a> {
             return Ok(());
         }
         let mount = testbed.mount_worker(volume, self.index)?;
-        if volume.target == Target::Run {
+        if volume.target.is_gated() {
             let mut run = testbed.this_program(Target::Run, &mount.root)?;
             let remote = Remote::start(run.args(["generator", "--root"]).arg(&mount.root))?;
             *self.remote.lock() = Some(remote);

@@ -18,7 +18,7 @@ use crate::mount_log::{Log, Upsets};
 use crate::parallel;
 use crate::process::machine_cpu_seconds;
 use crate::resume::{Agent, Job, Round, Saved, Worker};
-use crate::testbed::{Mount, Target, Testbed, Traffic, Volume};
+use crate::testbed::{Mount, Testbed, Traffic, Volume};
 use crate::timeline::Timeline;
 
 /// In seconds. Placing a resume early keeps a host that is late with its report from delaying it.
@@ -209,20 +209,23 @@ impl<'a> Host<'a> {
         self.mounts.lock().push(Arc::downgrade(&mount));
         let mut player = Player { testbed: self.testbed, index, meeting, mount, agent: None };
 
+        let user = self.testbed.user;
         let steps = Round::STEPS.map(|(name, step)| (name, Stage::Step(step)));
         let stages =
             [("mount", Stage::Mount)].into_iter().chain(steps).chain([("audit", Stage::Audit)]);
         let (mut phases, mut began) = (Vec::new(), resume.due);
         for (name, stage) in stages {
             let outcome = match (stage, &mut player.agent) {
-                (Stage::Mount, agent) if volume.target == Target::Run => {
+                (Stage::Mount, agent) if volume.target.is_gated() => {
                     Agent::start(self.testbed, &root).map(|started| *agent = Some(started))
                 }
                 (Stage::Mount, _) => Ok(()),
                 (Stage::Step(_), _) if !round.has_work_in(name) => Ok(()),
                 (Stage::Step(_), Some(agent)) => agent.perform(&saved.step(name, &root)),
-                (Stage::Step(step), None) => step(round, &root),
-                (Stage::Audit, _) => player.end_run().and_then(|()| round.audit(&root)),
+                (Stage::Step(step), None) => user.act(|| step(round, &root)),
+                (Stage::Audit, _) => {
+                    player.end_run().and_then(|()| user.act(|| round.audit(&root)))
+                }
             };
             let took = timeline.now() - began;
             let (alive, host) = player.end_step(outcome, took).context(name)?;

@@ -73,11 +73,11 @@ impl Session<'_> {
         clock.restart_count()?;
         let ((mount, mut agent), mounting) = clock.time("mount", true, || {
             let mount = self.testbed.mount_worker(self.volume, index)?;
-            let is_gated = self.volume.target == Target::Run;
+            let is_gated = self.volume.target.is_gated();
             let agent = is_gated.then(|| Agent::start(self.testbed, &mount.root)).transpose()?;
             Ok((mount, agent))
         })?;
-        let root = mount.root.clone();
+        let (root, user) = (mount.root.clone(), self.testbed.user);
         let mut beside = Vec::new();
         let mut play = |round: &Round, meanwhile: Option<&str>| -> Result<Vec<Phase>> {
             let is_batched = self.volume.target == Target::Batch;
@@ -88,7 +88,7 @@ impl Session<'_> {
                     if let Some(command) = meanwhile {
                         beside.push(self.start_beside(command, index, name, &mount)?);
                     }
-                    let Some(saved) = &saved else { return step(round, &root) };
+                    let Some(saved) = &saved else { return user.act(|| step(round, &root)) };
                     match &mut agent {
                         _ if !round.has_work_in(name) => Ok(()),
                         Some(agent) => agent.perform(&saved.step(name, &root)),
@@ -116,8 +116,9 @@ impl Session<'_> {
         let cpu = cpu_when_warm.zip(mount.cpu_seconds()?).map(|(cold, both)| [cold, both - cold]);
 
         agent.map(Agent::finish).transpose()?;
-        clock
-            .time("audit", true, || rounds.iter().rev().try_for_each(|round| round.audit(&root)))?;
+        clock.time("audit", true, || {
+            user.act(|| rounds.iter().rev().try_for_each(|round| round.audit(&root)))
+        })?;
         clock.time("tidy", true, || {
             rounds.iter().rev().try_for_each(|round| round.uninstall(&root))
         })?;

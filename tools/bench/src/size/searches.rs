@@ -77,6 +77,11 @@ impl Trial<'_> {
     fn ask(&self, target: Target, root: &Path, words: &[&str]) -> Result<String> {
         let mut command = Command::new("env");
         command.args(["GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1"]);
-        output(command.args(self.testbed.wrapper(target, root)?).args(words).current_dir(root))
+        output(
+            command
+                .args(self.testbed.wrapper(target, root, self.testbed.user)?)
+                .args(words)
+                .current_dir(root),
+        )
     }
 }

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -13,7 +13,6 @@ use super::{Mount, Target, Testbed};
 use crate::process::{Daemon, output, wait_until};
 use crate::{parallel, workspace};
 
-const STRICT: [&str; 3] = ["--attr-cache=0", "--entry-cache=0", "--dir-entry-cache=0"];
 /// No reports to its makers, no files of its own, no ports to collide on, and no backups charged to its figures.
 const QUIET: [&str; 5] = [
     "--no-usage-report",
@@ -50,7 +49,7 @@ impl Testbed {
             let mut command = self.command(Target::Juicefs)?;
             // In the foreground and as one process, since its own wait for a mount polls slowly.
             command.env("JFS_SUPERVISOR", "test").args(["--no-agent", "mount"]);
-            command.args(STRICT).args(QUIET).args(flags).arg("--cache-dir").arg(cache);
+            command.args(QUIET).args(flags).arg("--cache-dir").arg(cache);
             command.arg(metadata).arg(root).stdout(Stdio::null()).stderr(File::create(&log)?);
             let daemon = Daemon::spawn(&mut command)?;
             wait_until("JuiceFS has mounted", || {
@@ -77,15 +76,21 @@ impl Testbed {
 /// `cp -a` with many files in flight, since each of them waits for the store.
 fn copy_tree(source: &Path, destination: &Path) -> Result<()> {
     let tree = workspace::walk(source)?;
-    for directory in &tree.directories {
-        fs::create_dir(destination.join(directory))?;
+    let owner = source.metadata()?;
+    let give = |path: &Path| lchown(path, Some(owner.uid()), Some(owner.gid()));
+    give(destination)?;
+    for directory in tree.directories.iter().map(|it| destination.join(it)) {
+        fs::create_dir(&directory).and_then(|()| give(&directory))?;
     }
     parallel::map(&tree.files, 128, |(path, metadata)| {
         let copy = destination.join(path);
         if metadata.is_symlink() {
-            return Ok(symlink(fs::read_link(source.join(path))?, copy)?);
+            return Ok(
+                symlink(fs::read_link(source.join(path))?, &copy).and_then(|()| give(&copy))?
+            );
         }
         fs::copy(source.join(path), &copy)?;
+        give(&copy)?;
         Ok(File::open(copy)?.set_modified(metadata.modified()?)?)
     })?;
     Ok(())

@@ -12,6 +12,8 @@ use super::{Target, Testbed, Volume};
 use crate::leftovers::{self, Leftover};
 use crate::process::{Daemon, output, wait_until};
 
+const JUICEFS_UNCACHED: [&str; 3] = ["--attr-cache=0", "--entry-cache=0", "--dir-entry-cache=0"];
+
 /// Dropping a mount without `unmount` kills it, as a crash of its machine would.
 pub(crate) struct Mount {
     pub(crate) root: PathBuf,
@@ -34,20 +36,16 @@ impl Testbed {
                 ensure!(Path::new(&volume.location).exists(), "hosts cannot share a local disk");
                 Ok(Mount::at(volume.location.clone().into()))
             }
-            Target::Juicefs => self.mount_juicefs(&volume.location, &[]),
-            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline => {
-                self.mount_tarn(volume, self.fresh_path("mount"), &[])
-            }
+            Target::Juicefs => self.mount_juicefs(&volume.location, &JUICEFS_UNCACHED),
+            Target::JuicefsDefaults => self.mount_juicefs(&volume.location, &[]),
+            _ => self.mount_tarn(volume, self.fresh_path("mount"), &[]),
         }
     }
 
     /// The same, for a volume that has one mount at a time. If it is Tarn's, that is always at the
     /// same path, as on a platform's workers, and can tell its [`Mount::kernel_requests`].
     pub(crate) fn mount_alone(&self, volume: &Volume) -> Result<Mount> {
-        if !matches!(
-            volume.target,
-            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline
-        ) {
+        if !volume.target.is_tarn() {
             return self.mount(volume);
         }
         let home = self.scratch.join(format!("mount-{}", volume.name));
@@ -83,8 +81,7 @@ impl Testbed {
     /// The same as `mount`, for one worker of several. Under `--watch`, the first gets a watcher.
     pub(crate) fn mount_worker(&self, volume: &Volume, index: usize) -> Result<Mount> {
         let mut mount = match volume.target {
-            Target::Disk | Target::Juicefs => self.mount(volume)?,
-            _ if self.options.same_paths => {
+            target if target.is_tarn() && self.options.same_paths => {
                 let home = self.scratch.join(format!("mount-{}-{index}", volume.name));
                 self.mount_tarn(volume, home, &[])?
             }
@@ -110,6 +107,7 @@ impl Testbed {
             command.arg("--cache-dir").arg(cache).arg("--pid-file").arg(&pid_file);
             command.arg("--log-file").arg(self.tarn_log()).args(flags);
             command.args(self.options.advertise.map(|host| format!("--advertise={host}")));
+            command.args((volume.target == Target::Cached).then_some("--cached"));
             if volume.target != Target::Baseline {
                 command.args(&self.options.mount_flags);
             }

@@ -35,7 +35,12 @@ impl Testbed {
     pub(crate) fn create_volume(&self, target: Target, source: &Path) -> Result<Volume> {
         let name = self.fresh_prefix(target.name());
         let location = match target {
-            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline => {
+            Target::Tarn
+            | Target::Batch
+            | Target::Run
+            | Target::Cached
+            | Target::FastLog
+            | Target::Baseline => {
                 let url = format!("s3://{}/{name}", self.store.bucket);
                 let mut create = self.command(target)?;
                 create.args(["create", &url, "--from"]).arg(source);
@@ -50,7 +55,7 @@ impl Testbed {
                 output(Command::new("cp").arg("-a").arg(source).arg(&path))?;
                 path.to_string_lossy().into_owned()
             }
-            Target::Juicefs => self.create_juicefs(&name, source)?,
+            Target::Juicefs | Target::JuicefsDefaults => self.create_juicefs(&name, source)?,
         };
         Ok(Volume { target, name, location, endpoint: self.store.endpoint.clone() })
     }
@@ -59,7 +64,7 @@ impl Testbed {
     pub(crate) fn copy_volume(&self, original: &Volume, count: usize) -> Result<Vec<Volume>> {
         let target = original.target;
         ensure!(
-            matches!(target, Target::Tarn | Target::Run | Target::Baseline),
+            matches!(target, Target::Tarn | Target::Run | Target::Cached | Target::Baseline),
             "only Tarn's can be copied"
         );
         let names: Vec<_> = (0..count).map(|_| self.fresh_prefix(target.name())).collect();
@@ -106,18 +111,13 @@ impl Testbed {
     pub(crate) fn create_empty_volume(&self, target: Target) -> Result<Volume> {
         let nothing = self.fresh_path("empty");
         std::fs::create_dir(&nothing)?;
+        self.user.give(&nothing)?;
         self.create_volume(target, &nothing)
     }
 
     /// The address of the mount that hands out a Tarn volume's leases.
     pub(crate) fn steward(&self, volume: &Volume) -> Result<String> {
-        ensure!(
-            matches!(
-                volume.target,
-                Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline
-            ),
-            "only Tarn has a steward"
-        );
+        ensure!(volume.target.is_tarn(), "only Tarn has a steward");
         let json =
             output(self.command(volume.target)?.args(["status", &volume.location, "--json"]))?;
         let status: serde_json::Value = serde_json::from_str(&json)?;

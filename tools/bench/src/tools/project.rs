@@ -1,6 +1,8 @@
 //! The projects that the tools work on: fetched from packages at pinned versions, and kept.
 
+use std::env;
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -9,6 +11,7 @@ use anyhow::{Context, Result};
 use crate::parallel;
 use crate::process::output;
 use crate::seeded::Seeded;
+use crate::testbed::User;
 
 pub(super) const MANY_FILES: usize = 60_000;
 pub(super) const LARGE_FILE: &str = "large";
@@ -67,6 +70,18 @@ impl Projects {
         Ok(tree)
     }
 
+    /// The same, once it and the downloads are `user`'s.
+    pub(crate) fn tree_for(&self, project: Project, user: User) -> Result<PathBuf> {
+        let tree = self.tree(project)?;
+        user.require_access(&self.0)?;
+        if tree.metadata()?.uid() != user.id() {
+            user.give(&tree)?;
+        }
+        // The package managers write to their caches, and any preparation may have added to those.
+        fs::create_dir_all(self.0.join("downloads"))?;
+        user.give(&self.0.join("downloads")).map(|()| tree)
+    }
+
     /// Runs `script` in `directory`, with the downloads at hand and without the user's settings.
     pub(crate) fn shell(&self, script: &str, directory: &Path, wrapper: &[String]) -> Command {
         let mut words = wrapper.iter().map(String::as_str).chain(["sh", "-ec", script]);
@@ -74,11 +89,16 @@ impl Projects {
         command.args(words).current_dir(directory).env("PROJECTS", &self.0);
         command.env("GIT_CONFIG_GLOBAL", "/dev/null").env("GIT_CONFIG_NOSYSTEM", "1");
         command.env("CARGO_HOME", self.0.join("downloads/cargo"));
+        // The caller's home has the settings for downloads, and perhaps its Rust toolchain. Another user cannot read it.
+        command.envs(env::home_dir().map(|home| {
+            ("RUSTUP_HOME", env::var_os("RUSTUP_HOME").map_or(home.join(".rustup"), PathBuf::from))
+        }));
+        command.env("HOME", self.0.join("downloads"));
         command.env("npm_config_cache", self.0.join("downloads/npm"));
         command.env("npm_config_store_dir", self.0.join("downloads/pnpm/store"));
         command.env("npm_config_update_notifier", "false");
         command.env("UV_CACHE_DIR", self.0.join("downloads/uv/cache"));
-        let mut path = std::env::var_os("PATH").unwrap_or_default();
+        let mut path = env::var_os("PATH").unwrap_or_default();
         for programs in ["downloads/pnpm/node_modules/.bin", "downloads/uv/bin"] {
             path = [self.0.join(programs).as_os_str(), &path].join(":".as_ref());
         }
@@ -106,7 +126,8 @@ impl Projects {
             Project::Cargo => (None, include_str!("projects/cargo.sh")),
         };
         needs.map(|other| self.tree(other)).transpose()?;
-        output(&mut self.shell(script, tree, &[])).map(drop)
+        output(self.shell(script, tree, &[]).envs(env::var_os("HOME").map(|it| ("HOME", it))))
+            .map(drop)
     }
 }
 

@@ -168,6 +168,7 @@ impl Row {
         root: &Path,
         projects: &Projects,
         wrapper: &[String],
+        this_program: &Path,
     ) -> Result<Answer> {
         Ok(Answer(match self.plan().work {
             Work::Script(script) | Work::Query(script) => {
@@ -177,7 +178,7 @@ impl Row {
             Work::Calls(_) if wrapper.is_empty() => self.make_calls(root)?,
             Work::Calls(_) => {
                 let mut shell = projects.shell(r#"exec "$0" calls "$1" "$2""#, root, wrapper);
-                output(shell.arg(std::env::current_exe()?).arg(self.to_string()).arg(root))?
+                output(shell.arg(this_program).arg(self.to_string()).arg(root))?
             }
         }))
     }
