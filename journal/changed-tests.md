@@ -705,3 +705,9 @@ Each was judged by somebody who had not written it.
 | `purge-misses-what-a-deleted-snapshot-wrote-late` | **As strict.** Its hook stops the command once, where a spare PUT could stop it again for good. |
 | `swamped.rs`, whose text is unchanged | **As strict, with another fault.** [The local store answers 500](bugs/local-store-hangs-up-for-want-of-a-timer.md) where it hung up. |
 | `lost_extensions.py`, read again | **Weaker in CI than at 8ceece68.** The size by name after a loss is checked only by cases that are expected to fail. |
+
+## The changes since b7901267
+
+| Test | Change |
+| --- | --- |
+| `a_child_gets_the_keyboard_though_the_command_ignores_the_signal_that_asks_for_it` | The line and the prompt must still come in order, but the echo of the typed word may now come between them. It leaves by another stream, and came late in about one crowded run of twelve. |

@@ -148,5 +148,7 @@ fn a_child_gets_the_keyboard_though_the_command_ignores_the_signal_that_asks_for
     let mount = rig.testbed.mount();
     let mut pty = Pty::shell(rig, &mount);
     pty.press("tarn run . -- timeout 600 sh -c 'echo up$? >&2; head -1' | rev\n").expect("up0");
-    pty.press("typed\n").expect("depyt\r\nready> ");
+    // The echo leaves by the terminal and the line by the pipe, in either order.
+    pty.press("typed\n").expect("depyt\r\n");
+    pty.expect("ready> ");
 }
