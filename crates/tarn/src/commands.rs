@@ -52,7 +52,7 @@ pub(crate) enum Command {
     Snapshot(snapshot::Args),
     /// List the earlier points that a volume keeps, or change or purge what it keeps
     History(history::Args),
-    /// List the paths that differ between two points or snapshots
+    /// List the paths that differ between two points, snapshots or forks
     Diff(diff::Args),
     /// Bring a file or a directory back into a mount, as it was earlier
     Restore(restore::Args),

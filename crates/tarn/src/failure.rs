@@ -195,6 +195,7 @@ impl From<VolumeError> for Failure {
             }
             VolumeError::FutureTime => "Check its time zone: Z is UTC, and a time with no offset is this machine's.",
             VolumeError::NoPath(_) => "`tarn diff URL TIME` lists what has changed since that time.",
+            VolumeError::Unrelated => "A copy and a detached fork stand alone. Mount both, and use `diff -r` or `rsync`.",
             VolumeError::PathExists(_) => "Move it aside, or pass --replace.",
             VolumeError::CopyOfAnother(_) | VolumeError::CopyChanged => "Choose another name, or destroy the target first.",
             VolumeError::Interrupted => "Run it again. A copy goes on from where it was, and a restore has changed nothing.",

@@ -1,7 +1,9 @@
-//! The paths that differ between two states of a volume.
+//! The paths that differ between two states of a volume, or of two relatives.
 //!
 //! It compares the inodes that may have changed, finds the directories above those that have, and walks both trees
 //! down through those directories alone.
+
+mod suspects;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -10,20 +12,21 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt, stream};
 use tarn_chunks::ReadError;
 use tarn_format::{
     Attributes, Entry, Ino, InodeRanges, Key, KeyRange, Kind, Part, RebuildableMark, Value,
 };
-use tarn_index::Merge;
 use tarn_store::Store;
-use tarn_upkeep::history_of;
 
+use self::suspects::suspects;
+use crate::VolumeError;
+use crate::content::are_alike;
 use crate::history::reopen;
 use crate::inode::Inode;
-use crate::lookup::{LOOKUPS_AT_ONCE, Lookup};
-use crate::stored_view::{Attempts, StoredView};
-use crate::{Points, VolumeError};
+use crate::lineage::Common;
+use crate::lookup::{Lookup, each};
+use crate::state::State;
+use crate::stored_view::Attempts;
 
 /// One path that differs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,22 +46,30 @@ pub enum Change {
     Deleted,
     /// Only the second has it.
     Added,
-    /// It has another owner, mode or extended attributes. Or it is no directory, and has been written or replaced.
+    /// It has another owner, mode or extended attributes, or is no directory and differs by the [`Measure`].
     Modified,
 }
 
-/// Compares `from` and `to`, each of which is `volume` itself, or one of its points or snapshots. The paths are in order.
+/// When a file that both states have counts as modified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Measure {
+    /// If it has been written or replaced. That reads no bytes, but suits only the states of one volume.
+    Writes,
+    /// If it holds something else.
+    Content,
+}
+
+/// Compares `from` and `to`, which are volumes, points or snapshots with an ancestor in common. The paths are in order.
 pub async fn diff(
-    volume: &Store,
     from: &Store,
     to: &Store,
+    measure: Measure,
 ) -> Result<Vec<Difference>, VolumeError> {
     let (mut stores, mut attempts) = ([from.clone(), to.clone()], Attempts::default());
     loop {
-        let [from, to] = stores.each_ref().map(StoredView::take_whole);
+        let [from, to] = stores.each_ref().map(State::take);
         let (from, to) = try_join(from, to).await?;
-        // Nothing is pinned, so cleanup may have deleted a part of either.
-        match compare(volume, &from, &to).await {
+        match compare([&from, &to], measure).await {
             Err(VolumeError::Read(ReadError::Missing(object))) if attempts.is_news(object)? => {}
             outcome => return outcome,
         }
@@ -68,68 +79,77 @@ pub async fn diff(
     }
 }
 
-async fn compare(
-    volume: &Store,
-    from: &StoredView,
-    to: &StoredView,
-) -> Result<Vec<Difference>, VolumeError> {
-    let suspects = suspects(volume, from, to).await?;
-    let (from, to) = (&Lookup::of(from), &Lookup::of(to));
+async fn compare(states: [&State; 2], measure: Measure) -> Result<Vec<Difference>, VolumeError> {
+    let common = states[0].lineage.common(&states[1].lineage)?;
+    let judge = async |(path, entries): Name| {
+        let kind = entries[0].or(entries[1]).expect("one state has it").kind;
+        let change = match entries {
+            [None, _] => Some(Change::Added),
+            [_, None] => Some(Change::Deleted),
+            [Some(old), Some(new)] => {
+                differs(states, [old, new], common, measure).await?.then_some(Change::Modified)
+            }
+        };
+        Ok::<_, VolumeError>(change.map(|change| Difference { path, change, kind }))
+    };
+    let judged = each(names_to_compare(states, common, measure).await?, judge).await?;
+    let mut differences = Vec::from_iter(judged.into_iter().flatten());
+    differences.sort_by(|one, other| (&one.path, one.change).cmp(&(&other.path, other.change)));
+    Ok(differences)
+}
+
+async fn differs(
+    [from, to]: [&State; 2],
+    [old, new]: [Entry; 2],
+    common: Common,
+    measure: Measure,
+) -> Result<bool, VolumeError> {
+    match measure {
+        Measure::Writes if old != new && old.kind != Kind::Directory => Ok(true),
+        Measure::Writes => {
+            let outlines = try_join(from.lookup.outline(old.ino), to.lookup.outline(new.ino));
+            outlines.await.map(|(old, new)| is_modified(&old, &new))
+        }
+        Measure::Content => {
+            let (old, new) = try_join(from.lookup.bare(old.ino), to.lookup.bare(new.ino)).await?;
+            Ok(!are_alike([(&from.view, &old), (&to.view, &new)], common).await?)
+        }
+    }
+}
+
+/// A path, and what it names in each state. If both have it, it is of one kind.
+pub(crate) type Name = (PathBuf, [Option<Entry>; 2]);
+
+/// Every path that may differ, and the directories above those. By content, that includes all the names of a file that
+/// has gained one.
+pub(crate) async fn names_to_compare(
+    [from, to]: [&State; 2],
+    common: Common,
+    measure: Measure,
+) -> Result<Vec<Name>, VolumeError> {
+    let suspects = suspects(from, to).await?;
+    let (from, to) = (&from.lookup, &to.lookup);
     let in_lanes: InodeRanges =
         from.changes.keys().chain(to.changes.keys()).map(Key::ino).collect();
     let suspects: InodeRanges = suspects.iter().chain(in_lanes.iter()).collect();
     let keys =
         suspects.iter().map(|range| Key::first_of(Ino(range.start))..Key::first_of(Ino(range.end)));
     let changed = each(keys, |keys| changed_in(from, to, keys)).await?;
-    let unseen =
-        each(changed.into_iter().flatten(), |ino| unless_shown_by_parent(from, to, ino)).await?;
+    let changed = changed.into_iter().flatten().filter(|ino| common.has_inode(*ino));
+    let unseen = each(changed, |ino| unless_shown_by_parent(from, to, ino, measure)).await?;
     let marked = &with_ancestors(to, unseen.into_iter().flatten().collect()).await?;
+    let may_differ = |[old, new]: &[Option<Entry>; 2]| {
+        old != new || new.is_some_and(|it| marked.contains(&it.ino) || !common.has_inode(it.ino))
+    };
 
     let root = Some(Entry { ino: Ino::ROOT, kind: Kind::Directory });
-    let (mut pending, mut differences) = (vec![(PathBuf::new(), [root, root])], Vec::new());
-    while !pending.is_empty() {
-        let visited =
-            each(std::mem::take(&mut pending), |name| visit([from, to], marked, name)).await?;
-        for (difference, children) in visited {
-            differences.extend(difference);
-            pending.extend(children);
-        }
+    let (mut names, mut visited) = (vec![(PathBuf::new(), [root, root])], 0);
+    while visited < names.len() {
+        let below = each(&names[visited..], |name| children([from, to], name, &may_differ)).await?;
+        visited = names.len();
+        names.extend(below.into_iter().flatten());
     }
-    differences.sort_by(|one, other| (&one.path, one.change).cmp(&(&other.path, other.change)));
-    Ok(differences)
-}
-
-async fn each<I, T, E, F: Future<Output = Result<T, E>>>(
-    items: impl IntoIterator<Item = I>,
-    work: impl FnMut(I) -> F,
-) -> Result<Vec<T>, E> {
-    stream::iter(items).map(work).buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await
-}
-
-/// The inodes in which two indexes may differ. Where no history tells, they are those of the runs that only one has.
-async fn suspects(
-    volume: &Store,
-    from: &StoredView,
-    to: &StoredView,
-) -> Result<InodeRanges, VolumeError> {
-    if from.head.fork_id() == to.head.fork_id() {
-        let (one, other) = (history_of(&from.head).number, history_of(&to.head).number);
-        if let Some(inodes) = Points::read(volume).await?.timeline.changes_between(one, other) {
-            return Ok(inodes);
-        }
-    }
-    let unshared = async |view: &StoredView, other: &StoredView| {
-        let mut runs = view.head.manifest.runs.clone();
-        runs.retain(|run| !other.head.manifest.runs.contains(run));
-        let (mut merge, mut inodes) =
-            (Merge::open(&view.reader, &runs, BTreeMap::new()).await?, BTreeSet::new());
-        while let Some((key, _)) = merge.next_change().await? {
-            inodes.insert(key.ino());
-        }
-        Ok::<_, ReadError>(inodes)
-    };
-    let (one, other) = try_join(unshared(from, to), unshared(to, from)).await?;
-    Ok(one.into_iter().chain(other).collect())
+    Ok(names)
 }
 
 /// The inodes that differ in any of `keys`, except in their locks, their marks and in where their chunks lie.
@@ -153,15 +173,20 @@ async fn changed_in(
     Ok(changed)
 }
 
-/// Gives `ino` back, unless it has only gained or lost names. Their directories have then changed too.
+/// Gives `ino` back, unless its directories show all that matters of its change.
 async fn unless_shown_by_parent(
     from: &Lookup,
     to: &Lookup,
     ino: Ino,
+    measure: Measure,
 ) -> Result<Option<Ino>, VolumeError> {
     let (old, new) = try_join(from.outline(ino), to.outline(ino)).await?;
     let in_both = old.linked().and(new.linked());
-    Ok(in_both.filter(|it| it.kind == Kind::Directory || is_modified(&old, &new)).map(|_| ino))
+    // Two relatives' versions of a file can be equal by chance.
+    let is_wanted = |it: &&Attributes| {
+        measure == Measure::Content || it.kind == Kind::Directory || is_modified(&old, &new)
+    };
+    Ok(in_both.filter(is_wanted).map(|_| ino))
 }
 
 /// Adds to `marked` every directory that is above one of them.
@@ -225,39 +250,27 @@ async fn names_in(
     Ok(names)
 }
 
-/// A path, and what it names in each tree. If both have it, it is of one kind.
-type Name = (PathBuf, [Option<Entry>; 2]);
-
-/// Compares one path, and gives the paths right below it that may differ or lead to some that do.
-async fn visit(
+/// The paths right below one that `may_differ`.
+async fn children(
     trees: [&Lookup; 2],
-    marked: &BTreeSet<Ino>,
-    (path, entries): Name,
-) -> Result<(Option<Difference>, Vec<Name>), VolumeError> {
-    let kind = entries[0].or(entries[1]).expect("one tree has it").kind;
+    (path, entries): &Name,
+    may_differ: impl Fn(&[Option<Entry>; 2]) -> bool,
+) -> Result<Vec<Name>, VolumeError> {
     let read = async |side: usize| match entries[side] {
-        Some(entry) if kind == Kind::Directory => trees[side].inode(entry.ino).await,
-        Some(entry) if entries[0] == entries[1] => trees[side].outline(entry.ino).await,
+        Some(Entry { ino, kind: Kind::Directory }) => trees[side].inode(ino).await,
         _ => Ok(Inode::default()),
     };
     let (old, new) = try_join(read(0), read(1)).await?;
-    let change = match entries {
-        [None, _] => Some(Change::Added),
-        [_, None] => Some(Change::Deleted),
-        [one, other] if one != other && kind != Kind::Directory => Some(Change::Modified),
-        _ => is_modified(&old, &new).then_some(Change::Modified),
-    };
     let mut children = BTreeMap::<_, [Option<Entry>; 2]>::new();
     for (side, directory) in [old, new].into_iter().enumerate() {
         for (name, entry) in directory.entries {
             children.entry((name, entry.kind as u8)).or_default()[side] = Some(entry);
         }
     }
-    children.retain(|_, [old, new]| old != new || new.is_some_and(|it| marked.contains(&it.ino)));
+    children.retain(|_, entries| may_differ(entries));
     let child =
         |((name, _), entries): ((Vec<u8>, _), _)| (path.join(OsStr::from_bytes(&name)), entries);
-    let children = children.into_iter().map(child).collect();
-    Ok((change.map(|change| Difference { path, change, kind }), children))
+    Ok(children.into_iter().map(child).collect())
 }
 
 fn is_modified(old: &Inode, new: &Inode) -> bool {

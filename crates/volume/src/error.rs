@@ -56,6 +56,9 @@ pub enum VolumeError {
     /// The point or snapshot has nothing at this path.
     #[error("the volume had no {0} then")]
     NoPath(PathBuf),
+    /// Two volumes cannot be compared.
+    #[error("they have no ancestor in common")]
+    Unrelated,
     /// A restore would replace this.
     #[error("{0} exists")]
     PathExists(PathBuf),

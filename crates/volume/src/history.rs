@@ -55,6 +55,11 @@ impl Points {
         self.timeline.points.iter().cloned().chain([latest])
     }
 
+    /// Fails unless they are of the volume that had `head`.
+    pub(crate) fn check_are_of(&self, head: &Head) -> Result<(), VolumeError> {
+        check_same_volume(head, &self.head)
+    }
+
     /// The most that they may keep.
     pub fn bytes_max(&self) -> u64 {
         history_bytes_max(&self.history, &self.timeline.points, &self.head.manifest)
@@ -105,7 +110,7 @@ pub(crate) fn volume_of(point: &Store) -> Result<Store, VolumeError> {
 pub(crate) async fn reopen(point: &Store) -> Result<Store, VolumeError> {
     let (shown, volume) = (current_head(point).await?, volume_of(point)?);
     let (points, number) = (Points::read(&volume).await?, history_of(&shown).number);
-    check_same_volume(&shown, &points.head)?;
+    points.check_are_of(&shown)?;
     let point = points.iter().find(|point| point.number == number);
     points.show(&volume, point.ok_or(VolumeError::PointDropped)?)
 }

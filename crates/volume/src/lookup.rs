@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use tarn_chunks::ReadError;
 use tarn_format::{Ino, Key, KeyRange, Part};
 use tarn_index::Index;
@@ -14,6 +15,18 @@ use crate::{Problem, VolumeError};
 const PAGE_KEYS: usize = 8192;
 /// How many lookups a job has under way.
 pub(crate) const LOOKUPS_AT_ONCE: usize = 64;
+
+/// Does `work` on many items at once, and gives the results in the items' order.
+pub(crate) async fn each<I, T, E, F: Future<Output = Result<T, E>>>(
+    items: impl IntoIterator<Item = I>,
+    work: impl FnMut(I) -> F,
+) -> Result<Vec<T>, E> {
+    let numbered = items.into_iter().map(work).enumerate();
+    let done = stream::iter(numbered).map(async |(number, it)| it.await.map(|it| (number, it)));
+    let mut done: Vec<_> = done.buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await?;
+    done.sort_unstable_by_key(|(number, _)| *number);
+    Ok(done.into_iter().map(|(_, it)| it).collect())
+}
 
 pub(crate) struct Lookup {
     index: Index,
@@ -54,6 +67,11 @@ impl Lookup {
 
     pub(crate) async fn inode(&self, ino: Ino) -> Result<Inode, VolumeError> {
         self.decode(Key::all_of(ino)).await
+    }
+
+    /// All of an inode but a directory's names.
+    pub(crate) async fn bare(&self, ino: Ino) -> Result<Inode, VolumeError> {
+        self.decode(Key::first_of(ino)..Key::new(ino, Part::Entry(b""))).await
     }
 
     /// Only an inode's attributes, tallies and extended attributes.

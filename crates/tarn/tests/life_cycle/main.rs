@@ -10,6 +10,7 @@ mod import;
 mod moving;
 mod orphans;
 mod quotas;
+mod relatives;
 mod undo;
 
 use tarn_testbed::Testbed;

@@ -13,12 +13,12 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
-use tarn_format::{Attributes, Kind, RebuildableMark, Tally, Time};
+use tarn_format::{Attributes, Kind, Tally, Time};
 use tarn_linux::mount_table::is_in_volume;
 
 use super::Purpose;
 use super::tree::Node;
-use crate::access_list;
+use crate::content::is_copied;
 use crate::descriptor::path_of;
 
 /// Makes an empty inode that only we can use, named by its number.
@@ -52,12 +52,7 @@ pub(super) fn finish(
     let (mode, disowned) = give_away(copy, attributes)?;
     // Only root can give files away, so nobody else expects that of an export.
     let mut refused = disowned.filter(|_| purpose == Purpose::Restore || geteuid().is_root());
-    // A mark names an inode of this volume, so it would mean nothing in a copy. A list that an
-    // import once stored has had no force since, and may be stale.
-    let is_meaningful = |name: &[u8]| {
-        RebuildableMark::from_xattr(name).is_none() && !access_list::is_unsupported(name)
-    };
-    for (name, value) in inode.xattrs.iter().filter(|(name, _)| is_meaningful(name)) {
+    for (name, value) in inode.xattrs.iter().filter(|(name, _)| is_copied(name)) {
         refused = refused.or(refusal(xattr::set_deref(&path, OsStr::from_bytes(name), value))?);
     }
     if attributes.kind != Kind::Symlink {
