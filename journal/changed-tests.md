@@ -711,3 +711,9 @@ Each was judged by somebody who had not written it.
 | Test | Change |
 | --- | --- |
 | `a_child_gets_the_keyboard_though_the_command_ignores_the_signal_that_asks_for_it` | The line and the prompt must still come in order, but the echo of the typed word may now come between them. It leaves by another stream, and came late in about one crowded run of twelve. |
+## For the setting `read-only-keys`
+
+| Test | Change |
+| --- | --- |
+| The cases whose mounts have the key `reader` and may lack a steward, `posix/read_only_mounts.rs`, the checker's scenarios with such mounts, and three scripts in `tests/promises` | **The same assertions.** Their volumes turn [the setting](first-save.md) on, which every volume used to be like. |
+| The simulator's random plans | Those with no read-only mount now have it off, as a new volume does. Scripted plans keep it on. |

@@ -77,6 +77,8 @@ pub(crate) struct Election {
     deserted_after: Moment,
     /// If a steward that is too slow to welcome this mount ends its polling before this time, it polls once more.
     repolls_until: Moment,
+    /// The last revision of the head at which this mount would have polled, had the volume allowed that.
+    barred_at: Option<u64>,
     majority: Majority,
     actions: VecDeque<Action>,
 }
@@ -120,6 +122,8 @@ pub(crate) struct Facts {
     pub(crate) has_woken: bool,
     /// As in [`crate::Setup`].
     pub(crate) is_errand: bool,
+    /// Whether it is of a snapshot or a point.
+    pub(crate) is_head_fixed: bool,
     pub(crate) is_leaving: bool,
     /// Whether the mount cannot reach the fast log, although it may still reach the head.
     pub(crate) is_cut_off_from_log: bool,
@@ -230,6 +234,8 @@ pub(crate) enum Action {
     /// For a read-only mount: answer from the store alone, for as long as this head stands. Only looks from that
     /// moment on give the kernel's pages a term.
     BeginPolling(Box<Head>, Moment),
+    /// It would, but the volume does not allow that.
+    ForgoPolling,
     Fail(MountError),
 }
 
@@ -302,6 +308,7 @@ impl Election {
             failed_handovers: 0,
             deserted_after: now,
             repolls_until: now,
+            barred_at: None,
             majority: Majority::default(),
             actions: VecDeque::new(),
         }
@@ -416,7 +423,7 @@ impl Election {
         match (answer, &mut self.phase) {
             (Answer::Won { mut claim, current, sent }, _) if current.head.epoch >= facts.epoch => {
                 // The claimant may have been paused before its swap.
-                if now > self.deserted_after {
+                if now > self.deserted_after && current.head.may_have_unknown_readers() {
                     claim.first_new_writer.get_or_insert(current.head.next_writer);
                 }
                 let epoch = current.head.epoch;
@@ -482,8 +489,16 @@ impl Election {
             || watch.steward_gives_no_read_lease(facts)
             || watch.welcome_is_overdue(facts)
             || now < self.repolls_until;
+        let wants_to_poll = !self.may_store && is_unattended;
+        let may_poll = head.no_polling.is_none() || facts.is_head_fixed;
+        if wants_to_poll
+            && !may_poll
+            && self.barred_at.replace(head.revision) != Some(head.revision)
+        {
+            self.actions.push_back(Action::ForgoPolling);
+        }
         match (grounds, steward) {
-            _ if !self.may_store && is_unattended => {
+            _ if wants_to_poll && may_poll => {
                 (self.link, self.next_read_at) = (None, now);
                 self.repolls_until =
                     if watch.welcome_is_overdue(facts) { now + HICCUP } else { now };
@@ -546,7 +561,8 @@ impl Election {
         // A steward that answers has replaced the head within an idle renewal. Its swap takes time too.
         self.deserted_after = facts.answered_at + (DESERTION - IDLE_RENEWAL - RESPITE);
         let may_be_deserted = head.steward.is_none() || facts.identity.is_none();
-        let first_new_writer = may_be_deserted.then_some(head.next_writer);
+        let first_new_writer =
+            (may_be_deserted && head.may_have_unknown_readers()).then_some(head.next_writer);
         let writer = facts.identity.map(|it| it.writer).or_else(|| {
             let taken = head.members.iter().map(|member| member.seat);
             head.members.push(enrol(

@@ -37,6 +37,11 @@ pub enum MountError {
     /// These keys may not write, so they cannot suspend the writer at this address.
     #[error("the writer at {0} does not answer, and may have changes that it has yet to store")]
     SilentWriter(String),
+    /// These keys may not write, and the volume's writers do not wait for such a mount unless it has joined a steward.
+    #[error(
+        "these keys may only read, the volume has no steward at work, and its setting `read-only-keys` is off"
+    )]
+    NoPolling,
     /// Every seat is taken by a mount that is at work.
     #[error("it has {} mounts already, which is the limit", Seat::COUNT)]
     Full,

@@ -80,12 +80,25 @@ pub struct Head {
     #[n(22)] pub origin: Option<Box<Origin>>,
     /// Digests of the endpoints and buckets that have been found to enforce conditional writes, oldest first.
     #[n(23)] pub probed: Option<Vec<u64>>,
+    /// Unless this is set, mounts with read-only keys may use it with no steward, and each new steward waits for them.
+    #[n(24)] pub no_polling: Option<NoPolling>,
     /// The last stewards' terms, oldest first. Earlier ones are in [blocks](crate::TermBlock).
     #[n(28)] pub terms: Option<Vec<Term>>,
     /// No PUT of files' bytes that went unanswered was sent later, except by the members.
     #[n(29)] pub unanswered_at: Option<Millis>,
     /// The fast logs that it has left, and that a purge has yet to empty.
     #[n(30)] pub old_logs: Option<Vec<FastLog>>,
+}
+
+/// How far a volume has come in shutting out the mounts that have read-only keys and no steward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
+pub enum NoPolling {
+    /// None polls this head, but one may still rely on an earlier head.
+    #[n(0)] Begun,
+    /// None relies on any.
+    #[n(1)] Settled,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -230,6 +243,7 @@ impl Head {
             rolled_back_in: None,
             origin: None,
             probed: None,
+            no_polling: None,
             terms: None,
             unanswered_at: None,
             old_logs: None,
@@ -250,6 +264,11 @@ impl Head {
                 probed.drain(..probed.len().saturating_sub(PROBED_MAX));
             }
         }
+    }
+
+    /// Whether a mount that no steward knows of may rely on what it has read.
+    pub fn may_have_unknown_readers(&self) -> bool {
+        self.no_polling != Some(NoPolling::Settled)
     }
 
     /// The entry for `writer`, if it is listed.

@@ -33,7 +33,9 @@ pub use checksum::Checksum;
 pub use encryption::{Cipher, Encryption};
 pub use fast_log::FastLog;
 pub use frame::{Damaged, Identity};
-pub use head::{FORMAT_VERSION, Garbage, Head, HeadError, LaneEnd, Member, Steward, Testimony};
+pub use head::{
+    FORMAT_VERSION, Garbage, Head, HeadError, LaneEnd, Member, NoPolling, Steward, Testimony,
+};
 pub use history::{History, Horizon, Millis, Point, Purge, Retained, Timeline};
 pub use ids::{BatchId, ChunkId, Epoch, ForkId, Ino, Level, Seat, VolumeId, WriterId};
 pub use inode_ranges::InodeRanges;

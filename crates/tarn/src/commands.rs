@@ -20,6 +20,7 @@ mod mount;
 mod move_log;
 mod preload;
 mod quota;
+mod read_only_keys;
 mod rebuildable;
 mod rejoin;
 mod rekey;
@@ -60,6 +61,8 @@ pub(crate) enum Command {
     Rollback(rollback::Args),
     /// Show or change the most that a volume may hold
     Quota(quota::Args),
+    /// Show or set whether keys that may only read can mount a volume while no other mount is up
+    ReadOnlyKeys(read_only_keys::Args),
     /// Mount a volume, leaving its daemon in the background
     Mount(mount::Args),
     /// Save everything, unmount, and wait for the daemon to exit
@@ -123,6 +126,7 @@ impl Command {
             Self::Restore(args) => restore::run(args),
             Self::Rollback(args) => rollback::run(args),
             Self::Quota(args) => quota::run(args),
+            Self::ReadOnlyKeys(args) => read_only_keys::run(args),
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
             Self::Agent(args) => agent::run(args),

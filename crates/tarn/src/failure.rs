@@ -136,7 +136,7 @@ impl From<MountError> for Failure {
         use MountError::*;
         let kind = match error {
             NoVolume => Kind::Absent,
-            StoreRefused(_) | HeadUnwritable(_) => Kind::Refused,
+            StoreRefused(_) | HeadUnwritable(_) | NoPolling => Kind::Refused,
             OtherProtocol(_) | MembersBehind(_) | Full => Kind::Busy,
             StoreUnreachable(_) | StewardUnreachable(_) | SilentWriter(_) => Kind::Unreachable,
             _ => Kind::Other,
@@ -159,6 +159,9 @@ impl From<MountError> for Failure {
             }
             MountError::SilentWriter(_) => {
                 "If it has gone, leave the volume alone for 30 s, and run `tarn gc` with keys that may write."
+            }
+            MountError::NoPolling => {
+                "Run `tarn read-only-keys URL on` with keys that may write, or mount a snapshot."
             }
             MountError::MembersBehind(_) => "Upgrade them, or unmount them. `tarn level` lists them.",
             MountError::Estate(_) => "Upgrade by one release at a time.",

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::future::try_join4;
 use tarn_format::{
-    Epoch, Head, HeadError, History, Horizon, Quota, Stage, StandIn, Usage, VolumeId, WriterId,
+    Epoch, Head, HeadError, History, Horizon, NoPolling, Quota, Stage, StandIn, Usage, VolumeId,
+    WriterId,
 };
 use tarn_host::HostRef;
 use tarn_store::{Object, Store, Version};
@@ -32,6 +33,8 @@ pub struct Settings<'a> {
     pub quota: Option<Quota>,
     /// The window of its history, or zero for none.
     pub keep: Duration,
+    /// The opposite of [`Head::no_polling`].
+    pub allows_polling: bool,
 }
 
 /// Creates a volume that holds a copy of the tree at `source`, or nothing but a root directory.
@@ -42,7 +45,7 @@ pub async fn create(
     store: Store,
     source: Option<&Path>,
     owner: Owner,
-    Settings { log_url, quota, keep }: Settings<'_>,
+    Settings { log_url, quota, keep, allows_polling }: Settings<'_>,
     progress: OnProgress<'_>,
 ) -> Result<Head, VolumeError> {
     let read_source = async {
@@ -71,8 +74,15 @@ pub async fn create(
     let encryption = store.encryption();
     let horizon = Horizon::before(Epoch(1), next_writer);
     let history = Some(Box::new(History::new(keep, store.clock(), horizon)));
-    let mut head =
-        Head { next_writer, log, history, encryption, ..Head::new(volume, secret, manifest) };
+    let no_polling = (!allows_polling).then_some(NoPolling::Settled);
+    let mut head = Head {
+        next_writer,
+        log,
+        history,
+        no_polling,
+        encryption,
+        ..Head::new(volume, secret, manifest)
+    };
     enter_findings(&store, &mut head).await;
     match store.replace(Head::KEY, &claim, head.encode()).await?.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.

@@ -21,7 +21,7 @@ use tarn_chunks::Reader;
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
     Ancestor, Base, Damaged, DurableBatch, Encryption, Epoch, ForkId, Head, History, Horizon,
-    Kinship, Level, Manifest, ObjectId, Phase, Pin, PinKey, WriterId,
+    Kinship, Level, Manifest, NoPolling, ObjectId, Phase, Pin, PinKey, WriterId,
 };
 use tarn_host::{HostRef, Network};
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
@@ -148,7 +148,8 @@ impl Source {
         let empty = Head::new(self.head.volume, new_secret(&self.store), Manifest::default());
         let encryption = self.store.encryption();
         let level = self.head.raised_level();
-        Ok(Head { level, next_writer, encryption, kinship: Some(Box::new(kinship)), ..empty })
+        let (kinship, no_polling) = (Some(Box::new(kinship)), Some(NoPolling::Settled));
+        Ok(Head { level, next_writer, encryption, kinship, no_polling, ..empty })
     }
 
     /// Reads the head again, and returns the one before.

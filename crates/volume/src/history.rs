@@ -81,6 +81,7 @@ impl Points {
             encryption,
             history,
             probed,
+            no_polling: self.head.no_polling,
             ..paused
         })?)
     }

@@ -6,7 +6,7 @@ TIMEOUT = 300
 
 
 def run(rig):
-    rig.start(latency="0")
+    rig.start("--read-only-keys", latency="0")
     files, store = {}, rig.home / "store"
     for round in range(3):
         top = rig.mount("a")

@@ -20,7 +20,7 @@ def error_of(work, *args):
 
 
 def run(rig):
-    rig.start(latency="5-20")
+    rig.start("--read-only-keys", latency="5-20")
     fetch = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
 
     def requests():

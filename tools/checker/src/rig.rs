@@ -86,6 +86,8 @@ pub(crate) fn play(
         }
         _ => &[],
     };
+    let for_readers = (scenario.read_only_mounts > 0).then_some("--read-only-keys");
+    let settings = &[settings, for_readers.as_slice()].concat()[..];
     if options.fast_log || scenario.fast_log {
         stores.push(Store::start(Side::Log, options, scratch, evidence)?);
         volume.run("create", &[&["--log", &store::log_url()], settings].concat())?;

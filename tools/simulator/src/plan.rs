@@ -55,6 +55,8 @@ pub struct Plan {
     pub mounts: u64,
     /// How many more do, with keys that may not write to the store.
     pub read_only_mounts: u64,
+    /// Whether the volume lets those poll. It does anyway if there are any at the start.
+    pub allows_polling: bool,
     /// What their programs do.
     pub workload: Workload,
     /// What goes wrong.
@@ -112,6 +114,7 @@ impl Plan {
         Self {
             mounts: 3,
             read_only_mounts: 0,
+            allows_polling: true,
             workload,
             strikes: Vec::new(),
             aftermath: Duration::from_secs(4),
@@ -149,6 +152,7 @@ impl Plan {
         let plan = Self {
             mounts,
             read_only_mounts: dice.pick(&[0, 0, 0, 0, 1, 2]),
+            allows_polling: false,
             workload: workload(&dice, mounts, length),
             strikes,
             aftermath,

@@ -9,6 +9,7 @@ mod dormancy;
 mod double_faults;
 mod failed_calls;
 mod fast_log;
+mod first_saves;
 mod fitness;
 mod forks;
 mod freezes;

@@ -68,8 +68,13 @@ impl World {
         let (process, store) = world.tool();
         let owner = tarn_volume::Owner { uid: 0, gid: 0 };
         let log = world.plan.fast_log.map(|_| "s3://fast/log");
-        let settings =
-            tarn_volume::Settings { log_url: log, quota: world.plan.quota, ..Default::default() };
+        let allows_polling = world.plan.allows_polling || world.plan.read_only_mounts > 0;
+        let settings = tarn_volume::Settings {
+            log_url: log,
+            quota: world.plan.quota,
+            allows_polling,
+            ..Default::default()
+        };
         tarn_volume::create(process, store, None, owner, settings, &|_| {})
             .await
             .expect("nothing fails yet");

@@ -142,6 +142,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::ReleasesFinished { asker: WRITER, question: 5 },
         ToSteward::Held(vec![(INO, 4096)]),
         ToSteward::RaiseLevel(Level(2)),
+        ToSteward::AllowPolling(true),
         ToSteward::WantsAll(true),
         ToSteward::Missing(WRITER),
         ToSteward::Spent {

@@ -10,7 +10,7 @@
 //!
 //! The kernel serves its pages without asking. So a look gives them the term of a read lease, which
 //! whoever resumes the volume waits out (`steward/unknown_readers.rs`). A prompt successor does not, so a silent
-//! steward's head gives no term until it has stood for long.
+//! steward's head gives no term until it has stood for long. Where the head has [`Head::no_polling`], nobody would wait, so no mount polls.
 
 use std::sync::Arc;
 use std::time::Duration;

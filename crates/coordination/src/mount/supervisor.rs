@@ -15,7 +15,7 @@ use super::log_probe::LogProbe;
 use super::shared::{Shared, Signal};
 use super::{outcasts, polling, raising, will};
 use crate::MountError;
-use crate::election::{Action, Answer, Claim, Election, Event, Facts, Succession};
+use crate::election::{Action, Answer, Claim, Election, Event, Facts};
 use crate::head::{self, Precedence, Swap, Versioned};
 use crate::keeper::Deputy;
 use crate::message::{Greeting, Whereabouts, split};
@@ -162,6 +162,7 @@ impl Supervisor {
             is_log_swamped: self.shared.setup.store.is_log_swamped()
                 || self.log_probe.is_slow(state.now),
             is_errand: self.shared.setup.is_errand,
+            is_head_fixed: self.shared.setup.store.is_head_fixed(),
             dead_steward: state.dead_steward().filter(|_| !self.log_probe.is_out()),
             is_served: state.is_served(),
             is_leaving: state.is_leaving,
@@ -224,6 +225,13 @@ impl Supervisor {
                 self.link = None;
                 shared.with_state(|state| polling::begin(&shared, state, &head, pages_from));
             }
+            Action::ForgoPolling => {
+                let is_newcomer = shared.liveness.lock().is_newcomer() && !facts.has_woken;
+                match is_newcomer {
+                    true => self.perform(Action::Fail(MountError::NoPolling), facts),
+                    false => tracing::error!("calls wait, since {}", MountError::NoPolling),
+                }
+            }
             // The error fails a mount that is still starting. A running mount can only log it and
             // keep trying.
             Action::Fail(error) => {
@@ -277,11 +285,9 @@ impl Supervisor {
             state.took_office_unseated = claim.writer.is_none();
             state.shares_lane
         });
-        // A steward that resumed the volume may have handed over before its wait was over.
-        if claim.succession == Succession::Vacancy {
-            let inherited = shared.with_state(|state| state.first_new_writer);
-            claim.first_new_writer = claim.first_new_writer.or(inherited);
-        }
+        // A steward that resumed the volume may have handed over, or died, before its wait was over.
+        let inherited = shared.with_state(|state| state.first_new_writer);
+        claim.first_new_writer = claim.first_new_writer.or(inherited);
         let memoirs = shared.state.read().memoirs.clone();
         let term = Term { claim, current, sent, shares_lane, deputy, memoirs };
         let steward =

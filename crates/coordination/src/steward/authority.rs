@@ -29,6 +29,7 @@ impl Steward {
     }
 
     pub(super) fn advance_renewal(&mut self) {
+        self.advance_polling_setting();
         let is_brisk = self.renewal.head().steward.as_ref().is_some_and(|it| it.is_brisk);
         let interval =
             if is_brisk || self.wants_authority() { timing::RENEWAL } else { timing::IDLE_RENEWAL };
@@ -45,6 +46,7 @@ impl Steward {
             .any(|it| it.standing == Standing::Sealed && self.now < it.valid_until);
         let mut head = Head {
             level: self.level,
+            no_polling: self.polling.next,
             next_writer: self.next_writer,
             members: self.peers.iter().map(|peer| peer.record.clone()).collect(),
             stray_read_lease: is_sealed || self.strays.may_answer(self.now),

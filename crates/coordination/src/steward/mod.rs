@@ -90,7 +90,7 @@ use self::status::Evictions;
 use self::strays::Strays;
 use self::table::LeaseTable;
 use self::traffic::Traffic;
-use self::unknown_readers::UnknownReaders;
+use self::unknown_readers::{PollingSetting, UnknownReaders};
 use crate::debt::Debt;
 use crate::election::{Claim, Succession};
 use crate::head::Versioned;
@@ -164,6 +164,7 @@ struct Steward {
     /// Mounts come and go in crowds, and each roster costs the square of their number. So one tells of all.
     has_new_roster: bool,
     unknown_readers: UnknownReaders,
+    polling: PollingSetting,
     retirement: Option<Retirement>,
     handover: Handover,
 
@@ -220,6 +221,7 @@ impl Steward {
             has_strays: false,
             has_new_roster: false,
             unknown_readers: UnknownReaders::new(now, claim),
+            polling: PollingSetting::new(current.head.no_polling),
             retirement: None,
             handover: Handover::new(claim, luck),
             peers: Peers::new(claim.writer),

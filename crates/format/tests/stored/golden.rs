@@ -143,6 +143,16 @@ fn a_head_with_its_probes_terms_and_late_puts_at_level_2() {
 }
 
 #[test]
+fn a_head_without_polling_at_level_2() {
+    for (name, stage) in [("begun", NoPolling::Begun), ("settled", NoPolling::Settled)] {
+        let head = Head { level: Level(2), no_polling: Some(stage), ..samples::head() };
+        let [stored, current] = golden(&format!("head-with-no-polling-{name}"), head.encode());
+        assert_eq!(Head::decode(&stored).unwrap(), head);
+        assert_eq!(samples::head_content(&current), samples::head_content(&stored));
+    }
+}
+
+#[test]
 fn an_archive() {
     let timeline = samples::history().recent;
     assert_eq!(ObjectId::parse("history/00000011/0000000000000abc"), Some(samples::ARCHIVE));

@@ -51,6 +51,11 @@ pub(crate) struct Args {
     /// Keep its history for this long, as in 12h or 7d, or `off` [default: 1d]
     #[arg(long, value_name = "WINDOW", value_parser = when::parse_window)]
     keep: Option<Duration>,
+    // It lets keys that may only read mount the volume while no other mount is up. It is off because the first save
+    // after each start then waits for 1.65 s. Turn it on if the volume has such readers. See `journal/first-save.md`.
+    /// Let keys that may only read mount it while no other mount is up; see `tarn read-only-keys`
+    #[arg(long)]
+    read_only_keys: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -68,7 +73,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 async fn create(
-    Args { url, from, owner, log, quota, quota_inodes, keep, format }: &Args,
+    Args { url, from, owner, log, quota, quota_inodes, keep, read_only_keys, format }: &Args,
 ) -> Result<(), Failure> {
     let Volume { host, store, .. } = Volume::at(url)?;
     let owner = owner.unwrap_or(Owner { uid: geteuid().as_raw(), gid: getegid().as_raw() });
@@ -76,8 +81,12 @@ async fn create(
     let log = log.as_ref().map(VolumeUrl::to_string);
     let quota = Quota { bytes: quota.map(|size| size.0), inodes: *quota_inodes };
     let keep = keep.unwrap_or(History::DEFAULT_WINDOW);
-    let settings =
-        Settings { log_url: log.as_deref(), quota: quota.has_limit().then_some(quota), keep };
+    let settings = Settings {
+        log_url: log.as_deref(),
+        quota: quota.has_limit().then_some(quota),
+        keep,
+        allows_polling: *read_only_keys,
+    };
     let created =
         tarn_volume::create(host, store.clone(), from.as_deref(), owner, settings, &show).await;
     bar.finish_and_clear();

@@ -7,7 +7,11 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tarn_testbed::{Mount, Placement, Signal, Testbed, VOLUME, succeed, wait_until};
 
-use crate::testbed;
+use crate::TARN;
+
+fn testbed() -> Testbed {
+    Testbed::with_volume_made_with(TARN, &["--keep", "off", "--read-only-keys"])
+}
 
 fn with_read_only_keys(mount: &mut Command) -> &mut Command {
     mount.arg("--read-only").env("AWS_ACCESS_KEY_ID", "reader")
@@ -110,7 +114,7 @@ fn a_read_only_mount_waits_for_a_stopped_writer_and_sees_what_that_does_next() {
 
 #[test]
 fn keys_that_cannot_pin_a_snapshot_can_still_mount_it() {
-    let testbed = testbed();
+    let testbed = crate::testbed();
     testbed.mount().run("echo kept > file");
     succeed(testbed.tarn().args(["snapshot", VOLUME, "first"]));
     let placement = Placement { url: "s3://bucket/volume@first", ..Placement::default() };

@@ -8,7 +8,7 @@ use std::iter::once;
 
 use tarn_chunks::Reader;
 use tarn_format::{
-    Epoch, ForkId, Head, History, Horizon, Kinship, Manifest, ObjectId, Origin, Phase,
+    Epoch, ForkId, Head, History, Horizon, Kinship, Manifest, NoPolling, ObjectId, Origin, Phase,
 };
 use tarn_index::stored_bytes;
 use tarn_store::{Store, Version};
@@ -83,6 +83,7 @@ impl Target {
         let head = Head {
             level: source.head.raised_level(),
             next_writer,
+            no_polling: source.head.no_polling.and(Some(NoPolling::Settled)),
             encryption: store.encryption(),
             kinship: Some(Box::new(kinship)),
             origin: Some(Box::new(origin)),

@@ -31,7 +31,7 @@ def read(program, path, env=None):
 
 
 def run(rig, env=None):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     program, a, b = rig.compile(SOURCE, "-llmdb"), rig.mount("a"), rig.mount("b", "--read-only", env=env)
     subprocess.run([program, a, "old"], check=True)
     rig.expect((found := read(program, b)) == errno.EBUSY, f"the reader gave {found!r}")

@@ -9,7 +9,7 @@ TIMEOUT = 200
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     requests = []
 
     def count(method, path, headers, forward):

@@ -15,7 +15,7 @@ def make_durably(directory):
 
 
 def run(rig):
-    rig.start()
+    rig.start("--read-only-keys")
     rig.mount("steward")
     writer = rig.mount("writer")
     reader = rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})

@@ -15,7 +15,7 @@ while True:
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     (rig.mount("writer") / "file").write_bytes(b"old")
     rig.umount("writer")
     rig.tarn("snapshot", rig.url, "kept", check=True)

@@ -13,7 +13,7 @@ print(pages[:].decode())
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     (rig.mount("writer") / "file").write_bytes(b"old")
     rig.umount("writer")
     may_look = threading.Event()

@@ -7,7 +7,7 @@ import time
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     (rig.mount("writer") / "file").write_bytes(b"old")
     rig.umount("writer")
     is_slow, has_looked_slowly = threading.Event(), threading.Event()

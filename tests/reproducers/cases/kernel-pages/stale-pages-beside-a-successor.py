@@ -3,7 +3,7 @@ from pollers import Outage
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     outage = Outage(rig)
     (rig.mount("steward", env=outage.env) / "file").write_bytes(b"old")
     file = rig.mount("successor", env=outage.env) / "file"

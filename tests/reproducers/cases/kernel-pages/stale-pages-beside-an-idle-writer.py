@@ -9,7 +9,7 @@ STEWARD_ADDRESS = "0200C80A:"  # As /proc gives it.
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     outage = Outage(rig)
     (file := rig.mount("steward", env=outage.env) / "file").write_bytes(b"old")
     rig.mount("writer", env=outage.env)

@@ -4,7 +4,7 @@ import os
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     (rig.mount("writer") / "file").write_bytes(b"old")
     rig.umount("writer")
     reader = rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})

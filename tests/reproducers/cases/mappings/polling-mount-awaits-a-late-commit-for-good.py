@@ -9,7 +9,7 @@ from late_mappings import SIZE, store
 
 
 def run(rig):
-    rig.start()
+    rig.start("--read-only-keys")
     a, reader = rig.mount("a"), rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
     for name in "control", "mapped":
         (a / name).write_bytes(b"o" * SIZE)

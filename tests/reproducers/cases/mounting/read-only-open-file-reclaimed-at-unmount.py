@@ -8,7 +8,7 @@ CONTENT = os.urandom(40 << 20)
 
 
 def run(rig):
-    rig.start("--keep", "off", latency="5")
+    rig.start("--read-only-keys", "--keep", "off", latency="5")
     reader = rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
     for has_steward in True, False:
         writer = rig.mount("writer")

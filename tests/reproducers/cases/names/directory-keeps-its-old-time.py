@@ -6,7 +6,7 @@ WAYS = "stat -c %h.%.9Y top/directory", "stat -c %h.%.9Y - <&3", "find top -maxd
 
 
 def run(rig):
-    rig.start(latency="1")
+    rig.start("--read-only-keys", latency="1")
     a = rig.mount("a")
     (a / "top/directory").mkdir(parents=True)
     mounts = [rig.mount("plain"), rig.mount("preloaded"), rig.mount("untraced", prefix=rig.without_tracing()), rig.mount("unseen", prefix=rig.container()),

@@ -10,7 +10,7 @@ CONTENT = os.urandom(6 << 20)
 
 
 def run(rig):
-    rig.start("--keep", "off", latency="5")
+    rig.start("--read-only-keys", "--keep", "off", latency="5")
     (rig.mount("writer") / "f").write_bytes(CONTENT)
     rig.umount("writer")
     reader = rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})

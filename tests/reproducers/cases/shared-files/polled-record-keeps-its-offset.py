@@ -16,7 +16,7 @@ os.pwrite(file, {EARLIER}, {len(START)}), print(flush=True), sys.stdin.read(), o
 
 def poll(rig, scene, kills_steward=False, comes_late=False, stays=False):
     url = f"s3://b/{scene}"
-    rig.tarn("create", url, check=True)
+    rig.tarn("create", url, "--read-only-keys", check=True)
 
     def mount_poller():
         return rig.mount(f"{scene}-c", "--read-only", url=url, env={"AWS_ACCESS_KEY_ID": "reader"})

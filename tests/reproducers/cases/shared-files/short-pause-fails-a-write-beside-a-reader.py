@@ -9,7 +9,7 @@ START, EARLIER, RECORD = b"start\n", b"earlier", b"record\n"
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     a, b = rig.mount("a"), rig.mount("b")
     rig.mount("c", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
     (a / "log").write_bytes(START)

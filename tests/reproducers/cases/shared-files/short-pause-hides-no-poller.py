@@ -9,7 +9,7 @@ READER = "import os, sys; print(flush=True); sys.stdin.readline(); os.write(1, o
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     a, b = rig.mount("a"), rig.mount("b")
     c = rig.mount("c", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
     reader = subprocess.Popen([sys.executable, "-c", READER, c / "log"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)

@@ -5,7 +5,7 @@ from held_logs import HeldLog, carries_on, sync
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     log = HeldLog(rig)
     writer = rig.mount("writer", env=log.env)
     (writer / "old").write_text("")

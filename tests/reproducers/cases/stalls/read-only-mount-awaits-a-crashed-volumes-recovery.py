@@ -7,7 +7,7 @@ SCENE = runpy.run_path(Path(__file__).with_name("late-read-only-mount-misses-an-
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     (rig.mount("writer") / "file").write_text("saved")
     rig.kill("writer")
     here = rig.mount("writer", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})

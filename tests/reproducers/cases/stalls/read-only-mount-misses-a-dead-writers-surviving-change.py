@@ -11,7 +11,7 @@ from held_logs import HeldLog, sync
 
 def play(rig, scene, kills_steward=False, is_used=False):
     rig.url = f"s3://b/{scene}"
-    rig.tarn("create", rig.url, check=True)
+    rig.tarn("create", rig.url, "--read-only-keys", check=True)
     log = HeldLog(rig)
     steward, other = (rig.mount(f"{scene}-{name}", env=log.env) for name in ("steward", "other"))
     reader = rig.mount(f"{scene}-reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})

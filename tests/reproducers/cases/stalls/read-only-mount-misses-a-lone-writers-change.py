@@ -6,7 +6,7 @@ from held_logs import HeldLog, carries_on, sync
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     log = HeldLog(rig)
     writer = rig.mount("writer", env=log.env)
     reader = rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})

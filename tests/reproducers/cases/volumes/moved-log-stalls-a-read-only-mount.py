@@ -9,7 +9,7 @@ BOUND = 20
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     (rig.mount("writer") / "f").write_text("text")
     rig.umount("writer")
     earlier = rig.mount("earlier", "--read-only", env=READER) / "f"
