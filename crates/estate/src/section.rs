@@ -82,6 +82,8 @@ pub enum Section {
     Commits = 48,
     /// What this mount has marked a file for, and a loss that it has yet to mark, by the inode.
     Marks = 55,
+    /// A name that the kernel of a cached mount may keep, by its directory's node id and a number.
+    LastingName = 63,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -89,9 +89,14 @@ impl Outsiders {
     /// Notes that the running call is about to be let through `directory`.
     pub fn note_passage(&self, directory: Ino) {
         if matches!(Party::current(), Party::Outsider(_)) {
-            let end = self.context.host.now().0 + PASSAGE;
-            self.passage(directory).store(end.as_secs(), Ordering::SeqCst);
+            self.note_open_passage(directory);
         }
+    }
+
+    /// Notes that the kernel is about to let any call through `directory`, for a moment.
+    pub fn note_open_passage(&self, directory: Ino) {
+        let end = self.context.host.now().0 + PASSAGE;
+        self.passage(directory).store(end.as_secs(), Ordering::SeqCst);
     }
 
     fn passage(&self, directory: Ino) -> &AtomicU64 {

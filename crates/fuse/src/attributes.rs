@@ -14,7 +14,7 @@ use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
-use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
+use tarn_mirror::{Access, Life, Nodes, Receipt, Unconditional};
 
 pub(crate) use self::xattrs::Xattrs;
 use crate::caller::Caller;
@@ -128,6 +128,23 @@ impl InodeAttributes {
         self.cache.mirror.confirm_names(thread, node).await?;
         self.cache.mirror.finish_getattr(thread, node, &stat);
         Ok(stat)
+    }
+
+    /// For how long the kernel may keep the answer to a GETATTR.
+    pub(crate) fn give_life(&self, caller: Caller, node: NodeId, stat: &Stat) -> Life {
+        // The opens of a FIFO send no other request.
+        if !self.cache.is_cached() || caller.is_own() || stat.attributes.kind == Kind::Fifo {
+            return Life::default();
+        }
+        let is_directory = stat.attributes.kind == Kind::Directory;
+        let is_fit = || {
+            !is_directory || self.namespace.is_settled(node, stat) && !self.replay.has_vacancy(node)
+        };
+        let life = self.cache.mirror.give_life(caller.thread, node, stat, is_fit);
+        if is_directory && !life.0.is_zero() {
+            self.filesystem.outsiders.note_open_passage(stat.ino);
+        }
+        life
     }
 
     /// Sees to it that a `stat` of `directory` shows what other mounts have done to its names.

@@ -9,10 +9,12 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, Timespec, clock_getres, clock_gettime};
 use tarn_estate::Estate;
-use tarn_format::{Ino, Time};
+use tarn_format::{Ino, Kind, Time};
 use tarn_fs::{Filesystem, References, Result, Stat, Tenure};
+use tarn_host::Moment;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::device::Errand;
+use tarn_linux::mount::MountOptions;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::{OwnCalls, Target, may_open_by_number};
 use tarn_linux::sentinel::REVOCATION_TIME;
@@ -50,14 +52,15 @@ impl Linux {
     pub(crate) fn nodes(
         notifier: &Notifier,
         keeps_name: fn(&[u8]) -> bool,
-        is_read_only: bool,
+        options: &MountOptions,
         estate: Estate,
     ) -> Arc<Nodes> {
         let settings = Settings {
             needs_names: !notifier.can_prune(),
             // A read-only mount must find the lock file beside an LMDB database.
-            keeps_last_names: is_read_only || !may_open_by_number(),
+            keeps_last_names: options.read_only || !may_open_by_number(),
             keeps_name,
+            is_cached: options.is_cached,
             estate,
         };
         let tick = duration(clock_getres(ClockId::MonotonicCoarse));
@@ -108,6 +111,9 @@ impl Driver for Linux {
                 }
                 Action::RaiseSize(node, sizes) => notifier.raise_size(node, sizes).await,
                 Action::DropName(dentry) => notifier.drop_name(&dentry).await,
+                Action::ExpireNames(directory, names) => {
+                    notifier.expire_names(directory, names).await
+                }
                 Action::Prune(nodes) => notifier.prune(&nodes).await,
                 Action::Impose(it) if nodes.may_be_open(nodes.ino(it.node)) => {
                     self.impose(Errand::LockingOpenFile, it).await
@@ -181,6 +187,10 @@ impl Driver for Linux {
         }
     }
 
+    async fn has_walked_path(&self, thread: Thread) -> bool {
+        thread.has_walked_path() || thread.waiting_call().await.is_some_and(|call| call.lists())
+    }
+
     fn time_if_runnable(&self, thread: Thread) -> Option<Duration> {
         thread.time_if_runnable()
     }
@@ -203,6 +213,19 @@ impl Driver for Linux {
 
     fn may_tell_outsider(&self, directory: Ino, name: &[u8]) -> bool {
         self.filesystem.outsiders.may_meet_withheld(directory, name)
+    }
+
+    fn lease_left_on(&self, stat: &Stat) -> Option<Duration> {
+        let Filesystem { inodes, handles, locks, rejoining, .. } = &*self.filesystem;
+        let has_loss = stat.attributes.kind == Kind::File
+            && (handles.lacks_writes(stat.ino)
+                || rejoining.has_rejoined() && locks.lost().contains(&stat.ino));
+        let Moment(end) = inodes.lease_on(stat).filter(|_| !has_loss)?;
+        end.checked_sub(self.filesystem.begin_waiting().moment().0)
+    }
+
+    fn has_lease_on_name(&self, directory: Ino, name: &[u8], ino: Option<Ino>) -> bool {
+        self.filesystem.inodes.has_lease_on_name(directory, name, ino)
     }
 
     fn tenure(&self) -> impl Future<Output = Result<Option<Tenure>>> + Send {

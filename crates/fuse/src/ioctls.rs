@@ -23,6 +23,7 @@ pub(crate) const BEGIN_RUN: u32 = opcode::read::<u64>(GROUP, 0x15) as _;
 pub(crate) const SETTLE_RUN: u32 = opcode::none(GROUP, 0x16) as _;
 pub(crate) const BARRIER: u32 = opcode::none(GROUP, 0x17) as _;
 pub(crate) const AWAIT_FAILURE: u32 = opcode::none(GROUP, 0x18) as _;
+pub(crate) const REFRESH: u32 = opcode::none(GROUP, 0x20) as _;
 
 /// The resource limit that carries a process's [`BatchTag`].
 ///

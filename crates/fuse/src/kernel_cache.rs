@@ -1,6 +1,7 @@
 //! The mirror of what the kernel has cached, and the waits that tie it to this mount's commits and outages.
 
 mod dirty_pages;
+mod lives;
 mod revocation;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tarn_linux::threads::{Looks, Thread};
 use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
+use self::lives::Leases;
 use crate::driver::{KernelReferences, Linux, Mirror};
 use crate::membership::Membership;
 use crate::open_files::OpenFiles;
@@ -33,6 +35,8 @@ pub(crate) struct KernelCache {
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
+    /// Only a cached mount has this.
+    leases: Option<Arc<Leases>>,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
     stopping: SetOnce<()>,
@@ -64,6 +68,10 @@ impl KernelCache {
             files.clone(),
         );
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
+        let leases = nodes.is_cached().then(|| Arc::new(Leases::new(&mirror)));
+        if let Some(leases) = &leases {
+            filesystem.inodes.keep_replica(leases.clone());
+        }
         let (revocations, stopping, withdrawal) = Default::default();
         Self {
             membership: Membership::new(filesystem.batches.clone()),
@@ -75,7 +83,7 @@ impl KernelCache {
             notifier,
             own_calls,
             sentinel,
-
+            leases,
             revocations,
             stopping,
             withdrawal,

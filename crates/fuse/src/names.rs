@@ -14,7 +14,7 @@ use tarn_mirror::{Nodes, Unlinking, Unsent};
 
 pub(crate) use self::listing::Listings;
 use crate::kernel_cache::KernelCache;
-use crate::namespace::{Entry, Namespace, RENAME_LOCK};
+use crate::namespace::{Changing, Entry, Namespace, RENAME_LOCK};
 use crate::permissions::Check;
 use crate::programs::git;
 
@@ -38,7 +38,7 @@ impl Names {
         dentry: Dentry,
         node: NewNode,
     ) -> Result<Entry> {
-        let _changing = self.namespace.changing(dentry.directory);
+        let changing = self.namespace.changing(check.caller.thread, dentry.directory);
         let made = self
             .filesystem
             .names
@@ -48,11 +48,12 @@ impl Names {
         self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
         self.nodes.tell_by(node, &unsent, &stat);
+        changing.succeed();
         Ok(Entry { node, stat, unsent: Some(unsent) })
     }
 
     pub(crate) async fn link(&self, check: &Check<'_>, ino: Ino, dentry: Dentry) -> Result<Entry> {
-        let _changing = self.namespace.changing(dentry.directory);
+        let changing = self.namespace.changing(check.caller.thread, dentry.directory);
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
         self.cache.write_back(ino).await?;
@@ -66,16 +67,17 @@ impl Names {
             .await?;
         self.nodes.introduce(&dentry, &stat, self.nodes.mark());
         self.nodes.tell_by(node, &unsent, &stat);
+        changing.succeed();
         Ok(Entry { node, stat, unsent: Some(unsent) })
     }
 
     pub(crate) async fn unlink(&self, check: &Check<'_>, dentry: Dentry) -> Result<()> {
-        let _changing = self.namespace.changing(dentry.directory);
+        let changing = self.namespace.changing(check.caller.thread, dentry.directory);
         let lock_file = git::own_lock_file(&self.cache, check.caller.thread, &dentry).await;
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.note_unlinked(check.caller.thread, &mut unlinking);
-        self.store_change_of(lock_file).await
+        self.store_change_of(lock_file).await.map(|()| changing.succeed())
     }
 
     /// If the directory is a lock, `hand_over` commits the file that it guards, and returns that file.
@@ -85,7 +87,7 @@ impl Names {
         dentry: Dentry,
         hand_over: impl Future<Output = Result<Option<Ino>>>,
     ) -> Result<Option<Unsent>> {
-        let _changing = self.namespace.changing(dentry.directory);
+        let changing = self.namespace.changing(check.caller.thread, dentry.directory);
         let doomed = self.nodes.directory_found_at(&dentry);
         let guarded = Box::pin(hand_over).await?;
         self.filesystem
@@ -96,7 +98,9 @@ impl Names {
         self.nodes.note_removed(&dentry);
         // An earlier wait would store the lock without its removal.
         self.store_change_of(guarded).await?;
-        Ok(self.cache.mirror.note_moves(check.caller.thread, &[(&dentry, None)]).await)
+        let unsent = self.cache.mirror.note_moves(check.caller.thread, &[(&dentry, None)]).await;
+        changing.succeed();
+        Ok(unsent)
     }
 
     pub(crate) async fn rename(
@@ -108,7 +112,7 @@ impl Names {
     ) -> Result<Option<Unsent>> {
         let thread = check.caller.thread;
         let locked = self.namespace.sightings.note_rename(thread, [from, to]);
-        let _changing = [from, to].map(|dentry| self.namespace.changing(dentry.directory));
+        let changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
         let _moving =
             (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
@@ -164,7 +168,9 @@ impl Names {
         }
         self.store_change_of(lock_file).await?;
         let back = (mode == RenameMode::Exchange).then_some(from);
-        Ok(self.cache.mirror.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+        let unsent = self.cache.mirror.note_moves(thread, &[(from, Some(to)), (to, back)]).await;
+        changing.into_iter().for_each(Changing::succeed);
+        Ok(unsent)
     }
 
     /// Notes that the file at `dentry`, if there is one, is about to lose that name.

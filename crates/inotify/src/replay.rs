@@ -140,9 +140,14 @@ impl Replay {
         }
     }
 
+    /// Whether a subdirectory may have stepped aside from `directory`.
+    pub fn has_vacancy(&self, directory: NodeId) -> bool {
+        self.vacating_in.load(SeqCst) == directory.0
+    }
+
     /// Waits until what has stepped aside from `directory` is back. A watcher that hears of it will look for it at once.
     pub async fn outlast_vacancy(&self, thread: Thread, directory: NodeId) {
-        let is_vacated = || self.vacating_in.load(SeqCst) == directory.0;
+        let is_vacated = || self.has_vacancy(directory);
         if !is_vacated() || self.own_calls.node_of(thread).is_some() {
             return;
         }

@@ -15,6 +15,7 @@ mod former;
 mod former_sizes;
 mod lookups;
 mod returning;
+mod times;
 mod unconditional;
 
 use std::sync::{Arc, Weak};
@@ -32,6 +33,7 @@ pub use self::former::Protection;
 use self::former_sizes::FormerSizes;
 use self::lookups::Lookups;
 use self::returning::Returning;
+use self::times::Times;
 pub(crate) use self::unconditional::{UnconditionalReply, Unconditionals};
 use crate::order::ReplyMark;
 use crate::receipts::{Delivery, Receipt, Unsent};
@@ -49,6 +51,7 @@ pub struct KernelCopy {
     latest_change_time: Time,
     /// The count of links that came with that, less any that the kernel takes off by itself.
     pub(crate) links_told: u32,
+    pub(crate) times: Times,
     pub(crate) changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
@@ -126,6 +129,7 @@ impl KernelCopy {
             self.resize(|old| old.max(size));
         }
         self.tell_links(attributes);
+        self.times.tell(attributes, self.told.is_none());
         self.tell_facts(attributes.into())
     }
 

@@ -3,6 +3,8 @@
 mod catching_up;
 mod commits;
 mod deadlocks;
+mod lasting_names;
+mod lives;
 mod names;
 mod outlasting;
 mod padding;
@@ -12,6 +14,7 @@ mod references;
 mod replies;
 mod sizes;
 mod stamps;
+mod withdrawal;
 mod writes;
 
 use std::pin::pin;
@@ -25,6 +28,8 @@ use parking_lot::Mutex;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 
+pub use self::lasting_names::NameChange;
+pub use self::lives::Life;
 use crate::driver::{Action, Driver, Locking};
 use crate::expiry::Owed;
 use crate::nodes::Nodes;

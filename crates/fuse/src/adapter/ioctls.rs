@@ -9,7 +9,9 @@ use tarn_inotify::Replay;
 use tokio::time::sleep;
 
 use crate::caller::Caller;
-use crate::ioctls::{BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, SETTLE_RUN};
+use crate::ioctls::{
+    BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, REFRESH, SETTLE_RUN,
+};
 use crate::kernel_cache::KernelCache;
 use crate::locks::LockWaits;
 use crate::membership;
@@ -23,6 +25,7 @@ pub(crate) struct Ioctls {
     filesystem: Arc<Filesystem>,
     files: Arc<OpenFiles>,
     replay: Arc<Replay>,
+    is_cached: bool,
     pub(crate) waits: LockWaits,
 }
 
@@ -33,6 +36,7 @@ impl Ioctls {
             filesystem: cache.filesystem.clone(),
             files: cache.files.clone(),
             replay: replay.clone(),
+            is_cached: cache.is_cached(),
             waits: LockWaits::default(),
         }
     }
@@ -63,6 +67,8 @@ impl Ioctls {
                 }
                 committed => committed.and(self.filesystem.batches.require_no_loss(handle))?,
             },
+            // Every reply waits for that.
+            REFRESH if self.is_cached => {}
             COUNT_LOSSES => {
                 let count = self.filesystem.batches.count_losses();
                 return Ok(Bytes::copy_from_slice(&count.to_ne_bytes()));

@@ -102,6 +102,7 @@ impl Adapter {
                 }
             }
         })?;
+        self.cache.mirror.inherit_lives()?;
         self.cache.files.inherit()?;
         self.reads.calls.inherit()?;
         self.namespace.sightings.inherit()?;

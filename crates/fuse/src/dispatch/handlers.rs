@@ -61,9 +61,14 @@ impl<'a> Exchange<'a> {
             Op::GetAttr(handle) => {
                 let stat = move || adapter.attributes.stat(caller, node, handle);
                 let losers = &adapter.losers;
+                let give_life = move |it| (adapter.attributes.give_life(caller, node, &it), it);
                 match handle {
-                    Some(it) => self.answer(losers.guard(caller, (file, it, Way::Call), stat)),
-                    None => self.answer(stat().and_then(move |it| losers.screen(caller, it))),
+                    Some(it) => self.answer(
+                        losers.guard(caller, (file, it, Way::Call), stat).map_ok(give_life),
+                    ),
+                    None => self.answer(
+                        stat().and_then(move |it| losers.screen(caller, it)).map_ok(give_life),
+                    ),
                 }
             }
             Op::SetAttr(set) => {

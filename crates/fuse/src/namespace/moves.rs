@@ -70,6 +70,10 @@ impl Moves {
         turn
     }
 
+    pub(super) fn is_any_under_way(&self) -> bool {
+        !self.under_way.lock().is_empty()
+    }
+
     pub(super) fn has_waiting_lookup(&self) -> bool {
         Arc::strong_count(&self.lookups) > 1
     }
@@ -368,6 +372,9 @@ impl Namespace {
             has_ended,
         });
         self.moves.under_way.lock().insert(node, attempt.clone());
+        // Calls in the directory wait for the move, and our own lookup is stopped at the parent's GETATTR.
+        [node, from.parent, parent].into_iter().for_each(|it| self.cache.mirror.end_life(it));
+        self.cache.mirror.doubt_name(&attempt.dentry);
         Some(attempt)
     }
 

@@ -65,6 +65,7 @@ impl World {
             needs_names: false,
             keeps_last_names: false,
             keeps_name: |_| false,
+            is_cached: false,
             estate: Default::default(),
         };
         let nodes = Arc::new(Nodes::new(settings, machine.clone()));
@@ -165,6 +166,7 @@ impl Driver for World {
                     };
                     self.own_thread(NodeId::ROOT, notify).await
                 }
+                Action::ExpireNames(..) => unreachable!("nothing here lasts"),
                 Action::Prune(_) => unreachable!("nothing here is unlinked"),
             }
         })
@@ -210,6 +212,18 @@ impl Driver for World {
 
     async fn lock_held_by(&self, thread: Thread) -> Option<HeldLock> {
         self.locks.held.lock().get(&thread).copied()
+    }
+
+    async fn has_walked_path(&self, thread: Thread) -> bool {
+        self.locks.held.lock().contains_key(&thread)
+    }
+
+    fn lease_left_on(&self, _: &Stat) -> Option<Duration> {
+        None
+    }
+
+    fn has_lease_on_name(&self, _: Ino, _: &[u8], _: Option<Ino>) -> bool {
+        false
     }
 
     fn time_if_runnable(&self, _: Thread) -> Option<Duration> {

@@ -129,6 +129,11 @@ pub(crate) struct Args {
     /// Mount even without root or Linux 6.18; a killed write may then be torn, and sync() save nothing
     #[arg(long)]
     best_effort: bool,
+    // Gains reading at close to a disk's speed. It is off because a stalled mount can then give a program outside a run an
+    // answer that is up to a second old. Turn it on where all work is done in runs. See `journal/cached-mounts.md`.
+    /// Let the kernel keep attributes, names and pages
+    #[arg(long, hide = true, conflicts_with_all = ["read_only", "best_effort"])]
+    cached: bool,
     // Gains figures to alert on; neither gain nor cost was measured. It is off because the port has
     // no authentication, and each mount needs its own. Turn it on where Prometheus collects, at an
     // address that tenants cannot reach. No journal entry covers it; see `docs/operations.md`.
@@ -154,6 +159,7 @@ impl Args {
             is_snapshot,
             allows_id_maps,
             is_best_effort: self.best_effort,
+            is_cached: self.cached && !read_only,
         }
     }
 
@@ -167,6 +173,11 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
     let Args {
         read_only, async_close, frugal, rejoin, id_mapped, best_effort, metrics_listen, ..
     } = *args;
+    if args.cached {
+        return Err(
+            Failure::new("an agent cannot make a cached mount yet").hint("Mount without --cached.")
+        );
+    }
     let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
     let mut variables = S3Config::from_env().into_variables();
     variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));

@@ -1,0 +1,225 @@
+//! The record of what the kernel of a cached mount may use without asking. `mirror/lives.rs` has the rules.
+//!
+//! The mount tells it of changes with its own state locked. So nothing here waits, or takes another lock.
+
+mod attributes;
+mod names;
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
+use std::ops::RangeInclusive;
+
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use parking_lot::Mutex;
+use tarn_format::{Ino, Key, KeyRange, Part};
+use tarn_linux::dentry::NodeId;
+
+use self::attributes::AttributeLife;
+pub(crate) use self::names::{Name, Names};
+use crate::driver::Observer;
+use crate::timing::CONTENTION_TIME;
+
+/// How many records on each side of a recall are searched for one that is worth sparing.
+const NEIGHBOURS_MAX: usize = 64;
+
+pub(crate) struct Lives {
+    /// In the order of the keys, since leases are given up by range. Notifications are sent under this lock, so
+    /// whoever has had it knows that they are over.
+    pub(crate) records: Mutex<Records>,
+    /// The directories that have doubtful names.
+    doubts: UnboundedSender<(Ino, NodeId)>,
+    pub(crate) unheeded_doubts: Mutex<Option<UnboundedReceiver<(Ino, NodeId)>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Records {
+    pub(crate) by_node: BTreeMap<(Ino, NodeId), Record>,
+    /// Whether any attributes have been given a life since all were last invalidated.
+    pub(crate) may_have_attributes: bool,
+    /// How many names have ever been recorded, and how many of those before all were last doubted.
+    pub(crate) names_recorded: u64,
+    pub(crate) names_doubted: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Record {
+    pub(crate) attributes: Option<AttributeLife>,
+    pub(crate) names: Option<Box<Names>>,
+}
+
+/// The means of acting on what a change does to the records.
+#[derive(Clone, Copy)]
+pub(crate) struct Ender<'a> {
+    pub(crate) lives: &'a Lives,
+    pub(crate) observer: &'a dyn Observer,
+    pub(crate) invalidate: &'a dyn Fn(NodeId),
+}
+
+impl Default for Lives {
+    fn default() -> Self {
+        let (doubts, receiver) = unbounded();
+        Self { records: Mutex::default(), doubts, unheeded_doubts: Mutex::new(Some(receiver)) }
+    }
+}
+
+impl Lives {
+    /// Runs `action` on the names of a directory, if any are recorded.
+    pub(crate) fn names<T: Default>(
+        &self,
+        directory: (Ino, NodeId),
+        action: impl FnOnce(&mut Names) -> T,
+    ) -> T {
+        let mut records = self.records.lock();
+        let names = records.by_node.get_mut(&directory).and_then(|it| it.names.as_deref_mut());
+        names.map(action).unwrap_or_default()
+    }
+
+    /// Every name, with its directory.
+    pub(crate) fn all_names(&self) -> Vec<(NodeId, Name)> {
+        let mut all = Vec::new();
+        for ((_, id), record) in &self.records.lock().by_node {
+            all.extend(record.names.iter().flat_map(|it| it.all()).map(|it| (*id, it.clone())));
+        }
+        all
+    }
+
+    /// Returns the names that were recorded in a node which the kernel has forgotten.
+    pub(crate) fn forget(&self, node: (Ino, NodeId)) -> Vec<Name> {
+        let record = self.records.lock().by_node.remove(&node);
+        record.and_then(|it| it.names).map(|it| it.all().cloned().collect()).unwrap_or_default()
+    }
+
+    /// The widest range around `range` that takes in nothing more of what the kernel has.
+    pub(crate) fn gap_around(&self, range: &KeyRange) -> KeyRange {
+        let (records, all) = (self.records.lock(), Key::everything());
+        let is_in_use = |(_, record): &(_, &Record)| record.is_in_use();
+        let below = (Unbounded, Included((range.start.ino(), NodeId(u64::MAX))));
+        let below = records.by_node.range(below).rev().take(NEIGHBOURS_MAX).find(is_in_use);
+        let above = records.by_node.range((range.end.ino(), NodeId(0))..);
+        let above = above.take(NEIGHBOURS_MAX).find(is_in_use);
+        let start = below.map_or(all.start, |((ino, _), _)| Key::all_of(*ino).end);
+        let end = above.map_or(all.end, |((ino, _), _)| Key::first_of(*ino));
+        start.min(range.start.clone())..end.max(range.end.clone())
+    }
+}
+
+impl Record {
+    pub(crate) fn has_doubts(&self) -> bool {
+        self.names.as_ref().is_some_and(|names| names.has_doubts())
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.attributes.is_some() || self.names.as_ref().is_some_and(|it| !it.live.is_empty())
+    }
+}
+
+impl Ender<'_> {
+    /// The value of `key` is changing.
+    pub(crate) fn void_key(self, key: &Key) {
+        let (ino, part) = (key.ino(), key.part());
+        match part {
+            Some(Part::Attributes) => self.each(ino..=ino, |(_, id), it| self.end(id, it)),
+            Some(Part::Tally(_) | Part::Entry(_)) => self.each(ino..=ino, |node, record| {
+                let Some(names) = &mut record.names else { return self.end(node.1, record) };
+                if let Some(Part::Entry(name)) = part {
+                    names.changed.extend(names.live.remove(name));
+                }
+                names.has_changed = true;
+                // The kernel ends these lives itself as the call returns, but a late reply would begin another.
+                if names.changers == 0 {
+                    self.doubt_changes(node, record);
+                } else if !record.attributes.as_ref().is_some_and(AttributeLife::is_taken) {
+                    self.end(node.1, record);
+                }
+            }),
+            _ => {}
+        }
+    }
+
+    /// Other mounts may change the keys in `range` from now on.
+    pub(crate) fn void_range(self, range: &KeyRange) {
+        self.each(range.start.ino()..=range.end.ino(), |node @ (ino, id), record| {
+            // A directory's times and its count of links change with any of its names.
+            let has_names = overlaps_names(range, ino);
+            if has_names || range.contains(&Key::first_of(ino)) {
+                self.end(id, record);
+            }
+            if let Some(names) = record.names.as_mut().filter(|_| has_names) {
+                names.contended_until = self.observer.now() + CONTENTION_TIME;
+                let is_lost = |name: &[u8]| range.contains(&Key::new(ino, Part::Entry(name)));
+                names.changed.extend(names.live.extract_if(.., |it, _| is_lost(it)).map(|it| it.1));
+                self.doubt_changes(node, record);
+            }
+        });
+    }
+
+    /// Other mounts may see what this one has done to the keys in `range`, perhaps before its own kernel does.
+    pub(crate) fn share_range(self, range: &KeyRange) {
+        self.each(range.start.ino()..=range.end.ino(), |node, record| {
+            if record.names.as_ref().is_some_and(|it| it.has_changed)
+                && overlaps_names(range, node.0)
+            {
+                self.doubt_changes(node, record);
+            }
+        });
+    }
+
+    /// Doubts the names in `directories` that are `chosen`.
+    pub(crate) fn doubt(
+        self,
+        directories: RangeInclusive<Ino>,
+        chosen: impl Fn(NodeId, &[u8]) -> bool,
+    ) {
+        self.each(directories, |node, record| {
+            let Some(names) = &mut record.names else { return };
+            let doubted = names.live.extract_if(.., |name, _| chosen(node.1, name));
+            names.changed.extend(doubted.map(|it| it.1));
+            if !names.changed.is_empty() {
+                self.doubt_changes(node, record);
+            }
+        });
+    }
+
+    /// Invalidates all attributes, which leaves the kernel no way to a name.
+    pub(crate) fn end_all(self) {
+        let mut records = self.lives.records.lock();
+        if std::mem::take(&mut records.may_have_attributes) {
+            records.by_node.iter_mut().for_each(|((_, id), record)| self.end(*id, record));
+        }
+    }
+
+    /// Stops relying on the kernel to apply the changes in a directory by itself.
+    pub(crate) fn doubt_changes(self, node: (Ino, NodeId), record: &mut Record) {
+        self.end(node.1, record);
+        let Some(names) = &mut record.names else { return };
+        names.has_changed = false;
+        if !names.changed.is_empty() {
+            names.doubtful.append(&mut names.changed);
+            let _ = self.lives.doubts.unbounded_send(node);
+        }
+    }
+
+    pub(crate) fn end(self, id: NodeId, record: &mut Record) {
+        if record.attributes.take().is_some_and(|life| !life.is_over(self.observer)) {
+            (self.invalidate)(id);
+        }
+    }
+
+    pub(crate) fn each(
+        self,
+        inodes: RangeInclusive<Ino>,
+        mut action: impl FnMut((Ino, NodeId), &mut Record),
+    ) {
+        let nodes = (*inodes.start(), NodeId(0))..=(*inodes.end(), NodeId(u64::MAX));
+        let is_empty = |node: &_, record: &mut Record| {
+            action(*node, record);
+            record.attributes.is_none() && record.names.is_none()
+        };
+        self.lives.records.lock().by_node.extract_if(nodes, is_empty).for_each(drop);
+    }
+}
+
+fn overlaps_names(range: &KeyRange, directory: Ino) -> bool {
+    let names = Key::family(directory, Part::Entry(b""));
+    range.start < names.end && names.start < range.end
+}

@@ -1,0 +1,36 @@
+"""Mounts whose kernels keep attributes, names and pages."""
+import collections
+import os
+import re
+import stat
+import urllib.request
+
+METRICS_PORT = 9100
+
+
+def mount(rig, name, *flags):
+    return rig.mount(name, "--cached", "--metrics-listen", f"0.0.0.0:{METRICS_PORT}", *flags)
+
+
+def requests(rig, name):
+    """How many requests of each kind NAME has answered."""
+    address = f"10.200.0.{list(rig.hosts).index(name) + 2}:{METRICS_PORT}"
+    text = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics").read().decode()
+    return collections.Counter({kind: int(count) for kind, count in re.findall(r'operation_seconds_count\{.*operation="(\w+)".*\} (\d+)', text)})
+
+
+def look(path):
+    """All that calls by name show of `path`, but for its times."""
+    try:
+        found = os.lstat(path)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    if stat.S_ISDIR(found.st_mode):
+        return found.st_mode, found.st_nlink, sorted(os.listdir(path))
+    with open(path, "rb") as file:
+        return found.st_mode, found.st_nlink, found.st_size, file.read()
+
+
+def warm(*paths):
+    """New attributes are kept only at their second showing."""
+    return [[look(path) for path in paths] for _ in range(3)][-1]
