@@ -70,9 +70,10 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Call, CallerId, Executor, Expense, Fed, Feed, FeedPosition, Interest,
-    Learnt, Leases, Life, Mark, MountError, MountState, Mounted, Party, Replica, Setup, Suspension,
-    Tenure, Timing, Vitals, VolumeStatus, execute_will, unless_interrupted, unless_left_in_flight,
+    Alert, Alerts, Began, Call, CallContext, CallerId, Executor, Expense, Fed, Feed, FeedPosition,
+    Interest, Learnt, Leases, Life, Mark, MountError, MountState, Mounted, Party, Replica, Setup,
+    Suspension, Tenure, Timing, User, Vitals, VolumeStatus, execute_will, unless_interrupted,
+    unless_left_in_flight,
 };
 use tarn_estate::Estate;
 use tarn_format::Totals;
@@ -101,7 +102,6 @@ pub use read::{Excerpt, Layout, LayoutRecord, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use rejoining::Rejoining;
-pub use shares::User;
 pub use sleep::Sleep;
 pub use staged::{Author, Position};
 pub use succession::{Succession, Unsaved};

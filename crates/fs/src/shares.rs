@@ -7,31 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tarn_coordination::CallerId;
-
-tokio::task_local! {
-    static USER: User;
-}
-
-/// The user who makes a call. All the work that is done for none has one share.
-#[derive(Clone, Copy)]
-pub struct User {
-    /// The id that comes with the call.
-    pub id: u32,
-    /// Finds whose rootless container a thread is in, if anybody's. All its ids count as that user.
-    pub container_owner: fn(CallerId) -> Option<u32>,
-}
-
-impl User {
-    /// Runs `work` for this user.
-    pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
-        USER.scope(self, work)
-    }
-
-    pub(crate) fn current_id() -> Option<u32> {
-        USER.try_with(|user| user.id).ok()
-    }
-}
+use tarn_coordination::CallContext;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Limit {
@@ -50,8 +26,8 @@ impl Limit {
 
     /// Whom the running call counts against, if `total` are taken. Its container is looked for only once that matters.
     pub(crate) fn payer(self, total: usize) -> Option<u32> {
-        let user = USER.try_with(|user| *user).ok()?;
-        let thread = CallerId::current().filter(|_| total >= self.each);
+        let CallContext { caller, user, .. } = CallContext::current();
+        let (user, thread) = (user?, caller.filter(|_| total >= self.each));
         Some(thread.and_then(user.container_owner).unwrap_or(user.id))
     }
 }
@@ -113,6 +89,7 @@ mod tests {
     use std::iter::from_fn;
 
     use futures::FutureExt;
+    use tarn_coordination::{CallerId, User};
 
     use super::*;
 
@@ -120,7 +97,9 @@ mod tests {
 
     fn take_all(shares: &Shares, user: User) -> Vec<Slot> {
         let take = async { from_fn(|| shares.take(LIMIT)).collect() };
-        CallerId(1).run(user.run(take)).now_or_never().unwrap()
+        let context =
+            CallContext { caller: Some(CallerId(1)), user: Some(user), ..CallContext::NONE };
+        context.run(take).now_or_never().unwrap()
     }
 
     #[test]

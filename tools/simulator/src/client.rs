@@ -7,8 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
-    AttributeChanges, Author, CallerId, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode,
-    Position, Result, Stat, Timing, Trusted,
+    AttributeChanges, Author, CallContext, CallerId, Errno, Filesystem, Handle, LockRequest,
+    NewNode, OpenMode, Position, Result, Stat, Timing, Trusted,
 };
 use tokio::sync::RwLockReadGuard;
 
@@ -349,10 +349,8 @@ impl Client {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        match self.has_bursts {
-            true => self.process.run(CallerId(1).run(work)).await,
-            false => self.process.run(work).await,
-        }
+        let caller = self.has_bursts.then_some(CallerId(1));
+        self.process.run(CallContext { caller, ..CallContext::NONE }.run(work)).await
     }
 
     fn record(&self, call: Call, answer: Result<Answer>, began: (usize, Duration)) {

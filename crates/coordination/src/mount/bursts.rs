@@ -15,6 +15,7 @@ use std::time::Duration;
 use tarn_format::{Ino, Part};
 use tarn_host::Moment;
 
+use super::call_context::CallerId;
 use crate::lease::{Lease, Mode};
 use crate::timing::{BURST_GAP, BURST_LEAD};
 
@@ -29,26 +30,6 @@ const QUEUE_PARTS: u32 = 8;
 const ROUND_TRIP_MAX: Duration = BURST_LEAD.checked_div(4).unwrap();
 /// So the first eight changes in a queue always wait.
 const QUEUE_CAPACITY: Duration = ROUND_TRIP_MAX.saturating_mul(8 * QUEUE_PARTS);
-
-tokio::task_local! {
-    static CALLER: CallerId;
-}
-
-/// The thread that makes a call. Work that is done for none always waits for its second copies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct CallerId(pub u32);
-
-impl CallerId {
-    /// The one that the running work is for.
-    pub fn current() -> Option<Self> {
-        CALLER.try_with(|caller| *caller).ok()
-    }
-
-    /// Runs `work` for this thread.
-    pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
-        CALLER.scope(self, work)
-    }
-}
 
 /// What a change is to.
 #[derive(Clone, Copy)]
@@ -199,14 +180,19 @@ impl Bucket {
 
 #[cfg(test)]
 mod tests {
+    use super::super::call_context::CallContext;
     use super::*;
+
+    fn as_caller<T>(caller: CallerId, work: impl FnOnce() -> T) -> T {
+        CallContext { caller: Some(caller), ..CallContext::NONE }.enter(work)
+    }
 
     #[test]
     fn only_a_thread_that_keeps_changing_things_without_a_pause_is_in_a_burst() {
         let mut bursts = Bursts::default();
         let mut count = |caller, micros| {
             let now = Moment(Duration::from_micros(micros));
-            CALLER.sync_scope(CallerId(caller), || bursts.count(now, Subject::Other))
+            as_caller(CallerId(caller), || bursts.count(now, Subject::Other))
         };
         let series = [0, 100, 200, 300, 400, 500].map(|at| count(1, at));
         assert_eq!(series, [false, false, false, false, true, true]);
@@ -221,7 +207,7 @@ mod tests {
             let mut bursts = Bursts { round_trip: Duration::from_millis(1), ..Bursts::default() };
             let waits = |turn: &u64| {
                 let now = Moment(Duration::from_millis(turn * gap_ms));
-                CALLER.sync_scope(CallerId(*turn as u32), || {
+                as_caller(CallerId(*turn as u32), || {
                     !bursts.count(now, Subject::Other)
                         && !bursts.is_crowded(now, Some(queue(*turn)))
                 })
@@ -237,7 +223,7 @@ mod tests {
     fn a_distant_keeper_makes_no_burst_of_changes_that_are_far_apart() {
         let mut bursts = Bursts::default();
         for now in (1..1000).map(|turn| Moment(Duration::from_millis(turn * 20))) {
-            CALLER.sync_scope(CallerId(1), || {
+            as_caller(CallerId(1), || {
                 assert!(!bursts.count(now, Subject::Other));
                 assert!(!bursts.is_crowded(now, Some(Queue::Renames)));
                 bursts.excuse_keeper(now, now + ROUND_TRIP_MAX);
@@ -251,7 +237,7 @@ mod tests {
         let (mut bursts, mut now) = (Bursts::default(), Moment::default());
         let mut save = |pause_ms, changes: [Subject; 4]| {
             now = now + Duration::from_millis(pause_ms);
-            CALLER.sync_scope(CallerId(1), || {
+            as_caller(CallerId(1), || {
                 let (began, outcomes) = (now, changes.map(|it| bursts.count(now, it)));
                 now = now + Duration::from_millis(40);
                 // A close waits for its file and for its path.

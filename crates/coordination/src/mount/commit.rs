@@ -12,13 +12,13 @@ use futures::future::try_join;
 use tarn_format::{Ino, Key, Part, WriterId};
 use tarn_host::Moment;
 
+use super::call_context::Party;
 use super::copies::Urge;
 use super::outbox::{Loss, OFFER_BYTES_MAX, Pending};
 use super::pacing::Role;
 use super::session::Session;
 use super::shared::{Mount, Shared};
 use super::state::State;
-use super::withheld::Party;
 use super::writer::Writer;
 use crate::Unavailable;
 use crate::message::ToSteward;

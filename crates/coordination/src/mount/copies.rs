@@ -8,12 +8,12 @@ use std::time::Duration;
 use tarn_format::BatchId;
 
 use super::bursts::{Queue, Subject};
+use super::call_context::Party;
 use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
 use super::reversal::Reversal;
 use super::session::Copies;
 use super::state::State;
-use super::withheld::Party;
 use crate::keeper::Keeper;
 use crate::lease::{Lease, Mode};
 use crate::message::{Keep, ToMount, ToSteward};

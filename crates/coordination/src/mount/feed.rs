@@ -12,11 +12,11 @@ use tarn_index::Merge;
 use tarn_store::StoreError;
 use tokio::sync::mpsc;
 
+use super::call_context::Mark;
 use super::listeners::{Batches, Fed, FeedPosition, Interest, Tap};
 use super::shared::{Mount, Shared};
 use super::state::State;
 use super::undo::Undo;
-use super::withheld::Mark;
 use crate::message::{ToSteward, Welcome};
 
 /// Durable batches, with none left out. It ends rather than skip one.

@@ -4,7 +4,6 @@
 //! on this mount may act on it yet: transactions that need its keys wait, and whatever the call changes outside the
 //! view is put off until it may return ([`Mount::transact_then`](super::Mount::transact_then)).
 
-use std::cell::Cell;
 use std::future::{poll_fn, ready};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use std::task::Poll;
 
 use tokio::time::timeout;
 
+use super::call_context::Flights;
 use super::flights::Flight;
 use super::shared::Shared;
 use super::state::State;
@@ -19,11 +19,6 @@ use crate::Unavailable;
 use crate::keeper::Keeper;
 use crate::message::ToSteward;
 use crate::timing::MOMENT;
-
-tokio::task_local! {
-    /// How many changes the work of a [`race`] has in flight.
-    static FLIGHTS: Cell<u32>;
-}
 
 /// Ends a call in flight, even if its future is dropped.
 struct Landing<'a, T, U, F: FnMut(T) -> U> {
@@ -39,7 +34,7 @@ pub async fn unless_interrupted<T>(
     work: impl Future<Output = T>,
     interrupt: impl Future,
 ) -> Option<T> {
-    FLIGHTS.scope(Cell::new(0), race(pin!(work), interrupt, false)).await
+    Flights::count(0, race(pin!(work), interrupt, false)).await
 }
 
 /// Runs `work`, but stops waiting for it if `interrupt` ends while it has a change in flight. That change is left to
@@ -49,11 +44,11 @@ pub async fn unless_left_in_flight<T: Send + 'static>(
     interrupt: impl Future,
 ) -> Option<T> {
     let mut work = Box::pin(work);
-    let raced = async { (race(work.as_mut(), interrupt, true).await, FLIGHTS.with(Cell::get)) };
-    let (outcome, flights) = FLIGHTS.scope(Cell::new(0), raced).await;
+    let raced = async { (race(work.as_mut(), interrupt, true).await, Flights::current()) };
+    let (outcome, flights) = Flights::count(0, raced).await;
     if outcome.is_none() {
         let rest = async move { race(work.as_mut(), ready(()), false).await };
-        tokio::spawn(FLIGHTS.scope(Cell::new(flights), rest));
+        tokio::spawn(Flights::count(flights, rest));
     }
     outcome
 }
@@ -67,7 +62,7 @@ async fn race<T>(
     let mut interrupt = pin!(interrupt);
     poll_fn(|context| match work.as_mut().poll(context) {
         Poll::Ready(value) => Poll::Ready(Some(value)),
-        Poll::Pending if (FLIGHTS.with(Cell::get) > 0) != in_flight => Poll::Pending,
+        Poll::Pending if (Flights::current() > 0) != in_flight => Poll::Pending,
         Poll::Pending => interrupt.as_mut().poll(context).map(|_| None),
     })
     .await
@@ -81,7 +76,7 @@ impl Shared {
         value: T,
         finish: impl FnMut(T) -> U,
     ) -> Result<Option<U>, Unavailable> {
-        let _ = FLIGHTS.try_with(|flights| flights.set(flights.get() + 1));
+        Flights::update(|count| count + 1);
         let mut landing = Landing { shared: self, flight, value: Some(value), finish };
         let mut check = |state: &mut State| state.is_decided(flight).then(|| landing.end(state));
         if !self.state.read().is_keeper_late()
@@ -202,7 +197,7 @@ impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
 impl<T, U, F: FnMut(T) -> U> Drop for Landing<'_, T, U, F> {
     /// With no caller left to run it again, a change that is not void must stand.
     fn drop(&mut self) {
-        let _ = FLIGHTS.try_with(|flights| flights.set(flights.get() - 1));
+        Flights::update(|count| count - 1);
         if self.value.is_some() {
             let _ = self.shared.with_state(|state| self.end(state));
         }

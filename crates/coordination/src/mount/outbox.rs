@@ -16,8 +16,9 @@ use minicbor::{Decode, Encode};
 use tarn_format::{Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value};
 use tarn_host::Moment;
 
+use super::call_context::{Learnt, Mark, Party};
 use super::record::Record;
-use super::withheld::{Learnt, Mark, Party, Withheld};
+use super::withheld::Withheld;
 use crate::lease::is_leased;
 use crate::timing::UNSYNCED;
 

@@ -5,65 +5,19 @@
 //! some wait has run out, or its own has lasted longer than any stall. Age alone would not do, since a call
 //! may spend any time on an upload or on a lock.
 
-use std::cell::Cell;
 use std::pin::Pin;
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
-use tarn_host::Moment;
 use tarn_store::StoreError;
 use tokio::time::{sleep, timeout};
 
-use super::bursts::CallerId;
+use super::call_context::{Began, CallerId};
 use super::in_use::Abandonment;
 use super::shared::{Mount, Shared};
 use super::state::State;
 use crate::Unavailable;
 use crate::timing::{COMPLAINT, LEASE, MOMENT, OPERATION_DEADLINE, RESPITE};
-
-tokio::task_local! {
-    static BEGAN: Cell<Began>;
-}
-
-/// When a program's call began to wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Began {
-    /// At this time.
-    At(Moment),
-    /// Before it arrived, but not before this time. It may have been queued behind a call whose time has run out.
-    Since(Moment),
-}
-
-impl Began {
-    /// A call whose time has run out already, if there is an outage.
-    pub const LONG_AGO: Self = Self::Since(Moment(Duration::ZERO));
-
-    /// Runs `work` as one call, whose waits have one deadline between them.
-    pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
-        BEGAN.scope(Cell::new(self), work)
-    }
-
-    /// When the call that is running began, if this is a call.
-    pub fn current() -> Option<Self> {
-        BEGAN.try_with(Cell::get).ok()
-    }
-
-    /// Has the call that is running count from this time instead.
-    pub fn make_current(self) {
-        let _ = BEGAN.try_with(|began| began.set(self));
-    }
-
-    /// The start of a call that may have been queued for up to `age` before this.
-    pub fn queued_for(self, age: Duration) -> Self {
-        Self::Since(Moment(self.moment().0.saturating_sub(age)))
-    }
-
-    /// The time from which its deadline runs.
-    pub fn moment(self) -> Moment {
-        let (Self::At(moment) | Self::Since(moment)) = self;
-        moment
-    }
-}
 
 impl Mount {
     /// Whether an operation that has just failed may have done so for want of the steward or the store,

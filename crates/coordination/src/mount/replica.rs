@@ -8,10 +8,10 @@ use std::sync::Arc;
 use tarn_format::{Ino, Key};
 use tarn_host::Moment;
 
+use super::call_context::{Learnt, Party};
 use super::listeners::Replica;
 use super::shared::Mount;
 use super::transaction::Transaction;
-use super::withheld::{Learnt, Party};
 
 /// Access to whatever can be read at once: with no new lease, no fetch, and no wait for a close to become durable.
 pub struct Peek<'a> {

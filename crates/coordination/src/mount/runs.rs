@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tarn_format::Key;
 
+use super::call_context::{Learnt, Mark, Party, Spell};
 use super::shared::{Mount, Shared};
 use super::state::State;
-use super::withheld::{Learnt, Mark, Party, Spell};
 use crate::Unavailable;
 
 impl Mount {

@@ -7,53 +7,16 @@
 //!
 //! A mark travels as a flag on the next batch. Whoever carries anything that followed it carries that batch first.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
-use tarn_format::{Key, WriterId};
+use tarn_format::Key;
 
-use super::bursts::CallerId;
+use super::call_context::{CallerId, Learnt, Mark, Party};
 use crate::lease::is_leased;
 
 /// While marks keep coming, the keys that are no longer withheld are dropped once there are this many.
 const KEYS_BEFORE_PRUNING: usize = 1024;
-
-tokio::task_local! {
-    static CALL: (Party, Cell<Learnt>);
-}
-
-/// For whom work is done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Party {
-    /// A member of a run on this mount, which began in this spell, and whose gate holds whatever it learns.
-    Member(Spell),
-    /// Any other program, with its thread if that is known.
-    Outsider(Option<CallerId>),
-    /// The mount itself, which tells nobody.
-    Mount,
-}
-
-/// The time until a mount next lapses, or gives up changes that it has shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
-#[cbor(transparent)]
-pub struct Spell(#[n(0)] pub(super) u64);
-
-/// The first so many changes that a writer has made or carried, other than those of locks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark {
-    pub(super) writer: WriterId,
-    pub(super) changes: u64,
-}
-
-/// The marks that must be durable before an outsider may be told what its call has read.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Learnt {
-    /// For names, inodes, bytes and locks.
-    pub keys: Option<Mark>,
-    /// For directories' times and the volume's usage, which most calls read and few show.
-    pub tallies: Option<Mark>,
-}
 
 /// The withheld keys of one writer.
 #[derive(Default)]
@@ -61,56 +24,6 @@ pub(super) struct Withheld {
     /// Each with its mark's count of changes, and the one thread that has written it since, if that is an outsider's.
     keys: BTreeMap<Key, (u64, Option<CallerId>)>,
     len_when_pruned: usize,
-}
-
-impl Party {
-    /// Runs `work` for this party.
-    pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
-        CALL.scope((self, Cell::default()), work)
-    }
-
-    /// Does `work` for this party, and gives what that alone has learnt.
-    pub(super) fn learning<T>(self, work: impl FnOnce() -> T) -> (T, Learnt) {
-        CALL.sync_scope((self, Cell::default()), || (work(), Learnt::current()))
-    }
-
-    /// For whom the running task is working.
-    pub fn current() -> Self {
-        CALL.try_with(|(party, _)| *party).unwrap_or(Self::Mount)
-    }
-
-    /// Whether it is [`Self::Member`].
-    pub fn is_member(self) -> bool {
-        matches!(self, Self::Member(_))
-    }
-
-    fn thread(self) -> Option<CallerId> {
-        if let Self::Outsider(thread) = self { thread } else { None }
-    }
-}
-
-impl Mark {
-    /// The one that is durable only if both are. That of an earlier writer never will be.
-    pub fn stricter(first: Option<Self>, second: Option<Self>) -> Option<Self> {
-        first.into_iter().chain(second).max_by_key(|it| (std::cmp::Reverse(it.writer), it.changes))
-    }
-}
-
-impl Learnt {
-    /// What the running call has learnt so far.
-    pub fn current() -> Self {
-        CALL.try_with(|(_, learnt)| learnt.get()).unwrap_or_default()
-    }
-
-    /// Adds this to what the running call has learnt.
-    pub fn note(self) {
-        let _ = CALL.try_with(|(_, learnt)| {
-            learnt.update(|known| Self {
-                keys: Mark::stricter(known.keys, self.keys),
-                tallies: Mark::stricter(known.tallies, self.tallies),
-            })
-        });
-    }
 }
 
 impl Withheld {

@@ -2,11 +2,10 @@
 //!
 //! A read that has room waits for nothing but the store, so the wait for room can be part of no deadlock.
 
+use tarn_coordination::CallContext;
 use tarn_format::CHUNK_BYTES_MAX;
 use tarn_host::Allowances;
 use tokio::sync::Semaphore;
-
-use crate::shares::User;
 
 const BYTES_MAX: usize = 384 << 20;
 const USER_BYTES_MAX: usize = 256 << 20;
@@ -32,7 +31,8 @@ impl Room {
     pub(super) async fn take(&self, length: usize, chunks: usize) -> impl Send {
         let held = chunks.min(CHUNKS_HELD_MAX);
         let bytes = (FETCH_BYTES + length + held * CHUNK_BYTES_MAX).min(USER_BYTES_MAX) as u32;
-        let own = self.users.get(User::current_id()).acquire_many_owned(bytes).await;
+        let user = CallContext::current().user.map(|it| it.id);
+        let own = self.users.get(user).acquire_many_owned(bytes).await;
         (own, self.common.acquire_many(bytes).await)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tarn_format::{Head, Ino, Kind};
-use tarn_fs::{Author, Errno, OpenMode, Trusted, User, XattrMode};
+use tarn_fs::{Author, CallContext, Errno, OpenMode, Trusted, User, XattrMode};
 use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
@@ -162,7 +162,8 @@ fn a_user_who_has_all_the_handles_that_they_may_leaves_some_to_another() {
             let mut counts = [0; 2];
             for (id, count) in (1..).zip(&mut counts) {
                 let user = User { id, container_owner: |_| None };
-                while user
+                let context = CallContext { user: Some(user), ..CallContext::NONE };
+                while context
                     .run(filesystem.handles.open(Ino::ROOT, OpenMode::default()))
                     .await
                     .is_ok()

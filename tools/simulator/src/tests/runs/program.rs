@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
-    BatchTag, CallerId, Errno, Filesystem, Handle, Learnt, LockRequest, NewNode, OpenMode, Party,
-    Position, RenameMode, Result, Trusted,
+    BatchTag, CallContext, CallerId, Errno, Filesystem, Handle, Learnt, LockRequest, NewNode,
+    OpenMode, Party, Position, RenameMode, Result, Trusted,
 };
 
 use crate::client::Client;
@@ -104,7 +104,8 @@ impl Program {
         let thread = CallerId(self.thread);
         let spell = self.client.filesystem.batches.run_of(|| self.tag);
         let party = spell.map_or(Party::Outsider(Some(thread)), Party::Member);
-        let answer = self.client.process.run(thread.run(party.run(answer))).await;
+        let context = CallContext { caller: Some(thread), party, ..CallContext::NONE };
+        let answer = self.client.process.run(context.run(answer)).await;
         answer.unwrap_or(Err(Errno(libc::ENOTCONN)))
     }
 
