@@ -16,7 +16,9 @@ use crate::marks::Purpose;
 use crate::open::OpenFile;
 use crate::staged::Author;
 use crate::write::Writes;
-use crate::{AttributeChanges, Errno, Handle, OpenMode, Permissions, Result, SetTime, Stat, inode};
+use crate::{
+    AttributeChanges, Errno, Handle, Io, OpenMode, Permissions, Result, SetTime, Stat, inode,
+};
 
 const SET_ID: u16 = (libc::S_ISUID | libc::S_ISGID) as u16;
 
@@ -155,7 +157,9 @@ impl Inodes {
             Ok((stat, true)) => Ok(self.stat(ino).await.unwrap_or(stat)),
             Ok((stat, false)) => Ok(stat),
             // The truncation has been made, though the wait for its second copy may have used up the deadline.
-            Err(error) => truncated.filter(|_| only_truncates && error.0 == libc::EIO).ok_or(error),
+            Err(error) => {
+                truncated.filter(|_| only_truncates && matches!(error, Io(_))).ok_or(error)
+            }
         }
     }
 

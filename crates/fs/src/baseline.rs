@@ -16,7 +16,7 @@ use tarn_format::{Attributes, Ino};
 use self::overstored::Overstored;
 pub(crate) use self::overstored::Stretch;
 use crate::Result;
-use crate::errno::require;
+use crate::error::require;
 use crate::extents::{self, Located};
 use crate::limits::REPLACED_FRAGMENTS_MAX;
 

@@ -23,11 +23,11 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::BATCHES;
 use crate::open::kept::KEPT_INTERVAL;
 use crate::shares::{Shares, Slot};
-use crate::{Errno, Handle, Result};
+use crate::{Cause, Errno, Handle, Io, Result};
 
 /// The number by which a process shows that it belongs to a batch.
 ///
@@ -182,10 +182,10 @@ impl Batches {
     pub async fn barrier(&self, run: Handle) -> Result<()> {
         loop {
             let is_saving = self.is_saving_kept_writes(run);
-            require(!self.has_untold_loss(run), libc::EIO)?;
+            require(!self.has_untold_loss(run), Cause::LostWrites)?;
             self.context.mount.barrier(self.spell_of(run)?).await?;
             if !is_saving && !self.is_saving_kept_writes(run) {
-                return require(!self.has_untold_loss(run), libc::EIO);
+                return require(!self.has_untold_loss(run), Cause::LostWrites);
             }
             sleep(KEPT_INTERVAL).await;
         }
@@ -259,7 +259,7 @@ impl Batches {
         let untold_loss =
             async { while !self.has_untold_loss(run) && ended.changed().await.is_ok() {} };
         tokio::select! { biased; () = self.context.mount.outlast(spell) => {}, () = untold_loss => {} }
-        Err(Errno(libc::EIO))
+        Err(Io(Cause::LostWrites))
     }
 
     /// Whether a close of `handle` belongs to a batch, which then answers for that handle's writes.
@@ -354,7 +354,7 @@ impl Batches {
             self.context.open.handle(*handle).is_ok_and(|it| it.losses.lock().has_lost_writes())
         };
         let mut handles = batch.unreleased.union(&batch.opened);
-        require(!batch.has_lost_writes && !handles.any(has_lost_writes), libc::EIO)
+        require(!batch.has_lost_writes && !handles.any(has_lost_writes), Cause::LostWrites)
     }
 
     /// A number that rises whenever anybody's writes on this mount may have been lost. A command whose

@@ -9,13 +9,13 @@ use tarn_format::{Attributes, Ino, Key, Kind, Time};
 use tarn_host::HostRef;
 use tokio::time::sleep;
 
-use crate::errno::require;
+use crate::error::require;
 use crate::inode::{self, Stat};
 use crate::limits::FILE_BYTES_MAX;
 use crate::open::kept::KEPT_INTERVAL;
 use crate::open::{OpenFiles, Seen};
 use crate::own_marks::Own;
-use crate::{Errno, References, Result, baseline, marks};
+use crate::{Cause, Errno, References, Result, baseline, marks};
 
 // Each is a flag of `tarn mount`. What it gains, why it is off and when to turn it on are said
 // beside that flag, in `crates/tarn/src/commands/mount.rs`.
@@ -84,7 +84,7 @@ impl Context {
         let mut began = Began::current().map(Began::moment);
         while self.inspect(|it| self.has_kept_writes(it, directories)).await? {
             let now = self.host.now();
-            require(now - *began.get_or_insert(now) < Timing::OPERATION_DEADLINE, libc::EIO)?;
+            require(now - *began.get_or_insert(now) < Timing::OPERATION_DEADLINE, Cause::Overdue)?;
             sleep(KEPT_INTERVAL).await;
         }
         Ok(())

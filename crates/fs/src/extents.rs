@@ -8,7 +8,7 @@ use tarn_coordination::Transaction;
 use tarn_format::{Extent, Ino, Key, Part};
 
 use crate::Result;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::{FRAGMENTS_PER_PAGE, REPLACED_FRAGMENTS_MAX};
 
 /// An extent, and where it starts in its file.

@@ -13,7 +13,7 @@ use tarn_format::{Ino, Key, Part, Reason};
 use crate::batches::Batches;
 use crate::commit::Commits;
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::inode::{Stat, require_file};
 use crate::locks::FileLocks;
 use crate::lost_pages::Discards;
@@ -22,7 +22,7 @@ use crate::open::{OpenHandle, Syncer};
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
-use crate::{Errno, Handle, Result, orphans};
+use crate::{Cause, Errno, Handle, Io, Result, orphans};
 
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
@@ -76,7 +76,7 @@ impl Handles {
             if !writes {
                 return Ok((stat, transaction.life(), None));
             }
-            require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
+            require(!self.locks.any_lost(transaction, ino), Cause::LostLock)?;
             require_file(&stat.attributes)?;
             Ok((stat, transaction.life(), Some(transaction.confirm_with_stake()?)))
         });
@@ -181,7 +181,7 @@ impl Handles {
             return Ok(());
         }
         let marked = self.context.mark(ino, file.life(), Reason::Mapped).await;
-        marked.or_else(|errno| require(!may_write(), errno.0))
+        marked.or_else(|error| require(!may_write(), error))
     }
 
     /// Call it before reading the bytes for [`Self::admit_pages`].
@@ -352,7 +352,8 @@ impl Handles {
 
     /// Fails an fsync for this mount's losses, or if the file's marks show one. That ends them all.
     async fn report_loss(&self, open: &OpenHandle, is_marked: bool) -> Result<()> {
-        let reported = self.context.open.report_loss(open).and(require(!is_marked, libc::EIO));
+        let reported =
+            self.context.open.report_loss(open).and(require(!is_marked, Cause::LostWrites));
         if reported.is_err() && !open.is_directory {
             Box::pin(self.context.end_losses(open.file.ino)).await;
         }
@@ -433,14 +434,11 @@ impl Handles {
         // Stores through a mapping can arrive after the last close.
         let has_staged = open.has_staged();
         let committed = match has_staged {
-            true if is_given_up(&open) => Err(Errno(libc::EIO)),
+            true if is_given_up(&open) => Err(Io(Cause::LostWrites)),
             true => self.commits.commit(handle).await,
             false => Ok(()),
         };
-        if outlasts_outage
-            && committed == Err(Errno(libc::EIO))
-            && self.context.mount.is_in_outage()
-        {
+        if outlasts_outage && matches!(committed, Err(Io(_))) && self.context.mount.is_in_outage() {
             return false;
         }
         let has_failed = committed.is_err();

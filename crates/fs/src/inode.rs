@@ -3,7 +3,7 @@
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Tally, Time, Usage};
 
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::NAME_BYTES_MAX;
 use crate::{Errno, Result, usage};
 

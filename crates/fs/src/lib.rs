@@ -20,7 +20,7 @@ mod baseline;
 mod batches;
 mod commit;
 mod context;
-mod errno;
+mod error;
 mod extents;
 mod handle;
 mod handles;
@@ -84,7 +84,7 @@ pub use attributes::at_hand::AtHand;
 pub use batches::{BatchKind, BatchMaker, BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
-pub use errno::{Errno, Result};
+pub use error::{Cause, Errno, Error, Io, Result};
 pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
 pub use handover::{BetweenCalls, WriteBack};
@@ -269,7 +269,7 @@ impl Filesystem {
         self.context.update_marks_for_good().await;
         self.context.mount.leave().await?;
         // Whatever kept one file from being committed, the caller asked about none of them.
-        committed.map_err(|_| Errno(libc::EIO))
+        committed.map_err(|error| if let Io(_) = error { error } else { Io(Cause::LostWrites) })
     }
 
     /// Checkpoints, compacts and deletes now.

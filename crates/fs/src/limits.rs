@@ -6,7 +6,7 @@
 use tarn_coordination::Transaction;
 
 use crate::Result;
-use crate::errno::require;
+use crate::error::require;
 use crate::shares::Limit;
 
 pub(crate) const NAME_BYTES_MAX: usize = 255;

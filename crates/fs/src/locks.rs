@@ -23,11 +23,11 @@ use tokio::time::timeout;
 pub(crate) use self::succession::Lockers;
 pub use self::table::LockRequest;
 use self::table::Locks;
-use crate::Result;
 use crate::commit::Commits;
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::held_locks::{Held, Holding};
+use crate::{Cause, Result};
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: Duration = Duration::from_secs(1);
@@ -326,7 +326,7 @@ impl FileLocks {
         let life = transaction.life();
         require(
             self.held.lock().get(&(ino, locks.owner())).is_none_or(|it| it.life == life),
-            libc::EIO,
+            Cause::LostLock,
         )?;
         let _stake = transaction.confirm_with_lock(ino)?;
         let exclusive = locks.exclusive_locks_of_owner();

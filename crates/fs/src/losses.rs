@@ -26,9 +26,9 @@ use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
 
 use self::hearing::{Hearing, Listener, News};
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::LOST_RANGES_MAX;
-use crate::{Errno, Result};
+use crate::{Cause, Error, Io, Result};
 
 /// How many counts of losses a mount keeps. Files share them, which only costs cached pages.
 const COUNTS: usize = 32;
@@ -39,8 +39,8 @@ const COUNTS: usize = 32;
 pub(crate) enum Loss {
     /// All that was staged has been thrown away.
     #[n(0)] Discarded,
-    /// Pages of a mapping could not be staged.
-    #[n(1)] Refused(#[n(0)] Errno),
+    /// Pages of a mapping could not be staged, with this errno.
+    #[n(1)] Refused(#[n(0)] i32),
 }
 
 /// The losses of one mount's files, which outlast their handles.
@@ -94,10 +94,10 @@ struct LossesRecord {
 }
 
 impl Loss {
-    fn errno(self) -> Errno {
+    fn error(self) -> Error {
         match self {
-            Self::Discarded => Errno(libc::EIO),
-            Self::Refused(errno) => errno,
+            Self::Discarded => Io(Cause::LostWrites),
+            Self::Refused(errno) => Error::of_errno(errno, Cause::LostWrites),
         }
     }
 }
@@ -277,23 +277,23 @@ impl HandleLosses {
 
     /// Fails a write that would otherwise be committed without those that came before it.
     pub(crate) fn check_write(&self) -> Result<()> {
-        if self.own == Some(Loss::Discarded) { Err(Loss::Discarded.errno()) } else { Ok(()) }
+        if self.own == Some(Loss::Discarded) { Err(Loss::Discarded.error()) } else { Ok(()) }
     }
 
     /// Fails a call that would publish the file without stores that were refused.
     pub(crate) fn check_stores(&self) -> Result<()> {
-        if let Some(Loss::Refused(errno)) = self.own { Err(errno) } else { Ok(()) }
+        if let Some(loss @ Loss::Refused(_)) = self.own { Err(loss.error()) } else { Ok(()) }
     }
 
     pub(crate) fn check_close(&self) -> Result<()> {
-        self.own.map_or(Ok(()), |loss| Err(loss.errno()))
+        self.own.map_or(Ok(()), |loss| Err(loss.error()))
     }
 
     /// Fails, once, if there has been a loss.
     pub(crate) fn report(&mut self) -> Result<()> {
-        require(!self.has_failed_for_good, libc::EIO)?;
+        require(!self.has_failed_for_good, Cause::Predecessor)?;
         self.own = None;
-        self.unreported.take().map_or(Ok(()), |loss| Err(loss.errno()))
+        self.unreported.take().map_or(Ok(()), |loss| Err(loss.error()))
     }
 }
 

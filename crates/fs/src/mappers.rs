@@ -14,8 +14,8 @@ use tarn_host::Moment;
 use tokio::time::timeout;
 
 use crate::context::Context;
-use crate::errno::require;
-use crate::{Result, marks};
+use crate::error::require;
+use crate::{Cause, Result, marks};
 
 /// The files whose bytes this mount has changed, each with the mappers that may still show the old ones.
 #[derive(Default)]
@@ -71,7 +71,7 @@ pub(crate) fn require_none_suspended(
     mappers: &[WriterId],
 ) -> Result<()> {
     let is_suspended = |it: &WriterId| !transaction.is_live(*it) && transaction.may_resume(*it);
-    require(!mappers.iter().any(is_suspended), libc::EIO)
+    require(!mappers.iter().any(is_suspended), Cause::Overdue)
 }
 
 impl StaleMappers {

@@ -8,11 +8,11 @@ use tarn_format::{Ino, Reason};
 use tokio::time::sleep;
 
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::marks::{self, Purpose};
 use crate::open::OpenFile;
 use crate::own_marks::{Draft, Own, Stored};
-use crate::{Errno, Result};
+use crate::{Cause, Io, Result};
 
 /// How many files' keys are brought up to date at once.
 const UPDATES_MAX: usize = 64;
@@ -34,7 +34,7 @@ impl Context {
             return Ok(());
         }
         Box::pin(self.edit_marks(ino, |transaction, draft| {
-            require(!transaction.has_lapsed_since(life), libc::EIO)?;
+            require(!transaction.has_lapsed_since(life), Cause::Lapsed)?;
             self.open.marks.note_marking(ino, life, reason);
             if let Some(version) = self.open.file(ino).map(|file| file.seen.lock().version) {
                 self.open.marks.note_version(ino, version);
@@ -157,7 +157,7 @@ impl Context {
             "inode {ino} has lost writes: write it again, remove it, or accept it as it is with \
              `sync FILE` (`tarn status` names it)"
         );
-        Err(Errno(libc::EIO))
+        Err(Io(Cause::LostWrites))
     }
 
     async fn edit_marks(

@@ -10,7 +10,7 @@ use tarn_format::{Attributes, Entry, Ino, Key, KeyRange, Kind, Part, Reason, Uns
 
 use crate::commit::{Collected, Commits};
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::require_room_in_index;
 use crate::makings::Makings;
 use crate::marks::{self, Purpose};
@@ -18,7 +18,7 @@ use crate::open::Slot;
 use crate::own_marks::Stored;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
-use crate::{Errno, NewNode, Permissions, Place, Result, Stat, inode, usage};
+use crate::{Cause, Errno, Io, NewNode, Permissions, Place, Result, Stat, inode, usage};
 
 /// What a directory claims as its size. Some programs distrust zero.
 const DIRECTORY_SIZE: u64 = 4096;
@@ -174,7 +174,8 @@ impl Names {
             let find = self.context.inspect(|transaction| {
                 let entry = transaction.get::<Entry>(&key)?;
                 let made = entry.filter(|it| self.makings.is_for(it.ino, making));
-                let stat = self.context.stat_in(transaction, made.ok_or(Errno(libc::EIO))?.ino)?;
+                let stat =
+                    self.context.stat_in(transaction, made.ok_or(Io(Cause::Predecessor))?.ino)?;
                 finish(transaction, stat)
             });
             return Box::pin(find).await;

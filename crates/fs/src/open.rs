@@ -16,7 +16,7 @@ use tarn_format::{Attributes, Ino, Kind, Time};
 pub use self::reporting::Syncer;
 pub(crate) use self::succession::Inherited;
 use crate::account::Account;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::HANDLES;
 use crate::losses::{HandleLosses, Losses};
 use crate::lost_pages::LostPages;
@@ -26,7 +26,7 @@ use crate::shares::Shares;
 pub(crate) use crate::shares::Slot;
 use crate::staged::Staged;
 use crate::streams::Stream;
-use crate::{Errno, Handle, Result, Stat};
+use crate::{Cause, Errno, Handle, Result, Stat};
 
 /// What all of this mount's handles on one inode share.
 pub(crate) struct OpenFile {
@@ -261,7 +261,7 @@ impl Tables {
         let mut staged = file.staged.lock();
         if staged.life != life {
             let writes = |open: &Arc<OpenHandle>| open.file.ino == ino && open.stake.is_some();
-            require(staged.life < life && !self.handles.values().any(writes), libc::EIO)?;
+            require(staged.life < life && !self.handles.values().any(writes), Cause::Lapsed)?;
             *staged = Staged::new(life);
         }
         Ok(())

@@ -9,7 +9,7 @@ use tarn_format::Ino;
 use tokio::task::yield_now;
 
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::FRAGMENTS_PER_PAGE;
 use crate::{Errno, Result, extents, inode};
 

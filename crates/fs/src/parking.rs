@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tarn_format::Checksum;
 
-use crate::{Errno, Result};
+use crate::{Cause, Io, Result};
 
 pub(crate) struct Parking {
     file: File,
@@ -54,7 +54,7 @@ impl Parked {
         let read = self.parking.file.read_exact_at(&mut content, self.offset);
         read.and_then(|()| self.checksum.verify(&content)).map_err(|error| {
             tracing::error!(%error, "the cache's disk has lost unsaved bytes");
-            Errno(libc::EIO)
+            Io(Cause::Machine)
         })?;
         Ok(content.into())
     }

@@ -30,7 +30,7 @@ use self::charges::{growth_after, is_over_data};
 use self::nameless::{NamelessFiles, OutlastReleases};
 use self::reservations::{Told, charge_of};
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::open::OpenFile;
 use crate::staged::Position;
 use crate::{Errno, Handle, Result, inode, usage};

@@ -29,7 +29,7 @@ use self::layout::LAYOUTS_BYTES_MAX;
 pub use self::layout::{Layout, LayoutRecord};
 use self::room::{CHUNKS_HELD_MAX, Room};
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::extents::{self, Located};
 use crate::held_locks::Held;
 use crate::limits::FRAGMENTS_PER_PAGE;
@@ -37,7 +37,7 @@ use crate::open::OpenHandle;
 use crate::pieces::Piece;
 use crate::spilled::{Spilled, SpilledBytes};
 use crate::streams::{Ahead, Streams};
-use crate::{Errno, Handle, Result, inode, orphans};
+use crate::{Cause, Handle, Io, Result, inode, orphans};
 
 const READ_AHEAD_EXTENTS_MAX: usize = 256;
 /// Each peek can cost the decoding of a chunk, which the fills of a larger read share.
@@ -144,7 +144,7 @@ impl Reads {
             let rest = range.start + bytes.len() as u64..range.end;
             let (page, is_cut) = Box::pin(self.read_page(open, rest, None)).await?;
             if page.version != first.version {
-                return Box::pin(self.read_afresh(open, range)).await?.ok_or(Errno(libc::EIO));
+                return Box::pin(self.read_afresh(open, range)).await?.ok_or(Io(Cause::Conflict));
             }
             bytes.extend_from_slice(&page.bytes);
             (has_more, is_floating) = (is_cut, is_floating || page.is_floating);
@@ -233,7 +233,7 @@ impl Reads {
             Err(Failure::Chunk(chunk, damage)) => {
                 tracing::error!("{chunk:?} of inode {ino} is damaged: {damage}");
                 note_damage();
-                Err(Errno(libc::EIO))
+                Err(Io(Cause::Damaged))
             }
         }
     }
@@ -280,12 +280,12 @@ impl Reads {
         // Whoever has lost writes here, or a lock, would not be reading what they think. The holder of a lock
         // can use any descriptor, and the pages that another program has read.
         let has_written = open.wrote_in.load(Ordering::Relaxed) != 0;
-        require(!(has_written && transaction.has_lapsed_since(open.life())), libc::EIO)?;
-        require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
+        require(!(has_written && transaction.has_lapsed_since(open.life())), Cause::Lapsed)?;
+        require(!self.locks.any_lost(transaction, ino), Cause::LostLock)?;
         // Nor would whoever carried on from bytes that have been taken back.
         let (mut read_unsaved, lapses) = (open.read_unsaved.lock(), transaction.lapses());
         let stands = |(then, version)| then == lapses || version == Some(attributes.version);
-        require(read_unsaved.is_none_or(stands), libc::EIO)?;
+        require(read_unsaved.is_none_or(stands), Cause::LostWrites)?;
         if transaction.confirm().is_ok() {
             let version = staged.is_empty().then_some(attributes.version);
             let is_saved = staged.is_empty() && transaction.is_saved(ino);

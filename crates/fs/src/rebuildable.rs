@@ -14,7 +14,7 @@ use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, RebuildableMark, Value};
 
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::{ANCESTORS_MAX, MARKS, MARKS_MAX};
 use crate::{Errno, Result, inode};
 

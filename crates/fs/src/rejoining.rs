@@ -8,10 +8,10 @@ use tarn_coordination::{Call, Life, Stake};
 use tarn_format::Ino;
 
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::locks::FileLocks;
 use crate::open::OpenHandle;
-use crate::{Errno, Result, inode, orphans};
+use crate::{Cause, Error, Result, inode, orphans};
 
 /// Ends a lapse, and lets the handles that it has spared work again.
 pub struct Rejoining {
@@ -86,13 +86,13 @@ impl Rejoining {
         // The fsync of a directory vouches for all of its mount's changes.
         old.retain(|open| !open.is_directory && mount.check_life(open.life()).is_err());
         let Some(file) = old.first().map(|open| open.file.clone()) else { return Ok(()) };
-        require(!files.has_staged(ino) || mount.check_life(file.life()).is_ok(), libc::EIO)?;
-        require(old.iter().all(|open| !open.is_writable() || self.is_spared(open)), libc::EIO)?;
+        require(!files.has_staged(ino) || mount.check_life(file.life()).is_ok(), Cause::Lapsed)?;
+        require(old.iter().all(|open| !open.is_writable() || self.is_spared(open)), Cause::Lapsed)?;
         let (life, stake) = self.reopen(ino, old.iter().any(|open| open.is_writable())).await?;
         // That may have waited through another lapse.
         let (spared, others): (Vec<_>, _) = old.into_iter().partition(|open| self.is_spared(open));
-        require(!others.iter().any(|open| open.is_writable()), libc::EIO)?;
-        require(stake.is_none() || file.carry_into(life), libc::EIO)?;
+        require(!others.iter().any(|open| open.is_writable()), Cause::Lapsed)?;
+        require(stake.is_none() || file.carry_into(life), Cause::Lapsed)?;
         spared.iter().for_each(|open| open.resume(life, stake.clone()));
         Ok(())
     }
@@ -111,10 +111,10 @@ impl Rejoining {
     /// Makes the checks of an open, since the file may have been removed and reclaimed meanwhile.
     async fn reopen(&self, ino: Ino, writes: bool) -> Result<(Life, Option<Arc<Stake>>)> {
         let reopened = self.context.inspect(|transaction| {
-            require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
+            require(!self.locks.any_lost(transaction, ino), Cause::LostLock)?;
             let links = inode::load(transaction, ino)?.links;
             let stake = writes.then(|| transaction.confirm_with_stake()).transpose()?;
-            Ok::<_, Errno>((links, transaction.life(), stake))
+            Ok::<_, Error>((links, transaction.life(), stake))
         });
         let (links, life, stake) = reopened.await?;
         if links == 0 {

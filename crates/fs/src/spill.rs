@@ -21,12 +21,12 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::open::OpenFile;
 use crate::parking::{Parked, Parking};
 use crate::spilled::{MemoryShare, MemoryUse, Spilled, SpilledBytes, Upload};
 use crate::staged::Staged;
-use crate::{Errno, Result};
+use crate::{Cause, Io, Result};
 
 const PACK_BYTES: usize = 4 << 20;
 /// A pack takes about a tenth of a second, so this sets the rate of a large write, and its memory.
@@ -178,7 +178,7 @@ impl Spiller {
         drop(staged);
         let hand_over = async move {
             let entered = context.change(|transaction, _| {
-                require(!transaction.has_lapsed_since(life), libc::EIO)?;
+                require(!transaction.has_lapsed_since(life), Cause::Lapsed)?;
                 for (pack, size) in &unused {
                     transaction.put(Key::pack(*pack), size);
                     transaction.note_freed(*size);
@@ -205,7 +205,7 @@ impl Spiller {
             let is_overdue = |since: Moment| now - since.max(began) >= Timing::OPERATION_DEADLINE;
             if failing_since.is_some_and(is_overdue) {
                 self.context.mount.note_giving_up();
-                return Err(Errno(libc::EIO));
+                return Err(Io(Cause::Unreachable));
             }
         }
     }

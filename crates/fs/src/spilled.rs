@@ -12,7 +12,7 @@ use tarn_format::{ChunkId, ObjectId, Place};
 use tokio::sync::Notify;
 
 use crate::parking::{Parked, Parking};
-use crate::{Errno, Result};
+use crate::{Cause, Io, Result};
 
 /// A chunk that has been given to a pack.
 pub(crate) struct Spilled {
@@ -90,7 +90,7 @@ impl Spilled {
     pub(crate) fn place(&self) -> Result<Place> {
         match self.bytes() {
             SpilledBytes::Encoded(ChunkSource::Stored(place)) => Ok(place),
-            _ => Err(Errno(libc::EIO)),
+            _ => Err(Io(Cause::Incomplete)),
         }
     }
 }

@@ -9,10 +9,10 @@ use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Part, WriterId};
 
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::extents::{self, Located};
 use crate::open::OpenFile;
-use crate::{Result, inode};
+use crate::{Cause, Result, inode};
 
 const FRAGMENTS_PER_STEP: usize = 1 << 15;
 
@@ -35,7 +35,7 @@ impl NextGeneration {
             let step = context.change(|transaction, now| {
                 let committed = inode::load(transaction, ino)?;
                 let staged = &mut *file.staged.lock();
-                require(!transaction.has_lapsed_since(staged.life), libc::EIO)?;
+                require(!transaction.has_lapsed_since(staged.life), Cause::Lapsed)?;
                 let inode = (ino, &committed);
                 let kept = next.find_kept(transaction, inode, &staged.replaced(committed.size))?;
                 if kept.len() < FRAGMENTS_PER_STEP || !staged.fits(transaction, inode)? {
@@ -57,7 +57,7 @@ impl NextGeneration {
         replaced: &RangeSet<u64>,
     ) -> Result<u64> {
         let kept = self.find_kept(transaction, (ino, committed), replaced)?;
-        require(kept.len() < FRAGMENTS_PER_STEP, libc::EIO)?;
+        require(kept.len() < FRAGMENTS_PER_STEP, Cause::Conflict)?;
         let Self { number, bytes, .. } = self.store(transaction, ino, &kept)?;
         number.inspect(|number| transaction.put(Key::new(ino, Part::Generation), number));
         Ok(committed.allocated.saturating_sub(bytes))
@@ -81,7 +81,7 @@ impl NextGeneration {
 
     fn store(self, transaction: &mut Transaction<'_>, ino: Ino, kept: &[Located]) -> Result<Self> {
         let writer = transaction.writer();
-        require(self.writer.is_none_or(|first| first == writer), libc::EIO)?;
+        require(self.writer.is_none_or(|first| first == writer), Cause::Lapsed)?;
         let number = match self.number {
             Some(number) => number,
             None => unused_generation(transaction, ino)?,

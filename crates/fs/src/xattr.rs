@@ -8,7 +8,7 @@ use tarn_format::{Ino, Key, Part, RebuildableMark};
 
 use crate::commit::Commits;
 use crate::context::Context;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::{
     MARKS_MAX, XATTR_LIST_BYTES_MAX, XATTR_VALUES_BYTES_MAX, XATTRS_MAX, require_room_in_index,
 };

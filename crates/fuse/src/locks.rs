@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use futures::future::join_all;
 use tarn_estate::Unreadable;
 use tarn_format::{FileLock, Ino, LockFamily};
-use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result, StagedWrites};
+use tarn_fs::{Cause, Errno, FileLocks, Filesystem, Handle, Io, LockRequest, Result, StagedWrites};
 use tarn_linux::threads::Thread;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -271,7 +271,7 @@ impl Locks {
             // This comes after the wait, during which another thread may have closed the descriptor.
             // Unless that is seen, only the release can end the lock. One that has failed may be in doubt.
             note_owner();
-            if outcome == Err(Errno(libc::EIO)) && !had_lock && holds_lock() {
+            if matches!(outcome, Err(Io(_))) && !had_lock && holds_lock() {
                 self.give_back(file, request);
             }
             outcome?;
@@ -404,7 +404,7 @@ impl Locks {
         // A task of its own is not part of the call, whose time has run out.
         let mut unlock = self.unlock_later(file, request);
         tokio::select! {
-            outcome = &mut unlock => outcome.unwrap_or(Err(Errno(libc::EIO))),
+            outcome = &mut unlock => outcome.unwrap_or(Err(Io(Cause::Machine))),
             () = thread.killed() => {
                 file.note_unfinished(unlock);
                 Err(Errno(libc::EINTR))
@@ -423,7 +423,7 @@ impl Locks {
         self.lock_owners.note_unlock(file.ino, request);
         self.try_unlock(file, request, proof).await.unwrap_or_else(|| {
             self.give_back(file, request);
-            Err(Errno(libc::EIO))
+            Err(Io(Cause::Unreachable))
         })
     }
 

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::{join_all, poll_immediate};
 use tarn_estate::Unreadable;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Filesystem, Handle, Result, Stat};
+use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, Result, Stat};
 use tarn_linux::threads::Thread;
 
 use self::closes::FailedCloses;
@@ -82,7 +82,7 @@ impl Losers {
     ) -> Result<()> {
         let is_barred = !caller.is_own() && self.cache.filesystem.handles.has_lost_for_good(handle)
             || self.bars(caller, ino, way).await;
-        if is_barred { Err(Errno(libc::EIO)) } else { Ok(()) }
+        if is_barred { Err(Io(Cause::LostWrites)) } else { Ok(()) }
     }
 
     /// Fails an open with these `flags` that could only serve a read which must fail. A copy would empty its target first.
@@ -103,7 +103,7 @@ impl Losers {
             // `sync FILE` opens with this flag, and must pass to end the loss.
             false if flags & libc::O_NONBLOCK != 0 => Ok(()),
             false if lacks_writes && self.bars(caller, ino, Way::Call).await => {
-                Err(Errno(libc::EIO))
+                Err(Io(Cause::LostWrites))
             }
             false => Ok(()),
         }
@@ -118,7 +118,7 @@ impl Losers {
             return Ok(stat);
         }
         if Box::pin(caller.thread.waiting_call()).await.is_some_and(|call| call.is_fstat()) {
-            return Err(Errno(libc::EIO));
+            return Err(Io(Cause::LostWrites));
         }
         if let Some(size) = self.sizes.of(stat.ino).filter(|it| *it != stat.attributes.size) {
             // The kernel has one size for all programs, and must not keep this one.

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use rustix::param::page_size;
 use tarn_estate::{Entry, Estate};
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Cause, Io, Result};
 use tokio::sync::watch;
 
 use self::scratch::{Scratch, Slot};
@@ -143,7 +143,7 @@ impl Twins {
     pub(crate) fn note_read(&mut self, start: u64, bytes: &[u8], size: u64) -> Result<()> {
         for (start, page) in pages(start, bytes) {
             let beyond_size = size.saturating_sub(start).min(page_size() as u64) as usize;
-            let kept = Kept::new(&self.room, page, MEMORY_BYTES_MAX).ok_or(Errno(libc::EIO))?;
+            let kept = Kept::new(&self.room, page, MEMORY_BYTES_MAX).ok_or(Io(Cause::Machine))?;
             let cohort = Cohort(self.room.cohort.load(Ordering::SeqCst));
             if self.twins.insert(start, Twin { kept, beyond_size, cohort }).is_none() {
                 self.room.count.fetch_add(1, Ordering::Relaxed);

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
-    AttributeChanges, Author, CallContext, CallerId, Errno, Filesystem, Handle, LockRequest,
+    AttributeChanges, Author, CallContext, CallerId, Errno, Error, Filesystem, Handle, LockRequest,
     NewNode, OpenMode, Position, Result, Stat, Timing, Trusted,
 };
 use tokio::sync::RwLockReadGuard;
@@ -19,7 +20,7 @@ use crate::plan::Plan;
 use crate::reference::MODE;
 
 /// What the kernel says once the daemon is gone.
-const DEAD: Errno = Errno(libc::ENOTCONN);
+const DEAD: Error = Errno(libc::ENOTCONN);
 
 #[derive(Clone)]
 pub(crate) struct Client {
@@ -177,7 +178,7 @@ impl Client {
         let edits = chronicle::staged(self.process.id, file.ino);
         let read = async move {
             let excerpt = client.filesystem.reads.read(file.handle, 0, u32::MAX).await;
-            let answer = excerpt.map(|it| Answer::Content(Data(it.bytes)));
+            let answer = excerpt.map_err(as_told).map(|it| Answer::Content(Data(it.bytes)));
             // Nothing says whether the read came before such a loss.
             if edits.is_empty() || !client.has_refused(file) {
                 client.record(Call::Read(file.ino, edits), answer.clone(), began);
@@ -296,7 +297,8 @@ impl Client {
     ) -> Result<()> {
         let (client, began) = (self.clone(), chronicle::position());
         let work = async move {
-            let answer = chronicle::attribute(call.clone(), work(client.clone())).await;
+            let answer =
+                chronicle::attribute(call.clone(), work(client.clone())).await.map_err(as_told);
             let is_refused = client.has_refused(file);
             if !is_refused {
                 client.record(call, answer.clone(), began);
@@ -323,7 +325,7 @@ impl Client {
 
     /// Edits that failed stay staged, and a mount that can still write would commit them as part
     /// of some other call. The history cannot describe that, so such a mount is killed.
-    fn give_up(&self, file: File, error: Errno) {
+    fn give_up(&self, file: File, error: Error) {
         if error == Errno(libc::EIO) && !chronicle::has_lapsed_since(self.process.id, file.opened) {
             chronicle::record(self.process.id, Fact::Killed);
             self.process.kill();
@@ -340,8 +342,9 @@ impl Client {
         work: impl FnOnce(Self) -> F + Send + 'static,
     ) -> Result<Answer> {
         let (client, began) = (self.clone(), chronicle::position());
-        let work =
-            async move { chronicle::watch(client.process.id, call, began, work(client)).await };
+        let work = async move {
+            chronicle::watch(client.process.id, call, began, work(client).map_err(as_told)).await
+        };
         self.run(work).await.unwrap_or(Err(DEAD))
     }
 
@@ -488,4 +491,9 @@ fn whole_file(owner: u64) -> LockRequest {
         first: 0,
         last: u64::MAX,
     }
+}
+
+/// `error` as a program is told of it, which is without its cause.
+pub(crate) fn as_told(error: Error) -> Error {
+    Errno(error.errno())
 }

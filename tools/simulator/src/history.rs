@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_format::{BatchId, Ino, Kind, Time, WriterId};
-use tarn_fs::{Errno, RenameMode};
+use tarn_fs::{Error, RenameMode};
 
 /// One run of the daemon. A node that mounts again does so as a new process.
 pub(crate) type ProcessId = usize;
@@ -115,7 +115,7 @@ pub(crate) struct Data(pub(crate) Bytes);
 #[derive(Clone, Debug)]
 pub(crate) struct Returned {
     pub(crate) call: Call,
-    pub(crate) answer: Result<Answer, Errno>,
+    pub(crate) answer: Result<Answer, Error>,
     /// How many events there were when it began, and the time.
     pub(crate) began: (usize, Duration),
     /// The batch that took its change, if it made one.

@@ -7,7 +7,7 @@ use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part};
 use tarn_host::Moment;
 
 use super::Inodes;
-use crate::errno::require;
+use crate::error::require;
 use crate::names::list_in;
 use crate::open::OpenFiles;
 use crate::{Listed, Result, Stat, inode};

@@ -14,10 +14,10 @@ use tarn_format::Ino;
 use tarn_host::Moment;
 
 use super::Commits;
-use crate::errno::require;
+use crate::error::require;
 use crate::marks::{self, Purpose};
 use crate::open::{OpenFile, OpenHandle};
-use crate::{Errno, Result, inode};
+use crate::{Cause, Errno, Io, Result, inode};
 
 /// A grant that comes this much later is taken to be meant for whatever the file then holds.
 const UNSEEN_FOR: Duration = Duration::from_secs(30);
@@ -109,7 +109,7 @@ impl Commits {
         self.recall_in(transaction, ino, so_far)?;
         if !so_far.asked.contains(&(ino, purpose)) && !holders.is_empty() {
             so_far.unasked = transaction.confirm().ok().map(|()| (ino, purpose, holders));
-            return Err(Errno(libc::EIO));
+            return Err(Io(Cause::Incomplete));
         }
         self.require_no_loss(transaction, ino, purpose)
     }
@@ -172,7 +172,7 @@ impl Commits {
             let staged = file.staged.lock();
             !staged.is_empty() && transaction.has_lapsed_since(staged.life)
         });
-        require(!is_doomed || purpose != Purpose::Replace, libc::EIO)?;
+        require(!is_doomed || purpose != Purpose::Replace, Cause::Lapsed)?;
         // Pages that have been refused say why.
         (self.context.require_no_loss(transaction, ino, purpose))
             .or_else(|errno| self.context.open.require_complete(ino).and(Err(errno)))

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, ChunkId, Extent, Ino, Key, ObjectId, Part, Time, Usage};
 
-use crate::errno::require;
+use crate::error::require;
 use crate::extents::{self, Located};
 use crate::limits::FILE_BYTES_MAX;
 use crate::pieces::Piece;

@@ -10,12 +10,12 @@ use tarn_format::{Attributes, Ino, ObjectId};
 
 use super::record::{Prepared, write_record};
 use super::{Commits, INLINE_BYTES_MAX};
-use crate::errno::require;
+use crate::error::require;
 use crate::marking::Commit;
 use crate::open::{OpenFile, Seen};
 use crate::pieces::{Piece, Pieces};
 use crate::staged::Staged;
-use crate::{Errno, Result, inode};
+use crate::{Cause, Io, Result, inode};
 
 /// A call is not parted from the earlier writes if it has more bytes than this in their packs.
 const SHARED_BYTES_MAX: usize = 32 << 20;
@@ -97,7 +97,7 @@ impl Commits {
         for (start, chunk, place, part) in shared {
             let content = mount.await_fetch(pin!(mount.reader().chunk(chunk, place))).await?;
             let bytes =
-                content.as_ref().ok().and_then(|it| it.get(part)).ok_or(Errno(libc::EIO))?;
+                content.as_ref().ok().and_then(|it| it.get(part)).ok_or(Io(Cause::Damaged))?;
             pieces.insert(start, Piece::Memory(bytes.to_vec()));
         }
         Ok(true)
@@ -113,7 +113,7 @@ impl Commits {
         mut call: Staged,
     ) -> Result<bool> {
         let record = |transaction: &mut Transaction<'_>, now| {
-            require(!transaction.has_lapsed_since(earlier.life), libc::EIO)?;
+            require(!transaction.has_lapsed_since(earlier.life), Cause::Lapsed)?;
             let old = inode::load(transaction, file.ino)?;
             let (inode, mut staged) = ((file.ino, &old), file.staged.lock());
             if !staged.has_token(staged.right_needed()) || !staged.fits(transaction, inode)? {

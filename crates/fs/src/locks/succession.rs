@@ -12,7 +12,7 @@ use tarn_format::{Ino, LockFamily};
 use super::table::Locks;
 use super::{FileLocks, LockRequest};
 use crate::held_locks::Holding;
-use crate::{Errno, Result};
+use crate::{Error, Result};
 
 /// Each with the life in which it has its lock, unless it was still asking for one.
 pub(crate) type Lockers = BTreeMap<Id, Option<Life>>;
@@ -38,7 +38,7 @@ impl FileLocks {
             }
             let locks = Locks::load(transaction, ino, request)?;
             let held = (transaction.life(), locks.exclusive_locks_of_owner());
-            Ok::<_, Errno>(locks.owner_holds_any().then_some(held))
+            Ok::<_, Error>(locks.owner_holds_any().then_some(held))
         };
         let holding = self.context.inspect(find).await?.map(|(life, exclusive)| Holding {
             life,

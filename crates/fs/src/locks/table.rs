@@ -4,7 +4,7 @@ use tarn_coordination::Transaction;
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part, WriterId};
 
 use crate::Result;
-use crate::errno::require;
+use crate::error::require;
 use crate::held_locks::Held;
 use crate::limits::{LOCKS, QUEUED_WAITERS_MAX};
 

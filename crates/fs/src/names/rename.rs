@@ -5,7 +5,7 @@ use tarn_format::{Entry, Ino, Key, Kind, Time};
 
 use super::Names;
 use crate::commit::Collected;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::ANCESTORS_MAX;
 use crate::marks::Purpose;
 use crate::{Errno, Permissions, Place, RenameMode, Result, inode};

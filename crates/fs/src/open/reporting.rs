@@ -7,10 +7,10 @@ use tarn_coordination::{CallerId, Life};
 use tarn_format::Ino;
 
 use super::{OpenFiles, OpenHandle};
-use crate::errno::require;
+use crate::error::require;
 use crate::losses::Loss;
 use crate::losses::hearing::{Descriptor, Listener};
-use crate::{Handle, Result};
+use crate::{Cause, Handle, Result};
 
 /// What is known of the caller of a `syncfs`.
 pub struct Syncer<'a> {
@@ -86,13 +86,13 @@ impl OpenFiles {
             other.may_have_stored() && other.losses.lock().has_been_told()
         };
         let own = open.losses.lock().check_write();
-        own.or_else(|errno| require(self.handles_of(open.file.ino).iter().any(may_store), errno.0))
+        own.or_else(|error| require(self.handles_of(open.file.ino).iter().any(may_store), error))
     }
 
     /// Fails if `ino` lacks writes of this mount's, and no fsync has said so. Ask after seeing that nothing is staged.
     pub(crate) fn require_complete(&self, ino: Ino) -> Result<()> {
         self.handles_of(ino).iter().try_for_each(|open| open.losses.lock().check_stores())?;
-        require(!self.losses.is_incomplete(ino), libc::EIO)
+        require(!self.losses.is_incomplete(ino), Cause::LostWrites)
     }
 
     /// Fails as the close of any of the file's handles would.
@@ -103,7 +103,7 @@ impl OpenFiles {
     /// Fails if the file has lost writes that an fsync through `open` must report.
     pub(crate) fn report_loss(&self, open: &OpenHandle) -> Result<()> {
         let is_unreported = self.losses.take(open.file.ino);
-        let outcome = open.losses.lock().report().and(require(!is_unreported, libc::EIO));
+        let outcome = open.losses.lock().report().and(require(!is_unreported, Cause::LostWrites));
         outcome.inspect_err(|_| {
             self.losses.record(&self.estate);
             open.record();
@@ -123,7 +123,7 @@ impl OpenFiles {
             latest_issued: Handle(self.tables.lock().handles_issued),
             surely_hears: syncer.descriptor.1.is_some() || own.is_some(),
         };
-        require(!self.losses.tell(listener), libc::EIO)
+        require(!self.losses.tell(listener), Cause::LostWrites)
             .inspect_err(|_| self.losses.record(&self.estate))
     }
 }

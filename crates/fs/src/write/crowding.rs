@@ -6,7 +6,7 @@
 //! calls. Only an edit that cannot be made to fit that way fails, and it fails before it is staged.
 
 use super::Writes;
-use crate::errno::require;
+use crate::error::require;
 use crate::limits::COST_MAX;
 use crate::open::OpenFile;
 use crate::{Handle, Result};

@@ -5,9 +5,9 @@ use std::ops::Range;
 use tarn_format::Ino;
 
 use super::Writes;
-use crate::Errno;
 use crate::losses::Loss;
 use crate::staged::Position;
+use crate::{Cause, Io};
 
 impl Writes {
     /// Notes that a call is about to write `length` bytes to `ino` in several pieces, so that
@@ -36,7 +36,7 @@ impl Writes {
             };
             if has_lost_stores {
                 tracing::warn!("stores to inode {ino} were made over a write that was then killed");
-                self.context.open.note_loss(ino, Loss::Refused(Errno(libc::EIO)));
+                self.context.open.note_loss(ino, Loss::Refused(Io(Cause::LostWrites).errno()));
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Result};
+use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Io, Result};
 use tarn_inotify::Replay;
 use tokio::time::sleep;
 
@@ -62,7 +62,7 @@ impl Ioctls {
                 self.filesystem.batches.confirm(handle).await?;
             }
             SETTLE_RUN => match self.commit_leftovers(handle).await {
-                Err(Errno(libc::EIO)) if self.filesystem.is_in_outage() => {
+                Err(Io(_)) if self.filesystem.is_in_outage() => {
                     return Err(Errno(libc::EAGAIN));
                 }
                 committed => committed.and(self.filesystem.batches.require_no_loss(handle))?,
@@ -107,7 +107,7 @@ impl Ioctls {
                 let commit = tokio::spawn(async move {
                     let commit = file.committing(Proof::Nothing, filesystem.commits.commit(handle));
                     match filesystem.begin_waiting().run(commit).await {
-                        Err(Errno(libc::EIO)) if filesystem.is_in_outage() => return false,
+                        Err(Io(_)) if filesystem.is_in_outage() => return false,
                         Ok(()) => file.has_failed_unheard.store(false, Relaxed),
                         Err(Errno(libc::EBADF)) => {}
                         Err(_) => filesystem.batches.note_untold_loss(handle),

@@ -3,7 +3,7 @@
 use fuse_abi::linux::*;
 use futures::TryFutureExt;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Filesystem, Handle, NewNode, Result};
+use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, NewNode, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_mirror::is_limbo;
 
@@ -32,7 +32,7 @@ impl<'a> Exchange<'a> {
             return self.start_replayed(request);
         }
         match request.op {
-            Op::Undecodable(errno) => Err(errno),
+            Op::Undecodable(error) => Err(error),
             // It stands for no directory that a program could mean, and `chmod ..` sends no GETATTR first.
             _ if is_limbo(node) && effect != Effect::Forgets && !caller.is_own() => {
                 Err(Errno(libc::ESTALE))
@@ -128,7 +128,7 @@ impl<'a> Exchange<'a> {
                     [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
                 self.answer(async move {
                     let renamed = adapter.names.rename(&check, &from, &to, mode).await;
-                    if matches!(renamed, Err(Errno(libc::EIO))) {
+                    if matches!(renamed, Err(Io(_))) {
                         Box::pin(adapter.note_failed_rename(&from, &to)).await;
                     }
                     renamed
@@ -223,9 +223,9 @@ impl<'a> Exchange<'a> {
             Op::Flush(fuse_flush_in { fh, lock_owner, .. }) => {
                 adapter.note_handle_used(Handle(fh));
                 let close = adapter.close(Handle(fh), caller, lock_owner).or_else(
-                    move |errno| async move {
+                    move |error| async move {
                         Box::pin(adapter.losers.note_failed_close(Handle(fh), thread)).await;
-                        Err(errno)
+                        Err(error)
                     },
                 );
                 self.answer_for_open_file(close)
@@ -330,7 +330,7 @@ impl<'a> Exchange<'a> {
                 let work = adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking);
                 // Its lock must go all the same, but a program takes a successful unlock for a commit.
                 let has_failed = self.scope.get().predecessor.has_failed(file, Handle(set.fh));
-                let outcome = if has_failed { Err(Errno(libc::EIO)) } else { Ok(()) };
+                let outcome = if has_failed { Err(Io(Cause::Predecessor)) } else { Ok(()) };
                 self.answer(work.and_then(move |()| std::future::ready(outcome)))
             }
             Op::Interrupt { id } => {

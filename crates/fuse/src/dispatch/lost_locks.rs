@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Cause, Io, Result};
 use tarn_host::blocking;
 use tarn_linux::mount_table::MountEntry;
 use tarn_linux::threads::{Shares, Thread, field};
@@ -57,7 +57,7 @@ impl LostLocks {
         if is_clear.is_none() {
             self.name_once(lost);
         }
-        if is_clear == Some(true) { Ok(()) } else { Err(Errno(libc::EIO)) }
+        if is_clear == Some(true) { Ok(()) } else { Err(Io(Cause::LostLock)) }
     }
 
     /// Tells the operator which files stand in the way, since the programs that are refused may have nothing to do with them.

@@ -6,7 +6,7 @@
 
 use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
 use tarn_format::Ino;
-use tarn_fs::{CallerId, Errno, Handle, Learnt, Mark, Outsiders, Party, Result};
+use tarn_fs::{CallerId, Cause, Handle, Io, Learnt, Mark, Outsiders, Party, Result};
 use tarn_linux::dentry::NodeId;
 use zerocopy::FromBytes;
 
@@ -44,7 +44,7 @@ impl Dispatcher {
             (effect.is_change() && !caller.is_own())
                 .then(|| self.adapter.cache.membership.batch_of(caller))?
         };
-        if batches.has_ended_for(tag) { Err(Errno(libc::EIO)) } else { Ok(()) }
+        if batches.has_ended_for(tag) { Err(Io(Cause::LostWrites)) } else { Ok(()) }
     }
 
     /// What a member's request must wait for before it is carried out, since the kernel will tell an outsider of it.

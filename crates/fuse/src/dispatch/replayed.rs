@@ -51,7 +51,7 @@ impl Exchange<'_> {
             (Op::RmDir { .. }, _) => adapter.replay.require_roles_shown()?.into(),
             (Op::Unlink { .. } | Op::Flush(_), _) => ().into(),
             (Op::GetXattr { .. }, _) => return Err(Errno(libc::ENODATA)),
-            (Op::Undecodable(errno), _) => return Err(errno),
+            (Op::Undecodable(error), _) => return Err(error),
             // ENOSYS would make the kernel stop sending such requests for anybody.
             _ => return Err(Errno(libc::EPERM)),
         };

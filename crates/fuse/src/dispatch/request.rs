@@ -2,7 +2,7 @@
 
 use fuse_abi::linux::fuse_opcode::*;
 use fuse_abi::linux::*;
-use tarn_fs::{Errno, Handle, Result};
+use tarn_fs::{Cause, Errno, Error, Handle, Io, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::request::RawRequest;
 use zerocopy::FromBytes;
@@ -70,7 +70,7 @@ pub(super) enum Op<'a> {
     /// One that Tarn does without.
     Unsupported,
     /// It is malformed, or came with a newer kernel.
-    Undecodable(Errno),
+    Undecodable(Error),
 }
 
 impl<'a> Request<'a> {
@@ -184,7 +184,7 @@ impl<'a> Op<'a> {
 /// Those that have not been taken yet.
 struct Arguments<'a>(&'a [u8]);
 
-const MALFORMED: Errno = Errno(libc::EIO);
+const MALFORMED: Error = Io(Cause::Machine);
 
 impl<'a> Arguments<'a> {
     fn take<T: FromBytes>(&mut self) -> Result<T> {

@@ -13,7 +13,7 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use rustix::buffer::spare_capacity;
 use tarn_estate::{Estate, Id, Section};
-use tarn_fs::{Began, Errno, Timing};
+use tarn_fs::{Began, Cause, Io, Timing};
 use tarn_host::{HostRef, Moment};
 use tarn_linux::channel::{Answer, Channel};
 use tarn_linux::dentry::NodeId;
@@ -167,13 +167,13 @@ impl Watch {
             if is_overdue(&held) {
                 self.queues.note_failure(held.heading, Began::At(held.since), false);
             }
-            let Errno(errno) = match held.heading.read_through() {
+            let error = match held.heading.read_through() {
                 Some(handle) => Sqlite::unserved_read_error(&self.estate, handle),
-                None => Errno(libc::EIO),
+                None => Io(Cause::Unreachable),
             };
             self.channel.send(Answer {
                 id: held.heading.id,
-                outcome: Err(errno),
+                outcome: Err(error.errno()),
                 ends_change: false,
             });
             match self.arrivals.remove(&id) {

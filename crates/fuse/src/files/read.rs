@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::{Began, Errno, Excerpt, Filesystem, Handle, Layout, Result};
+use tarn_fs::{Began, Cause, Errno, Excerpt, Filesystem, Handle, Io, Layout, Result};
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::{OwnCalls, Target};
 use tarn_linux::threads::Thread;
@@ -254,7 +254,7 @@ impl Reads {
     ) -> Result<Bytes> {
         let (piece, length) = (read.bytes(), read.length as usize);
         if self.calls.take_break(handle, piece.start) {
-            return Err(Errno(libc::EIO));
+            return Err(Io(Cause::Conflict));
         }
         let excerpt = self.excerpt(handle, read).await?;
         if earlier.is_none() && (excerpt.bytes.len() < length || !may_have_sequel(length)) {
@@ -415,7 +415,7 @@ impl Reads {
         let _turn = file.write_calls.between_calls(proof).await;
         let anchored = self.filesystem.commits.anchor_appends(handle).await;
         match read.await? {
-            found if is_floating(&found) => Err(anchored.err().unwrap_or(Errno(libc::EIO))),
+            found if is_floating(&found) => Err(anchored.err().unwrap_or(Io(Cause::Conflict))),
             // The commit may have failed because a lapse has lost the appends. Their writer is told
             // of that, and this reader need not be.
             found => Ok(found),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Cause, Io, Result};
 
 use crate::kernel_cache::KernelCache;
 use crate::open_files::OpenFile;
@@ -55,7 +55,7 @@ impl Movers {
                 continue;
             }
             if filesystem.handles.may_lack_writes(source) {
-                return Err(Errno(libc::EIO));
+                return Err(Io(Cause::LostWrites));
             }
             self.refusals.lock().retain(|it| it.source != source);
         }

@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::thread::CapabilitySet;
 use tarn_format::{Attributes, Kind};
-use tarn_fs::Errno;
+use tarn_fs::{Errno, Error};
 use tarn_mirror::Protection;
 
 use crate::caller::{Caller, READ, SEARCH, WRITE};
@@ -108,7 +108,7 @@ impl Right {
         }
     }
 
-    pub(super) fn refusal(self) -> Errno {
+    pub(super) fn refusal(self) -> Error {
         match self {
             Self::ChangeNames | Self::Bind | Self::Write | Self::Touch | Self::Annotate => {
                 Errno(libc::EACCES)

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 
 use tarn_estate::{Estate, Section};
 use tarn_format::{Ino, Kind, LockFamily};
-use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
+use tarn_fs::{Cause, Errno, Error, Filesystem, Handle, Io, LockRequest, Result};
 use tarn_linux::dentry::Dentry;
 use tarn_mirror::Nodes;
 
@@ -37,7 +37,7 @@ const HEADER_BYTES: u32 = 100;
 const PAGE_BYTES_MIN: u64 = 512;
 
 /// What SQLite takes for a failure of I/O, and not for damage.
-const HARMLESS_ERROR: Errno = Errno(libc::ENOLCK);
+const HARMLESS_ERROR: Error = Errno(libc::ENOLCK);
 
 /// Treats the locks on a database's shared memory specially.
 pub(crate) struct Sqlite {
@@ -101,20 +101,20 @@ impl Sqlite {
     ///
     /// Any handle of a database counts. A journal is read only
     /// while its database is open.
-    pub(crate) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
+    pub(crate) fn read_error(&self, handle: Handle, error: Error) -> Error {
         let is_sqlites = |ino: Ino| {
             let dentry = self.nodes.dentry_of(ino.into());
             let is_journal = dentry.is_some_and(|it| may_be_journal(&it.name));
             self.files.find(|file| file.is_database() && (is_journal || file.ino == ino)).is_some()
         };
-        let would_mislead = error == Errno(libc::EIO)
+        let would_mislead = matches!(error, Io(_))
             && self.files.get(handle).is_ok_and(|file| is_sqlites(file.ino))
             && !self.filesystem.handles.is_damaged(handle);
         if would_mislead { HARMLESS_ERROR } else { error }
     }
 
     /// The same for a `read` whose time has run out before an heir could take over `estate`.
-    pub(crate) fn unserved_read_error(estate: &Estate, handle: Handle) -> Errno {
+    pub(crate) fn unserved_read_error(estate: &Estate, handle: Handle) -> Error {
         let record = |id| estate.peek::<FileRecord>(Section::File, id);
         let would_mislead = record(handle.0.into()).is_some_and(|FileRecord { ino, .. }| {
             let name = Nodes::inherited_name(estate, ino.into());
@@ -122,7 +122,7 @@ impl Sqlite {
             let mut files = estate.peek_ids(Section::File).into_iter().filter_map(record);
             files.any(|file| file.is_database() && (is_journal || file.ino == ino))
         });
-        if would_mislead { HARMLESS_ERROR } else { Errno(libc::EIO) }
+        if would_mislead { HARMLESS_ERROR } else { Io(Cause::Unreachable) }
     }
 
     /// Makes `request` exclude all other mounts, if it is one of SQLite's locks on a database's shared memory.
@@ -185,7 +185,7 @@ impl Sqlite {
         let Some(name) = directory.name.strip_suffix(LOCK_FILE_SUFFIX) else { return Ok(None) };
         let found = match names.lookup(self.nodes.ino(directory.directory), name).await {
             Ok(found) => found,
-            Err(errno @ Errno(libc::EIO)) => return Err(errno),
+            Err(error @ Io(_)) => return Err(error),
             Err(_) => return Ok(None),
         };
         let (ino, may_write) = (found.ino, caller.may_access(&found.attributes, WRITE));
@@ -238,7 +238,7 @@ impl Sqlite {
         match self.filesystem.names.lookup(self.nodes.ino(dentry.directory), name).await {
             // Before 3.10, SQLite kept a journal beside the link by which it had opened the database.
             Ok(found) => Ok(found.ino == database || found.attributes.kind == Kind::Symlink),
-            Err(errno @ Errno(libc::EIO)) => Err(errno),
+            Err(error @ Io(_)) => Err(error),
             Err(_) => Ok(false),
         }
     }

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use rustix::process::{getegid, geteuid};
 use tarn_format::{Attributes, Ino, Kind};
-use tarn_fs::{Errno, Result, Stat};
+use tarn_fs::{Errno, Error, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
@@ -23,7 +23,7 @@ use crate::hook::Shown;
 /// Phantoms are numbered from here: above the later nodes of directories, and below the decoys that
 /// a rename can be shown.
 const FIRST_PHANTOM: u64 = 3 << 62;
-const REFUSED: Errno = Errno(libc::ENOMEM);
+const REFUSED: Error = Errno(libc::ENOMEM);
 
 /// A node that stands for no inode. Its id says whether it is a directory.
 #[derive(Clone, Copy)]

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::future::pending;
 
-use tarn_fs::Errno;
+use tarn_fs::{Errno, Error};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
 
@@ -15,7 +15,7 @@ use crate::timing::{LOOK_INTERVAL, LOOKS_BEFORE_DEADLOCK, LOOKS_BEFORE_RESTART};
 
 impl<D: Driver> Mirror<D> {
     /// Runs beside the refreshing of `node` for `caller`, and returns if that should be given up.
-    pub(super) async fn watch_for_deadlock(&self, node: NodeId, caller: Option<Thread>) -> Errno {
+    pub(super) async fn watch_for_deadlock(&self, node: NodeId, caller: Option<Thread>) -> Error {
         let Some(caller) = caller else { return self.deadlock(node).await };
         let avert = async {
             self.follow_earlier_holders(node, caller).await;
@@ -25,7 +25,7 @@ impl<D: Driver> Mirror<D> {
     }
 
     /// Returns only if the refreshing of `node` has waited long for no visible reason.
-    pub(super) async fn deadlock(&self, node: NodeId) -> Errno {
+    pub(super) async fn deadlock(&self, node: NodeId) -> Error {
         self.await_unexplained(node, LOOKS_BEFORE_DEADLOCK).await;
         let ino = self.nodes.ino(node);
         tracing::warn!("a call starts again, since it holds up the refreshing of inode {ino}");
@@ -34,7 +34,7 @@ impl<D: Driver> Mirror<D> {
 
     /// Returns if `caller` may hold the lock of `directory`, which is needed as proof that another thread
     /// has taken a reply. That one gives no other proof for as long as it computes.
-    async fn restart_if_holding(&self, directory: NodeId, caller: Thread) -> Errno {
+    async fn restart_if_holding(&self, directory: NodeId, caller: Thread) -> Error {
         if self.nodes.is_directory(directory) {
             self.await_unexplained(directory, LOOKS_BEFORE_RESTART).await;
             if self.driver.lock_held_by(caller).await == Some(HeldLock::Directory)

@@ -24,7 +24,7 @@ use std::task::Poll;
 
 use futures::FutureExt;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Errno, Error, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
@@ -246,7 +246,7 @@ impl<D: Driver> Mirror<D> {
     ///
     /// A call that changes a directory checks its permissions again once it has the lock. ESTALE makes it
     /// let go and start again. It then waits at the gate without the lock, so once is enough.
-    async fn restart_at_gate(&self, thread: Thread, directory: NodeId) -> Errno {
+    async fn restart_at_gate(&self, thread: Thread, directory: NodeId) -> Error {
         self.driver.after(WITHDRAWAL_PATIENCE).await;
         let may_hold = self.driver.lock_held_by(thread).await == Some(HeldLock::Directory);
         match may_hold && self.nodes.family(directory, |family| family.note_restart(thread)) {

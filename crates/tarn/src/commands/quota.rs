@@ -8,7 +8,7 @@ use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
 use tarn_api::Kind;
 use tarn_format::{Quota, RequestCap};
-use tarn_fs::{Errno, Filesystem, Options, Setup, Space, Timing};
+use tarn_fs::{Error, Filesystem, Options, Setup, Space, Timing};
 use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
@@ -160,7 +160,7 @@ async fn count(filesystem: &Filesystem) -> Result<(), Failure> {
     filesystem.collect_garbage().await.map_err(unfinished)
 }
 
-fn unfinished(_: Errno) -> Failure {
+fn unfinished(_: Error) -> Failure {
     Failure::of(Kind::Unreachable, "the store or the other mounts did not answer")
         .hint("It is safe to try again. RUST_LOG=info shows what went wrong.")
 }

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tarn_chunks::CacheConfig;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{
-    AttributeChanges, Author, CallerId, Errno, Filesystem, Handle, NewNode, OpenMode, Position,
-    RenameMode, Setup, Trusted,
+    AttributeChanges, Author, CallContext, CallerId, Error, Filesystem, Handle, NewNode, OpenMode,
+    Position, RenameMode, Setup, Trusted,
 };
 use tarn_s3::{S3Backend, S3Config};
 use tarn_store::Store;
@@ -62,10 +62,11 @@ impl Direct {
         Ok(Self { filesystem, directories, rename_lock, calls_made })
     }
 
-    async fn call<T>(&self, work: impl Future<Output = Result<T, Errno>>) -> Result<T> {
+    async fn call<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
         let caller = CallerId(self.calls_made.fetch_add(1, Ordering::Relaxed) % CALLERS + 1);
-        let outcome = caller.run(self.filesystem.begin_waiting().run(work)).await;
-        outcome.map_err(|Errno(errno)| anyhow!(io::Error::from_raw_os_error(errno)))
+        let (caller, began) = (Some(caller), Some(self.filesystem.begin_waiting()));
+        let outcome = CallContext { caller, began, ..CallContext::NONE }.run(work).await;
+        outcome.map_err(|error| anyhow!(io::Error::from_raw_os_error(error.errno())))
     }
 
     /// No directory that has files ever moves, so each is looked up once.
@@ -82,7 +83,7 @@ impl Direct {
         Ok(Name { directory, lock, name: name.as_bytes() })
     }
 
-    async fn find(&self, name: &Name<'_>) -> Result<Ino, Errno> {
+    async fn find(&self, name: &Name<'_>) -> Result<Ino, Error> {
         Ok(self.filesystem.names.lookup(name.directory, name.name).await?.ino)
     }
 
@@ -98,7 +99,7 @@ impl Direct {
         handle: Handle,
         bytes: &[u8],
         writing: Writing,
-    ) -> Result<(), Errno> {
+    ) -> Result<(), Error> {
         let Filesystem { handles, writes, commits, .. } = &*self.filesystem;
         let saved = async {
             let at = if writing == Writing::AtStart { Position::At(0) } else { Position::End };

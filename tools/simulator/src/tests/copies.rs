@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, RenameMode};
+use tarn_fs::{Errno, Error, RenameMode};
 use tokio::time::sleep;
 
 use super::{assert_sound, harm, make_file, mount, mounts, root};
@@ -17,7 +17,7 @@ use crate::run::{OVERTAKEN, audit, simulate};
 use crate::world::World;
 use crate::{Fault, Plan, workload};
 
-const EIO: Errno = Errno(libc::EIO);
+const EIO: Error = Errno(libc::EIO);
 
 pub(super) fn rename(from: &str, to: &str) -> Call {
     Call::Rename(root(from), root(to), RenameMode::Replace)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, Timing};
+use tarn_fs::{Errno, Error, Timing};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::copies::{names, rename};
@@ -18,7 +18,7 @@ use crate::run::{OVERTAKEN, audit, simulate};
 use crate::world::World;
 use crate::{Activity, Fault, Plan, Strike, Target, chronicle, run, workload};
 
-const EIO: Errno = Errno(libc::EIO);
+const EIO: Error = Errno(libc::EIO);
 
 /// Mounts five, of which the first two store nothing. They are the steward and its deputy.
 pub(super) async fn maker_and_keeper(world: &World) -> (Vec<Client>, Ino) {

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tarn_format::{Head, Ino, Kind};
-use tarn_fs::{Author, CallContext, Errno, OpenMode, Trusted, User, XattrMode};
+use tarn_fs::{Author, CallContext, Errno, Error, OpenMode, Trusted, User, XattrMode};
 use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
-use crate::client::Client;
+use crate::client::{Client, as_told};
 use crate::history::Call;
 use crate::machine::store::Outage;
 use crate::run::simulate;
@@ -26,7 +26,7 @@ async fn make_files(client: &Client) -> Vec<Ino> {
 }
 
 /// Sets 1 MiB of extended attributes on each file, and returns how many it set and why it stopped.
-async fn flood(client: &Client, files: Vec<Ino>) -> (usize, Option<Errno>) {
+async fn flood(client: &Client, files: Vec<Ino>) -> (usize, Option<Error>) {
     let filesystem = client.filesystem.clone();
     let flood = async move {
         for count in 0..16 * files.len() {
@@ -36,7 +36,7 @@ async fn flood(client: &Client, files: Vec<Ino>) -> (usize, Option<Errno>) {
                 .set(&Trusted, Author::Writer, ino, name.as_bytes(), &[0; 64 << 10], XattrMode::Set)
                 .await;
             if set.is_err() {
-                return (count, set.err());
+                return (count, set.err().map(as_told));
             }
         }
         (16 * files.len(), None)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tarn_format::{Kind, TermBlock};
-use tarn_fs::Errno;
+use tarn_fs::{Errno, Error};
 use tarn_store::Backend;
 use tokio::time::sleep;
 
@@ -26,7 +26,7 @@ async fn pass_terms(world: &World, count: u64) {
     }
 }
 
-async fn make(client: &Client, name: &str) -> Result<(), Errno> {
+async fn make(client: &Client, name: &str) -> Result<(), Error> {
     client.call(Call::Make(root(name), Kind::File)).await.map(drop)
 }
 

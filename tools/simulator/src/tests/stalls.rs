@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tarn_format::{Ino, Kind, ObjectId, WriterId};
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Errno, Error, Result};
 use tarn_store::Urgency;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,7 +22,7 @@ use crate::workload::Role;
 use crate::world::World;
 use crate::{Activity, Fault, Outcome, Plan, Strike, Target, chronicle, run, workload};
 
-const EIO: Errno = Errno(libc::EIO);
+const EIO: Error = Errno(libc::EIO);
 const STALLS: [Fault; 5] = [
     Fault::Pause,
     Fault::Isolate,

@@ -4,7 +4,7 @@ use std::future::ready;
 
 use futures::{StreamExt, stream};
 use tarn_format::Ino;
-use tarn_fs::{CallerId, Errno, Handle, Result, Syncer, Timing};
+use tarn_fs::{CallerId, Cause, Errno, Handle, Io, Result, Syncer, Timing};
 use tarn_linux::threads::{Thread, field};
 use tokio::time::timeout;
 
@@ -52,7 +52,7 @@ impl Handles {
         let Some(write_calls) = self.files.write_calls(ino) else { return Ok(()) };
         // A stranger's `write` can take as long as it likes, and the whole machine's `sync` waits for this.
         let turn = timeout(Timing::OPERATION_DEADLINE, write_calls.between_calls(Proof::Nothing));
-        let _turn = turn.await.map_err(|_| Errno(libc::EIO))?;
+        let _turn = turn.await.map_err(|_| Io(Cause::Overdue))?;
         self.filesystem.commits.commit_inode(ino).await
     }
 

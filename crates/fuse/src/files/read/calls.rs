@@ -17,7 +17,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
-use tarn_fs::{Errno, Handle, Layout, LayoutRecord, Timing};
+use tarn_fs::{Cause, Error, Handle, Io, Layout, LayoutRecord, Timing};
 use tarn_linux::threads::{Buffers, Looks, Thread};
 use tokio::time::{Instant, sleep};
 
@@ -155,12 +155,12 @@ impl ReadCalls {
 
     /// Fails the piece at `offset` of a call that cannot keep its commit. The kernel makes a short count of that, which
     /// could pass for the end of the file. So the read that carries on from there fails too.
-    pub(crate) fn break_off(&self, handle: Handle, offset: u64) -> Errno {
+    pub(crate) fn break_off(&self, handle: Handle, offset: u64) -> Error {
         tracing::warn!(
             "a large read could not keep the commit that it began with: read the file again"
         );
         self.table.lock().broken.insert(handle, offset);
-        Errno(libc::EIO)
+        Io(Cause::Conflict)
     }
 
     pub(crate) fn keep(&self, thread: Thread, mut call: ReadCall) {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rustix::param::page_size;
-use tarn_fs::{Began, Errno, Handle, Result};
+use tarn_fs::{Began, Cause, Handle, Io, Result};
 
 use super::Writes;
 use crate::open_files::OpenFile;
@@ -44,12 +44,12 @@ impl Writes {
                 false => stage.await,
             };
             match staged {
-                Err(Errno(libc::EIO))
+                Err(Io(_))
                     if self.cache.is_silent() && !self.filesystem.writes.is_refusing(handle) =>
                 {
                     self.cache.outlast_silence().await;
                 }
-                Ok(false) => return Err(Errno(libc::EIO)),
+                Ok(false) => return Err(Io(Cause::LostWrites)),
                 outcome => return outcome.map(drop),
             }
         }

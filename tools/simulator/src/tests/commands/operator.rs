@@ -161,6 +161,6 @@ impl Drop for Operator {
     }
 }
 
-fn errno(tarn_fs::Errno(number): tarn_fs::Errno) -> std::io::Error {
-    std::io::Error::from_raw_os_error(number)
+fn errno(error: tarn_fs::Error) -> std::io::Error {
+    std::io::Error::from_raw_os_error(error.errno())
 }

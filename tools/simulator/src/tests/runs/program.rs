@@ -10,7 +10,7 @@ use tarn_fs::{
     OpenMode, Party, Position, RenameMode, Result, Trusted,
 };
 
-use crate::client::Client;
+use crate::client::{Client, as_told};
 
 const WRITING: OpenMode = OpenMode { write: true, truncate: false };
 
@@ -106,7 +106,7 @@ impl Program {
         let party = spell.map_or(Party::Outsider(Some(thread)), Party::Member);
         let context = CallContext { caller: Some(thread), party, ..CallContext::NONE };
         let answer = self.client.process.run(context.run(answer)).await;
-        answer.unwrap_or(Err(Errno(libc::ENOTCONN)))
+        answer.unwrap_or(Err(Errno(libc::ENOTCONN))).map_err(as_told)
     }
 
     pub(super) async fn make_places(&self) -> Result<Places> {
