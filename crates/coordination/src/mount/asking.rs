@@ -46,7 +46,8 @@ impl Mount {
         holders: &[Holder],
     ) -> Result<(), Unavailable> {
         let _waiting = self.shared.waiting();
-        let answers = pin!(try_join_all(holders.iter().map(|it| self.ask(*it, ino, patience))));
+        let ask = |holder: &Holder| self.ask(*holder, holders, ino, patience);
+        let answers = pin!(try_join_all(holders.iter().map(ask)));
         tokio::select! {
             biased;
             () = self.shared.caller_killed() => Err(Unavailable::Unreachable),
@@ -56,7 +57,13 @@ impl Mount {
     }
 
     /// The question is repeated, since either link may break, and a holder that is away is sent nothing.
-    async fn ask(&self, holder: Holder, ino: Ino, patience: Duration) -> Result<(), Unavailable> {
+    async fn ask(
+        &self,
+        holder: Holder,
+        all: &[Holder],
+        ino: Ino,
+        patience: Duration,
+    ) -> Result<(), Unavailable> {
         let Holder { writer: holder, is_needed } = holder;
         let (shared, (answered, mut answer)) = (&self.shared, oneshot::channel());
         let number = shared.setup.host.random();
@@ -66,12 +73,18 @@ impl Mount {
         let mut unanswered_for = Duration::ZERO;
         loop {
             let standing = self.transact(|it| {
-                Ok::<_, Unavailable>((it.writer(), it.is_live(holder), it.is_listed(holder)))
+                let is_away = |one: &Holder| {
+                    one.is_needed && it.is_listed(one.writer) && !it.is_live(one.writer)
+                };
+                let standing = (it.is_live(holder), it.is_listed(holder));
+                Ok::<_, Unavailable>((it.writer(), standing, all.iter().any(is_away)))
             });
-            let (asker, is_live, is_listed) = standing.await?;
+            let (asker, (is_live, is_listed), is_any_away) = standing.await?;
+            // The call waits for that one anyway, and so may this holder, if both have the file mapped.
+            let is_counted = is_live && !is_any_away;
             if !(is_live || is_listed && is_needed) {
                 return Ok(());
-            } else if is_live && unanswered_for >= patience {
+            } else if is_counted && unanswered_for >= patience {
                 // The caller's kernel holds locks, and that mount's commit may be waiting for the like.
                 tracing::warn!(%holder, "another mount is slow to save inode {ino}: try again");
                 return Err(Unavailable::Unreachable);
@@ -86,7 +99,7 @@ impl Mount {
                 }
                 Err(_) => self.suspect(holder),
             }
-            unanswered_for = if is_live { unanswered_for + HICCUP } else { Duration::ZERO };
+            unanswered_for = if is_counted { unanswered_for + HICCUP } else { Duration::ZERO };
         }
     }
 }

@@ -34,7 +34,7 @@ pub async fn unless_interrupted<T>(
     work: impl Future<Output = T>,
     interrupt: impl Future,
 ) -> Option<T> {
-    Flights::count(0, race(pin!(work), interrupt, false)).await
+    Flights::count(0, race(pin!(work), interrupt, |flights| flights == 0)).await
 }
 
 /// Runs `work`, but stops waiting for it if `interrupt` ends while it has a change in flight. That change is left to
@@ -43,26 +43,42 @@ pub async fn unless_left_in_flight<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
     interrupt: impl Future,
 ) -> Option<T> {
+    leave(work, interrupt, |flights| flights > 0).await
+}
+
+/// The same, but it stops waiting whatever `work` is doing. Use it in place of a timeout on work that makes changes.
+pub async fn unless_given_up<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+    interrupt: impl Future,
+) -> Option<T> {
+    leave(work, interrupt, |_| true).await
+}
+
+async fn leave<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+    interrupt: impl Future,
+    heeds: fn(u32) -> bool,
+) -> Option<T> {
     let mut work = Box::pin(work);
-    let raced = async { (race(work.as_mut(), interrupt, true).await, Flights::current()) };
+    let raced = async { (race(work.as_mut(), interrupt, heeds).await, Flights::current()) };
     let (outcome, flights) = Flights::count(0, raced).await;
-    if outcome.is_none() {
-        let rest = async move { race(work.as_mut(), ready(()), false).await };
+    if outcome.is_none() && flights > 0 {
+        let rest = async move { race(work.as_mut(), ready(()), |flights| flights == 0).await };
         tokio::spawn(Flights::count(flights, rest));
     }
     outcome
 }
 
-/// Heeds `interrupt` only while `work` has a change in flight, or only while it has none.
+/// Polls `interrupt` only while `heeds` accepts the number of changes that `work` has in flight.
 async fn race<T>(
     mut work: Pin<&mut impl Future<Output = T>>,
     interrupt: impl Future,
-    in_flight: bool,
+    heeds: fn(u32) -> bool,
 ) -> Option<T> {
     let mut interrupt = pin!(interrupt);
     poll_fn(|context| match work.as_mut().poll(context) {
         Poll::Ready(value) => Poll::Ready(Some(value)),
-        Poll::Pending if (Flights::current() > 0) != in_flight => Poll::Pending,
+        Poll::Pending if !heeds(Flights::current()) => Poll::Pending,
         Poll::Pending => interrupt.as_mut().poll(context).map(|_| None),
     })
     .await
