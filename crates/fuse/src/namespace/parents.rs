@@ -15,7 +15,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
-use tarn_mirror::{Standing, is_limbo};
+use tarn_mirror::{Pinned, Standing, is_limbo};
 use tokio::time::sleep;
 
 use super::Namespace;
@@ -209,13 +209,8 @@ impl Namespace {
         };
         let since = since.filter(|_| early_name.is_some());
         let path = self.path_to(stat.attributes.parent).await.map_err(|_| Obstacle::Unreachable)?;
-        let (mut parent, mut pinned) = (NodeId::ROOT, Vec::new());
-        for name in path {
-            let dentry = Dentry { directory: parent, name };
-            parent = self.visit(caller, &dentry).await?;
-            pinned.push(self.nodes.withhold(parent));
-            self.show(caller, &dentry).await?;
-        }
+        let mut pinned = Vec::new();
+        let parent = self.walk(caller, NodeId::ROOT, path, &mut pinned).await?;
         let is_main = self.nodes.main_node(stat.ino) == Some(directory);
         let name = match stat.attributes.links {
             0 => self.nodes.last_name_of(directory),
@@ -304,6 +299,24 @@ impl Namespace {
                 let _ = self.show(caller, &dentry).await;
             }
         }
+    }
+
+    /// Has the kernel take each directory of `path` below `start`, and returns the last.
+    pub(super) async fn walk<'a>(
+        self: &'a Arc<Self>,
+        caller: Thread,
+        start: NodeId,
+        path: Vec<Vec<u8>>,
+        pinned: &mut Vec<Pinned<'a>>,
+    ) -> Outcome<NodeId> {
+        let mut directory = start;
+        for name in path {
+            let dentry = Dentry { directory, name };
+            directory = self.visit(caller, &dentry).await?;
+            pinned.push(self.nodes.withhold(directory));
+            self.show(caller, &dentry).await?;
+        }
+        Ok(directory)
     }
 
     /// Records what a program's lookup of a directory would. The node has one lookup too many afterwards.

@@ -175,7 +175,7 @@ impl Namespace {
         call: Option<SystemCall>,
     ) -> Option<[Vec<u8>; 2]> {
         let [source, target] = call?.paths_of_exclusive_rename()?;
-        let read = move || Some([thread.last_name_at(source)?, thread.last_name_at(target)?]);
+        let read = move || Some([thread.names_at(source)?.pop()?, thread.names_at(target)?.pop()?]);
         self.cache.looks().at(thread, read).await
     }
 }

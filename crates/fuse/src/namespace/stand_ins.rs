@@ -58,10 +58,29 @@ impl Namespace {
         self.replace_stand_in(caller, directory).await;
         let has_given_way = self.nodes.dentry_of(directory).is_none();
         if has_given_way && must_restart {
+            let _ = timeout(LOOKUP_PATIENCE, self.walk_ahead(caller, call, directory)).await;
             self.turned_back.note(caller, call);
             return Err(Errno(libc::ESTALE));
         }
         Ok(has_given_way)
+    }
+
+    /// Brings the main nodes to the rest of `call`'s path after `stand_in`, since it cannot be turned back again.
+    async fn walk_ahead(
+        self: &Arc<Self>,
+        caller: Thread,
+        call: SystemCall,
+        stand_in: NodeId,
+    ) -> Option<()> {
+        let (path, main) = (call.opened_path()?, self.nodes.main_node(self.nodes.ino(stand_in))?);
+        let mut names = self.cache.looks().at(caller, move || caller.names_at(path)).await?;
+        names.retain(|name| name != b".");
+        let name = self.nodes.dentry_of(main)?.name;
+        // The path may have that name more than once, and a walk from the wrong one ends early.
+        for place in (0..names.len()).filter(|place| names[*place] == name) {
+            let _ = self.walk(caller, main, names[place + 1..].to_vec(), &mut Vec::new()).await;
+        }
+        Some(())
     }
 
     /// Tries to have the main node of its directory take the place of `stand_in`.

@@ -178,8 +178,8 @@ impl Thread {
         self.words_in("mem", address, count)
     }
 
-    /// The last name in the path at `address` in its process's memory.
-    pub fn last_name_at(self, address: u64) -> Option<Vec<u8>> {
+    /// The names in the path at `address` in its process's memory.
+    pub fn names_at(self, address: u64) -> Option<Vec<Vec<u8>>> {
         let memory = self.path_of("mem")?;
         let (length, path) = look(|| {
             let mut path = vec![0; libc::PATH_MAX as usize];
@@ -187,7 +187,8 @@ impl Thread {
             File::open(&memory)?.read_at(&mut path, address).map(|length| (length, path))
         })?;
         let path = CStr::from_bytes_until_nul(&path[..length]).ok()?.to_bytes();
-        path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()).map(<[u8]>::to_vec)
+        let names = path.split(|byte| *byte == b'/').filter(|name| !name.is_empty());
+        Some(names.map(<[u8]>::to_vec).collect())
     }
 
     fn words_in(self, name: &str, offset: u64, count: usize) -> Option<Vec<u64>> {

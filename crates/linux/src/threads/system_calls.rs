@@ -117,6 +117,17 @@ impl SystemCall {
         }
     }
 
+    /// The address of the path that it opens or enters.
+    pub fn opened_path(&self) -> Option<u64> {
+        match self.number {
+            SYS_openat | SYS_openat2 => Some(self.arguments[1]),
+            #[cfg(target_arch = "x86_64")]
+            SYS_open | SYS_creat => Some(self.arguments[0]),
+            SYS_chdir => Some(self.arguments[0]),
+            _ => None,
+        }
+    }
+
     /// Whether its number says what the thread is doing, so that it is none of the calls with other numbers.
     pub fn is_known(&self) -> bool {
         !self.may_be_narrow && !self.is_queued_io()

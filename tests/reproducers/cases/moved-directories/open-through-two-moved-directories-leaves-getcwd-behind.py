@@ -1,8 +1,5 @@
-"""Another mount moves two watched directories, one into the other. A program here at once opens a path through both. `getcwd` in the inner one then fails, or
-shows an old path, for good, though the new name has been used. Its `..` and its files are right.
+"""Another mount moves two watched directories, one into the other, and a program here at once opens a path through both. `getcwd` in the inner one is then right.
 
-Cause: in a watched parent, an open is turned back so that the main node can take its name. The kernel starts a call again only once, so at the second directory
-the stand-in is kept, and the main node is left behind (fuse/src/namespace/stand_ins.rs).
 Control: no watches.
 """
 import os
