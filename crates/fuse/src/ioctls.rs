@@ -93,6 +93,21 @@ impl Run {
         self.wait(AWAIT_FAILURE).err().unwrap_or_else(|| io::ErrorKind::InvalidData.into())
     }
 
+    /// Blocks until all that the kernel could answer by itself is as fresh as at the call. Only a daemon that is stopped, or
+    /// being replaced, takes long. It gives `false` on a mount whose kernel keeps no such answers.
+    pub fn refresh(&self) -> io::Result<bool> {
+        loop {
+            match self.wait(REFRESH) {
+                Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => return Ok(false),
+                // An heir cannot serve yet.
+                Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                    std::thread::sleep(OUTAGE_REST)
+                }
+                outcome => return outcome.map(|()| true),
+            }
+        }
+    }
+
     /// Commits what members have left in files that they have closed, and passes the barrier. It fails if any of their
     /// writes has been lost, as [`Batch::end`] does. The run goes on.
     pub fn settle(&self) -> io::Result<()> {

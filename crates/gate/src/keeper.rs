@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::gate::Gate;
 use crate::job::Job;
 use crate::launch::{self, Launch, Launched};
-use crate::link::{Link, Report, Resume};
+use crate::link::{Link, Order, Report};
 use crate::members;
 use crate::net::Network;
 use crate::parting::Detachable;
@@ -30,7 +30,7 @@ const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 enum Event {
     Child(Pid, WaitStatus),
-    Resume(Resume),
+    Order(Order),
     /// The command's status may be told, and all its output has left.
     Settled {
         status: i32,
@@ -69,7 +69,7 @@ pub(crate) fn keep(launch: Launch, barrier: impl Barrier, link: Link) -> ! {
 async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result<(), Failure> {
     let (front, device, barrier) = (getppid(), launch.plan.gated_device, Detachable::new(barrier));
     let (events, mut arrivals) = unbounded_channel();
-    let gate = open_gate(barrier.clone(), events.clone());
+    let gate = open_gate(barrier.clone(), launch.holds_input, &events);
     let on_refusal = refusal_reporter(gate.clone(), link.clone());
     let Launched { command, session, relays, network } = launch.start(&gate, on_refusal).await?;
     link.send(&Report::Started { command: command.as_raw() });
@@ -105,9 +105,10 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
                     None => _ = job.witness.take_if(|_| status.signaled()),
                 }
             }
-            Event::Resume(resume) => {
-                job.iter_mut().for_each(|job| job.resume(resume.in_foreground))
+            Event::Order(Order::Resume { in_foreground }) => {
+                job.iter_mut().for_each(|job| job.resume(in_foreground))
             }
+            Event::Order(Order::Admit) => _ = tokio::spawn(keeper.clone().report_admission()),
             Event::Settled { status } => {
                 settled = Some(status);
                 reporter.spawn(keeper.clone().report_delivery());
@@ -146,14 +147,23 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
     Ok(())
 }
 
-fn open_gate(barrier: Arc<dyn Barrier>, events: UnboundedSender<Event>) -> Gate {
-    Gate::new(move || {
-        barrier.pass().map_err(|error| {
-            let kind = error.kind();
-            _ = events.send(Event::Shut(error));
-            kind.into()
-        })
-    })
+fn open_gate(
+    barrier: Arc<dyn Barrier>,
+    holds_input: bool,
+    events: &UnboundedSender<Event>,
+) -> Gate {
+    let reporting = |call: fn(&dyn Barrier) -> io::Result<()>| {
+        let (barrier, events) = (barrier.clone(), events.clone());
+        move || {
+            call(&*barrier).map_err(|error| {
+                let kind = error.kind();
+                _ = events.send(Event::Shut(error));
+                kind.into()
+            })
+        }
+    };
+    let gate = Gate::new(reporting(|it| it.pass()));
+    if holds_input { gate.holding_input(reporting(|it| it.refresh().map(drop))) } else { gate }
 }
 
 /// The path is a member's word, so it passes the gate too.
@@ -184,8 +194,8 @@ impl Keeper {
     fn listen(self: &Arc<Self>) {
         let keeper = self.clone();
         thread::spawn(move || {
-            while let Some(resume) = keeper.link.receive() {
-                keeper.tell(Event::Resume(resume));
+            while let Some(order) = keeper.link.receive() {
+                keeper.tell(Event::Order(order));
             }
             keeper.tell(Event::FrontGone);
         });
@@ -213,6 +223,12 @@ impl Keeper {
     async fn report_stop(self: Arc<Self>, signal: i32) {
         if tokio::join!(self.gate.pass(), self.relays.flush_terminal()).0.is_ok() {
             self.link.send(&Report::Stopped { signal });
+        }
+    }
+
+    async fn report_admission(self: Arc<Self>) {
+        if self.gate.admit().await.is_ok() {
+            self.link.send(&Report::Admitted);
         }
     }
 

@@ -26,6 +26,7 @@ pub(crate) enum Report {
     Stopped {
         signal: i32,
     },
+    Admitted,
     /// This has not passed the gate, so the front keeps it to itself.
     Ended,
     /// A barrier has just passed, and the status waits only for peers that are reading.
@@ -37,10 +38,13 @@ pub(crate) enum Report {
     },
 }
 
-/// From the front: continue the command, in the foreground of its terminal or not.
+/// From the front.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Resume {
-    pub(crate) in_foreground: bool,
+pub(crate) enum Order {
+    /// Continue the command, in the foreground of its terminal or not.
+    Resume { in_foreground: bool },
+    /// Say when the keys and signals that have come by now may enter.
+    Admit,
 }
 
 pub(crate) struct Link(OwnedFd);

@@ -27,6 +27,10 @@ impl<B: Barrier> Detachable<B> {
         Arc::new(Self { barrier, is_detached: false.into() })
     }
 
+    fn unless_detached(&self, error: io::Error) -> io::Result<()> {
+        if self.is_detached.load(SeqCst) { Ok(()) } else { Err(error) }
+    }
+
     /// Awaits the barrier's failure on a thread.
     pub(crate) fn watch(
         self: Arc<Self>,
@@ -63,9 +67,11 @@ impl<B: Barrier> Detachable<B> {
 
 impl<B: Barrier> Barrier for Detachable<B> {
     fn pass(&self) -> io::Result<()> {
-        let unless_detached =
-            |error| if self.is_detached.load(SeqCst) { Ok(()) } else { Err(error) };
-        self.barrier.pass().or_else(unless_detached)
+        self.barrier.pass().or_else(|error| self.unless_detached(error))
+    }
+
+    fn refresh(&self) -> io::Result<bool> {
+        self.barrier.refresh().or_else(|error| self.unless_detached(error).map(|()| true))
     }
 
     fn settle(&self) -> io::Result<()> {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::user::User;
 
-/// What a run's output waits for. Each call may block, and every failure is final.
+/// What a run's output and input wait for. Each call may block, and every failure is final.
 pub trait Barrier: Send + Sync + 'static {
     /// Returns once all that members have done or seen so far may be told.
     fn pass(&self) -> io::Result<()>;
@@ -18,6 +18,8 @@ pub trait Barrier: Send + Sync + 'static {
     fn settle(&self) -> io::Result<()>;
     /// Returns once [`pass`](Self::pass) would fail.
     fn await_failure(&self) -> io::Error;
+    /// Returns once members can be told nothing that was out of date at the call. It gives `false`, and always will, if they never can.
+    fn refresh(&self) -> io::Result<bool>;
 }
 
 /// A user, with all its groups.

@@ -3,6 +3,7 @@
 mod copy;
 mod end;
 mod ending;
+mod input;
 mod sockets;
 
 pub(crate) use ending::Ending;
@@ -20,6 +21,7 @@ use crate::gate::Gate;
 use copy::{Flushes, Stop};
 pub(crate) use end::is_deserted;
 use end::{Blocking, End, deserted};
+use input::Input;
 pub(crate) use sockets::relay;
 
 /// All that is held must still scroll past after an interrupt.
@@ -36,6 +38,8 @@ pub(crate) struct Channel {
 pub(crate) enum Kind {
     Terminal,
     Socket,
+    /// A pipe that the command reads.
+    Input,
     /// A pipe or a file, which the command has under this number.
     Output(RawFd),
 }
@@ -65,6 +69,11 @@ impl Relays {
         let ahead_bytes = match kind {
             Kind::Terminal => TERMINAL_AHEAD_BYTES,
             Kind::Output(_) => sockets::AHEAD_BYTES,
+            Kind::Input => {
+                let input = Input::new(inside, outside)?;
+                self.tasks.spawn(async move { input.carry(&gate, flushes).await });
+                return Ok(());
+            }
             Kind::Socket => {
                 let (inside, outside) = (End::socket(inside)?, End::socket(outside)?);
                 self.tasks.spawn(async move {

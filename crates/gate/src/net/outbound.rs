@@ -204,7 +204,8 @@ impl Outbound {
         } else {
             socket.bind(&SocketAddr::new(flow.from.ip(), 0).into())?;
         }
-        dial(socket, flow.to).await
+        let dialled = dial(socket, flow.to).await;
+        self.sides.admit().await.and(dialled)
     }
 
     /// Lets the member's handshake finish. Unless the kernel is very busy, it has by the time the SYN is sent.

@@ -301,11 +301,11 @@ pub(crate) fn is_deserted(end: impl AsFd) -> bool {
     is_flagged(end, PollFlags::empty())
 }
 
-fn is_flagged(end: impl AsFd, flags: PollFlags) -> bool {
+pub(super) fn is_flagged(end: impl AsFd, flags: PollFlags) -> bool {
     poll(&mut [PollFd::new(&end, flags)], Some(&Timespec::default())) == Ok(1)
 }
 
-fn register(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+pub(super) fn register(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
     // SAFETY: the descriptor is owned, so it stays open for as long as it is registered.
     Ok(unsafe { AsyncFd::register(descriptor) }?)
 }

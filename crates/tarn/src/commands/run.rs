@@ -105,6 +105,10 @@ impl Barrier for Durability {
         self.0.barrier()
     }
 
+    fn refresh(&self) -> io::Result<bool> {
+        self.0.refresh()
+    }
+
     fn settle(&self) -> io::Result<()> {
         self.0.settle()
     }

@@ -48,7 +48,9 @@ async fn connect(supervisor: &Supervisor, call: &Call, path: &Path) -> io::Resul
     loop {
         let (caller, to) = (call.clone(), path.to_owned());
         let waits = blocks && limit.is_none_or(|limit| began.elapsed() < limit);
-        match tokio::task::spawn_blocking(move || guise::dial(&caller, &to)).await? {
+        let dialled = tokio::task::spawn_blocking(move || guise::dial(&caller, &to)).await?;
+        sides.admit().await?;
+        match dialled {
             Ok(Some(outside)) => {
                 return unix
                     .join(&call.socket()?, call.user()?, outside)

@@ -1,0 +1,25 @@
+# How is input held on a cached mount?
+
+**The problem.** [A cached mount](cached-names.md) lets its kernel answer by itself. A caller that takes its reply late can leave old attributes there, and if the daemon is stopped, nobody takes them back.
+A member could then be told "the file is ready", look, and find it as it was. So whatever can tell a member such a thing must wait until the daemon has made the kernel fresh.
+
+**The decision.** The gate has a second queue, whose barrier is one `ioctl` (`Gate::admit`). Each relay reads first and asks afterwards, so one answer covers all that had been read. The front asks once at the start, and on a plain mount never again.
+
+| Question | Chosen | The alternative, and why not |
+| --- | --- | --- |
+| Who asks for keys and signals? | The front asks the keeper, and stays free meanwhile. | If it made the call itself, a stopped daemon would keep it from hearing `SIGTERM`. |
+| Are `SIGTERM`, `SIGINT` and `SIGQUIT` held? | No. | `timeout` could then not end a run whose daemon is stopped. A signal straight to a member is not held anyway. |
+| How is an inherited pipe passed on? | `tee` copies a page inside, and it is removed outside once a member has read it. | Reading ahead, as `ssh` does, takes the rest of the list in `while read name; do tarn run ...; done`. |
+
+The price of `tee` is that two readers at once, one of them outside, can get the same bytes. Reading ahead would have lost bytes there instead.
+
+## What the tests notice
+
+| Sabotage | Test | What it showed |
+| --- | --- | --- |
+| The run holds no input | `input-waits-for-a-stopped-daemon` | 12 of 13 channels were heard while the daemon was stopped. |
+| The same | `starved-caller-leads-no-member-to-a-stale-answer` | The same 12 led to the old mode. With the hold, none did in 11 runs, though a program outside was shown the old mode in each. |
+| Bulk is moved without asking | `every_mebibyte_of_a_download_is_admitted` | Too few admissions. |
+| A `connect` is answered without asking | `the_outcome_of_a_call_to_the_outside_waits` | Nothing waited. |
+
+The thirteenth channel is a TCP reset, which already waited for a barrier. A first test of bulk held the input halfway through a download, and passed under its sabotage: the keeper leaves its quick way whenever the socket is empty, and then asks.

@@ -1,0 +1,27 @@
+"""On a cached mount a run's input passes through its keeper. The caller must still have all that no member has read, and a long input must come whole."""
+import hashlib
+import random
+import subprocess
+
+import cached
+
+
+def run(rig):
+    rig.start(latency="5")
+    here = cached.mount(rig, "a")
+    data = random.Random(1).randbytes(8 << 20)
+
+    def output(script, given):
+        return subprocess.run(["sh", "-ec", script.replace("RUN", f"{rig.binary} run {here} --")], input=given, stdout=subprocess.PIPE, timeout=60, check=True).stdout
+
+    for script, given, expected in [
+        ('while read line; do RUN echo "$line"; done', b"1\n2\n3\n", b"1\n2\n3\n"),
+        ("RUN sh -c 'read one; echo in $one'; RUN sh -c 'read one; echo in $one; exec 0<&-; sleep 0.1'; cat", b"1\n2\n3\n", b"in 1\nin 2\n3\n"),
+        ("RUN dd bs=100001 count=1 iflag=fullblock status=none; cat", data, data),
+        ("RUN sha256sum /dev/stdin", data, f"{hashlib.sha256(data).hexdigest()}  /dev/stdin\n".encode()),
+        ("RUN sh -c 'read one; read two <&3; echo $one $two' 3<&0; cat", b"1\n2\n3\n", b"1 2\n3\n"),
+        ("yes | RUN head -1", b"", b"y\n"),
+        ("RUN cat", b"", b""),
+    ]:
+        found = output(script, given)
+        rig.expect(found == expected, f"`{script}` gave {len(found)} bytes: {found[:40]}")
