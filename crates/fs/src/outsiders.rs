@@ -42,6 +42,14 @@ impl Outsiders {
         Ok(waited?)
     }
 
+    /// The same for the running call's change of `name` in `directory`, so that any outsider may be shown that.
+    pub async fn await_name(&self, (directory, name): (Ino, &[u8])) -> Result<()> {
+        match self.context.mount.learnt_from(&Key::new(directory, Part::Entry(name))).keys {
+            Some(mark) => self.await_mark_through_outage(mark).await,
+            None => Ok(()),
+        }
+    }
+
     /// The mark of the last close in a run, unless it is durable.
     pub fn last_close(&self) -> Option<Mark> {
         self.context.mount.deferred()

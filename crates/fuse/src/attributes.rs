@@ -71,7 +71,8 @@ impl InodeAttributes {
         }
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
         // If this handle makes no such reads it is `lseek`, which holds the file's lock.
-        let access = handle.and_then(|handle| self.files.get(handle).ok()).map(|file| file.access);
+        let file = handle.and_then(|handle| self.files.get(handle).ok());
+        let access = file.inspect(|file| file.note_reader(thread)).map(|file| file.access);
         let seeks = access.is_some_and(|access| access.is_direct || !access.reads);
         if seeks {
             self.nodes.accept(node, Receipt::Lock(node));

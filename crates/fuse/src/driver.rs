@@ -95,6 +95,13 @@ impl Linux {
         tokio::spawn(async move { notifier.drop_all_pages_at_once(nodes).await })
     }
 
+    async fn outlast_readers(&self, node: NodeId) {
+        let ino = self.nodes.ino(node);
+        if self.nodes.is_cached() && self.nodes.has_paged_reader(ino) {
+            self.files.outlast_readers(ino).await;
+        }
+    }
+
     async fn impose(&self, errand: Errand, Locking { node, caller, user }: Locking) {
         self.own_calls.impose_attributes(errand, self.target(node), caller, user).await;
     }
@@ -105,9 +112,13 @@ impl Driver for Linux {
         let Self { nodes, notifier, .. } = self;
         Box::pin(async move {
             match action {
-                Action::DropPages(node) => notifier.drop_pages(node).await,
+                Action::DropPages(node) => {
+                    notifier.drop_pages(node).await;
+                    self.outlast_readers(node).await
+                }
                 Action::DropPagesAtOnce(node, bytes) => {
-                    notifier.drop_pages_at_once(node, bytes).await
+                    notifier.drop_pages_at_once(node, bytes).await;
+                    self.outlast_readers(node).await
                 }
                 Action::RaiseSize(node, sizes) => notifier.raise_size(node, sizes).await,
                 Action::DropName(dentry) => notifier.drop_name(&dentry).await,

@@ -175,8 +175,12 @@ impl Serving {
 
     /// Returns a function that makes the kernel forget every inode that is not in use.
     pub fn shedder(&self) -> impl Fn() -> BoxFuture<'static, Held> + use<> {
-        let namespace = self.dispatcher.adapter.namespace.clone();
-        move || namespace.clone().find_held().boxed()
+        let Adapter { namespace, listings, .. } = &self.dispatcher.adapter;
+        let (namespace, listings) = (namespace.clone(), listings.clone());
+        move || {
+            listings.forget_kept();
+            namespace.clone().find_held().boxed()
+        }
     }
 
     /// Does so whenever there are too many, and then calls `after`. It never ends.

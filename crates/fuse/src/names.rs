@@ -1,6 +1,7 @@
 //! Making, moving, removing and listing names.
 
 mod listing;
+mod restarts;
 
 use std::sync::Arc;
 
@@ -12,7 +13,8 @@ use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Nodes, Unlinking, Unsent};
 
-pub(crate) use self::listing::Listings;
+pub(crate) use self::listing::{Listings, OpenedDirectory};
+use self::restarts::Restarts;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::{Changing, Entry, Namespace, RENAME_LOCK};
 use crate::permissions::Check;
@@ -24,12 +26,19 @@ pub(crate) struct Names {
     filesystem: Arc<Filesystem>,
     nodes: Arc<Nodes>,
     namespace: Arc<Namespace>,
+    restarts: Restarts,
 }
 
 impl Names {
     pub(crate) fn new(cache: &Arc<KernelCache>, namespace: &Arc<Namespace>) -> Self {
         let (filesystem, nodes) = (cache.filesystem.clone(), cache.nodes.clone());
-        Self { cache: cache.clone(), filesystem, nodes, namespace: namespace.clone() }
+        Self {
+            cache: cache.clone(),
+            filesystem,
+            nodes,
+            namespace: namespace.clone(),
+            restarts: Restarts::default(),
+        }
     }
 
     pub(crate) async fn make(
@@ -113,6 +122,8 @@ impl Names {
         let thread = check.caller.thread;
         let locked = self.namespace.sightings.note_rename(thread, [from, to]);
         let changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
+        let sources = &[from, to][..if mode == RenameMode::Exchange { 2 } else { 1 }];
+        let must_be_durable = self.end_lives_of(thread, sources)?;
         let _moving =
             (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
@@ -167,6 +178,9 @@ impl Names {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
         self.store_change_of(lock_file).await?;
+        if must_be_durable {
+            Box::pin(self.filesystem.outsiders.await_name(target)).await?;
+        }
         let back = (mode == RenameMode::Exchange).then_some(from);
         let unsent = self.cache.mirror.note_moves(thread, &[(from, Some(to)), (to, back)]).await;
         changing.into_iter().for_each(Changing::succeed);

@@ -49,6 +49,10 @@ pub(crate) const DETOUR_DELAY: Duration = Duration::from_millis(20);
 
 // Reads.
 
+/// How long an open waits for the bytes that would show its file to be no database.
+pub(crate) const HEADER_PATIENCE: Duration = Duration::from_millis(300);
+/// How long a change of size waits for a reader that is not being run.
+pub(crate) const READERS_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a READ first waits for the kernel to take a smaller size. Each wait is twice the last.
 pub(crate) const SHRINKING_PATIENCE: Duration = Duration::from_millis(2);
 pub(crate) const SHRINKING_PATIENCE_MAX: Duration = Duration::from_millis(600);

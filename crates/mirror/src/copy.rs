@@ -422,6 +422,11 @@ impl KernelCopy {
         self.told.filter(|_| self.has(self.changes)).map(|told| told.size)
     }
 
+    /// Whether the copy's size can be more than `size`.
+    pub fn may_exceed(&self, size: u64) -> bool {
+        self.size_taken().is_none_or(|taken| taken > size)
+    }
+
     /// The least size that the copy can have.
     pub fn least_size(&self) -> u64 {
         self.least_size.max(self.size_taken().unwrap_or(0))

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use tarn_format::Attributes;
@@ -22,6 +23,8 @@ pub(crate) struct Pages {
     pub(crate) overreaches: u64,
     /// How many of those times are known to be followed by a drop.
     pub(crate) overreaches_dropped: u64,
+    /// When the file was last found to have been changed in place, on a cached mount.
+    pub(crate) changed_at: Option<Duration>,
 }
 
 /// What the handles on a file share.
@@ -94,12 +97,14 @@ pub struct Access {
     pub writes: bool,
     /// Its reads and writes go around the kernel's pages.
     pub is_direct: bool,
+    /// Its `read` calls go through them, as only on a cached mount.
+    pub reads_pages: bool,
 }
 
 impl Access {
     /// Whether the handle is a running program's own, which `execve` has opened.
     pub fn executes(self) -> bool {
-        self.reads && !self.is_direct
+        self.reads && !self.is_direct && !self.reads_pages
     }
 
     /// Whether the handle writes through the kernel's pages.

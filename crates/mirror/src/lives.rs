@@ -109,7 +109,8 @@ impl Record {
     }
 
     fn is_in_use(&self) -> bool {
-        self.attributes.is_some() || self.names.as_ref().is_some_and(|it| !it.live.is_empty())
+        self.attributes.is_some()
+            || self.names.as_ref().is_some_and(|it| !it.live.is_empty() || it.listing.is_unchanged)
     }
 }
 
@@ -118,15 +119,20 @@ impl Ender<'_> {
     pub(crate) fn void_key(self, key: &Key) {
         let (ino, part) = (key.ino(), key.part());
         match part {
-            Some(Part::Attributes) => self.each(ino..=ino, |(_, id), it| self.end(id, it)),
+            Some(Part::Attributes) => self.each(ino..=ino, |(_, id), record| {
+                self.end(id, record);
+                // It shows the directory's parent.
+                record.names.iter_mut().for_each(|names| names.listing.doubt());
+            }),
             Some(Part::Tally(_) | Part::Entry(_)) => self.each(ino..=ino, |node, record| {
                 let Some(names) = &mut record.names else { return self.end(node.1, record) };
                 if let Some(Part::Entry(name)) = part {
                     names.changed.extend(names.live.remove(name));
                 }
-                names.has_changed = true;
+                (names.has_changed, names.listing.is_unchanged) = (true, false);
                 // The kernel ends these lives itself as the call returns, but a late reply would begin another.
                 if names.changers == 0 {
+                    names.listing.doubt();
                     self.doubt_changes(node, record);
                 } else if !record.attributes.as_ref().is_some_and(AttributeLife::is_taken) {
                     self.end(node.1, record);
@@ -143,6 +149,7 @@ impl Ender<'_> {
             let has_names = overlaps_names(range, ino);
             if has_names || range.contains(&Key::first_of(ino)) {
                 self.end(id, record);
+                record.names.iter_mut().for_each(|names| names.listing.doubt());
             }
             if let Some(names) = record.names.as_mut().filter(|_| has_names) {
                 names.contended_until = self.observer.now() + CONTENTION_TIME;

@@ -4,6 +4,7 @@ mod catching_up;
 mod commits;
 mod deadlocks;
 mod lasting_names;
+mod listings;
 mod lives;
 mod names;
 mod outlasting;

@@ -33,6 +33,8 @@ pub const ATTRIBUTE_LIFE: Duration = Duration::from_secs(1);
 pub(crate) const LASTING_NAME_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// No name in a directory gets such a life for this long after another mount has wanted any of them.
 pub(crate) const CONTENTION_TIME: Duration = Duration::from_secs(1);
+/// A file that has been changed in place is opened for direct reads for this long.
+pub(crate) const RESTING_TIME: Duration = Duration::from_secs(10);
 /// A withdrawal of a name that takes this long is probably waiting for a lock whose holder waits at the gate.
 pub(crate) const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(50);
 /// No name is cached in a directory for this long after one directory has taken another's name there.

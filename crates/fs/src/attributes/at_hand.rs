@@ -10,7 +10,7 @@ use super::Inodes;
 use crate::error::require;
 use crate::names::list_in;
 use crate::open::OpenFiles;
-use crate::{Listed, Result, Stat, inode};
+use crate::{Listed, Result, Stat, inode, marks};
 
 /// What can be read without any wait. For anything else, its methods give `None`.
 pub struct AtHand<'a> {
@@ -49,6 +49,17 @@ impl Inodes {
     pub fn has_lease_on_name(&self, directory: Ino, name: &[u8], ino: Option<Ino>) -> bool {
         let found = self.for_anybody(|mut at_hand| at_hand.entry(directory, name));
         found.is_some_and(|entry| entry.map(|it| it.ino) == ino)
+    }
+
+    /// Whether it is known at once that no mount is writing to `file`, and that it lacks no writes.
+    pub fn is_at_rest(&self, file: Ino) -> bool {
+        let (open, mut marks) = (&self.context.open, None);
+        self.fill_replica(Party::Mount, |mut at_hand| {
+            marks = at_hand.peek.read(|transaction| marks::load(transaction, file));
+        });
+        marks.is_some_and(|it| it.is_empty())
+            && !open.may_be_written(file)
+            && !open.losses.is_incomplete(file)
     }
 
     fn for_anybody<T>(&self, read: impl FnOnce(AtHand<'_>) -> Option<T>) -> Option<T> {

@@ -243,8 +243,8 @@ impl<'a> Exchange<'a> {
             // Open directories.
             Op::OpenDir => self.answer(async move {
                 let claim = adapter.namespace.claim(caller, node).await?;
-                let handle = adapter.listings.open_directory(node, claim).await;
-                handle.inspect(|handle| adapter.note_opened(*handle, id))
+                let opened = adapter.listings.open_directory(node, claim, caller).await;
+                opened.inspect(|opened| adapter.note_opened(opened.handle, id))
             }),
             Op::ReadDir(fuse_read_in { fh, offset, size, .. }) => self.answer(async move {
                 let mut page = Page::new(size);

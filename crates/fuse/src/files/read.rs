@@ -124,11 +124,14 @@ impl Reads {
             return Ok(bytes);
         }
         let _holding = self.notifier.holding(ino);
+        if access.reads_pages {
+            self.files.get(handle)?.note_reader(thread);
+        }
         self.nodes.note_refilling(ino, read.bytes());
         let fill = async {
             // A fault that fails kills its program, so it does not share another request's deadline.
             if matches!(Began::current(), Some(Began::Since(_)))
-                && !thread.waiting_call().await.is_some_and(|call| call.sends_pages())
+                && !self.cache.can_fail(ino, thread).await
             {
                 self.filesystem.begin_waiting().make_current();
             }
@@ -157,7 +160,7 @@ impl Reads {
         // An earlier write can neither return nor fail while these pages are locked.
         let give_way = async {
             bypass.await_overdue(read.bytes()).await;
-            if thread.waiting_call().await.is_some_and(|call| call.sends_pages()) {
+            if self.cache.can_fail(ino, thread).await {
                 Began::LONG_AGO.make_current();
             }
             pending().await
@@ -177,6 +180,7 @@ impl Reads {
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let (mut has_size_risen, mut has_awaited_call) = (false, false);
+        let (reads_pages, mut last_end) = (self.nodes.has_paged_reader(ino), None);
         loop {
             if let Some(calls) = self.files.write_calls(ino) {
                 calls.before_filling(read.bytes()).await;
@@ -212,7 +216,15 @@ impl Reads {
             if bytes.len() < length as usize && !self.cache.mirror.note_short_page(ino, end, mark) {
                 continue;
             }
-            if bytes.len().next_multiple_of(page_size()) >= length as usize {
+            let has_no_false_zeros = match reads_pages && bytes.len() < length as usize {
+                // A `read` copies a page up to the kernel's size, and must not fail for a truncation.
+                true => {
+                    has_size_fallen &= last_end.replace(end) == Some(end);
+                    has_size_fallen || !self.nodes.copy(ino, |copy| copy.may_exceed(end))
+                }
+                false => bytes.len().next_multiple_of(page_size()) >= length as usize,
+            };
+            if has_no_false_zeros {
                 if !self.filesystem.handles.admit_pages(ino, read.bytes(), discards) {
                     self.nodes.note_refilling(ino, read.bytes());
                     continue;

@@ -1,5 +1,6 @@
 //! Open directories: the kernel's numeric offsets, over the filesystem's cursor of names.
 
+mod kept;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,6 +16,9 @@ use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
 use tarn_mirror::{Claim, Nodes};
 
+use self::kept::Kept;
+use crate::caller::Caller;
+use crate::driver::Mirror;
 use crate::kernel_cache::KernelCache;
 
 const NAMES_PER_FETCH: usize = 512;
@@ -43,6 +47,16 @@ struct OpenDirectory {
     node: NodeId,
     listing: Arc<tokio::sync::Mutex<Listing>>,
     claim: Option<Claim>,
+    /// Whether the kernel may answer it from the listing that it keeps.
+    is_cached: bool,
+}
+
+/// The answer to an OPENDIR.
+pub(crate) struct OpenedDirectory {
+    pub(crate) handle: Handle,
+    pub(crate) is_cached: bool,
+    /// Whether the kernel may keep the listing that it has.
+    pub(crate) keeps_listing: bool,
 }
 
 /// Answers the requests about open directories.
@@ -50,6 +64,8 @@ pub(crate) struct Listings {
     filesystem: Arc<Filesystem>,
     nodes: Arc<Nodes>,
     notifier: Arc<Notifier>,
+    mirror: Arc<Mirror>,
+    kept: Mutex<Kept>,
     open: Mutex<BTreeMap<Handle, OpenDirectory>>,
     /// What all listings hold in memory.
     listed_bytes: Arc<AtomicUsize>,
@@ -61,6 +77,8 @@ impl Listings {
             filesystem: cache.filesystem.clone(),
             nodes: cache.nodes.clone(),
             notifier: cache.notifier.clone(),
+            mirror: cache.mirror.clone(),
+            kept: Mutex::default(),
             open: Mutex::default(),
             listed_bytes: Arc::default(),
         }
@@ -70,14 +88,20 @@ impl Listings {
         &self,
         node: NodeId,
         claim: Option<Claim>,
-    ) -> Result<Handle> {
+        caller: Caller,
+    ) -> Result<OpenedDirectory> {
         let ino = self.nodes.ino(node);
         let (handle, stat) = self.filesystem.handles.open(ino, OpenMode::default()).await?;
         let new_listing = || self.new_listing(stat.attributes.parent);
-        let listing = Arc::new(new_listing().into());
-        self.open.lock().insert(handle, OpenDirectory { node, listing, claim });
+        let kept =
+            (self.nodes.is_cached() && !caller.is_own()).then(|| self.take_kept(node, &stat));
+        let (is_cached, kept) = kept.flatten().map_or((false, None), |kept| (true, kept));
+        // A handle that has no use for the kernel's listing must leave it to the one that has.
+        let keeps_listing = kept.is_some() || !is_cached && self.nodes.is_cached();
+        let listing = kept.unwrap_or_else(|| Arc::new(new_listing().into()));
+        self.open.lock().insert(handle, OpenDirectory { node, listing, claim, is_cached });
         self.record(handle, &new_listing());
-        Ok(handle)
+        Ok(OpenedDirectory { handle, is_cached, keeps_listing })
     }
 
     fn new_listing(&self, parent: Ino) -> Listing {
@@ -151,7 +175,10 @@ impl Listings {
     }
 
     pub(crate) async fn release_directory(&self, handle: Handle) {
-        self.open.lock().remove(&handle);
+        let released = self.open.lock().remove(&handle);
+        if let Some(OpenDirectory { node, listing, is_cached: true, .. }) = released {
+            self.keep(node, listing);
+        }
         self.filesystem.succession.estate().remove(Section::Listing, handle.0);
         self.filesystem.handles.release(handle).await;
     }

@@ -61,6 +61,11 @@ impl SystemCall {
             }
     }
 
+    /// Whether it is a `read` or its like.
+    pub fn reads(&self) -> bool {
+        matches!(self.number, SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2)
+    }
+
     /// Whether it reads a directory's names.
     pub fn lists(&self) -> bool {
         match self.number {

@@ -23,6 +23,30 @@ pub(crate) struct Names {
     pub(crate) withdrawing: Option<Arc<[Name]>>,
     /// Until then no name is added, since another mount has wanted some.
     pub(crate) contended_until: Duration,
+    pub(crate) listing: Listing,
+}
+
+/// What is known of the listing that the kernel may keep.
+#[derive(Default)]
+pub(crate) struct Listing {
+    /// Whether a handle may use it.
+    pub(crate) is_open: bool,
+    /// Whether the directory is as it was when the last such handle was opened.
+    pub(crate) is_unchanged: bool,
+    /// How often it may have changed under such a handle with no call on this mount, and how often that has been seen to.
+    pub(crate) doubted: u64,
+    pub(crate) dropped: u64,
+}
+
+impl Listing {
+    pub(crate) fn is_doubtful(&self) -> bool {
+        self.doubted > self.dropped
+    }
+
+    pub(crate) fn doubt(&mut self) {
+        self.is_unchanged = false;
+        self.doubted += u64::from(self.is_open);
+    }
 }
 
 #[derive(Clone)]

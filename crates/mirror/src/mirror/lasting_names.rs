@@ -17,7 +17,7 @@ use super::lives::Life;
 use crate::driver::Driver;
 use crate::expiry::TimedDelivery;
 use crate::lives::{Name, Names};
-use crate::timing::LASTING_NAME_LIFE;
+use crate::timing::{CONTENTION_TIME, LASTING_NAME_LIFE};
 
 /// Nothing says when the kernel drops a name, so all are withdrawn after this many. Their records take about 40 MB.
 const NAMES_MAX: u64 = 250_000;
@@ -145,7 +145,16 @@ impl<D: Driver> Mirror<D> {
         });
     }
 
-    /// The same for all names.
+    /// The same, and for a while no lookup gives it a new life.
+    pub fn bar_lasting_name(&self, dentry: &Dentry) {
+        let Some(lives) = &self.nodes.lives else { return };
+        let until = self.nodes.observer.now() + CONTENTION_TIME;
+        let directory = (self.nodes.ino(dentry.directory), dentry.directory);
+        lives.names(directory, |names| names.contended_until = until);
+        self.doubt_name(dentry);
+    }
+
+    /// Doubts all names.
     pub(super) fn doubt_all_names(&self) {
         self.end_with(|ender| ender.doubt(EVERY_INODE, |_, _| true));
     }
@@ -204,6 +213,7 @@ impl<D: Driver> Drop for NameChange<'_, D> {
             let Some(names) = &mut record.names else { return };
             names.changers -= 1;
             if names.has_changed && !self.has_succeeded {
+                names.listing.doubt();
                 ender.doubt_changes(directory, record);
             }
         });

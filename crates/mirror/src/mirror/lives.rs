@@ -60,7 +60,7 @@ impl<D: Driver> Mirror<D> {
             if is_directory {
                 record.names.get_or_insert_default();
             }
-            record.has_doubts()
+            record.has_doubts() || record.names.as_ref().is_some_and(|it| it.listing.is_doubtful())
         };
         let left = (!has_doubts && is_fit() && (!is_directory || self.are_names_confirmed(node)))
             .then(|| self.driver.lease_left_on(stat));

@@ -75,6 +75,7 @@ impl<D: Driver> Mirror<D> {
     /// Names cannot change during a tenure, so each is checked at most once in each.
     pub async fn confirm_names(&self, thread: Thread, directory: NodeId) -> Result<()> {
         self.owed.note_request(thread, self.observer());
+        self.drop_doubtful_listing(directory).await;
         self.outlast_doubts(thread, directory).await?;
         let Some(confirmed) = self.nodes.confirmation(directory) else { return Ok(()) };
         let tenure = self.driver.tenure().await?;

@@ -7,6 +7,7 @@ use tarn_linux::dentry::NodeId;
 
 use super::Nodes;
 use crate::file::Access;
+use crate::timing::RESTING_TIME;
 
 impl Nodes {
     /// Notes a request that fills pages, before its bytes are read or written.
@@ -38,6 +39,17 @@ impl Nodes {
     /// Notes that the kernel's pages may hold writes that have been thrown away.
     pub fn note_loss(&self, ino: Ino) {
         self.with(ino, |node| node.pages.version = None);
+    }
+
+    /// Whether the file has lately been changed in place, and so may be again while it is being read.
+    pub fn is_being_changed(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.pages.changed_at)
+            .is_some_and(|at| self.observer.now() < at + RESTING_TIME)
+    }
+
+    /// Whether a handle's `read` calls go through its pages.
+    pub fn has_paged_reader(&self, ino: Ino) -> bool {
+        self.with_open(ino, |open| open.has(|it| it.reads_pages))
     }
 
     /// Whether the kernel has been given any since it learnt of the file.

@@ -95,7 +95,7 @@ fn a_seed_repeats_its_events() {
 async fn a_late_release_leaves_the_handles_of_a_node_that_was_forgotten_and_opened_again() {
     let mount = World::mount(0);
     let (nodes, stat) = (&mount.nodes, mount.driver.volume.lock().stat(FILE));
-    let access = Access { reads: true, writes: false, is_direct: false };
+    let access = Access { reads: true, writes: false, is_direct: false, reads_pages: false };
     let look_up_and_open = || {
         nodes.introduce_again(FILE.into(), &stat, nodes.mark());
         nodes.open(FILE, access)

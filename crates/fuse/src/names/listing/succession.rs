@@ -72,7 +72,12 @@ impl Listings {
                 .fetch_add(listing.names.iter().map(bytes_in).sum(), Ordering::Relaxed);
             let (node, listing) = (NodeId(node), Arc::new(listing.into()));
             let claim = claims.remove(&Handle(handle));
-            self.open.lock().insert(Handle(handle), OpenDirectory { node, listing, claim });
+            // The record does not say which handle was using the kernel's listing.
+            let is_cached = self.nodes.is_cached();
+            is_cached.then(|| self.note_inherited_user(node));
+            self.open
+                .lock()
+                .insert(Handle(handle), OpenDirectory { node, listing, claim, is_cached });
         }
         Ok(())
     }
