@@ -6,6 +6,7 @@
 //!
 //! `TARN_SEEDS=0..100000` runs other seeds, and a range of one prints all its events.
 
+mod cached;
 mod dcache;
 mod kernel;
 mod machine;
@@ -121,15 +122,19 @@ async fn a_short_read_is_made_again_if_the_file_has_grown_back() {
 }
 
 fn explore(steps: &'static [Step]) {
+    explore_with(SEEDS.chain(RARE_SEEDS), |seed| run(seed, steps));
+}
+
+fn explore_with(usual: impl Iterator<Item = u64>, run: impl Fn(u64) -> Record) {
     let seeds = match std::env::var("TARN_SEEDS") {
         Ok(range) => {
             let (start, end) = range.split_once("..").expect("TARN_SEEDS is a range, such as 7..8");
             Vec::from_iter(start.parse().expect("a number")..end.parse().expect("a number"))
         }
-        Err(_) => SEEDS.chain(RARE_SEEDS).collect(),
+        Err(_) => usual.collect(),
     };
     let failures = Vec::from_iter(seeds.iter().filter_map(|&seed| {
-        let Record { events, failure } = run(seed, steps);
+        let Record { events, failure } = run(seed);
         if seeds.len() == 1 {
             println!("{}", events.join("\n"));
         }

@@ -58,6 +58,14 @@ pub(crate) struct Record {
     pub(crate) failure: Option<String>,
 }
 
+impl Record {
+    pub(crate) fn log(&mut self, now: Duration, event: String) {
+        if self.failure.is_none() {
+            self.events.push(format!("{:>6} ms  {event}", now.as_millis()));
+        }
+    }
+}
+
 impl World {
     pub(crate) fn mount(seed: u64) -> Mount {
         let machine = Arc::new(Machine::new(seed));
@@ -80,10 +88,7 @@ impl World {
     }
 
     pub(crate) fn log(&self, event: String) {
-        let mut record = self.record.lock();
-        if record.failure.is_none() {
-            record.events.push(format!("{:>6} ms  {event}", self.machine.now().as_millis()));
-        }
+        self.record.lock().log(self.machine.now(), event);
     }
 
     pub(crate) fn fail(&self, failure: String) {
