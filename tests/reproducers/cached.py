@@ -3,7 +3,9 @@ import collections
 import os
 import re
 import stat
+import time
 import urllib.request
+from pathlib import Path
 
 METRICS_PORT = 9100
 
@@ -34,3 +36,9 @@ def look(path):
 def warm(*paths):
     """New attributes are kept only at their second showing."""
     return [[look(path) for path in paths] for _ in range(3)][-1]
+
+
+def await_request(thread):
+    """Returns once `thread` waits for a daemon's answer."""
+    while "request_wait_answer" not in Path(f"/proc/{thread}/stack").read_text():
+        time.sleep(0.001)

@@ -82,6 +82,7 @@ impl Names {
 
     pub(crate) async fn unlink(&self, check: &Check<'_>, dentry: Dentry) -> Result<()> {
         let changing = self.namespace.changing(check.caller.thread, dentry.directory);
+        self.namespace.sightings.note_removal(check.caller.thread);
         let lock_file = git::own_lock_file(&self.cache, check.caller.thread, &dentry).await;
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
@@ -112,15 +113,17 @@ impl Names {
         Ok(unsent)
     }
 
+    /// `locked` are the files that the kernel has surely found under those names.
     pub(crate) async fn rename(
         &self,
         check: &Check<'_>,
         from: &Dentry,
         to: &Dentry,
+        locked: [Option<Ino>; 2],
         mode: RenameMode,
     ) -> Result<Option<Unsent>> {
         let thread = check.caller.thread;
-        let locked = self.namespace.sightings.note_rename(thread, [from, to]);
+        self.namespace.sightings.note_removal(thread);
         let changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
         let sources = &[from, to][..if mode == RenameMode::Exchange { 2 } else { 1 }];
         let must_be_durable = self.end_lives_of(thread, sources)?;

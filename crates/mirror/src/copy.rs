@@ -483,6 +483,11 @@ impl KernelCopy {
         self.former.forget(|change| change <= settled);
     }
 
+    /// What the kernel has last been told.
+    pub fn protection(&self) -> Option<Protection> {
+        self.told.map(|told| told.protection)
+    }
+
     pub(crate) fn owner(&self) -> Option<u32> {
         self.told.map(|told| told.protection.uid)
     }

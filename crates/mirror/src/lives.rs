@@ -5,7 +5,7 @@
 mod attributes;
 mod names;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::RangeInclusive;
 
@@ -29,6 +29,8 @@ pub(crate) struct Lives {
     /// The directories that have doubtful names.
     doubts: UnboundedSender<(Ino, NodeId)>,
     pub(crate) unheeded_doubts: Mutex<Option<UnboundedReceiver<(Ino, NodeId)>>>,
+    /// The same directories, and some that have none left. It is locked after `records`.
+    doubted: Mutex<BTreeSet<(Ino, NodeId)>>,
 }
 
 #[derive(Default)]
@@ -58,7 +60,8 @@ pub(crate) struct Ender<'a> {
 impl Default for Lives {
     fn default() -> Self {
         let (doubts, receiver) = unbounded();
-        Self { records: Mutex::default(), doubts, unheeded_doubts: Mutex::new(Some(receiver)) }
+        let (records, doubted) = Default::default();
+        Self { records, doubted, doubts, unheeded_doubts: Mutex::new(Some(receiver)) }
     }
 }
 
@@ -79,6 +82,29 @@ impl Lives {
         let mut all = Vec::new();
         for ((_, id), record) in &self.records.lock().by_node {
             all.extend(record.names.iter().flat_map(|it| it.all()).map(|it| (*id, it.clone())));
+        }
+        all
+    }
+
+    /// Whether any directory has doubtful names.
+    pub(crate) fn has_doubts(&self) -> bool {
+        let (records, mut doubted) = (self.records.lock(), self.doubted.lock());
+        while let Some(first) = doubted.first() {
+            if records.by_node.get(first).is_some_and(Record::has_doubts) {
+                return true;
+            }
+            doubted.pop_first();
+        }
+        false
+    }
+
+    /// The doubtful names that are `chosen`, each with its directory.
+    pub(crate) fn doubtful_names(&self, chosen: impl Fn(&Name) -> bool) -> Vec<(NodeId, Name)> {
+        let (records, mut all) = (self.records.lock(), Vec::new());
+        for directory in &*self.doubted.lock() {
+            let names = records.by_node.get(directory).and_then(|it| it.names.as_deref());
+            let names = names.into_iter().flat_map(Names::doubted).filter(|it| chosen(it));
+            all.extend(names.map(|it| (directory.1, it.clone())));
         }
         all
     }
@@ -202,6 +228,7 @@ impl Ender<'_> {
         names.has_changed = false;
         if !names.changed.is_empty() {
             names.doubtful.append(&mut names.changed);
+            self.lives.doubted.lock().insert(node);
             let _ = self.lives.doubts.unbounded_send(node);
         }
     }

@@ -13,11 +13,12 @@ use super::heading::Heading;
 use super::replies::{Page, Reply};
 use super::request::{Op, Request};
 use super::table::Effect;
-use crate::caller::Origin;
+use crate::caller::{Origin, READ};
 use crate::files::{Read, Write};
 use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN};
 use crate::locks::Locking;
 use crate::losers::Way;
+use crate::permissions::require_opening;
 use crate::write_calls::is_short_piece;
 
 impl<'a> Exchange<'a> {
@@ -110,6 +111,7 @@ impl<'a> Exchange<'a> {
             }
             Op::Unlink { name } => {
                 let (dentry, check) = (request.dentry(name), adapter.check(caller, [node; 2]));
+                self.heading.files = [adapter.namespace.locked_file(thread, &dentry), None];
                 self.answer(async move { adapter.names.unlink(&check, dentry).await })
             }
             Op::RmDir { name } => {
@@ -126,8 +128,10 @@ impl<'a> Exchange<'a> {
                 let (mode, check) = (rename_mode(flags)?, adapter.check(caller, [node, directory]));
                 self.heading.directories =
                     [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
+                let files = [&from, &to].map(|it| adapter.namespace.locked_file(thread, it));
+                self.heading.files = files;
                 self.answer(async move {
-                    let renamed = adapter.names.rename(&check, &from, &to, mode).await;
+                    let renamed = adapter.names.rename(&check, &from, &to, files, mode).await;
                     if matches!(renamed, Err(Io(_))) {
                         Box::pin(adapter.note_failed_rename(&from, &to)).await;
                     }
@@ -143,6 +147,7 @@ impl<'a> Exchange<'a> {
                         .losers
                         .admit_open(caller, (file, how.flags), channel.catch_up())
                         .await?;
+                    require_opening(&adapter.cache, caller, node, how.access()).await?;
                     let opened = adapter.handles.open(file, how).await;
                     opened.inspect(|opened| adapter.note_opened(opened.handle, id))
                 })
@@ -242,6 +247,7 @@ impl<'a> Exchange<'a> {
 
             // Open directories.
             Op::OpenDir => self.answer(async move {
+                require_opening(&adapter.cache, caller, node, READ).await?;
                 let claim = adapter.namespace.claim(caller, node).await?;
                 let opened = adapter.listings.open_directory(node, claim, caller).await;
                 opened.inspect(|opened| adapter.note_opened(opened.handle, id))

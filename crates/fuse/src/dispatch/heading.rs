@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use fuse_abi::linux::{FATTR_FH, FATTR_SIZE};
+use tarn_format::Ino;
 use tarn_fs::{CAPABILITIES, Handle};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
@@ -25,7 +26,8 @@ pub(super) struct Heading {
     pub(super) gives: Gives,
     pub(super) handle: Option<Handle>,
 
-    /// The directories that it moves, replaces or removes. Its handler finds them.
+    /// The files and the directories that it moves, replaces or removes. Its handler finds them.
+    pub(super) files: [Option<Ino>; 2],
     pub(super) directories: [Option<NodeId>; 2],
     pub(super) detail: Detail,
 }
@@ -58,8 +60,21 @@ impl Heading {
             }
             _ => Detail::None,
         };
-        let (id, node, thread, directories) = (raw.id(), raw.node(), raw.thread(), [None; 2]);
-        Self { id, node, thread, operation, effect, locks, gives, handle, directories, detail }
+        let (id, node, thread) = (raw.id(), raw.node(), raw.thread());
+        let (files, directories) = Default::default();
+        Self {
+            id,
+            node,
+            thread,
+            operation,
+            effect,
+            locks,
+            gives,
+            handle,
+            files,
+            directories,
+            detail,
+        }
     }
 
     /// The node that it changes, if it changes any. That is not the one that a copy is addressed to.
@@ -70,6 +85,21 @@ impl Heading {
     /// The file whose bytes it changes through a descriptor.
     pub(super) fn written_file(&self) -> Option<NodeId> {
         self.effect.writes_file().then(|| self.subject())
+    }
+
+    /// The inodes whose names it moves, replaces or removes.
+    pub(super) fn named_inodes(self) -> impl Iterator<Item = NodeId> {
+        self.files.map(|it| it.map(NodeId::from)).into_iter().chain(self.directories).flatten()
+    }
+
+    /// The inodes whose locks its call holds, besides the one that it is addressed to.
+    pub(super) fn other_locks(self) -> impl Iterator<Item = NodeId> {
+        use KernelLocks::*;
+        let second = match self.locks {
+            Also(node) | Rename(node) | Target(node, _) => Some(node),
+            Own | OnPath | Listing => None,
+        };
+        self.named_inodes().chain(second)
     }
 
     pub(super) fn fills_pages(&self) -> bool {

@@ -82,7 +82,7 @@ impl Dispatcher {
             return false;
         }
         let nodes = &self.adapter.cache.nodes;
-        let moved = Vec::from_iter(self.inodes_named_by(request));
+        let moved = Vec::from_iter(request.named_inodes());
         if request.directories == [None; 2] {
             return moved.iter().any(|file| self.outsiders().have_open(nodes.ino(*file)));
         }
@@ -202,7 +202,7 @@ impl Dispatcher {
         };
         let is_watched = |node| is_watched(node, only_reads);
         let subject = request.subject();
-        self.files_locked_by(request).chain([request.node]).any(is_watched)
+        request.other_locks().chain([request.node]).any(is_watched)
             || !request.effect.changes_names()
                 && subject != NodeId::ROOT
                 && cache.nodes.sole_directory_of(subject).is_none_or(is_watched)

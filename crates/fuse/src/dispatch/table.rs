@@ -35,7 +35,7 @@ pub(super) fn row_of(op: &Op<'_>) -> Row {
 
         Op::Make { .. } =>         (O::Create,  Makes,           Own,       Gives::Node,        None),
         Op::Link { linked, .. } => (O::Create,  Links,           Also(linked), Gives::Node,     None),
-        Op::Unlink { .. } =>       (O::Remove,  Removes,         LastFound, Gives::Nothing,     None),
+        Op::Unlink { .. } =>       (O::Remove,  Removes,         Own,       Gives::Nothing,     None),
         Op::RmDir { .. } =>        (O::Remove,  Removes,         Own,       Gives::Nothing,     None),
         Op::Rename { new_directory, .. } =>
                                    (O::Rename,  Moves,           Rename(new_directory), Gives::Nothing, None),
@@ -125,7 +125,7 @@ pub(super) enum Effect {
     Other,
 }
 
-/// The locks that the kernel may hold for a request. Those of directories that it moves or removes are not listed, since
+/// The locks that the kernel may hold for a request. Those of the inodes that it moves or removes are not listed, since
 /// the request only names them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum KernelLocks {
@@ -137,9 +137,7 @@ pub(super) enum KernelLocks {
     Listing,
     /// Its directory's and this file's.
     Also(NodeId),
-    /// Its directory's, and that of the file which its thread has just looked up.
-    LastFound,
-    /// Its directory's and this one's, those of the two files which its thread has just looked up, and perhaps the mount's.
+    /// Its directory's and this one's, and perhaps the mount's.
     Rename(NodeId),
     /// That of this file, which it writes through this handle.
     Target(NodeId, Handle),

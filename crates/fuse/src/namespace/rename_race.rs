@@ -13,6 +13,9 @@
 //! The same goes for a directory, and for any target that is new while the source has gone. But a directory's name may be
 //! cached, and then no sighting shows which lookup this is. Such a rename is refused once, and its second try uses no cache.
 //!
+//! The kernel of a cached mount looks up only the target, if it has kept the source. But a source that has gone is then a doubtful
+//! name, which cannot be withdrawn while the rename has its directory's lock. So each doubtful name counts as a sighting too.
+//!
 //! An unseen caller has no sightings. Its rename must only fail, which `namespace/unseen_renames.rs` sees to.
 
 mod trails;
@@ -29,6 +32,7 @@ use self::trails::Trails;
 use super::Namespace;
 
 /// What to do with a lookup whose caller may be in a rename that another mount has overtaken.
+#[derive(PartialEq, Eq)]
 pub(crate) enum Verdict {
     Answer,
     Refuse,
@@ -75,7 +79,7 @@ impl Sightings {
     /// Notes a lookup that has found nothing.
     pub(crate) fn note_miss(&self, thread: Thread, dentry: Dentry) {
         self.note(thread, dentry, None);
-        self.trails.end_refusal(thread);
+        self.trails.note_miss(thread);
     }
 
     /// Notes a GETATTR, which shows that its thread is not between the two lookups of a rename.
@@ -83,28 +87,63 @@ impl Sightings {
         self.trails.note_check(thread, node)
     }
 
-    /// Notes a RENAME. Returns the inodes that the kernel surely found under its names, and locked.
-    pub(crate) fn note_rename(&self, thread: Thread, dentries: [&Dentry; 2]) -> [Option<Ino>; 2] {
-        self.trails.note_rename(thread);
-        dentries.map(|dentry| self.trails.found_at(thread, dentry))
-    }
-
-    /// What the thread's last two lookups found, latest first.
-    pub(crate) fn last_found_by(&self, thread: Thread) -> [Option<Ino>; 2] {
-        self.trails.last_found(thread)
+    /// Notes an UNLINK or a RENAME, which is the last request of its call.
+    pub(crate) fn note_removal(&self, thread: Thread) {
+        self.trails.end(thread);
     }
 }
 
 impl Namespace {
+    /// The file that the kernel has surely found at `dentry`, and locked, for the UNLINK or the RENAME that `thread` has sent.
+    pub(crate) fn locked_file(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
+        self.cache.mirror.file_at(dentry, self.sightings.trails.found_at(thread, dentry))
+    }
+
     /// Judges the lookup of `dentry` by `thread`, which has `found` an inode there.
     pub(super) async fn judge(&self, thread: Thread, dentry: &Dentry, found: &Stat) -> Verdict {
-        match self.sightings.trails.earlier(thread, dentry) {
+        let earlier = self.sightings.trails.earlier(thread, dentry);
+        let may_have_kept_source = earlier.is_none() || self.cache.is_cached();
+        let mut verdict = match earlier {
             Some(source) => Box::pin(self.judge_target(thread, source, dentry, found)).await,
-            None if self.has_moved_to(dentry, found) => {
-                Box::pin(self.judge_moved_directory(thread, dentry)).await
-            }
             None => Verdict::Answer,
+        };
+        if verdict == Verdict::Answer && self.cache.mirror.has_any_doubts() {
+            verdict = Box::pin(self.judge_by_doubtful_names(thread, dentry, found)).await;
         }
+        if verdict == Verdict::Answer && may_have_kept_source && self.has_moved_to(dentry, found) {
+            verdict = Box::pin(self.judge_moved_directory(thread, dentry)).await;
+        }
+        if verdict == Verdict::Refuse {
+            // A GETATTR then shows that the call has started again.
+            self.cache.mirror.end_life(dentry.directory);
+        }
+        verdict
+    }
+
+    /// Judges a lookup that may be the target of a rename whose source the kernel has kept.
+    async fn judge_by_doubtful_names(
+        &self,
+        thread: Thread,
+        target: &Dentry,
+        found: &Stat,
+    ) -> Verdict {
+        let call = thread.waiting_call().await;
+        // A second try uses no name that the kernel has kept.
+        if call.is_some_and(|it| it.is_surely_no_rename() || self.turned_back.has(thread, it)) {
+            return Verdict::Answer;
+        }
+        let names = self.names_of_exclusive_rename(thread, call).await;
+        let name = names.as_ref().map(|[from, _]| &from[..]);
+        for (source, node) in self.cache.mirror.doubtful_names(found.ino, name) {
+            let file = (!self.nodes.is_directory(node)).then_some(Ino(node.0));
+            if source != *target
+                && let verdict = self.judge_target(thread, (source, file), target, found).await
+                && verdict != Verdict::Answer
+            {
+                return verdict;
+            }
+        }
+        Verdict::Answer
     }
 
     /// Judges a lookup that follows that of `source` at once, as only a rename's does.
@@ -135,10 +174,11 @@ impl Namespace {
         }
         let call = thread.waiting_call().await;
         let names = self.names_of_exclusive_rename(thread, call).await;
-        if names.is_some_and(|[from, to]| from == source.name && to == target.name) {
-            // This may be the lookup of a later call's source, which must not be hidden.
-            let is_in_doubt =
-                source.name == target.name && self.sightings.trails.is_inherited(thread);
+        if let Some((call, [from, to])) = call.zip(names)
+            && from == source.name
+            && to == target.name
+        {
+            let is_in_doubt = source.name == target.name && self.may_be_source(thread, call);
             return if is_in_doubt { Verdict::Refuse } else { Verdict::Hide };
         }
         match call {
@@ -150,6 +190,17 @@ impl Namespace {
             }
             _ => Verdict::Refuse,
         }
+    }
+
+    /// Whether a lookup that seems to be of a rename's target may be of its source, which must not be hidden. The
+    /// sighting may be an earlier call's, if no GETATTR need have come since. If so, the call must be refused.
+    fn may_be_source(&self, thread: Thread, call: SystemCall) -> bool {
+        let is_first_try = self.cache.is_cached() && !self.turned_back.take(thread, call);
+        if is_first_try {
+            self.turned_back.note(thread, call);
+            self.sightings.trails.end(thread);
+        }
+        is_first_try || self.sightings.trails.is_inherited(thread)
     }
 
     /// Whether `found` is a directory that programs know at another place than `dentry`.

@@ -22,13 +22,17 @@ use crate::timing::{LOOKUP_PATIENCE, RESTART_TIME};
 pub(super) struct TurnedBack(Mutex<HashMap<Thread, (SystemCall, Instant)>>);
 
 impl TurnedBack {
-    fn note(&self, thread: Thread, call: SystemCall) {
+    pub(super) fn note(&self, thread: Thread, call: SystemCall) {
         let mut calls = self.0.lock();
         calls.retain(|_, (_, at)| at.elapsed() < RESTART_TIME);
         calls.insert(thread, (call, Instant::now()));
     }
 
-    fn has(&self, thread: Thread, call: SystemCall) -> bool {
+    pub(super) fn take(&self, thread: Thread, call: SystemCall) -> bool {
+        self.has(thread, call) && self.0.lock().remove(&thread).is_some()
+    }
+
+    pub(super) fn has(&self, thread: Thread, call: SystemCall) -> bool {
         self.0
             .lock()
             .get(&thread)

@@ -3,6 +3,8 @@
 //! The kernel leaves `O_TRUNC` out of an OPEN. Once it has granted the open, it sends a SETATTR that names no handle, just as
 //! for `truncate`. But `truncate` first checks permissions, by a GETATTR. So a truncation is an open's exactly if its thread
 //! has opened the file since it last asked for that (journal/truncating-opens.md).
+//!
+//! That GETATTR comes on a cached mount too, since a file's attributes have no life while it is open for writing.
 
 use tarn_format::Ino;
 use tarn_fs::Handle;
@@ -38,14 +40,13 @@ impl OpenFiles {
         self.restarted.insert(thread, ());
     }
 
-    /// Whether this is that second try.
+    /// Whether this is that second try. A lookup that finds the file ends it too.
     pub(crate) fn take_restart(&self, thread: Thread) -> bool {
         self.restarted.remove(&thread).is_some()
     }
 
     /// Notes that any `open` of the file by `thread` has returned.
     pub(crate) fn end_opening(&self, ino: Ino, thread: Thread) {
-        self.take_restart(thread);
         let handle = self.inodes.get_mut(&ino).and_then(|mut it| it.openings.remove(&thread));
         if let Some(handle) = handle
             && let Ok(file) = self.get(handle)

@@ -167,14 +167,14 @@ impl SystemCall {
         self.number == SYS_bind
     }
 
-    /// Whether it is known to be no rename: it makes a name, or is one of the commonest others.
+    /// Whether it is known to be no rename: its number is known, or is no 32-bit program's rename either.
     pub fn is_surely_no_rename(&self) -> bool {
         match self.number {
             SYS_bind | SYS_linkat | SYS_mkdirat | SYS_mknodat | SYS_newfstatat | SYS_openat
             | SYS_statx | SYS_symlinkat => true,
             #[cfg(target_arch = "x86_64")]
             SYS_link | SYS_mkdir | SYS_mknod | SYS_symlink => true,
-            _ => false,
+            _ => self.is_known() && !self.renames(),
         }
     }
 

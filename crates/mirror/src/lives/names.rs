@@ -84,9 +84,13 @@ impl Names {
         earlier
     }
 
+    /// Those that may be false, and that the kernel may still use.
+    pub(crate) fn doubted(&self) -> impl Iterator<Item = &Name> {
+        self.doubtful.iter().chain(self.withdrawing.iter().flat_map(|names| names.iter()))
+    }
+
     fn unsure(&self) -> impl Iterator<Item = &Name> {
-        let withdrawing = self.withdrawing.iter().flat_map(|names| names.iter());
-        self.changed.iter().chain(&self.doubtful).chain(withdrawing)
+        self.changed.iter().chain(self.doubted())
     }
 }
 

@@ -159,11 +159,38 @@ impl<D: Driver> Mirror<D> {
         self.end_with(|ender| ender.doubt(EVERY_INODE, |_, _| true));
     }
 
-    /// Whether the kernel may have `dentry` without having to look it up, and what it has there if so.
-    pub fn lasting_name(&self, dentry: &Dentry) -> Vec<Option<NodeId>> {
+    /// Whether any name is doubtful.
+    pub fn has_any_doubts(&self) -> bool {
+        self.nodes.lives.as_ref().is_some_and(|lives| lives.has_doubts())
+    }
+
+    /// The doubtful names that lead to `ino` or are called `name`, each with the node that the kernel has there.
+    pub fn doubtful_names(&self, ino: Ino, name: Option<&[u8]>) -> Vec<(Dentry, NodeId)> {
         let Some(lives) = &self.nodes.lives else { return Vec::new() };
-        let directory = (self.nodes.ino(dentry.directory), dentry.directory);
-        lives.names(directory, |names| names.at(&dentry.name)).iter().map(|it| it.node).collect()
+        let names =
+            lives.doubtful_names(|it| it.node == Some(ino.into()) || Some(&*it.name) == name);
+        let present = |(directory, it): (_, Name)| {
+            Some((Dentry { directory, name: it.name.to_vec() }, it.node?))
+        };
+        names.into_iter().filter_map(present).collect()
+    }
+
+    /// The file that the kernel surely has at `dentry`, whose directory's lock a call holds exclusively.
+    ///
+    /// That call's thread has `seen` this file there of late. But the kernel looks no lasting name up, so that may have been in an earlier call.
+    pub fn file_at(&self, dentry: &Dentry, seen: Option<Ino>) -> Option<Ino> {
+        let Some(lives) = &self.nodes.lives else { return seen };
+        let (directory, seen) =
+            ((self.nodes.ino(dentry.directory), dentry.directory), seen.map(NodeId::from));
+        let node = lives.names(directory, |names| {
+            if let Some(live) = names.live.get(&*dentry.name) {
+                return Some(live.node);
+            }
+            let doubted = names.doubted().filter(|it| *it.name == *dentry.name);
+            let mut candidates = doubted.filter_map(|it| it.node).chain(seen);
+            Some(candidates.next().filter(|first| candidates.all(|it| it == *first)))
+        });
+        node.unwrap_or(seen).filter(|it| !self.nodes.is_directory(*it)).map(|it| Ino(it.0))
     }
 
     fn may_last(&self, dentry: &Dentry, node: Option<NodeId>) -> bool {

@@ -51,7 +51,7 @@ impl<D: Driver> Mirror<D> {
     /// Returns once no name is doubtful anywhere.
     pub(super) async fn outlast_all_doubts(&self) {
         let Some(lives) = &self.nodes.lives else { return };
-        self.until(|| !lives.records.lock().by_node.values().any(|it| it.has_doubts())).await;
+        self.until(|| !lives.has_doubts()).await;
     }
 
     /// Whether `directory` has doubtful names.

@@ -31,6 +31,8 @@ struct Trail {
     previous: Option<(Dentry, Option<Ino>)>,
     /// How many GETATTRs the thread has sent since. After any, its next lookup cannot be the second of a rename.
     checks: u8,
+    /// The lookup of `last` has found nothing, and so was of no rename's source.
+    has_missed: bool,
     /// A predecessor's record has no checks, so `last` may be of an earlier call.
     is_inherited: bool,
     /// The name at which its rename has been refused, and whether that has started again since.
@@ -39,7 +41,7 @@ struct Trail {
 
 impl Trail {
     fn new(last: (Dentry, Option<Ino>), previous: Option<(Dentry, Option<Ino>)>) -> Self {
-        Self { last, previous, checks: 0, is_inherited: false, refusal: None }
+        Self { last, previous, checks: 0, has_missed: false, is_inherited: false, refusal: None }
     }
 }
 
@@ -81,7 +83,10 @@ impl Trails {
     /// The name that the thread looked up before this one, with no check in between, and the file that it found there.
     pub(super) fn earlier(&self, thread: Thread, dentry: &Dentry) -> Option<(Dentry, Option<Ino>)> {
         let trail = self.trails.get(&thread).filter(|trail| trail.checks == 0)?;
-        if trail.last.0 == *dentry { trail.previous.clone() } else { Some(trail.last.clone()) }
+        match trail.last.0 == *dentry {
+            true => trail.previous.clone(),
+            false => (!trail.has_missed).then(|| trail.last.clone()),
+        }
     }
 
     pub(super) fn is_inherited(&self, thread: Thread) -> bool {
@@ -98,8 +103,10 @@ impl Trails {
     }
 
     /// Notes that the thread's call has looked a name up in vain, and so will not come to a refused one again.
-    pub(super) fn end_refusal(&self, thread: Thread) {
-        self.trails.entry(thread).and_modify(|trail| trail.refusal = None);
+    pub(super) fn note_miss(&self, thread: Thread) {
+        self.trails
+            .entry(thread)
+            .and_modify(|trail| (trail.refusal, trail.has_missed) = (None, true));
     }
 
     pub(super) fn found_at(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
@@ -107,18 +114,14 @@ impl Trails {
         [last].into_iter().chain(previous).find(|(at, _)| at == dentry)?.1
     }
 
-    pub(super) fn last_found(&self, thread: Thread) -> [Option<Ino>; 2] {
-        let found = |trail: &Trail| [trail.last.1, trail.previous.as_ref().and_then(|it| it.1)];
-        self.trails.get(&thread).map(|trail| found(&trail)).unwrap_or_default()
-    }
-
     pub(super) fn note(&self, thread: Thread, dentry: Dentry, found: Option<Ino>) {
         if let Some(mut trail) = self.trails.get_mut(&thread) {
             let last = std::mem::replace(&mut trail.last, (dentry, found));
+            let has_missed = std::mem::take(&mut trail.has_missed);
             if std::mem::take(&mut trail.checks) > 0 {
                 trail.previous = None;
             } else if last.0 != trail.last.0 {
-                (trail.previous, trail.refusal) = (Some(last), None);
+                (trail.previous, trail.refusal) = ((!has_missed).then_some(last), None);
             }
             return self.record(thread, &trail);
         }
@@ -135,12 +138,13 @@ impl Trails {
         }
     }
 
-    pub(super) fn note_rename(&self, thread: Thread) {
+    /// Notes that the thread's next lookup is of another call, or of this one's second try.
+    pub(super) fn end(&self, thread: Thread) {
         self.trails.entry(thread).and_modify(|trail| trail.checks = RENAME_CHECKS_MAX);
     }
 
     pub(super) fn note_check(&self, thread: Thread, checked: NodeId) -> Option<Prelude> {
-        let Trail { last, previous, checks, is_inherited, refusal } =
+        let Trail { last, previous, checks, is_inherited, refusal, .. } =
             &mut *self.trails.get_mut(&thread)?;
         *is_inherited = false;
         refusal.iter_mut().for_each(|(_, has_restarted)| *has_restarted = true);
