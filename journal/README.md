@@ -162,6 +162,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How can the others go on without a stalled mount, and not without its changes?](second-copy.md) | A second mount has each change before it returns, and locks outlast a stall. This replaced the redo. |
 | [How soon can the others go on, and what else made them wait?](going-on-in-time.md) | A read lease of 1.6 s, and one wait for all who fall silent with the steward. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and through an old descriptor only if that has lost nothing. |
+| [What does a lapse do to runs?](runs-and-lapses.md) | With `--rejoin` they outlive one that lost nothing, and their own losses need no operator. |
 | [When may a mount rejoin by itself?](rejoining-only-without-loss.md) | Only if it has lost no change that had returned, and no lost lock is still held. |
 
 ## How we know

@@ -4,7 +4,7 @@ metadata: {name: tarn}
 provisioner: csi.tarn
 allowVolumeExpansion: true
 # Pods with `hostUsers: false` need `id-mapped` here, and nodes before Linux 6.18 need `best-effort`.
-mountOptions: []
+mountOptions: [rejoin]
 parameters:
   # Each volume is made under this.
   prefix: s3://workspaces

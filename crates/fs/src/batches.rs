@@ -15,12 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tarn_coordination::Spell;
+use tarn_coordination::{LiveRun, Spell};
 use tarn_estate::{Id, Section};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
 use crate::error::require;
@@ -28,6 +29,9 @@ use crate::limits::BATCHES;
 use crate::open::kept::KEPT_INTERVAL;
 use crate::shares::{Shares, Slot};
 use crate::{Cause, Errno, Handle, Io, Result};
+
+/// How long a new run waits for failed ones to be killed, and for their locks to be released.
+const REJOIN_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The number by which a process shows that it belongs to a batch.
 ///
@@ -78,6 +82,7 @@ struct Batch {
     /// Whether a member has let go of lost writes without hearing of that, as by an exit. That ends a run.
     has_untold_loss: bool,
     _slot: Option<Slot>,
+    _live: Option<LiveRun>,
 }
 
 impl Batch {
@@ -110,6 +115,11 @@ impl Batches {
         Self { context, running, gated, gated_count, ended_count, shares }
     }
 
+    /// Gives a lapse a moment to end, if it will by itself, so that a run can begin as soon as a failed one has ended.
+    pub async fn await_rejoin(&self) {
+        let _ = timeout(REJOIN_PATIENCE, self.context.mount.outlast_brief_lapse()).await;
+    }
+
     /// Begins a batch, which lasts until it is ended or `directory` is released. `outer` is the batch that its `maker` is in.
     pub fn begin(
         &self,
@@ -120,14 +130,23 @@ impl Batches {
     ) -> Result<BatchTag> {
         let open = self.context.open.handle(directory)?;
         require(open.is_directory, libc::ENOTDIR)?;
+        // Counted first, so that no revival passes it by.
+        let _live = (kind == BatchKind::Run).then(|| self.context.mount.count_run());
         let spell = (kind == BatchKind::Run).then(|| self.context.mount.spell()).transpose()?;
         let Range { start, end } = BatchTag::RANGE;
         let tag = BatchTag(start + self.context.host.random() % (end - start));
         let _slot = Some(self.shares.take(BATCHES).ok_or(Errno(libc::EAGAIN))?);
         let mut batches = self.running.lock();
         require(!batches.contains_key(&directory), libc::EBUSY)?;
-        let batch =
-            Batch { spell, maker: Some(maker), tag: Some(tag), outer, _slot, ..Batch::default() };
+        let batch = Batch {
+            spell,
+            maker: Some(maker),
+            tag: Some(tag),
+            outer,
+            _slot,
+            _live,
+            ..Batch::default()
+        };
         batches.insert(directory, batch);
         self.change_gated(|gated| {
             let run = spell.map(|spell| (directory, spell)).or_else(|| gated.get(&outer?).copied());
@@ -367,7 +386,8 @@ impl Batches {
     pub(crate) fn note_release(&self, handle: Handle, has_lost_writes: bool) {
         let mut batches = self.running.lock();
         let ended = batches.remove(&handle).inspect(|batch| self.record_end(handle, batch));
-        if let Some(Batch { tag: Some(ended), outer, .. }) = ended {
+        let was_run = ended.as_ref().is_some_and(|batch| batch.spell.is_some());
+        if let Some((Some(ended), outer)) = ended.map(|batch| (batch.tag, batch.outer)) {
             self.unnest(&mut batches, ended, outer);
             self.count_ended(&batches);
             self.change_gated(|gated| {
@@ -380,6 +400,10 @@ impl Batches {
                 has_lost_writes.then(|| self.record(*directory, batch));
                 self.context.open.estate.remove(Section::Membership, Id(directory.0, handle.0));
             }
+        }
+        drop(batches);
+        if was_run {
+            self.context.mount.try_revival();
         }
     }
 }

@@ -294,9 +294,15 @@ impl Handles {
                 saved = saving => return saved,
             }
         }
-        self.context.mount.hurry(ASYNC_CLOSE_DELAY);
+        self.save_soon(ino);
         self.context.mount.announce_early(ino);
         Ok(())
+    }
+
+    /// What a close does in place of its wait, outside a run.
+    fn save_soon(&self, ino: Ino) {
+        self.context.mount.vouch_for(ino);
+        self.context.mount.hurry(ASYNC_CLOSE_DELAY);
     }
 
     /// The second half of a close that does not wait: the file's changes go to the store shortly. In a run they
@@ -306,7 +312,7 @@ impl Handles {
         match Party::current() {
             Party::Member(_) if !open.is_writable() => {}
             _ if self.context.mount.defer_if_member() => {}
-            _ => self.context.mount.hurry(ASYNC_CLOSE_DELAY),
+            _ => self.save_soon(open.file.ino),
         }
         self.context.mount.announce_early(open.file.ino);
         open.losses.lock().check_close()?;

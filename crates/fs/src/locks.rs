@@ -275,7 +275,7 @@ impl FileLocks {
         }
         if self.context.require_writer(life).is_err() {
             self.held.note((ino, request.owner), None);
-            self.context.mount.note_lost_lock_given_up();
+            self.context.mount.try_revival();
         }
         Some(committed.and(unlocked.flatten()))
     }

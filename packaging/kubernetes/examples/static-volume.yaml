@@ -10,6 +10,7 @@ spec:
   # This only matches it with the claim. Its quota is what `tarn quota` shows.
   capacity: {storage: 30Gi}
   persistentVolumeReclaimPolicy: Retain
+  mountOptions: [rejoin]
   csi:
     driver: csi.tarn
     volumeHandle: s3://workspaces/ws-42

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
     AttributeChanges, Author, CallContext, CallerId, Errno, Error, Filesystem, Handle, LockRequest,
-    NewNode, OpenMode, Position, Result, Stat, Timing, Trusted,
+    NewNode, OpenMode, Party, Position, Result, Stat, Timing, Trusted,
 };
 use tokio::sync::RwLockReadGuard;
 
@@ -352,8 +352,8 @@ impl Client {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        let caller = self.has_bursts.then_some(CallerId(1));
-        self.process.run(CallContext { caller, ..CallContext::NONE }.run(work)).await
+        let (caller, party) = (self.has_bursts.then_some(CallerId(1)), Party::Outsider(None));
+        self.process.run(CallContext { caller, party, ..CallContext::NONE }.run(work)).await
     }
 
     fn record(&self, call: Call, answer: Result<Answer>, began: (usize, Duration)) {

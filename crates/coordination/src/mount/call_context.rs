@@ -74,7 +74,7 @@ pub enum Party {
     Mount,
 }
 
-/// The time until a mount next lapses, or gives up changes that it has shown.
+/// The time until a mount next gives up a lock or a change that it has shown, or lapses and may not rejoin by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 #[cbor(transparent)]
 pub struct Spell(#[n(0)] pub(super) u64);

@@ -65,6 +65,7 @@ impl State {
             ticket: writer.outbox.last_own_ticket,
             began: self.now,
             is_awaited: false,
+            is_told: false,
         };
         if writer.outbox.closed().next_back().is_some_and(|last| last.bytes > OFFER_BYTES_MAX)
             && !Party::current().is_member()

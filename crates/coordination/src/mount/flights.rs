@@ -35,6 +35,8 @@ pub(super) struct Flight {
     pub(super) began: Moment,
     /// Whether its call must not fail while it is undecided.
     pub(super) is_awaited: bool,
+    /// Whether a program in no run will act on it once it has returned.
+    pub(super) is_told: bool,
 }
 
 impl InFlight {

@@ -145,7 +145,7 @@ impl Shared {
         state.view.write(batch, record.changes.clone().into_iter());
         writer.in_flight.end(flight.ticket);
         writer.outbox.append(state.now, record);
-        writer.outbox.promised = batch.sequence;
+        writer.note_return(batch.sequence, flight.is_told);
         self.close_batch(state);
         state.start_copying();
         self.dispatch(state);
@@ -192,7 +192,7 @@ impl State {
 
 impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
     fn end(&mut self, state: &mut State) -> Result<Option<U>, Unavailable> {
-        let Flight { batch, ticket, began, .. } = self.flight;
+        let Flight { batch, ticket, began, is_told, .. } = self.flight;
         let value = self.value.take().expect("a call ends once");
         let writer = state.writer.as_mut().filter(|writer| writer.id == batch.writer);
         let writer = writer.ok_or(Unavailable::Lapsed)?;
@@ -200,7 +200,7 @@ impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
             tracing::debug!("a suspension has voided a change, whose call will run again");
             return Ok(None);
         }
-        writer.outbox.promised = writer.outbox.promised.max(batch.sequence);
+        writer.note_return(batch.sequence, is_told);
         if std::mem::take(&mut writer.in_flight.is_awaited) {
             self.shared.progress.notify_waiters();
         }

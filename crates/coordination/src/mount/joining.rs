@@ -105,7 +105,7 @@ impl Shared {
             namespace: self.setup.network.namespace(),
             memoirs: Some(state.memoirs.lock().clone()).filter(|it| !it.is_empty()),
             probed: Some(self.setup.store.probed()).filter(|it| !it.is_empty()),
-            doubted: state.doubt.map(|doubt| doubt.last_returned),
+            doubted: state.doubt.as_ref().map(|doubt| doubt.last_returned),
             read_leases_left: state
                 .read_leases_end
                 .map(|(revision, end)| (revision, end - state.now)),
@@ -127,9 +127,10 @@ impl Shared {
         // A steward that is still in office has had its offers stored. Otherwise no fsync may say that they were.
         let dropped = std::mem::take(&mut state.dropped);
         if state.read_lease_max.is_none_or(|(epoch, _)| epoch != welcome.epoch) {
-            state.note_earlier_losses(dropped);
+            dropped.into_iter().for_each(|ino| state.note_earlier_loss(ino, false));
         }
         state.read_lease_max = Some((welcome.epoch, welcome.read_lease_max));
+        state.narrow_doubt(|doubt| doubt.note_welcome(&welcome));
         state.restart_feeds(&welcome);
         // The steward now has these on offer.
         state.kept = Kept::default();
@@ -241,25 +242,15 @@ impl Writer {
     /// Brings `view` and the outbox up to date with a welcome. The steward has yet to hear of the
     /// slots after `told_slot`.
     fn catch_up(&mut self, view: &mut View, welcome: &Welcome, told_slot: u64) {
-        let mut published: BTreeMap<_, _> = welcome
-            .watermarks
-            .iter()
-            .map(|watermark| (watermark.writer, watermark.sequence))
-            .collect();
-        for durable in &welcome.tail {
-            view.apply_durable(durable);
-            published.insert(durable.batch.id.writer, durable.batch.id.sequence);
-        }
-        // A writer is listed until all its batches are checkpointed.
-        let is_published =
-            |id: &BatchId| published.get(&id.writer).is_none_or(|last| id.sequence <= *last);
+        welcome.tail.iter().for_each(|durable| view.apply_durable(durable));
+        let is_published = welcome.publishes();
         let ids = self.outbox.closed().map(|pending| pending.loose.batch.id);
-        let done: Vec<_> = ids.filter(is_published).collect();
+        let done: Vec<_> = ids.filter(|id| is_published(*id)).collect();
         done.into_iter().for_each(|id| _ = self.outbox.remove(id));
         if !welcome.keeps_view {
             let untold =
                 self.lane.uncheckpointed_after(told_slot).flat_map(|stored| stored.batches);
-            let is_news = |durable: &DurableBatch| !is_published(&durable.batch.id);
+            let is_news = |durable: &DurableBatch| !is_published(durable.batch.id);
             untold.filter(is_news).for_each(|durable| view.apply_durable(&durable));
             self.outbox.closed().for_each(|pending| _ = view.apply_loose(&pending.loose));
         }

@@ -4,61 +4,71 @@
 //! on keys, and cannot store its changes until it has resumed. If it lapses, it loses those changes,
 //! and with them its right to write.
 
-use tarn_format::{BatchId, Ino, WriterId};
+use std::collections::BTreeSet;
+
+use tarn_format::{Ino, WriterId};
 use tarn_host::Moment;
 
 use super::deputy::Kept;
+use super::doubt::Doubt;
 use super::outbox::Loss;
 use super::own_lane::OwnLane;
 use super::shared::Shared;
-use super::state::{Doubt, State};
+use super::state::State;
 use super::writer::Writer;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
 
 impl State {
-    fn note_lost_changes(&mut self) {
-        let outbox = self.writer.as_ref().map(|writer| &writer.outbox);
-        self.lost_changes = outbox.iter().flat_map(|it| it.returned_changes()).collect();
-        self.lost_commits.extend(outbox.iter().flat_map(|it| it.returned_commits()));
-        let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch).unwrap_or_default();
-        self.doubt = outbox.filter(|_| !self.lost_changes.is_empty()).map(|outbox| {
-            let writer = outbox.open_id().writer;
-            let has_carried = outbox.closed().any(|it| it.loose.batch.id.writer != writer);
-            Doubt {
-                last_returned: BatchId { writer, sequence: outbox.promised },
-                carried_in: has_carried.then_some(welcomed_in),
-                is_last: outbox.promised + 1 >= outbox.open_id().sequence,
-            }
-        });
+    /// Takes all that is in `doubt` for lost. It is kept for as long as a steward's word could change the outcome.
+    fn note_losses(&mut self, doubt: Doubt) {
+        self.lost.extend(doubt.losses());
+        self.lost_changes = doubt.returned_changes();
+        self.is_loss_told = doubt.is_told();
+        self.lost_commits.extend(doubt.returned_commits());
+        self.doubt = Some(doubt).filter(|_| !self.lost_changes.is_empty());
     }
 
-    pub(super) fn note_survival(&mut self, batch: BatchId) {
-        let welcomed_in = self.read_lease_max.map(|(epoch, _)| epoch);
-        let doubt = self.doubt.filter(|it| it.last_returned == batch);
-        let Some(Doubt { carried_in, is_last, .. }) = doubt else { return };
-        if carried_in.is_none() || carried_in == welcomed_in {
-            (self.lost_changes, self.doubt) = Default::default();
-            if is_last {
-                self.lost.values_mut().for_each(|loss| *loss = Loss::Lock);
-            }
-        }
+    /// Has `narrow` take the batches that have survived out of the doubt.
+    pub(super) fn narrow_doubt(&mut self, narrow: impl FnOnce(&mut Doubt)) {
+        let Some(mut doubt) = self.doubt.take() else { return };
+        let doubted = BTreeSet::from_iter(doubt.returned_commits());
+        self.lost_commits.retain(|commit| !doubted.contains(commit));
+        self.lost.values_mut().for_each(|loss| *loss = Loss::Lock);
+        narrow(&mut doubt);
+        self.note_losses(doubt);
         self.record_standing();
     }
 
     /// To be called when a steward has answered a heartbeat, since word of a survival comes before that.
     pub(super) fn end_doubt(&mut self) {
-        if self.doubt.take().is_some() {
+        if self.doubt.take().is_none() {
+            return;
+        }
+        // The estate has counted that already.
+        self.end_spell();
+        if self.needs_asking() {
             tracing::error!(
                 "changes that had returned may be lost, so this mount needs `tarn rejoin`"
             );
+        } else {
+            tracing::warn!("only runs' changes may be lost, so this mount rejoins once they end");
         }
     }
 
+    /// Fails every run.
+    pub(super) fn end_spell(&mut self) {
+        self.spells.send_modify(|spells| *spells += 1);
+    }
+
     fn unsaved_inodes(&self) -> impl Iterator<Item = Ino> {
-        let losses = self.writer.iter().flat_map(|writer| writer.outbox.losses());
-        losses.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino)
+        self.writer.iter().flat_map(|writer| writer.outbox.unsaved_inodes())
+    }
+
+    /// Whether its outbox has any change that programs may have seen.
+    fn has_shown_unsaved(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.outbox.pending_changes().is_some())
     }
 }
 
@@ -128,9 +138,8 @@ impl Shared {
             tracing::info!(%writer, "this mount's lane has ended, and it had nothing to lose");
             let open = self.in_use.open_among(state.unsaved_inodes());
             state.dropped.extend(open);
-            let has_shown_any = |writer: &Writer| writer.outbox.pending_changes().is_some();
-            if self.setup.may_store && state.writer.as_ref().is_some_and(has_shown_any) {
-                state.spells.send_modify(|spells| *spells += 1);
+            if self.setup.may_store && state.has_shown_unsaved() {
+                state.end_spell();
             }
             self.start_afresh(state);
         }
@@ -152,16 +161,23 @@ impl Shared {
     }
 
     pub(super) fn lapse(&self, state: &mut State, reason: &str) {
-        if state.lapse.is_none() {
-            state.note_lost_changes();
+        let welcomed_in = state.read_lease_max.map(|(epoch, _)| epoch).unwrap_or_default();
+        let doubt = state.writer.as_ref().map(|writer| Doubt::of(writer, welcomed_in));
+        match (state.lapse.replace(reason.into()), doubt) {
+            (None, Some(doubt)) => state.note_losses(doubt),
+            (None, None) => state.lost_changes.clear(),
+            (Some(_), doubt) => {
+                for (ino, loss) in doubt.iter().flat_map(Doubt::losses) {
+                    let known = state.lost.entry(ino).or_insert(loss);
+                    *known = loss.max(*known);
+                }
+                state.end_doubt();
+                state.end_spell();
+            }
         }
-        state.lapse = Some(reason.into());
-        state.spells.send_modify(|spells| *spells += 1);
         self.in_use.forfeit_stakes();
+        state.end_spell_unless_spared(&self.in_use);
         state.alert_to_loss(None);
-        for (ino, loss) in state.writer.iter().flat_map(|writer| writer.outbox.losses()) {
-            state.lost.entry(ino).and_modify(|known| *known = loss.max(*known)).or_insert(loss);
-        }
         tracing::error!(
             "this mount has lapsed, and refuses writes until it rejoins or is mounted again: {reason}"
         );

@@ -38,6 +38,17 @@ pub(super) enum Loss {
     #[n(2)] Own,
 }
 
+impl Loss {
+    /// What its inode loses with a change of `key`.
+    pub(super) fn of(key: &Key, is_own: bool) -> Self {
+        match key.part() {
+            Some(Part::Locks | Part::Unsaved) => Self::Lock,
+            _ if is_own => Self::Own,
+            _ => Self::Carried,
+        }
+    }
+}
+
 /// Changes are gathered up to this size, so that a segment or a message stays modest.
 const BATCH_BYTES_MAX: usize = 2 << 20;
 
@@ -380,40 +391,16 @@ impl Outbox {
             })
     }
 
-    /// What each inode that has changes here would lose with them. An inode may come several times.
-    pub(super) fn losses(&self) -> impl Iterator<Item = (Ino, Loss)> {
-        let closed = self.closed.iter().map(|pending| &pending.loose.batch).flat_map(|batch| {
-            let is_own = batch.id.writer == self.open_id.writer;
-            let loss = if is_own { Loss::Own } else { Loss::Carried };
-            batch.changes.iter().map(move |(key, _)| (key, loss))
-        });
-        self.open.changes.keys().map(|key| (key, Loss::Own)).chain(closed).map(|(key, loss)| {
-            let is_content = !matches!(key.part(), Some(Part::Locks | Part::Unsaved));
-            (key.ino(), if is_content { loss } else { Loss::Lock })
-        })
+    /// The inodes that have changes here, other than to their locks and marks. An inode may come several times.
+    pub(super) fn unsaved_inodes(&self) -> impl Iterator<Item = Ino> {
+        let closed = self.closed.iter().flat_map(|pending| &pending.loose.batch.changes);
+        let keys = self.open.changes.keys().chain(closed.map(|(key, _)| key));
+        keys.filter(|key| Loss::of(key, true) > Loss::Lock).map(Key::ino)
     }
 
-    /// This writer's commits here whose writes are no longer staged, as in [`Record`].
-    pub(super) fn returned_commits(&self) -> impl Iterator<Item = (Ino, u64)> {
-        let closed = self.closed.iter().map(|it| (it.loose.batch.id, &it.commits));
-        let all = closed.chain([(self.open_id, &self.open.commits)]);
-        all.filter(|(id, _)| id.sequence <= self.promised).flat_map(|(_, it)| it).copied()
-    }
-
-    /// The keys of the names, and of the inodes' attributes, that have a change here on which a program may have acted.
-    pub(super) fn returned_changes(&self) -> impl Iterator<Item = Key> {
-        let has_returned =
-            |id: BatchId| id.writer != self.open_id.writer || id.sequence <= self.promised;
-        let closed = self.closed.iter().map(|pending| &pending.loose.batch);
-        let closed = closed.filter(move |it| has_returned(it.id)).flat_map(|it| &it.changes);
-        let open = self.open.changes.keys().filter(move |_| has_returned(self.open_id));
-        closed.map(|(key, _)| key).chain(open).filter_map(|key| match key.part()? {
-            // Those under inode 0 are the volume's accounts.
-            _ if key.ino() == Ino(0) => None,
-            Part::Entry(_) => Some(key.clone()),
-            Part::Locks | Part::Unsaved | Part::Tally(_) => None,
-            _ => Some(Key::first_of(key.ino())),
-        })
+    /// The changes that are in no closed batch yet.
+    pub(super) fn open(&self) -> &Record {
+        &self.open
     }
 }
 

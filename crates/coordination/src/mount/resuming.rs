@@ -51,6 +51,7 @@ impl Writer {
             "resuming after the batches that survived"
         );
         self.outbox.resume_after(last);
+        self.last_told = self.last_told.min(last);
         self.in_flight.void_after(last);
         self.in_flight.note_shown(&Key::everything());
         self.recorded_news.retain(|(sequence, _)| *sequence <= last);

@@ -5,6 +5,7 @@
 //!
 //! Unasked, a mount revives only when no program can be building on what it has lost. So a change that had returned
 //! keeps it lapsed until `tarn rejoin`, and a lock until its holder gives it up (journal/rejoining-only-without-loss.md).
+//! But a change that only runs have heard of does so just until those have ended (journal/runs-and-lapses.md).
 
 use std::collections::BTreeSet;
 
@@ -25,11 +26,13 @@ enum Hindrance {
     Doubt,
     LostChanges,
     LostLock(Ino),
+    /// The programs that may be building on the lost changes have yet to be killed.
+    FailedRun,
 }
 
 impl Mount {
-    /// From now on a lapse that has lost no change which had returned lasts only until this mount has a lease as a
-    /// new writer, and its lost locks have been given up.
+    /// From now on a lapse that has lost no change which had returned to a program in no run lasts only until this mount
+    /// has a lease as a new writer, its lost locks have been given up, and any runs that it has failed have ended.
     pub fn allow_revival(&self) {
         self.shared.with_state(|state| state.revives_unasked = true);
     }
@@ -59,9 +62,17 @@ impl Mount {
         shared.wait(outcome).await?
     }
 
-    /// Says that a lost lock has been given up, which may be all that a revival was waiting for.
-    pub fn note_lost_lock_given_up(&self) {
+    /// Waits until this mount is not lapsed, or will stay so until it is asked. It may be dropped.
+    pub async fn outlast_brief_lapse(&self) {
+        let (shared, _waiting) = (&self.shared, self.shared.waiting());
+        let is_over = |state: &mut State| state.lapse.is_none() || state.is_lapsed_until_asked();
+        shared.until(|state| is_over(state).then_some(())).await
+    }
+
+    /// Says that a lost lock has been given up or a run has ended, which may be all that a revival was waiting for.
+    pub fn try_revival(&self) {
         self.shared.with_state(|state| state.revive_if_served(&self.shared.in_use));
+        self.shared.progress.notify_waiters();
     }
 
     /// The keys of the names, and of the inodes' attributes, whose changes had returned and may have gone with the last lapse.
@@ -135,20 +146,48 @@ impl State {
             && !in_use.has_misled_calls()
             && !in_use.is_inheriting();
         if is_allowed {
+            let is_as_after_a_crash = !self.lost_changes.is_empty() && !self.is_revival_asked;
             (self.lapse, self.is_revival_asked) = (None, false);
             tracing::warn!("this mount writes again, but not to open files that have lost changes");
             let mut lost = std::mem::take(&mut self.lost);
             lost.retain(|_, loss| *loss > Loss::Lock);
-            self.note_earlier_losses(lost.into_keys());
+            // Those who knew of the lost names and attributes are dead, so no later fsync need fail for them.
+            let commits = BTreeSet::from_iter(self.lost_commits.iter().map(|(ino, _)| *ino));
+            for ino in lost.into_keys() {
+                let is_reported = is_as_after_a_crash && !commits.contains(&ino);
+                self.note_earlier_loss(ino, is_reported);
+            }
             self.life.0 += 1;
             self.send(&ToSteward::Revived);
             self.record_standing();
         }
     }
 
-    pub(super) fn note_earlier_losses(&mut self, inodes: impl IntoIterator<Item = Ino>) {
-        let loss = || EarlierLoss { life: self.life, is_reported: false };
-        self.lost_earlier.extend(inodes.into_iter().map(|ino| (ino, loss())));
+    pub(super) fn note_earlier_loss(&mut self, ino: Ino, is_reported: bool) {
+        let is_reported =
+            is_reported && self.lost_earlier.get(&ino).is_none_or(|it| it.is_reported);
+        self.lost_earlier.insert(ino, EarlierLoss { life: self.life, is_reported });
+    }
+
+    /// Fails the runs of a lapsed mount, unless it is going to revive by itself, and may turn out to have lost nothing.
+    pub(super) fn end_spell_unless_spared(&mut self, in_use: &Registry) {
+        let is_spared = self.revives_unasked
+            && (self.lost_changes.is_empty() || self.doubt.is_some())
+            && in_use.lost_locks().is_empty();
+        if self.lapse.is_some() && !is_spared {
+            self.end_spell();
+        }
+    }
+
+    /// Whether changes are lost after which this mount does not revive by itself.
+    pub(super) fn needs_asking(&self) -> bool {
+        !self.lost_changes.is_empty()
+            && self.doubt.is_none()
+            && (self.is_loss_told || !self.revives_unasked)
+    }
+
+    fn is_lapsed_until_asked(&self) -> bool {
+        !self.is_revival_asked && (self.needs_asking() || !self.revives_unasked)
     }
 
     pub(super) fn revive_if_served(&mut self, in_use: &Registry) {
@@ -160,16 +199,16 @@ impl State {
     fn hindrance(&self, in_use: &Registry) -> Option<Hindrance> {
         if self.is_revival_asked {
             None
-        } else if !self.lost_changes.is_empty() && self.doubt.is_none() {
+        } else if self.needs_asking() {
             Some(Hindrance::LostChanges)
         } else if !self.revives_unasked {
             Some(Hindrance::NotAllowed)
+        } else if let Some(ino) = in_use.lost_locks().pop_first() {
+            Some(Hindrance::LostLock(ino))
+        } else if self.doubt.is_some() {
+            Some(Hindrance::Doubt)
         } else {
-            in_use
-                .lost_locks()
-                .pop_first()
-                .map(Hindrance::LostLock)
-                .or(self.doubt.map(|_| Hindrance::Doubt))
+            (!self.lost_changes.is_empty() && in_use.has_runs()).then_some(Hindrance::FailedRun)
         }
     }
 
@@ -183,6 +222,7 @@ impl State {
                     "{reason}; changes that had returned may be lost, so it needs `tarn rejoin`"
                 )
             }
+            Hindrance::FailedRun => format!("{reason}; it rejoins once its runs have ended"),
             Hindrance::LostLock(ino) => {
                 format!(
                     "{reason}; it rejoins once the lock that it lost on inode {ino} is given up"

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::bursts::Subject;
+use super::doubt::is_told;
 use super::flights::Flight;
 use super::holdings::Tenure;
 use super::polling;
@@ -409,6 +410,7 @@ impl Shared {
         let reversal = (effects.is_reversible && !is_lone)
             .then(|| Reversal::of(&record, new_inode, &state.view))
             .flatten();
+        let is_told = is_told(&record);
         state.changed_at = Some(state.now);
         record.changes.keys().for_each(|key| _ = state.watches.remove(key));
         state.view.write(batch, record.changes.clone().into_iter());
@@ -445,13 +447,13 @@ impl Shared {
             None
         } else {
             let flight = state.copy_change(batch, subject, effects.leases, reversal);
-            flight.map(|flight| Flight { is_awaited: effects.is_awaited, ..flight })
+            flight.map(|flight| Flight { is_awaited: effects.is_awaited, is_told, ..flight })
         };
-        let outbox = &mut state.writer.as_mut()?.outbox;
+        let writer = state.writer.as_mut()?;
         if flight.is_none() {
-            outbox.promised = batch.sequence;
+            writer.note_return(batch.sequence, is_told);
         }
-        if outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
+        if writer.outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
             self.dispatch(state);
         }
         if flight.is_none() {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::Key;
+use tarn_format::{Ino, Key};
 
 use super::call_context::{Learnt, Mark, Party, Spell};
+use super::in_use::LiveRun;
 use super::shared::{Mount, Shared};
 use super::state::State;
 use crate::Unavailable;
@@ -17,6 +18,11 @@ impl Mount {
             None => Ok(Spell(*state.spells.borrow())),
             Some(_) => Err(Unavailable::Lapsed),
         })
+    }
+
+    /// See [`LiveRun`]. Call [`Self::try_revival`] after dropping it.
+    pub fn count_run(&self) -> LiveRun {
+        self.shared.in_use.count_run()
     }
 
     /// Waits until `spell` is over. It may be dropped.
@@ -32,6 +38,8 @@ impl Mount {
         let mut check = |state: &mut State| {
             if *state.spells.borrow() != spell.0 {
                 return Some(Err(Unavailable::Lapsed));
+            } else if state.doubt.is_some() {
+                return None;
             }
             let mark = *mark.get_or_insert_with(|| {
                 let writer = state.writer.as_mut().filter(|_| shared.setup.may_store)?;
@@ -61,6 +69,18 @@ impl Mount {
             self.shared.with_state(|it| it.writer.iter_mut().for_each(|it| it.outbox.defer()));
         }
         is_member
+    }
+
+    /// Notes that a program in no run has been spared its wait for the last change to `ino`, and may act as if that were saved.
+    pub fn vouch_for(&self, ino: Ino) {
+        self.shared.with_state(|state| {
+            let last = state.view.last_write(&Key::first_of(ino));
+            if let Some((writer, last)) = state.writer.as_mut().zip(last)
+                && last.writer == writer.id
+            {
+                writer.last_told = writer.last_told.max(last.sequence);
+            }
+        });
     }
 
     /// Starts to store a commit that stands in for a close. A member's gathers with its closes instead.

@@ -8,13 +8,14 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_estate::Estate;
-use tarn_format::{BatchId, Epoch, Head, Ino, Key, KeyRange, Term, WriterId};
+use tarn_format::{Epoch, Head, Ino, Key, KeyRange, Term, WriterId};
 use tarn_host::{Moment, Secret, Task};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::Budget;
 use super::bursts::Bursts;
 use super::deputy::Kept;
+use super::doubt::Doubt;
 use super::holdings::Holdings;
 use super::in_use::Stake;
 use super::listeners::{Alert, Batches, FeedPosition, Interest, Tap};
@@ -49,17 +50,6 @@ pub(super) enum Dormancy {
 pub(super) struct EarlierLoss {
     #[n(0)] pub(super) life: Life,
     #[n(1)] pub(super) is_reported: bool,
-}
-
-/// What would show that a lapse has lost no change that had returned, since the keeper has stored them all.
-#[derive(Clone, Copy)]
-pub(super) struct Doubt {
-    /// This batch is durable.
-    pub(super) last_returned: BatchId,
-    /// If the mount carried any batch, the steward that has it on offer is still in office.
-    pub(super) carried_in: Option<Epoch>,
-    /// Whether no later change was still waiting for its second copy.
-    pub(super) is_last: bool,
 }
 
 pub(super) struct State {
@@ -111,6 +101,8 @@ pub(super) struct State {
     pub(super) lost: BTreeMap<Ino, Loss>,
     /// See [`Mount::lost_changes`](super::Mount::lost_changes).
     pub(super) lost_changes: BTreeSet<Key>,
+    /// Whether a program in no run may have acted on any of them.
+    pub(super) is_loss_told: bool,
     /// The commits among them, until they are handed over. Their marks may have gone with them.
     pub(super) lost_commits: Vec<(Ino, u64)>,
     /// Set until a steward has had the chance to say that those changes have survived.
@@ -119,7 +111,7 @@ pub(super) struct State {
     /// Whether the present lapse may end, whatever it has lost.
     pub(super) is_revival_asked: bool,
     pub(super) life: Life,
-    /// How often this mount has lapsed, or given up changes that it carried.
+    /// The number of the present [spell](super::Spell).
     pub(super) spells: watch::Sender<u64>,
     /// The inodes whose changes were lost in earlier lives.
     pub(super) lost_earlier: BTreeMap<Ino, EarlierLoss>,
@@ -215,6 +207,7 @@ impl State {
             lapse: None,
             lost: BTreeMap::new(),
             lost_changes: BTreeSet::new(),
+            is_loss_told: false,
             lost_commits: Vec::new(),
             doubt: None,
             revives_unasked: false,

@@ -51,6 +51,7 @@ struct Standing {
     #[n(8)] dead: BTreeSet<WriterId>,
     #[n(9)] secret: Secret,
     #[n(11)] lost_changes: Option<Vec<ByteVec>>,
+    #[n(12)] is_loss_told: Option<bool>,
     #[n(30)] term: Option<Term>,
     #[n(55)] lost_commits: Option<Vec<(Ino, u64)>>,
 }
@@ -157,6 +158,9 @@ impl Mount {
             self.shared.in_use.tell_of_all().inspect(|open| state.send(open));
             (state.inherited_stake, state.inherited_feed) = (None, None);
             state.alert(None, Vec::new());
+            // Only now is it known whether a lapse has taken any lock.
+            state.end_spell_unless_spared(&self.shared.in_use);
+            state.record_standing();
             state.revive_if_served(&self.shared.in_use);
         });
     }
@@ -169,7 +173,7 @@ impl Shared {
         let Some(standing) = state.estate.take_one::<Standing>(Section::Standing)? else {
             return Ok(());
         };
-        let (spells, revivals, lost_changes, lost_commits);
+        let (spells, revivals, lost_changes, is_loss_told, lost_commits);
         Standing {
             generation: state.generation,
             lapse: state.lapse,
@@ -183,9 +187,11 @@ impl Shared {
             secret: state.secret,
             term: state.term,
             lost_changes,
+            is_loss_told,
             lost_commits,
         } = standing;
         state.lost_commits = lost_commits.unwrap_or_default();
+        state.is_loss_told = is_loss_told.unwrap_or(true);
         state.is_revival_asked = revivals == Revivals::Once;
         state.revives_unasked = revivals == Revivals::Always;
         state.lost_changes = match lost_changes {
@@ -232,6 +238,7 @@ impl Shared {
             ..Writer::new(record.open_id.writer, record.seat)
         };
         writer.inherited_through = record.open_id.sequence - 1;
+        writer.last_told = writer.inherited_through;
         writer.outbox.promised =
             record.promised_by_suspension.or(record.promised).unwrap_or(writer.inherited_through);
         for (id @ Id(ticket, _), loose) in batches {
@@ -279,12 +286,14 @@ impl State {
                 (false, false) => Revivals::Never,
             },
             life: self.life,
-            spells: *self.spells.borrow(),
+            // An heir does not inherit a doubt, so to it those changes are lost.
+            spells: *self.spells.borrow() + u64::from(self.doubt.is_some()),
             lost_earlier: self.lost_earlier.clone(),
             dropped: self.dropped.clone(),
             dead: self.dead.clone(),
             secret: self.secret,
             term: self.term,
+            is_loss_told: Some(self.is_loss_told),
             lost_commits: Some(self.lost_commits.clone()),
             lost_changes: Some(
                 self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),

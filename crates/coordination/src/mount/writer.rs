@@ -39,6 +39,8 @@ pub(super) struct Writer {
     pub(super) recorded_news: VecDeque<(u64, Entry)>,
     /// The last batch whose call had returned when it was last suspended. Every join must say the same of that.
     pub(super) promised_by_suspension: u64,
+    /// The last of its batches on which a program in no run may have acted.
+    pub(super) last_told: u64,
     /// A predecessor's last batch, until the heir's first welcome. A suspension can still void those whose calls had not returned.
     pub(super) inherited_through: u64,
     /// Whether the mount knows that its lane is sealed, and has yet to be welcomed back.
@@ -77,9 +79,18 @@ impl Writer {
             unannounced: VecDeque::new(),
             recorded_news: VecDeque::new(),
             promised_by_suspension: 0,
+            last_told: 0,
             inherited_through: 0,
             is_suspended: false,
             suspensions: 0,
+        }
+    }
+
+    /// Notes that the call which made the batch `sequence` may return, and whether that `is_told` to a program in no run.
+    pub(super) fn note_return(&mut self, sequence: u64, is_told: bool) {
+        self.outbox.promised = self.outbox.promised.max(sequence);
+        if is_told {
+            self.last_told = self.last_told.max(sequence);
         }
     }
 

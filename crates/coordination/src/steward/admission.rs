@@ -205,7 +205,8 @@ impl Steward {
         self.peers[writer].demands.remove(&Demand::SignOfLife);
         self.table.forget_recalls(self.peers[writer].record.seat);
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
-        if let Some(batch) = self.peers[writer].doubted.filter(|it| self.ledger.has_survived(*it)) {
+        if let Some(batch) = self.peers[writer].doubted.and_then(|it| self.ledger.last_survivor(it))
+        {
             self.peers[writer].send(&ToMount::Survived(batch));
         }
         if self.fitness.is_unfit() {

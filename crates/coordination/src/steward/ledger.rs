@@ -61,10 +61,11 @@ impl Ledger {
         }
     }
 
-    /// Whether `batch` is known to be durable, even if its writer has been dismissed.
-    pub(super) fn has_survived(&self, batch: BatchId) -> bool {
+    /// The last of its writer's batches up to `batch` that is known to be durable, even if that writer has been dismissed.
+    pub(super) fn last_survivor(&self, batch: BatchId) -> Option<BatchId> {
         let mut known = self.watermarks.values().chain(&self.dismissed);
-        known.any(|it| it.writer == batch.writer && batch.sequence <= it.sequence)
+        let last = known.find(|it| it.writer == batch.writer)?.sequence;
+        Some(BatchId { sequence: last.min(batch.sequence), ..batch })
     }
 
     pub(super) fn watermark(&self, writer: WriterId) -> Watermark {

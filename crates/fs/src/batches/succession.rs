@@ -93,6 +93,7 @@ impl Batches {
                     has_lost_writes,
                     has_untold_loss,
                     _slot,
+                    _live: spell.map(|_| self.context.mount.count_run()),
                     ..Batch::default()
                 },
             );

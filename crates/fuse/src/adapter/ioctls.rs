@@ -45,6 +45,9 @@ impl Ioctls {
     pub(crate) async fn ioctl(&self, caller: Caller, handle: Handle, number: u32) -> Result<Bytes> {
         match number {
             BEGIN_BATCH | BEGIN_RUN => {
+                if number == BEGIN_RUN {
+                    self.filesystem.batches.await_rejoin().await;
+                }
                 // If we cannot see the caller's limits, we could recognise none of the batch's members,
                 // and the batch would only mislead its user.
                 let maker = membership::maker(caller.thread, caller.user);

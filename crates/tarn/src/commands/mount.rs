@@ -105,10 +105,10 @@ pub(crate) struct Args {
     #[arg(long, value_name = "COUNT", default_value_t = runtime::FEW_THREADS)]
     #[arg(value_parser = clap::value_parser!(u8).range(2..=64))]
     threads: u8,
-    // Spares a lapsed mount's programs the remount; that gain was not measured. It is off because the
+    // Spares work in runs an operator after any one stall, and a paused sandbox its shells. It is off because the
     // fourth promise has every fsync fail after a lapse. Turn it on for unattended workers. See
-    // `journal/rejoining.md` and `journal/rejoining-only-without-loss.md`.
-    /// Write again after a lapse that has lost no close, name or attribute, once its lost locks are given up
+    // `journal/rejoining-only-without-loss.md` and `journal/runs-and-lapses.md`.
+    /// Write again after a lapse that has lost nothing or only the work of runs, once its lost locks are given up
     #[arg(long, conflicts_with = "read_only")]
     rejoin: bool,
     // Gains a mount that outlasts its daemon, in containers too. It is off because killing the daemon is how scripts end

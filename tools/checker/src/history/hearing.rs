@@ -128,3 +128,8 @@ pub(crate) struct Hearing {
     /// Whatever was said besides numbers.
     pub remarks: Vec<String>,
 }
+
+impl Hearing {
+    /// The status of a run that has been ended.
+    pub(crate) const FAILED: i32 = 125;
+}

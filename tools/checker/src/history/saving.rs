@@ -3,13 +3,13 @@
 //! A close or fsync answers for its own change, and for all that its mount did before. So does a
 //! clean unmount. With `--async-close`, in a batch or below a mark, a close answers for nothing. A batch
 //! answers for all that its members did. After `tarn rejoin` a mount answers only for what came
-//! afterwards. One that rejoins by itself has lost nothing.
+//! afterwards. One that rejoins by itself has lost nothing, but for the closes of runs that it has ended.
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use super::{
-    Action, Commit, EntryKind, Fault, FaultKind, History, Mode, Operation, SessionId, Time,
+    Action, Commit, EntryKind, Fault, FaultKind, Hearing, History, Mode, Operation, SessionId, Time,
 };
 
 impl History {
@@ -47,7 +47,7 @@ impl History {
             // In falling order of their start, each with the first end of any from then on.
             let answers = answers.entry(operation.id.session()).or_default();
             let later = answers[..answers.partition_point(|it| it.0 > operation.end)].last();
-            let covered = later.is_some_and(|(_, end)| !self.may_rejoin(operation, *end))
+            let covered = later.is_some_and(|(_, end)| !self.may_go_on_without(operation, *end))
                 || operation.id.batch().is_some_and(|batch| batches.contains(&batch));
             // Only the first fsync of a directory that lost a change fails, whoever makes it.
             let confirmed = self.waits_for_store(operation)
@@ -75,6 +75,14 @@ impl History {
             ) && fault.strikes(operation)
                 && fault.touches(operation.start, until)
         })
+    }
+
+    /// Whether the operation's mount may lose it, and yet write again by `until`.
+    fn may_go_on_without(&self, operation: &Operation, until: Time) -> bool {
+        let run = operation.id.batch().and_then(|run| self.hearings.get(&run));
+        let is_in_failed_run = run.is_some_and(|run| run.status == Some(Hearing::FAILED));
+        self.may_rejoin(operation, until)
+            || self.mode(operation).rejoin && is_in_failed_run && self.stalls(operation, until)
     }
 
     fn may_rejoin(&self, operation: &Operation, until: Time) -> bool {

@@ -7,7 +7,6 @@ use crate::history::{
     Time,
 };
 
-const RUN_FAILED: i32 = 125;
 /// How long a run may go on once its mount has died, or has woken to find itself lapsed.
 const ENDING: Time = 10 * SECOND;
 /// A daemon's threads stop a moment after the signal is sent.
@@ -56,12 +55,9 @@ impl Run<'_> {
         let Some(close) = self.closes.get(usize::from(number) - 1) else {
             return Some("which was never closed");
         };
-        let length = close.action.size().unwrap_or(0);
-        let whole = Outcome::Contents(vec![Stretch { origin: Origin::Write(close.id, 0), length }]);
-        let mut reads = self.case.by_path[close.path.as_str()].iter();
         let outage = self.case.timeline.outage_at_start(close);
         let held_until = outage.map_or(close.start, |outage| outage.ended);
-        if !reads.any(|read| read.node() == SURVEYOR && read.outcome == whole) {
+        if self.is_lost(close) {
             Some("and it was lost")
         } else if told < held_until {
             Some("when the store had been down since before it was written")
@@ -72,13 +68,27 @@ impl Run<'_> {
         }
     }
 
-    /// The first kill or lapse of its mount that came after its first close.
+    fn is_lost(&self, close: &Operation) -> bool {
+        let length = close.action.size().unwrap_or(0);
+        let whole = Outcome::Contents(vec![Stretch { origin: Origin::Write(close.id, 0), length }]);
+        let mut reads = self.case.by_path[close.path.as_str()].iter();
+        !reads.any(|read| read.node() == SURVEYOR && read.outcome == whole)
+    }
+
+    /// With `--rejoin`, a run may outlive a lapse that has lost none of its closes.
+    fn may_outlive(&self, pause: &Fault) -> bool {
+        let mut earlier = self.closes.iter().filter(|close| close.end < pause.ended);
+        self.case.history.mode(self.command).rejoin && !earlier.any(|close| self.is_lost(close))
+    }
+
+    /// The first kill or lapse of its mount that came after its first close, and that must end it.
     fn fatal_fault(&self) -> Option<&Fault> {
         let span = self.closes.first()?.end..self.command.end;
         let kills = self.case.history.faults.iter().filter(|it| it.kind == FaultKind::Kill);
         // SIGTERM commits, and takes its time.
         let kills = kills.filter(|kill| !kill.label.starts_with("Terminate"));
-        let faults = kills.chain(self.case.timeline.lapsing_pauses());
+        let faults =
+            kills.chain(self.case.timeline.lapsing_pauses().filter(|it| !self.may_outlive(it)));
         let own = faults.filter(|it| it.strikes(self.command) && span.contains(&it.began));
         own.min_by_key(|fault| fault.began)
     }
@@ -89,14 +99,14 @@ impl Run<'_> {
             verdict.check(&[promise], kept, || self.accuse(charge));
         };
         check(Promise::Undisturbed, status.is_some(), "a run hung or crashed");
-        if *status == Some(RUN_FAILED) {
+        if *status == Some(Hearing::FAILED) {
             check(Promise::RunsEnd, !outlived, "a program outlived its failed run");
         }
         let Some(fault) = self.fatal_fault() else { return };
         let last = self.closes.get(usize::from(errand.files) - 1);
         let may_have_finished = last.is_some_and(|last| last.end < fault.in_force + STOPPING);
         let is_right =
-            *status == Some(RUN_FAILED) || (may_have_finished && self.command.succeeded());
+            *status == Some(Hearing::FAILED) || (may_have_finished && self.command.succeeded());
         // A program that has met an error lingers, and then fails by itself.
         let had_failed =
             self.case.by_id.get(&OperationId(errand.run.0 + self.closes.len() as u64 + 1));

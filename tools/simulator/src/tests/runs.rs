@@ -1,6 +1,7 @@
 //! Runs and outsiders on the same mounts, under faults. No close may be lost once an outsider has read a sign of it,
 //! or a member that knew of it has passed a barrier.
 
+mod lapses;
 mod program;
 
 use std::cell::{Cell, RefCell};

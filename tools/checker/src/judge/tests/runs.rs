@@ -1,7 +1,8 @@
 //! `tarn run`.
 
+use super::flags::SYNCED;
 use super::*;
-use crate::history::{Channel, Errand, Hearing};
+use crate::history::{Channel, Errand, Hearing, Mode};
 
 /// A run on node 0 that is to close two files.
 struct Run(Hearing);
@@ -107,6 +108,23 @@ fn a_lapse_ends_a_run_soon_with_125_and_kills_its_program() {
             run.end(story, if wrong { status } else { 125 }, 0);
         });
     }
+}
+
+#[test]
+fn with_rejoin_a_run_outlives_a_lapse_only_if_its_closes_do() {
+    assert_breaks_in(
+        |_| Mode { rejoin: true, ..Mode::default() },
+        &[RunsEnd],
+        |story, wrong| {
+            let run = Run::begin(story);
+            run.close(story, 1);
+            story.fault(FaultKind::Pause, 0, 40);
+            story.seconds += 5;
+            story.done(0, "g", SYNCED);
+            story.seconds += 10;
+            run.end(story, 125, u8::from(!wrong));
+        },
+    );
 }
 
 #[test]

@@ -139,6 +139,21 @@ impl Program {
         found.await == Ok(Some(number))
     }
 
+    pub(super) async fn count_files(&self, places: Places) -> Result<usize> {
+        self.call(async move |it| Ok(it.names.list(places.files, None, usize::MAX).await?.len()))
+            .await
+    }
+
+    pub(super) async fn sync_directory(&self, places: Places) -> Result<()> {
+        self.call(async move |filesystem| {
+            let (handle, _) = filesystem.handles.open(places.files, OpenMode::default()).await?;
+            let synced = filesystem.handles.sync(handle).await;
+            filesystem.handles.release(handle).await;
+            synced
+        })
+        .await
+    }
+
     pub(super) async fn leave_sign(&self, places: Places, sign: Sign, number: u64) -> Result<()> {
         let (place, name) = (places.signs[sign as usize], number.to_string());
         let owner = u64::from(self.thread);
