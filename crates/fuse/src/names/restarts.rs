@@ -36,8 +36,7 @@ impl Names {
             return Ok(false);
         }
         let (mirror, has_restarted) = (&self.cache.mirror, self.restarts.0.lock().remove(&thread));
-        let is_lasting = |it: &&Dentry| mirror.lasting_name(it).iter().any(Option::is_some);
-        match sources.iter().any(is_lasting) {
+        match sources.iter().any(|source| mirror.has_lasting_name(source)) {
             true if has_restarted.is_none() => {
                 sources.iter().for_each(|source| mirror.bar_lasting_name(source));
                 Err(Errno(libc::ESTALE))

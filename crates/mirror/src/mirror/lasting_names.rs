@@ -164,6 +164,13 @@ impl<D: Driver> Mirror<D> {
         self.nodes.lives.as_ref().is_some_and(|lives| lives.has_doubts())
     }
 
+    /// Whether the kernel may have anything at `dentry` that it need not look up.
+    pub fn has_lasting_name(&self, dentry: &Dentry) -> bool {
+        let Some(lives) = &self.nodes.lives else { return false };
+        let directory = (self.nodes.ino(dentry.directory), dentry.directory);
+        lives.names(directory, |names| names.at(&dentry.name).iter().any(|it| it.node.is_some()))
+    }
+
     /// The doubtful names that lead to `ino` or are called `name`, each with the node that the kernel has there.
     pub fn doubtful_names(&self, ino: Ino, name: Option<&[u8]>) -> Vec<(Dentry, NodeId)> {
         let Some(lives) = &self.nodes.lives else { return Vec::new() };
