@@ -55,6 +55,7 @@ impl Ioctls {
                 let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
                 let outer = self.cache.membership.answerable_for(caller);
                 let BatchTag(tag) = batches.begin(handle, kind, maker, outer)?;
+                self.cache.membership.reconsider(caller);
                 if kind == BatchKind::Run {
                     self.replay.eavesdroppers.note_run().await;
                 }

@@ -60,6 +60,11 @@ impl<T: Copy> Memory<T> {
         self.facts.insert(thread, (life, fact));
     }
 
+    /// Drops what was noted of `thread`.
+    pub fn forget(&self, thread: Thread) {
+        self.facts.remove(&thread);
+    }
+
     /// Leaves room for as many again. Busy threads that lose their places soon have new ones.
     fn sweep(&self) {
         let mut left = 0;

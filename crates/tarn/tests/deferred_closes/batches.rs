@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
-use tarn_testbed::{Job, Mount, Signal, in_container, succeed, unprivileged, wait_until};
+use tarn_testbed::{Job, Mount, Signal, VOLUME, in_container, succeed, unprivileged, wait_until};
 
 use crate::{AS_NOBODY, Rig, assert_filled, open_to_all};
 
@@ -214,4 +214,17 @@ print(os.write(log, b"text"))' || echo $?"#,
         there.join("log").display()
     ));
     assert_eq!(said, "4\n125");
+}
+
+#[test]
+fn a_command_can_join_the_batch_that_it_has_begun() {
+    let rig @ Rig { fill, testbed, .. } = &Rig::new();
+    let mount = testbed.mount();
+    mount.run(&format!("{fill} tree"));
+    succeed(testbed.tarn().args(["snapshot", VOLUME, "full"]));
+    mount.run("rm -r tree");
+    let mut restore = testbed.tarn();
+    restore.args(["restore", "--from", "full"]).arg(mount.join("tree"));
+    assert!(!rig.waits(&mount, || drop(succeed(&mut restore))));
+    assert_filled(&mount, "tree");
 }
