@@ -19,6 +19,8 @@ pub enum Kind {
     Busy = 6,
     /// The store, the steward, the daemon or the agent did not answer. The request may have taken effect.
     Unreachable = 7,
+    /// A merge has met a path that both sides have changed.
+    Conflict = 8,
     /// Anything else, including a kind that only a later release knows.
     #[serde(other)]
     Other = 1,
@@ -27,7 +29,14 @@ pub enum Kind {
 impl Kind {
     /// The kind that a command's exit status stands for.
     pub fn of_status(status: Option<i32>) -> Self {
-        let kinds = [Self::Absent, Self::Exists, Self::Refused, Self::Busy, Self::Unreachable];
+        let kinds = [
+            Self::Absent,
+            Self::Exists,
+            Self::Refused,
+            Self::Busy,
+            Self::Unreachable,
+            Self::Conflict,
+        ];
         kinds.into_iter().find(|kind| Some(*kind as i32) == status).unwrap_or(Self::Other)
     }
 }

@@ -74,7 +74,7 @@ pub(crate) fn status(Error { kind, message, hints }: Error) -> Status {
         Kind::Absent => Code::NotFound,
         Kind::Exists => Code::AlreadyExists,
         Kind::Refused => Code::PermissionDenied,
-        Kind::Busy => Code::FailedPrecondition,
+        Kind::Busy | Kind::Conflict => Code::FailedPrecondition,
         Kind::Unreachable => Code::Unavailable,
         Kind::Other => Code::Internal,
     };

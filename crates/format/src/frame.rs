@@ -10,7 +10,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{ChunkId, ObjectId, Place, VolumeId};
+use crate::{ChunkId, ForkId, ObjectId, Place, VolumeId};
 
 /// No frame decodes to more than this, whatever it claims.
 pub const CONTENT_BYTES_MAX: usize = 64 << 20;
@@ -38,6 +38,8 @@ pub enum Identity {
     Block(VolumeId, ObjectId, u64),
     /// A pin, whose name holds a checksum of its own.
     Pin,
+    /// The frame with this number in the object under `merge/` whose name has these ids.
+    Merge(ForkId, Option<ForkId>, usize),
 }
 
 /// Stored bytes are not what was written.

@@ -93,6 +93,15 @@ impl MountEntry {
         Ok(Self::find(&fs::read("/proc/self/mountinfo")?, directory))
     }
 
+    /// The mounts of the volume at `url`.
+    pub fn all_of(url: &str) -> io::Result<Vec<Self>> {
+        let table = fs::read("/proc/self/mountinfo")?;
+        Ok(rows(&table)
+            .filter_map(|fields| Self::of(&fields))
+            .filter(|it| it.source == url)
+            .collect())
+    }
+
     /// Whether mounting `url` can have made it. A point's mount has that point's exact time, and not the one that was asked for.
     pub fn may_be_of(&self, url: &str) -> bool {
         match (self.source.rsplit_once('@'), url.rsplit_once('@')) {

@@ -16,6 +16,7 @@ mod gc;
 mod history;
 mod level;
 mod list;
+mod merge;
 mod mount;
 mod move_log;
 mod preload;
@@ -55,6 +56,8 @@ pub(crate) enum Command {
     History(history::Args),
     /// List the paths that differ between two points, snapshots or forks
     Diff(diff::Args),
+    /// Bring what a fork has changed into a mount of a relative
+    Merge(merge::Args),
     /// Bring a file or a directory back into a mount, as it was earlier
     Restore(restore::Args),
     /// Put a paused volume back as it was earlier
@@ -123,6 +126,7 @@ impl Command {
             Self::Snapshot(args) => snapshot::run(args),
             Self::History(args) => history::run(args),
             Self::Diff(args) => diff::run(args),
+            Self::Merge(args) => merge::run(args),
             Self::Restore(args) => restore::run(args),
             Self::Rollback(args) => rollback::run(args),
             Self::Quota(args) => quota::run(args),

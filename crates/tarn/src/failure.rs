@@ -199,9 +199,13 @@ impl From<VolumeError> for Failure {
             VolumeError::FutureTime => "Check its time zone: Z is UTC, and a time with no offset is this machine's.",
             VolumeError::NoPath(_) => "`tarn diff URL TIME` lists what has changed since that time.",
             VolumeError::Unrelated => "A copy and a detached fork stand alone. Mount both, and use `diff -r` or `rsync`.",
+            VolumeError::SameVolume => "Name the fork first, and then a mount of its relative. `tarn restore` brings back what a volume had.",
+            VolumeError::DamagedObject(..) => {
+                "If its name has two ids under merge/, remove it: the next merge then goes by the fork's start. Otherwise mount the fork, and copy its files."
+            }
             VolumeError::PathExists(_) => "Move it aside, or pass --replace.",
             VolumeError::CopyOfAnother(_) | VolumeError::CopyChanged => "Choose another name, or destroy the target first.",
-            VolumeError::Interrupted => "Run it again. A copy goes on from where it was, and a restore has changed nothing.",
+            VolumeError::Interrupted => "Run it again. A copy goes on from where it was, and a restore or a merge has changed nothing.",
             VolumeError::NotTheMounts => "Nothing has changed. Give this command the mount's AWS_ENDPOINT_URL and keys.",
             VolumeError::Unfaithful(_) => "The store, or the way to it, is damaging data. The volume is as it was.",
             VolumeError::HasDependants(_) => {

@@ -5,6 +5,7 @@ mod commands;
 mod consent;
 mod control;
 mod daemon;
+mod differences;
 mod earlier;
 mod failure;
 mod idle;

@@ -1,7 +1,7 @@
 //! The directory that a command names, and whatever is mounted there.
 
 use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use tarn_api::Kind;
+use tarn_format::Ino;
 use tarn_fuse::{MountEntry, MountLock, Unmount};
 
 use crate::control::Daemon;
@@ -54,6 +55,17 @@ pub(crate) fn find(directory: &Path) -> Result<MountEntry, Failure> {
 /// The mount that `directory` is in.
 pub(crate) fn find_around(directory: &Path) -> Result<MountEntry, Failure> {
     find_within(directory, usize::MAX)
+}
+
+/// The same, if the mount's own directory is its volume's root, so that paths in it are the volume's.
+pub(crate) fn find_whole_around(directory: &Path) -> Result<MountEntry, Failure> {
+    let mount = find_around(directory)?;
+    let root = mount.directory.metadata()?;
+    if (root.ino(), root.dev()) != (Ino::ROOT.0, directory.metadata()?.dev()) {
+        return Err(Failure::new("it is not in a mount of a whole volume")
+            .hint("Give its path under the directory that `tarn mount` was given."));
+    }
+    Ok(mount)
 }
 
 fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {

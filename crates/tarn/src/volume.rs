@@ -10,6 +10,7 @@ use minicbor::{Decode, Encode};
 use tarn_chunks::CacheConfig;
 use tarn_format::{Encryption, ForkId, Head, PinKey};
 use tarn_fs::{MountError, Setup};
+use tarn_fuse::MountEntry;
 use tarn_host::{HostRef, Network};
 use tarn_s3::{PrefixUrl, S3Backend, S3Config, VolumeUrl};
 use tarn_store::{Backend, Object, Store, StoreError};
@@ -154,6 +155,17 @@ impl Volume {
     /// A volume's own name may hold an `@` too. If there is such a volume, it is the one meant.
     pub(crate) async fn or_snapshot_at(url: &VolumeUrl) -> Result<Self, Failure> {
         Ok(Self::find(url, async |_| Ok(())).await?.0)
+    }
+
+    /// The one that `mount` shows, for a command that will change it through that mount.
+    pub(crate) async fn of_mount(mount: &MountEntry) -> Result<Self, Failure> {
+        let volume = Self::or_snapshot_at(&mount.source.parse().map_err(Failure::new)?).await?;
+        if volume.is_snapshot {
+            return Err(Failure::new(
+                "it is in a mount of a snapshot or a point, which is read-only",
+            ));
+        }
+        Ok(volume)
     }
 
     /// The one that an earlier daemon has mounted, and that had this [`Self::url`].

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tarn_format::{Attributes, Extent, Kind, RebuildableMark};
+use tarn_format::{Attributes, Digest, Extent, Kind, RebuildableMark};
 
 use crate::inode::Inode;
 use crate::lineage::Common;
@@ -15,7 +15,9 @@ use crate::{Problem, VolumeError, access_list};
 const BLOCK_BYTES: usize = 4096;
 const CHUNKS_AT_ONCE: usize = 8;
 
-pub(crate) type Digest = [u8; 32];
+pub(crate) fn digest_of(value: &impl Serialize) -> Digest {
+    blake3::hash(&postcard::to_stdvec(value).expect("it serialises")).into()
+}
 
 /// All that counts of an inode, apart from a file's bytes and a directory's names. Times do not count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -1,6 +1,6 @@
 //! Finding and deleting the objects of a volume that is being destroyed or has been retired.
 
-use tarn_format::{FastLog, Fence, Kinship, ObjectId, PinKey, TermBlock, WriterId};
+use tarn_format::{FastLog, Fence, Kinship, MergeKey, ObjectId, PinKey, TermBlock, WriterId};
 use tarn_store::{Listed, Store, StoreError};
 
 /// What was deleted.
@@ -34,6 +34,7 @@ pub(crate) async fn list_doomed(store: &Store) -> Result<Vec<Listed>, StoreError
         ObjectId::parse(&listed.key).is_some()
             || Kinship::parse_adopted(&listed.key).is_some()
             || TermBlock::parse(&listed.key).is_some()
+            || MergeKey::parse(&listed.key).is_some()
             || Fence::parse(&listed.key).is_some()
             || PinKey::parse(&listed.key).is_some_and(PinKey::stands_for_fence)
             || Store::is_probe(&listed.key)

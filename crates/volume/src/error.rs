@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tarn_chunks::ReadError;
 use tarn_coordination::MountError;
-use tarn_format::{HeadError, ObjectId};
+use tarn_format::{Damaged, HeadError, ObjectId};
 use tarn_store::{ProbeError, StoreError};
 use tarn_upkeep::{LostAncestor, Residue, UpkeepError};
 
@@ -59,6 +59,12 @@ pub enum VolumeError {
     /// Two volumes cannot be compared.
     #[error("they have no ancestor in common")]
     Unrelated,
+    /// A merge's source is its target, or a snapshot or a point of that.
+    #[error("they are the same volume")]
+    SameVolume,
+    /// The object at this URL, which is no part of the tree, cannot be read.
+    #[error("object {0} is damaged: {1}")]
+    DamagedObject(String, Damaged),
     /// A restore would replace this.
     #[error("{0} exists")]
     PathExists(PathBuf),

@@ -19,6 +19,7 @@ use tarn_index::Gaps;
 use tarn_store::Store;
 use tarn_upkeep::check_ancestors;
 
+pub(crate) use self::local::timespec;
 use self::staging::Staging;
 use self::tree::{Node, Survey, Tree};
 use crate::error::At;

@@ -13,7 +13,7 @@
 //!    fork's own first runs and packs.
 //! 5. Replace the claim with the fork's head.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{join, try_join};
@@ -21,7 +21,7 @@ use tarn_chunks::Reader;
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
     Ancestor, Base, Damaged, DurableBatch, Encryption, Epoch, ForkId, Head, History, Horizon,
-    Kinship, Level, Manifest, NoPolling, ObjectId, Phase, Pin, PinKey, WriterId,
+    Kinship, Level, Manifest, MergeKey, NoPolling, ObjectId, Phase, Pin, PinKey, WriterId,
 };
 use tarn_host::{HostRef, Network};
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
@@ -31,6 +31,7 @@ use crate::abandonment::check_gone;
 use crate::create::check_vacant;
 use crate::head::{check_same_volume, enter_findings, new_secret, read_head, swap_head};
 use crate::history::{reopen, volume_of};
+use crate::lineage::container_of;
 use crate::pins::lacks_pin;
 use crate::stored_view::reader_of;
 use crate::{Problem, VolumeError, retire};
@@ -380,6 +381,9 @@ impl Claim {
             pin: Some(pin.base.digest()),
             adopted: None,
         };
+        let (manifest, ()) =
+            try_join(self.checkpoint(&source.store, &moment, epoch), self.keep_start(&moment))
+                .await?;
         let next_writer = self.draft.next_writer.max(moment.head.next_writer);
         let horizon = Horizon::before(Epoch(epoch.0 + 1), next_writer);
         let history = History::new(History::DEFAULT_WINDOW, self.store.clock(), horizon);
@@ -389,7 +393,7 @@ impl Claim {
             epoch,
             next_writer,
             history: Some(Box::new(history)),
-            manifest: self.checkpoint(&source.store, &moment, epoch).await?,
+            manifest,
             kinship: Some(Box::new(kinship)),
             ..self.draft.clone()
         };
@@ -400,6 +404,22 @@ impl Claim {
             Some(Ok(found)) if found.fork_id() == id => Ok(head),
             _ => Err(VolumeError::Destroyed),
         }
+    }
+
+    /// A merge takes the fork's start from its pin, which lacks what was only in the parent's lanes. No snapshot is merged so.
+    async fn keep_start(&self, Moment { head, tails }: &Moment) -> Result<(), VolumeError> {
+        let changes =
+            BTreeMap::from_iter(uncheckpointed(head, tails).flat_map(DurableBatch::changes));
+        let id = self.draft.fork_id();
+        if !changes.is_empty() && container_of(self.store.url()?, id).is_none() {
+            let (key, changes) = (MergeKey::Start(id), Vec::from_iter(changes));
+            // Nobody else has this fork's id.
+            let _ = self
+                .store
+                .create(&key.to_string(), key.encode(&changes), Urgency::Foreground)
+                .await?;
+        }
+        Ok(())
     }
 
     async fn checkpoint(

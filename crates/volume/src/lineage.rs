@@ -48,14 +48,29 @@ impl Lineage {
         nearest.filter(|_| self.volume == other.volume).ok_or(VolumeError::Unrelated)
     }
 
+    /// The volume itself or, if it is a snapshot, the one that it was taken of.
+    pub(crate) fn volume(&self) -> &Ancestor {
+        self.members.iter().rfind(|it| !is_snapshot(it)).unwrap_or(&self.members[0])
+    }
+
+    /// If it is or descends from `ancestor`, the forks that lead from there to it.
+    pub(crate) fn descent_from(&self, ancestor: &Ancestor) -> Option<Vec<&Ancestor>> {
+        let later = &self.members[self.position_of(ancestor)? + 1..];
+        Some(later.iter().filter(|it| !is_snapshot(it)).collect())
+    }
+
     /// A copy of a prefix has its original's id, and has gone its own way since.
     fn position_of(&self, member: &Ancestor) -> Option<usize> {
         self.members.iter().position(|it| (it.id, &it.url) == (member.id, &member.url))
     }
 }
 
+fn is_snapshot(member: &Ancestor) -> bool {
+    container_of(&member.url, member.id).is_some()
+}
+
 /// The URL of the volume of which `url` is a snapshot, if it is one.
-fn container_of(url: &str, id: ForkId) -> Option<&str> {
+pub(crate) fn container_of(url: &str, id: ForkId) -> Option<&str> {
     url.strip_suffix(&format!("/snapshot/{:016x}", id.0))
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tarn_chunks::ReadError;
-use tarn_format::{Ino, Key, KeyRange, Part};
+use tarn_chunks::{ReadError, Reader};
+use tarn_format::{Ino, Key, KeyRange, Part, Run};
 use tarn_index::Index;
 
 use crate::inode::Inode;
@@ -36,10 +36,16 @@ pub(crate) struct Lookup {
 
 impl Lookup {
     pub(crate) fn of(view: &StoredView) -> Self {
-        Self {
-            index: Index::new(view.reader.clone(), &view.head.manifest.runs),
-            changes: view.changes(),
-        }
+        Self::new(view.reader.clone(), &view.head.manifest.runs, view.changes())
+    }
+
+    pub(crate) fn new(reader: Reader, runs: &[Run], changes: BTreeMap<Key, Option<Bytes>>) -> Self {
+        Self { index: Index::new(reader, runs), changes }
+    }
+
+    /// Another state of the same volume, which shares this one's cache.
+    pub(crate) fn with_runs(&self, runs: &[Run], changes: BTreeMap<Key, Option<Bytes>>) -> Self {
+        Self { index: self.index.with_runs(runs), changes }
     }
 
     /// The live keys of the first stretch of `range`, and where that stretch ends.

@@ -3,16 +3,15 @@
 //! It is exported into a private directory beside its place, and renamed once it is whole. So it goes through the
 //! mount like any program's work, under the caller's rights and the quota, and gets new inodes.
 
-mod placing;
-mod scratch;
-mod witness;
+pub(crate) mod placing;
+pub(crate) mod scratch;
+pub(crate) mod witness;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -20,7 +19,7 @@ use futures::future::{Either, select};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rustix::fs::{Mode, OFlags, fsync, openat};
 use rustix::process::{getegid, geteuid};
-use tarn_format::{Attributes, Ino, Key, Kind, Part};
+use tarn_format::{Attributes, Ino, Kind};
 use tarn_store::Store;
 
 use self::placing::{Destination, remove};
@@ -31,6 +30,8 @@ use crate::inode::Inode;
 use crate::lookup::{LOOKUPS_AT_ONCE, Lookup};
 use crate::stored_view::StoredView;
 use crate::{Exported, OnProgress, VolumeError, guarded_path};
+
+const SCRATCH_PREFIX: &str = ".tarn-restore-";
 
 /// What to do if the path exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,19 +91,18 @@ pub async fn restore(
 
     let mut stop = pin!(stop);
     unless_ended(stop.as_mut())?;
-    scratch::remove_abandoned(&parent);
-    let scratch = Scratch::named_at_random(source.host());
+    for kept in scratch::clear_abandoned(&parent, SCRATCH_PREFIX) {
+        // It may hold what that restore has replaced, and so stays.
+        _ = kept.scratch.remove_lock(&parent);
+    }
+    let scratch = Scratch::named_at_random(SCRATCH_PREFIX, source.host());
     let destination = Destination { directory: parent, path: parent_path };
     let Destination { directory: parent, path: parent_path } = &destination;
     let mut unwanted = Vec::from(scratch.names());
     let outcome = async {
         let (copies, _lock) = scratch.make(parent).at(parent_path)?;
-        let copying_name = scratch.name_while_copying();
         let copy = async {
-            fsync(parent).at(parent_path)?;
-            let directory = Ino(parent.metadata().at(parent_path)?.ino());
-            let entry = Key::new(directory, Part::Entry(copying_name.as_bytes()));
-            witness::check_has(volume, &entry).await?;
+            witness::check_is_mounted(volume, (parent, parent_path), &scratch).await?;
             let (inodes, target) = (inodes.into_values(), guarded_path::path_of(&copies));
             export_inodes(source.host(), &view, inodes, &target, parent_path, on_progress).await
         };
@@ -113,7 +113,7 @@ pub async fn restore(
         // The end of the copying does not yield.
         unless_ended(stop)?;
         if exported.problems.is_empty() && exported.refused.is_empty() {
-            scratch.keep(parent).at(&parent_path.join(copying_name))?;
+            scratch.keep(parent).at(&parent_path.join(scratch.name_while_copying()))?;
             unwanted.extend(destination.receive((&copies, &scratch.name), &names, existing)?);
         }
         Ok::<_, VolumeError>(exported)
@@ -125,7 +125,7 @@ pub async fn restore(
     fsync(parent).at(parent_path).map(|()| Restored { exported, leftovers })
 }
 
-fn unless_ended(stop: impl Future<Output = ()>) -> Result<(), VolumeError> {
+pub(crate) fn unless_ended(stop: impl Future<Output = ()>) -> Result<(), VolumeError> {
     stop.now_or_never().map_or(Ok(()), |()| Err(VolumeError::Interrupted))
 }
 
@@ -148,12 +148,9 @@ async fn chain_to(lookup: &Lookup, path: &Path) -> Result<Vec<Inode>, VolumeErro
     Ok(chain)
 }
 
-/// `chain` and all that is below it, as a tree whose root is private and has the entries of the first.
-async fn with_descendants(
-    lookup: &Lookup,
-    mut chain: Vec<Inode>,
-) -> Result<BTreeMap<Ino, Inode>, VolumeError> {
-    let (top, uid, gid) = (&mut chain[0], geteuid().as_raw(), getegid().as_raw());
+/// Turns a directory into the root of a copy, which only the caller may enter.
+pub(crate) fn make_private_root(top: &mut Inode) {
+    let (uid, gid) = (geteuid().as_raw(), getegid().as_raw());
     top.ino = Ino::ROOT;
     top.xattrs.clear();
     top.attributes = top.attributes.take().map(|it| Attributes {
@@ -163,6 +160,14 @@ async fn with_descendants(
         gid,
         ..it
     });
+}
+
+/// `chain` and all that is below it, as a tree whose root is private and has the entries of the first.
+async fn with_descendants(
+    lookup: &Lookup,
+    mut chain: Vec<Inode>,
+) -> Result<BTreeMap<Ino, Inode>, VolumeError> {
+    make_private_root(&mut chain[0]);
     let (mut inodes, mut found) = (BTreeMap::new(), chain);
     while !found.is_empty() {
         let mut children: Vec<_> =

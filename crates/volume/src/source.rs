@@ -288,7 +288,7 @@ impl Node {
             size,
             allocated,
             accessed: time(metadata.atime(), metadata.atime_nsec()),
-            modified: time(metadata.mtime(), metadata.mtime_nsec()),
+            modified: modified(metadata),
             changed: changed(metadata),
             // Linux has 12 bits of major and 20 of minor, which FUSE packs as the C library does.
             device: metadata.rdev() as u32,
@@ -324,11 +324,15 @@ pub(crate) fn changed(metadata: &Metadata) -> Time {
     time(metadata.ctime(), metadata.ctime_nsec())
 }
 
+pub(crate) fn modified(metadata: &Metadata) -> Time {
+    time(metadata.mtime(), metadata.mtime_nsec())
+}
+
 fn time(seconds: i64, nanoseconds: i64) -> Time {
     Time::from(seconds) * 1_000_000_000 + Time::from(nanoseconds)
 }
 
-fn kind_of(metadata: &Metadata) -> io::Result<Kind> {
+pub(crate) fn kind_of(metadata: &Metadata) -> io::Result<Kind> {
     Ok(match FileType::from_raw_mode(metadata.mode()) {
         FileType::RegularFile => Kind::File,
         FileType::Directory => Kind::Directory,
@@ -341,7 +345,7 @@ fn kind_of(metadata: &Metadata) -> io::Result<Kind> {
     })
 }
 
-fn data_ranges(path: &Path, metadata: &Metadata) -> io::Result<Vec<Range<u64>>> {
+pub(crate) fn data_ranges(path: &Path, metadata: &Metadata) -> io::Result<Vec<Range<u64>>> {
     let (mut ranges, mut offset, size) = (Vec::new(), 0, metadata.len());
     if metadata.blocks() * 512 >= size {
         ranges.extend((size > 0).then_some(0..size));
@@ -360,7 +364,7 @@ fn data_ranges(path: &Path, metadata: &Metadata) -> io::Result<Vec<Range<u64>>> 
     }
 }
 
-fn read_xattrs(path: &Path) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+pub(crate) fn read_xattrs(path: &Path) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
     let names = match xattr::list_deref(path) {
         Err(error) if error.kind() == io::ErrorKind::Unsupported => return Ok(Vec::new()),
         names => names?,

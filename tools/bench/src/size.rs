@@ -1,5 +1,6 @@
 //! The life of one volume with very many small files, with the peak memory of each step.
 
+mod merging;
 mod searches;
 
 use std::fs;
@@ -39,6 +40,8 @@ enum Step {
     Grep,
     /// Have git track every file, and time `git status` in the same two ways.
     Status,
+    /// Change 100 files in a fork, compare it with a sibling, and merge it into a cold mount of that.
+    Merge,
     Export,
     Fsck,
     /// Kill a mount that has saved a few files, then mount and unmount.
@@ -60,6 +63,7 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
             Step::Walk => trial.on_a_mount("walk", |root| tree.check(root, SmallFile::verify_size)),
             Step::Grep => trial.grep_after_resumes(),
             Step::Status => trial.status_after_resumes(),
+            Step::Merge => trial.merge_forks(),
             Step::Export => trial.export(),
             Step::Fsck => trial.command("fsck", &[]),
             Step::Crash => trial.crash(),

@@ -260,3 +260,29 @@ fn the_marks_of_unsaved_writes() {
     let marks = Vec::from([New, Extended, Overwritten, Mapped].map(mark));
     assert_eq!(marks.encode()[..], [4, 172, 2, 0, 0, 172, 2, 1, 0, 172, 2, 2, 1, 172, 2, 3, 0]);
 }
+
+#[test]
+fn what_a_fork_keeps_for_merges() {
+    let (start, key) = (MergeKey::Start(ForkId(9)), MergeKey::Record(ForkId(9), ForkId(0)));
+    let names = ["merge/0000000000000009-start", "merge/0000000000000009-0000000000000000"];
+    assert_eq!(names.map(MergeKey::parse), [Some(start), Some(key)]);
+    let changes: Vec<Change> =
+        vec![(Key::first_of(Ino(2)), None), (Key::new(Ino(3), Part::Target), Some("a".into()))];
+    for stored in golden("start-of-a-fork", start.encode(&changes)) {
+        assert_eq!(start.decode(&stored), Ok(changes.clone()));
+    }
+    let file = InodeSummary {
+        ino: Ino(2),
+        kind: Kind::File,
+        shape: [1; 32],
+        shape_of_copy: None,
+        extents: [2; 32],
+        bytes: Some([3; 32]),
+    };
+    let path = MergedPath { merged: Some(None), offered: vec![Some(file)] };
+    let record = MergeRecord { rolled_back_in: Some(Epoch(4)), paths: vec![(b"a/b".into(), path)] };
+    for stored in golden("record-of-merges", key.encode(&record)) {
+        assert_eq!(key.decode(&stored), Ok(record.clone()));
+        assert!(MergeKey::Record(ForkId(9), ForkId(1)).decode::<MergeRecord>(&stored).is_err());
+    }
+}

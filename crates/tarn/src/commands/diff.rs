@@ -1,13 +1,10 @@
 //! `tarn diff`
 
-use std::os::unix::ffi::OsStrExt;
-
-use serde_json::json;
-use tarn_format::Kind;
 use tarn_s3::VolumeUrl;
 use tarn_store::Store;
-use tarn_volume::{Change, Difference, Measure};
+use tarn_volume::{Difference, Measure};
 
+use crate::differences::{to_json, to_line};
 use crate::earlier::Earlier;
 use crate::failure::Failure;
 use crate::output::Format;
@@ -44,7 +41,8 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
     let differences = runtime::on_few_cores(compare(&args))
         .map_err(|failure| failure.during(format!("cannot compare {}", args.url)))?;
-    output::print(differences.iter().map(if args.format.json { json } else { line }))
+    let show = |it| if args.format.json { to_json(it).to_string() } else { to_line(it) };
+    output::print(differences.iter().map(show))
 }
 
 async fn compare(Args { url, from, to, .. }: &Args) -> Result<Vec<Difference>, Failure> {
@@ -74,24 +72,4 @@ async fn relative(url: &VolumeUrl) -> Result<Store, Failure> {
         volume.head().await.map(|_| volume.store)
     };
     open.await.map_err(|failure| failure.during(url))
-}
-
-fn json(Difference { path, change, kind }: &Difference) -> String {
-    let path = if path.as_os_str().is_empty() { ".".into() } else { path.to_string_lossy() };
-    let change = format!("{change:?}").to_lowercase();
-    json!({ "change": change, "path": path, "is_directory": *kind == Kind::Directory }).to_string()
-}
-
-fn line(Difference { path, change, kind }: &Difference) -> String {
-    let letter = match change {
-        Change::Added => 'A',
-        Change::Deleted => 'D',
-        Change::Modified => 'M',
-    };
-    let slash = if *kind == Kind::Directory { "/" } else { "" };
-    match path.to_str().filter(|it| !it.contains(char::is_control) && !it.starts_with('"')) {
-        Some("") => format!("{letter}\t./"),
-        Some(path) => format!("{letter}\t{path}{slash}"),
-        None => format!("{letter}\t\"{}{slash}\"", path.as_os_str().as_bytes().escape_ascii()),
-    }
 }

@@ -1,15 +1,12 @@
 //! `tarn restore`
 
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
 use std::path::{self, Component, Path, PathBuf};
 
 use indicatif::HumanBytes;
 use serde_json::json;
 use tarn_api::Kind;
-use tarn_format::Ino;
 use tarn_fuse::{Batch, mount_points};
-use tarn_s3::VolumeUrl;
 use tarn_volume::{Existing, Exported, Restored};
 
 use crate::earlier::{Earlier, holding};
@@ -47,12 +44,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 
 async fn restore(Args { path, from, replace, format }: &Args) -> Result<(), Failure> {
     let (directory, path) = resolve(path)?;
-    let mount = mount_point::find_around(&directory)?;
-    let root = mount.directory.metadata()?;
-    if (root.ino(), root.dev()) != (Ino::ROOT.0, directory.metadata()?.dev()) {
-        return Err(Failure::new("it is not in a mount of a whole volume")
-            .hint("Give its path under the directory that `tarn mount` was given."));
-    }
+    let mount = mount_point::find_whole_around(&directory)?;
     // Removing the old tree would empty that filesystem, of which no point has a copy.
     let is_below = |point: &PathBuf| *replace && *point != path && point.starts_with(&path);
     if let Some(point) = mount_points()?.into_iter().find(is_below) {
@@ -60,11 +52,7 @@ async fn restore(Args { path, from, replace, format }: &Args) -> Result<(), Fail
             .hint("Nothing has changed. Unmount it, or restore the paths beside it."));
     }
     let inner = path.strip_prefix(&mount.directory).map_err(Failure::new)?;
-    let url: VolumeUrl = mount.source.parse().map_err(Failure::new)?;
-    let volume = Volume::or_snapshot_at(&url).await?;
-    if volume.is_snapshot {
-        return Err(Failure::new("it is in a mount of a snapshot or a point, which is read-only"));
-    }
+    let volume = Volume::of_mount(&mount).await?;
     let Earlier { store, name, .. } = Earlier::open(&volume.store, from).await?;
     let existing = if *replace { Existing::Replace } else { Existing::Refuse };
     // No file need wait for the store, since the restore ends with an fsync. Without a batch it is only slower.

@@ -10,7 +10,6 @@ mod import;
 mod moving;
 mod orphans;
 mod quotas;
-mod relatives;
 mod undo;
 
 use tarn_testbed::Testbed;

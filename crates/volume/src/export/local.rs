@@ -146,7 +146,7 @@ fn refusal(outcome: Result<(), impl Into<io::Error>>) -> io::Result<Option<io::E
     }
 }
 
-fn timespec(time: Time) -> Timespec {
+pub(crate) fn timespec(time: Time) -> Timespec {
     const SECOND: Time = 1_000_000_000;
     Timespec { tv_sec: time.div_euclid(SECOND) as i64, tv_nsec: time.rem_euclid(SECOND) as _ }
 }

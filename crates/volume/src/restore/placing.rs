@@ -126,7 +126,7 @@ pub(super) fn remove(parent: &File, name: &OsStr) -> io::Result<()> {
 }
 
 /// Gives the owner of a directory every right to it, and returns whether one was missing.
-fn open_up(directory: &File) -> io::Result<bool> {
+pub(crate) fn open_up(directory: &File) -> io::Result<bool> {
     let mode = directory.metadata()?.mode();
     let is_closed = mode & 0o700 != 0o700;
     if is_closed {

@@ -21,6 +21,11 @@ pub(crate) struct Volume {
 }
 
 impl Volume {
+    /// For one of Tarn's.
+    pub(crate) fn url(&self) -> &str {
+        &self.location
+    }
+
     /// Frees the space of a volume on the local disk. Others go with the store.
     pub(crate) fn discard(self) -> Result<()> {
         if self.target == Target::Disk {

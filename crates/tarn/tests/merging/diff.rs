@@ -1,22 +1,8 @@
 //! Comparing volumes that have an ancestor in common.
 
-use tarn_testbed::{Placement, Testbed, VOLUME, succeed};
+use tarn_testbed::{Testbed, VOLUME};
 
-use crate::TARN;
-
-const FORK: &str = "s3://bucket/fork";
-const SIBLING: &str = "s3://bucket/sibling";
-
-fn session(testbed: &Testbed, url: &str, script: &str) {
-    let mount = testbed.mount_placed(Placement { url, ..Placement::default() });
-    mount.run(script);
-    mount.unmount();
-}
-
-#[track_caller]
-fn tarn(testbed: &Testbed, args: &[&str]) -> String {
-    succeed(testbed.tarn().args(args))
-}
+use crate::{FORK, SIBLING, TARN, session, tarn};
 
 /// The same steps in two siblings give the same inode numbers, chunk ids, versions and names of runs.
 #[test]

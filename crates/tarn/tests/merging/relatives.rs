@@ -1,0 +1,81 @@
+//! Which base a merge takes, whoever merges into whom.
+
+use serde_json::Value;
+use tarn_testbed::{Testbed, VOLUME};
+
+use crate::{
+    CONFLICT, FORK, SIBLING, TARN, ended_with, forked, merge, merge_command, mount, session, tarn,
+};
+
+#[test]
+fn what_a_fork_took_from_its_parents_lanes_is_not_its_own_work() {
+    let testbed = &Testbed::without_history(TARN);
+    let crashed = testbed.mount();
+    crashed.run("echo 0 | tee removed edited kept");
+    crashed.crash();
+    tarn(testbed, &["fork", VOLUME, FORK]);
+    session(testbed, FORK, "echo 1 >kept");
+    let ours = testbed.mount();
+    ours.run("rm removed; echo 2 >edited");
+    tarn(testbed, &["gc", FORK]);
+    testbed.collect_garbage();
+    assert_eq!(merge(testbed, &ours, &[], 0), "M kept");
+    ours.unmount();
+    for url in [FORK, VOLUME] {
+        tarn(testbed, &["destroy", url, "--yes"]);
+    }
+    assert_eq!(testbed.stored().objects, 2);
+}
+
+#[test]
+fn a_rollback_of_the_target_lets_the_fork_be_merged_again() {
+    let testbed = &Testbed::with_volume(TARN);
+    let [ours, theirs] = forked(testbed, "echo 0 | tee edited removed");
+    tarn(testbed, &["snapshot", VOLUME, "before"]);
+    theirs.run("echo 1 | tee edited added; rm removed");
+    assert_eq!(merge(testbed, &ours, &[], 0), "A added, M edited, D removed");
+    ours.unmount();
+    let undone: Value =
+        serde_json::from_str(&tarn(testbed, &["rollback", VOLUME, "--to", "before", "--json"]))
+            .unwrap();
+    let ours = testbed.mount();
+    assert_eq!(merge(testbed, &ours, &[], 0), "A added, M edited, D removed");
+    ours.unmount();
+    tarn(testbed, &["rollback", VOLUME, "--to", undone["undo"].as_str().unwrap()]);
+    theirs.run("echo 2 >edited");
+    assert_eq!(merge(testbed, &testbed.mount(), &[], 0), "M edited");
+}
+
+#[test]
+fn a_fork_of_a_fork_brings_its_own_work_and_takes_in_its_ancestors() {
+    let testbed = &Testbed::with_volume(TARN);
+    let [ours, middle] = forked(testbed, "echo 0 | tee one two");
+    middle.run("echo 1 | tee one middle");
+    let grandchild = "s3://bucket/grandchild";
+    tarn(testbed, &["fork", FORK, grandchild]);
+    let last = mount(testbed, grandchild);
+    last.run("echo 2 | tee one last");
+    ours.run("echo 3 >two");
+    let merge = |url, into: &std::path::Path, flags: &[&str], status| {
+        ended_with(status, merge_command(testbed, url, into).args(flags).output().unwrap())
+    };
+    assert_eq!(merge(VOLUME, last.path(), &[], 0), "M two");
+    assert_eq!(merge(grandchild, middle.path(), &["--dry-run"], 0), "A last, M one, M two");
+    middle.unmount();
+    tarn(testbed, &["destroy", FORK, "--yes"]);
+    assert_eq!(merge(grandchild, ours.path(), &[], CONFLICT), "C one");
+    assert_eq!(merge(grandchild, ours.path(), &["--ours"], 0), "A last");
+
+    tarn(testbed, &["create", SIBLING]);
+    for (url, directory, status, words) in [
+        (SIBLING, ours.path(), 1, "no ancestor in common"),
+        (VOLUME, ours.path(), 1, "the same volume"),
+        (FORK, ours.path(), 3, "has been destroyed"),
+        (grandchild, testbed.scratch(), 3, "no volume is mounted"),
+        (grandchild, &ours.join("one"), 1, "Not a directory"),
+    ] {
+        let output = merge_command(testbed, url, directory).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(words), "{output:?}");
+        ended_with(status, output);
+    }
+}

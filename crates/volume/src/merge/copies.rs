@@ -1,0 +1,199 @@
+//! Making what a merge will put in place, in its private directory. Each unit's copy is named by its number there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, linkat, utimensat};
+use tarn_chunks::ReadError;
+use tarn_format::{Entry, Ino, Kind, Time};
+
+use super::decision::Plan;
+use super::record::Versions;
+use super::rows::Stored;
+use super::source::Source;
+use super::steps::{Stamp, Step};
+use super::target::{Found, Tree};
+use crate::content::digest_of;
+use crate::export::{export_inodes, timespec};
+use crate::guarded_path::path_of;
+use crate::inode::Inode;
+use crate::lookup::each;
+use crate::restore::make_private_root;
+use crate::{Exported, OnProgress, Problem, VolumeError};
+
+/// Programs that keep times in microseconds, or as floats, can tell these apart.
+const TIME_STEP: Time = 1000;
+
+/// One of the fork's paths that is taken.
+struct Copy<'a> {
+    row: usize,
+    unit: usize,
+    /// From the unit's top.
+    below: &'a Path,
+    stored: &'a Stored,
+}
+
+impl Copy<'_> {
+    fn path(&self) -> PathBuf {
+        Path::new(&self.unit.to_string()).iter().chain(self.below).collect()
+    }
+
+    fn ino(&self) -> Ino {
+        self.stored.summary.ino
+    }
+}
+
+fn copies_of(plan: &Plan) -> impl Iterator<Item = Copy<'_>> {
+    plan.units.iter().enumerate().flat_map(move |(unit, rows)| {
+        let top = &plan.rows[rows.start].path;
+        rows.clone().filter(|row| plan.is_taken[*row]).filter_map(move |row| {
+            let below = plan.rows[row].path.strip_prefix(top).expect("it is in the unit");
+            Some(Copy { row, unit, below, stored: plan.rows[row].theirs.as_ref()? })
+        })
+    })
+}
+
+/// Copies all but the files that the target has already. The paths in the result are the target's.
+pub(super) async fn make(
+    source: &Source,
+    plan: &Plan,
+    tree: &Tree,
+    private: &File,
+    on_progress: OnProgress<'_>,
+) -> Result<Exported, VolumeError> {
+    let copies =
+        Vec::from_iter(copies_of(plan).filter(|it| !plan.originals.contains_key(&it.ino())));
+    if copies.is_empty() {
+        return Ok(Exported::default());
+    }
+    let inodes = BTreeSet::from_iter(copies.iter().map(Copy::ino).chain([Ino::ROOT]));
+    let inodes = each(inodes, |ino| source.theirs.lookup.bare(ino)).await?;
+    let mut inodes: BTreeMap<Ino, Inode> = inodes.into_iter().map(|it| (it.ino, it)).collect();
+    inodes.entry(Ino::ROOT).and_modify(make_private_root);
+    let mut directories = BTreeMap::from([(PathBuf::new(), Ino::ROOT)]);
+    for copy in &copies {
+        let (path, entry) =
+            (copy.path(), Entry { ino: copy.ino(), kind: copy.stored.summary.kind });
+        let (parent, name) = path.parent().zip(path.file_name()).expect("it begins with a number");
+        inodes
+            .entry(directories[parent])
+            .and_modify(|it| it.entries.push((name.as_bytes().into(), entry)));
+        if entry.kind == Kind::Directory {
+            // Links are yet to be made in it.
+            inodes
+                .entry(entry.ino)
+                .and_modify(|it| it.attributes.iter_mut().for_each(|it| it.mode |= 0o700));
+            directories.insert(path, entry.ino);
+        }
+    }
+    let (host, view) = (source.theirs.store.host(), &source.theirs.view);
+    let mut exported = export_inodes(
+        host,
+        view,
+        inodes.into_values(),
+        &path_of(private),
+        tree.path(),
+        on_progress,
+    )
+    .await?;
+    for (path, _) in exported.refused.iter_mut().chain(&mut exported.unfinished) {
+        let mut names = path.strip_prefix(tree.path()).unwrap_or(path).iter();
+        let unit = names.next().and_then(|it| plan.units.get(it.to_str()?.parse::<usize>().ok()?));
+        *path = unit.iter().flat_map(|unit| &plan.rows[unit.start].path).chain(names).collect();
+    }
+    match (exported.problems.pop(), exported.refused.pop()) {
+        (Some(Problem::Missing(object)), _) => Err(ReadError::Missing(object).into()),
+        (Some(problem), _) => Err(VolumeError::Damaged(problem)),
+        (None, Some((path, error))) => Err(VolumeError::Local(tree.path().join(path), error)),
+        (None, None) => Ok(exported),
+    }
+}
+
+/// Adds the links, dates the copies, and gives a step for each unit.
+///
+/// A copy must be newer than all that the target has built from the file that it replaces. So the copies get the present
+/// time, in the order of their times in the fork.
+pub(super) async fn finish(
+    source: &Source,
+    plan: &Plan,
+    tree: &Tree,
+    private: &File,
+    versions: &mut Versions,
+) -> Result<Vec<Step>, VolumeError> {
+    let (private, copies) = (tree.beside(private)?, Vec::from_iter(copies_of(plan)));
+    let times = BTreeSet::from_iter(copies.iter().map(|it| it.stored.attributes.modified));
+    let now = source.theirs.store.host().wall_clock_ns();
+    let times =
+        BTreeMap::from_iter(times.into_iter().rev().zip((0..).map(|rank| now - rank * TIME_STEP)));
+    let complete = async |copy: &Copy<'_>| {
+        let original = plan.originals.get(&copy.ino()).map(|row| &plan.rows[*row]);
+        let original = original.and_then(|row| Some((row.path.clone(), row.ours.clone()?)));
+        let (private, path, time) =
+            (private.clone(), copy.path(), times[&copy.stored.attributes.modified]);
+        let work = move |tree: &Tree, _: &Path| match original {
+            Some((original, found)) => link(tree, (&original, found), &private, &path),
+            None => date(&private.get(&path)?, time),
+        };
+        tree.run(&plan.rows[copy.row].path, work).await
+    };
+    let made = each(&copies, complete).await?;
+
+    let mut steps = Vec::new();
+    for unit in &plan.units {
+        let (top, rows) = (&plan.rows[unit.start], &plan.rows[unit.clone()]);
+        let mut old = top.ours.as_ref().map(Stamp::of_top);
+        for (row, found) in rows.iter().filter_map(|row| Some((row, row.ours.as_ref()?))) {
+            let below = row.path.strip_prefix(&top.path).expect("it is in the unit");
+            old.iter_mut().for_each(|stamp| stamp.add(below, found));
+        }
+        steps.push(Step { path: top.path.clone().into(), old, new: None });
+    }
+    let mut closed = Vec::new();
+    for (copy, mut found) in copies.iter().zip(made) {
+        let withheld = if found.is_directory() { !copy.stored.shape.mode & 0o700 } else { 0 };
+        found.shape.mode &= !withheld;
+        steps[copy.unit].new.get_or_insert_with(|| Stamp::of_top(&found)).add(copy.below, &found);
+        // A unit's top is closed once it has been moved.
+        if withheld != 0 && !copy.below.as_os_str().is_empty() {
+            closed.push((copy.path(), Permissions::from_mode(found.shape.mode.into())));
+        }
+        if let Some(Some(version)) = versions.get_mut(&copy.row) {
+            version.shape_of_copy = Some(digest_of(&found.shape)).filter(|it| *it != version.shape);
+        }
+    }
+    let close = |private: &Tree, _: &Path| {
+        closed
+            .into_iter()
+            .rev()
+            .try_for_each(|(path, mode)| fs::set_permissions(path_of(&private.get(&path)?), mode))
+    };
+    private.run(Path::new(""), close).await.map(|()| steps)
+}
+
+fn link(
+    tree: &Tree,
+    (original, found): (&Path, Found),
+    private: &Tree,
+    path: &Path,
+) -> io::Result<Found> {
+    let (file, (parent, name)) = (tree.get(original)?, private.parent_of(path)?);
+    linkat(CWD, path_of(&file), parent, name, AtFlags::SYMLINK_FOLLOW)?;
+    match Found::of(&file)?.stamp(path) == found.stamp(path) {
+        true => Ok(found),
+        false => {
+            let why = format!("{} has just been changed. Run this again", original.display());
+            Err(io::Error::new(io::ErrorKind::ResourceBusy, why))
+        }
+    }
+}
+
+fn date(copy: &File, time: Time) -> io::Result<Found> {
+    let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
+    let times = Timestamps { last_access, last_modification: timespec(time) };
+    utimensat(CWD, path_of(copy), &times, AtFlags::empty())?;
+    Found::of(copy)
+}

@@ -1,0 +1,83 @@
+//! The directories that stay in place through a merge.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ffi::OsStr;
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::path::Path;
+
+use rustix::fs::{Access, AtFlags, CWD, accessat};
+
+use super::decision::Plan;
+use super::target::{Found, Tree};
+use crate::VolumeError;
+use crate::content::Shape;
+use crate::guarded_path::path_of;
+use crate::lookup::each;
+
+/// When a directory gets its attributes. Names can be changed in it only while its owner may write it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum When {
+    First,
+    Last,
+}
+
+/// Fails if the caller may not change the names in some directory, so that a merge does not find that out half-way.
+pub(super) async fn check_writable(tree: &Tree, plan: &Plan) -> Result<(), VolumeError> {
+    let parents = plan.units.iter().filter_map(|unit| plan.rows[unit.start].path.parent());
+    let changed = BTreeSet::from_iter(plan.directories.iter().map(|row| &*plan.rows[*row].path));
+    let check = |tree: &Tree, path: &Path| match tree.find(path)? {
+        Some(it) => Ok(accessat(CWD, path_of(&it), Access::WRITE_OK, AtFlags::EACCESS)?),
+        None => Ok(()),
+    };
+    each(&BTreeSet::from_iter(parents) - &changed, |path| tree.run(path, check)).await.map(drop)
+}
+
+/// Gives directories the fork's attributes. Returns the rows that lack them, each with its error unless it has been changed meanwhile.
+pub(super) async fn change(
+    tree: &Tree,
+    plan: &Plan,
+    when: When,
+) -> Vec<(usize, Option<io::Error>)> {
+    let due = plan.directories.iter().filter_map(|number| {
+        let row = &plan.rows[*number];
+        let (old, new) = (row.ours.clone()?, row.theirs.as_ref()?.shape.clone());
+        ((new.mode & 0o300 == 0o300) == (when == When::First)).then_some((*number, old, new))
+    });
+    let change = async |(row, old, new): (usize, Found, Shape)| {
+        let outcome =
+            tree.try_on(&plan.rows[row].path, move |tree, path| set(tree, path, &old, &new));
+        Ok::<_, Infallible>(match outcome.await {
+            Ok(is_set) => (!is_set).then_some((row, None)),
+            Err(error) => Some((row, Some(error))),
+        })
+    };
+    let Ok(outcomes) = each(due, change).await;
+    outcomes.into_iter().flatten().collect()
+}
+
+/// Returns `false` if it is no longer as it was `found`. A mode is not set for an owner or a group that it was not meant for.
+fn set(tree: &Tree, path: &Path, found: &Found, new: &Shape) -> io::Result<bool> {
+    let Some(directory) = tree.find(path)? else { return Ok(false) };
+    if !Found::of(&directory)?.is_still(found) {
+        return Ok(false);
+    }
+    let (path, old) = (path_of(&directory), &found.shape);
+    if (old.uid, old.gid) != (new.uid, new.gid) {
+        chown(&path, Some(new.uid), Some(new.gid))?;
+    }
+    for (name, _) in old.xattrs.iter().filter(|(name, _)| new.xattrs.iter().all(|it| it.0 != *name))
+    {
+        xattr::remove_deref(&path, OsStr::from_bytes(name))?;
+    }
+    for (name, value) in new.xattrs.iter().filter(|it| !old.xattrs.contains(it)) {
+        xattr::set_deref(&path, OsStr::from_bytes(name), value)?;
+    }
+    if old.mode != new.mode {
+        fs::set_permissions(&path, Permissions::from_mode(new.mode.into()))?;
+    }
+    Ok(true)
+}

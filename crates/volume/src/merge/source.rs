@@ -1,0 +1,194 @@
+//! The stored side of a merge: the fork as it is, and as it began.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use futures::future::try_join;
+use tarn_format::{
+    Change, Digest, Entry, Head, InodeSummary, Key, Kind, Manifest, MergeKey, Part, Pin, PinKey,
+    Value,
+};
+use tarn_store::Store;
+use tarn_upkeep::Tails;
+
+use crate::content::{Shape, digest_of, read_digest};
+use crate::diff::names_to_compare;
+use crate::inode::Inode;
+use crate::lineage::{Common, Lineage};
+use crate::lookup::Lookup;
+use crate::state::State;
+use crate::stored_view::{StoredView, current_head, reader_of};
+use crate::{Measure, Problem, VolumeError};
+
+pub(super) struct Source {
+    pub(super) theirs: State,
+    /// Its chunks are readable for as long as the fork's pin stays, except those that were only in the parent's lanes.
+    pub(super) start: State,
+    /// What the start has in common with the target.
+    pub(super) common: Common,
+    /// The volume that keeps the record of these merges, and its name there.
+    pub(super) record: (Store, MergeKey),
+}
+
+impl Source {
+    pub(super) async fn open(
+        theirs: State,
+        (target_url, target_head): (&str, &Head),
+    ) -> Result<Self, VolumeError> {
+        let (store, target) = (&theirs.store, Lineage::of(target_url, target_head));
+        let (common, volume) = (theirs.lineage.common(&target)?, theirs.lineage.volume());
+        // A fork that takes in its ancestor's work has all that the ancestor did before they parted.
+        let (fork, keeper) = match target.descent_from(volume).as_deref() {
+            Some([]) => return Err(VolumeError::SameVolume),
+            Some([first, ..]) => (*first, target_url),
+            None => (volume, &*volume.url),
+        };
+        // Nothing is read or written through a store before its head, which says where its ancestors are and how to encrypt.
+        let open = async |url: &str| {
+            if url == store.url()? && !store.is_head_fixed() {
+                return Ok((store.clone(), theirs.view.head.clone()));
+            }
+            let relative = store.relative(url)?;
+            current_head(&relative).await.map(|head| (relative, head))
+        };
+        let (fork, (keeper, _)) = try_join(open(&fork.url), open(keeper)).await?;
+        let start = start_of(fork, &theirs).await?;
+        let key = MergeKey::Record(volume.id, target_head.fork_id());
+        Ok(Self { theirs, start, common, record: (keeper, key) })
+    }
+
+    /// Every path at which the fork may differ from its start.
+    pub(super) async fn changed(&self) -> Result<Vec<PathBuf>, VolumeError> {
+        let states = [&self.start, &self.theirs];
+        let names = names_to_compare(states, Common::EVERYTHING, Measure::Content).await?;
+        Ok(names.into_iter().map(|(path, _)| path).collect())
+    }
+
+    /// What `name` is in the start and in the fork, given what its directory is in each.
+    pub(super) async fn child(
+        &self,
+        [in_start, in_theirs]: [Option<Entry>; 2],
+        name: &OsStr,
+    ) -> Result<[Option<Entry>; 2], VolumeError> {
+        let read = async |state: &State, parent: Option<Entry>| {
+            let Some(Entry { ino, kind: Kind::Directory }) = parent else { return Ok(None) };
+            let key = Key::new(ino, Part::Entry(name.as_bytes()));
+            let value = state.lookup.page(&key.alone()).await?.0.remove(&key);
+            let entry = value.map(|value| Entry::decode(&value)).transpose();
+            entry.map_err(|_| VolumeError::Damaged(Problem::Undecodable(key)))
+        };
+        Ok(try_join(read(&self.start, in_start), read(&self.theirs, in_theirs)).await?.into())
+    }
+
+    /// Whether two versions of a path are known to hold the same.
+    pub(super) async fn are_alike(
+        &self,
+        one: Option<&InodeSummary>,
+        other: Option<&InodeSummary>,
+    ) -> Result<bool, VolumeError> {
+        let (Some(one), Some(other)) = (one, other) else { return Ok(one == other) };
+        if one.shape != other.shape || one.extents == other.extents {
+            return Ok(one.shape == other.shape);
+        }
+        let (one, other) = try_join(self.bytes_of(one), self.bytes_of(other)).await?;
+        Ok(one.is_some() && one == other)
+    }
+
+    /// The digest of a file's bytes, unless they are no longer to be had.
+    pub(super) async fn bytes_of(
+        &self,
+        file: &InodeSummary,
+    ) -> Result<Option<Digest>, VolumeError> {
+        if file.bytes.is_some() {
+            return Ok(file.bytes);
+        }
+        let inode = self.theirs.lookup.bare(file.ino).await?;
+        if has_extents_of(&inode, file) {
+            return read_digest(&self.theirs.view, &inode).await.map(Some);
+        }
+        match self.inherited(file).await? {
+            Some(inode) => read_digest(&self.start.view, &inode).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// The inode in the start, if that has the bytes of `file` and they are pinned.
+    pub(super) async fn inherited(
+        &self,
+        file: &InodeSummary,
+    ) -> Result<Option<Inode>, VolumeError> {
+        let inode = self.start.lookup.bare(file.ino).await?;
+        let is_pinned = inode.extents.iter().all(|(_, extent)| {
+            inode
+                .chunks
+                .get(&extent.chunk)
+                .is_some_and(|place| self.start.view.head.inherits(place.object))
+        });
+        Ok(Some(inode).filter(|inode| is_pinned && has_extents_of(inode, file)))
+    }
+}
+
+fn has_extents_of(inode: &Inode, file: &InodeSummary) -> bool {
+    inode.is_file() && digest_of(&inode.extents) == file.extents
+}
+
+pub(super) fn summary_of(inode: &Inode) -> Result<InodeSummary, VolumeError> {
+    let (shape, extents) = (Shape::of(inode)?, digest_of(&inode.extents));
+    let (ino, kind) = (inode.ino, shape.kind);
+    Ok(InodeSummary {
+        ino,
+        kind,
+        shape: digest_of(&shape),
+        shape_of_copy: None,
+        extents,
+        bytes: None,
+    })
+}
+
+/// The tree with which `fork` began: the runs that it has pinned, and what it took from its parent's lanes.
+async fn start_of((fork, head): (Store, Head), theirs: &State) -> Result<State, VolumeError> {
+    let attached = head.kinship.as_deref().filter(|kinship| kinship.adopted.is_none());
+    let (parent, digest) =
+        attached.and_then(|it| it.ancestors.last().zip(it.pin)).ok_or(VolumeError::Unrelated)?;
+    let (pin_key, key) = (PinKey { digest, fork: head.fork_id() }, MergeKey::Start(head.fork_id()));
+    let (pin, from_lanes) = try_join(
+        fork.relative(&parent.url)?.read_if_present(&pin_key.to_string()),
+        fork.read_if_present(&key.to_string()),
+    )
+    .await?;
+    let pin = pin.ok_or_else(|| VolumeError::Unpinned(parent.url.clone()))?;
+    let runs = Pin::decode(pin_key, &pin.bytes)
+        .map_err(|why| VolumeError::DamagedObject(format!("{}/{pin_key}", parent.url), why))?
+        .base
+        .runs;
+    let changes: Vec<Change> = match from_lanes {
+        Some(stored) => {
+            let url = format!("{}/{key}", fork.url()?);
+            key.decode(&stored.bytes).map_err(|why| VolumeError::DamagedObject(url, why))?
+        }
+        None => Vec::new(),
+    };
+    let lineage = Lineage::of(fork.url()?, &head);
+    let head = Head {
+        manifest: Manifest { runs, ..Manifest::default() },
+        history: None,
+        members: Vec::new(),
+        ..head
+    };
+    let (runs, changes) = (&head.manifest.runs, BTreeMap::from_iter(changes));
+    // A fork's own reader can reach all that it began with, and has the blocks that the two share.
+    let (reader, lookup) = if theirs.lineage.volume().id == head.fork_id() {
+        (theirs.view.reader.clone(), theirs.lookup.with_runs(runs, changes))
+    } else {
+        let reader = reader_of(&fork, head.volume);
+        (reader.clone(), Lookup::new(reader, runs, changes))
+    };
+    Ok(State {
+        store: fork,
+        view: StoredView { tails: Tails::of(&head), head, reader },
+        lookup,
+        lineage,
+    })
+}

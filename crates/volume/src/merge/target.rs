@@ -1,0 +1,187 @@
+//! Looking at a directory tree through its mount, many calls at a time.
+//!
+//! No symbolic link is followed, since whoever owns the tree could lead root out of it, and no other mount is entered.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2, readlinkat};
+use rustix::io::Errno;
+use tarn_format::{CHUNK_BYTES_MAX, Digest, Kind, Time};
+use tarn_host::blocking::Thread;
+
+use crate::VolumeError;
+use crate::content::{Digester, Shape, digest_of, is_copied};
+use crate::error::At;
+use crate::guarded_path::path_of;
+use crate::source::{changed, data_ranges, kind_of, modified, read_xattrs};
+
+/// So many of the longest names fit in one path.
+const NAMES_PER_CALL: usize = 15;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Tree(Arc<(File, PathBuf)>);
+
+/// What a path led to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Found {
+    pub(super) ino: u64,
+    pub(super) shape: Shape,
+    pub(super) modified: Time,
+    pub(super) changed: Time,
+}
+
+impl Tree {
+    pub(super) fn open(directory: &Path) -> Result<Self, VolumeError> {
+        Ok(Self(Arc::new((File::open(directory).at(directory)?, directory.to_owned()))))
+    }
+
+    /// The tree at `directory`, whose errors are told as if it were this one.
+    pub(super) fn beside(&self, directory: &File) -> Result<Self, VolumeError> {
+        Ok(Self(Arc::new((directory.try_clone().at(self.path())?, self.path().to_owned()))))
+    }
+
+    pub(super) fn root(&self) -> &File {
+        &self.0.0
+    }
+
+    pub(super) fn path(&self) -> &Path {
+        &self.0.1
+    }
+
+    /// Does `work` on a thread of its own, since any call may wait for the store.
+    pub(super) async fn try_on<T: Send + 'static>(
+        &self,
+        path: &Path,
+        work: impl FnOnce(&Self, &Path) -> T + Send + 'static,
+    ) -> T {
+        let (tree, path) = (self.clone(), path.to_owned());
+        Thread::wait_for_one().await.run(move || work(&tree, &path)).await
+    }
+
+    /// The same, with the path in any error.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        path: &Path,
+        work: impl FnOnce(&Self, &Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, VolumeError> {
+        self.try_on(path, work).await.at(&self.path().join(path))
+    }
+
+    /// Takes hold of whatever is at `path`, without opening its content.
+    pub(super) fn find(&self, path: &Path) -> io::Result<Option<File>> {
+        let (flags, mut reached) = (OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, None);
+        let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV | ResolveFlags::BENEATH;
+        for names in &path.iter().chunks(NAMES_PER_CALL) {
+            let from = reached.as_ref().unwrap_or(self.root());
+            reached = match openat2(from, PathBuf::from_iter(names), flags, Mode::empty(), rules) {
+                Ok(found) => Some(File::from(found)),
+                Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(None),
+                Err(Errno::XDEV) => {
+                    let why = "it is a mount point. Unmount it, or leave it out with --exclude";
+                    return Err(io::Error::new(io::ErrorKind::ResourceBusy, why));
+                }
+                Err(error) => return Err(error.into()),
+            };
+        }
+        reached.map_or_else(|| self.root().try_clone(), Ok).map(Some)
+    }
+
+    /// The same for what must be there.
+    pub(super) fn get(&self, path: &Path) -> io::Result<File> {
+        self.find(path)?.ok_or(Errno::NOENT.into())
+    }
+
+    /// The directory that holds `path`, and its name there.
+    pub(super) fn parent_of<'a>(&self, path: &'a Path) -> io::Result<(File, &'a OsStr)> {
+        let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
+        Ok((self.get(parent)?, name))
+    }
+
+    pub(super) fn look(&self, path: &Path) -> io::Result<Option<Found>> {
+        self.find(path)?.as_ref().map(Found::of).transpose()
+    }
+
+    /// The names in a directory, if it is still there.
+    pub(super) fn list(&self, path: &Path) -> io::Result<Vec<OsString>> {
+        let Some(directory) = self.find(path)? else { return Ok(Vec::new()) };
+        fs::read_dir(path_of(&directory))?.map(|entry| Ok(entry?.file_name())).collect()
+    }
+
+    /// The digest of a file's bytes, unless it has been replaced or cut since it was `found`.
+    pub(super) fn bytes_of(&self, path: &Path, found: &Found) -> io::Result<Option<Digest>> {
+        let Some(file) = self.find(path)? else { return Ok(None) };
+        let (path, metadata) = (path_of(&file), file.metadata()?);
+        if metadata.ino() != found.ino {
+            return Ok(None);
+        }
+        let (opened, mut digester) = (File::open(&path)?, Digester::default());
+        for range in data_ranges(&path, &metadata)? {
+            let mut buffer =
+                vec![0; (range.end - range.start).min(CHUNK_BYTES_MAX as u64) as usize];
+            for start in range.clone().step_by(CHUNK_BYTES_MAX) {
+                let bytes = &mut buffer[..(range.end - start).min(CHUNK_BYTES_MAX as u64) as usize];
+                match opened.read_exact_at(bytes, start) {
+                    Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+                    outcome => outcome.map(|()| digester.add(start, bytes))?,
+                }
+            }
+        }
+        Ok(Some(digester.finish()))
+    }
+}
+
+impl Found {
+    pub(super) fn of(inode: &File) -> io::Result<Self> {
+        let metadata = inode.metadata()?;
+        let kind = kind_of(&metadata)?;
+        let size = match kind {
+            Kind::File => metadata.len(),
+            Kind::CharacterDevice | Kind::BlockDevice => (metadata.rdev() as u32).into(),
+            _ => 0,
+        };
+        let target = match kind {
+            Kind::Symlink => readlinkat(inode, "", Vec::new())?.into_bytes().into(),
+            _ => Default::default(),
+        };
+        let xattrs = read_xattrs(&path_of(inode))?.into_iter().filter(|(name, _)| is_copied(name));
+        let xattrs = xattrs.map(|(name, value)| (name, value.into())).collect();
+        let (mode, uid, gid) = ((metadata.mode() & 0o7777) as u16, metadata.uid(), metadata.gid());
+        let shape = Shape { kind, mode, uid, gid, size, target, xattrs };
+        Ok(Self {
+            ino: metadata.ino(),
+            shape,
+            modified: modified(&metadata),
+            changed: changed(&metadata),
+        })
+    }
+
+    pub(super) fn is_directory(&self) -> bool {
+        self.shape.kind == Kind::Directory
+    }
+
+    /// Whether nothing but a directory's names has changed since it was `earlier`.
+    pub(super) fn is_still(&self, earlier: &Self) -> bool {
+        self == earlier
+            || self.is_directory() && (self.ino, &self.shape) == (earlier.ino, &earlier.shape)
+    }
+
+    /// What it adds to the stamp of a tree in which it is at `path`. A merge's own calls move change times, and give an
+    /// owner the rights to a directory, so those do not count.
+    pub(super) fn stamp(&self, path: &Path) -> u128 {
+        let (shape, modified) = match self.is_directory() {
+            true => (&Shape { mode: self.shape.mode | 0o700, ..self.shape.clone() }, 0),
+            false => (&self.shape, self.modified),
+        };
+        let digest =
+            digest_of(&(path.as_os_str().to_owned().into_vec(), self.ino, shape, modified));
+        u128::from_le_bytes(digest.as_chunks().0[0])
+    }
+}

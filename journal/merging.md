@@ -1,0 +1,43 @@
+# How is a fork's work brought back?
+
+**The problem.** Agents each get a fork, and nothing compared or merged two. Git could bring back what was committed, with both mounted. Untracked files, modes and build outputs had no way back.
+
+**The decision.** `tarn merge` is a three-way merge of paths. It reads the fork from the store, and changes the target through its mount, as `tarn restore` does (`volume/src/merge.rs`). No daemon and no protocol knows of it.
+
+## Comparing relatives
+
+A fork and its parent both number writers and epochs on from the same place. So two siblings that take the same steps have the same inode numbers, chunk ids and names of runs, with different contents.
+Only those from before they parted count as the same (`lineage.rs`), and files that both have written are compared by a digest of their bytes.
+
+The changed inodes are those of the runs that only one side has. A compaction replaces every run, so the comparison goes through the two points of the histories that share the most (`diff/suspects.rs`).
+
+## The base of the first merge
+
+It is the runs in the fork's pin. My first plan stopped there, and was wrong: a fork that cannot ask a steward for a checkpoint takes its parent's last batches from the lanes, and the pin lacks them. A merge would have taken those for the
+fork's work, and brought back a file that the parent had removed since. Such a fork now stores those changes in one more object, beside its first checkpoint.
+
+## The base of later merges
+
+These were weighed, and only the last was built.
+
+| Where | Why not |
+| --- | --- |
+| A hidden snapshot of the fork, named in its head | Only a steward may change a mounted fork's head. One base for all paths would count what was left out as merged. It keeps dead bytes, and adds a dozen requests. |
+| An attribute or a file in the target's tree | It alone would follow a rollback exactly. But it shows in `git status` or in every diff, needs the right to write the root, and outlives thousands of forks. |
+| **Digests by path, in an object under the fork** | It pins nothing, and goes with the fork. It cannot tell which merges a rollback has undone, so after one it counts only where the target has just that version. |
+
+That weaker kind of entry also serves a kill: each version is *offered* in the record before it is put in place.
+
+## Saves that are made meanwhile
+
+| Way | Why not |
+| --- | --- |
+| Look, and then rename over | A save between the two is lost, and `stat` does not show another mount's uncommitted writes at all. |
+| A conditional rename in the daemon | It would be exact for commits, but adds a request to the kernel's interface, and does no better for a descriptor that is open and idle. |
+| **Exchange, and then look at what came out** | A program can see the fork's file for about one PUT before the save is put back. If it saves to that too, both are kept. |
+
+What came out is first linked, since a link has every mount commit its writes to the file. An `fsync` would too, but waits for the store and uses up the report of a loss.
+
+## Times
+
+Keeping the fork's times, as a restore does, gives wrong builds: a source that the fork edited at noon is older than what the target built at one. The present time in any order could make a stale output look fresh. So copies get the present time, in the fork's order.
