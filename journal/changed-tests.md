@@ -719,3 +719,7 @@ Each was judged by somebody who had not written it.
 | The simulator's random plans | Those with no read-only mount now have it off, as a new volume does. Scripted plans keep it on. |
 | The checker's judges of runs and of saved changes | With `--rejoin`, a 40 s pause must end a run only if one of its closes is lost, and a later fsync does not answer for the closes of a run that a stall has ended with 125. [That is the new promise](runs-and-lapses.md). Without the flag they are as strict as before. |
 | The simulator's clients | Their calls are now those of a program in no run, as on a real mount, and no longer the mount's own. No judge has changed. |
+
+## For the shared census
+
+`the_first_sweep_of_a_crowded_machine_is_put_off` is **deleted** with that delay. It kept each new mount from reading every process, which [one census](one-census.md) now does for all. `every-daemon-reads-every-process` counts the reads.

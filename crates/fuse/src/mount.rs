@@ -115,7 +115,9 @@ impl Mount {
     }
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
-    pub async fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
+    ///
+    /// This user's daemons share `folder`, where nobody else may write.
+    pub async fn serve(self, filesystem: Arc<Filesystem>, folder: &Path) -> io::Result<Serving> {
         let Self { device, mut attachment, sentinel, shelf, scratch, options, inherited } = self;
         let estate = filesystem.succession.estate().clone();
         let twin_room = TwinRoom::new(scratch, estate.clone());
@@ -149,6 +151,7 @@ impl Mount {
             tokio::spawn(tarn_inotify::follow_changes(
                 dispatcher.adapter.replay.clone(),
                 &entry.device,
+                folder,
             ));
         }
         if let Some(arrivals) = arrivals {

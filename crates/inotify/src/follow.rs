@@ -10,6 +10,7 @@ mod inherited;
 mod new_watches;
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -79,12 +80,18 @@ struct Follower {
 }
 
 /// Replays other mounts' changes for as long as the daemon lives. `device` is the mount's `major:minor`.
-pub fn follow_changes(replay: Arc<Replay>, device: &str) -> impl Future<Output = ()> + use<> {
+///
+/// This user's daemons share what they have found out in `folder`, where nobody else may write.
+pub fn follow_changes(
+    replay: Arc<Replay>,
+    device: &str,
+    folder: &Path,
+) -> impl Future<Output = ()> + use<> {
     let (table, watches, overtaken, unlinked_elsewhere, unlinked_here_too) = Default::default();
     let (unlinked, orphans, lingering) = Default::default();
     let (mut batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
     let (feed, has_gap) = replay.filesystem.changes.resume_feed();
-    let mut lookout = Lookout::new(replay.callers.clone(), device);
+    let mut lookout = Lookout::new(replay.callers.clone(), device, folder);
     if replay.filesystem.succession.estate().is_inherited() {
         lookout.inherit();
     }

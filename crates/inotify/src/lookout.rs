@@ -2,18 +2,20 @@
 //!
 //! The kernel does not tell a filesystem about watches. But adding a watch checks a permission,
 //! which sends us a GETATTR, and `/proc` lists every watch of a process. So soon after a thread has
-//! sent a GETATTR, we look at its process's entry in `/proc`. We also look once at each process that
-//! has started since the last look, which may have inherited a watch. A descriptor can also be sent to any process
-//! at all, and only a *sweep*, which looks at every one, finds that (`sweeps`). A watcher that ends may have done
-//! so, and its watches count until the next sweep.
+//! sent a GETATTR, we look at its process's entry in `/proc`. A process that has made no request can have a
+//! watch too. A new one may have inherited it, and a descriptor can be sent to any at all. The machine's `census` names
+//! those: the new ones at once, and the others in a *sweep* (`sweeps`). A watcher that ends may have passed its watches
+//! on, so they count until the next sweep.
 //!
 //! A user can make their own entries cost any amount to read. So each user's are searched apart
 //! (`search`), and a look does not wait for a search that is slow.
 
+mod census;
 pub(crate) mod search;
 mod sweeps;
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +28,10 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
-use self::search::{Processes, Searching, Since, Toll, device_field, rest_after, timed};
+use self::census::{Census, Lead, Need, Report};
+use self::search::{
+    Processes, Searching, Since, THREADS_MAX, device_field, device_number, rest_after, timed,
+};
 use self::sweeps::Sweeps;
 
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
@@ -35,14 +40,14 @@ const UNWATCHED_LOOK_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const LOOK_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// How long a look waits for the searches that it has started.
 const SEARCH_PATIENCE: Duration = Duration::from_millis(50);
-/// How many threads may be reading `/proc`, for all users together.
-const THREADS_MAX: usize = 32;
 
 /// The threads that have asked for attributes since the last look.
 pub(crate) struct Callers {
     /// Each has the time at which it first did.
     threads: Sharded<Thread, (Option<Process>, Instant)>,
     has_some: Notify,
+    /// Until then, the kernel may let a watch be added with no request. It is cleared by a look that begins later.
+    unasked_until: Mutex<Option<Instant>>,
     /// The living processes that ever have, or that have been found with a watch.
     acquaintances: Arc<Mutex<HashSet<Thread>>>,
 }
@@ -54,12 +59,15 @@ pub(crate) struct Watches(HashMap<Ino, Vec<NodeId>>);
 pub(crate) struct Lookout {
     callers: Arc<Callers>,
     searching: Arc<Searching>,
-    /// The processes that there were at the last look (see [`Thread::births`]).
-    known: HashSet<(Thread, u64)>,
+    census: Consultation,
+    /// When the last census that this mount has heard of began.
+    listed_at: Option<Instant>,
+    /// Processes that had started by then may have inherited a watch, and no census has listed them yet.
+    unlisted_until: Option<Instant>,
     users: HashMap<u32, User>,
     watches: Arc<Watches>,
-    /// The watches whose holders have ended, each with the time of the sweep for it, once that has begun.
-    adrift: HashMap<(Ino, NodeId), Option<Instant>>,
+    /// The watches whose holders have ended, each with the time at which that was seen.
+    adrift: HashMap<(Ino, NodeId), Instant>,
     sweeps: Sweeps,
     /// When the last look began, or a later time before which nobody can have added a watch.
     looked_at: Instant,
@@ -69,14 +77,19 @@ pub(crate) struct Lookout {
 struct User {
     /// The threads that have come under suspicion since the last search began, each with its leader.
     suspects: HashMap<Thread, Thread>,
-    /// Processes that have started since then, and have made no request.
-    newcomers: HashSet<Thread>,
+    /// The processes that a census has named since then, each with [`Lead::is_watcher`].
+    newcomers: HashMap<Thread, bool>,
     /// Whether a sweep has begun since then.
     is_swept: bool,
     /// Every watch of theirs that was added before this moment is in `watches`.
     known_until: Instant,
     watches: Arc<search::Found>,
     state: State,
+}
+
+enum Consultation {
+    Idle(Box<Census>),
+    UnderWay(JoinHandle<(Box<Census>, Report)>),
 }
 
 enum State {
@@ -93,7 +106,21 @@ pub(crate) struct Discovery {
 
 impl Callers {
     pub(crate) fn new() -> Self {
-        Self { threads: sharded(), has_some: Notify::new(), acquaintances: Arc::default() }
+        let (has_some, unasked_until, acquaintances) = Default::default();
+        Self { threads: sharded(), has_some, unasked_until, acquaintances }
+    }
+
+    /// Notes that for this long, anybody can add a watch without a request.
+    pub(crate) fn allow_for_unasked(&self, life: Duration) {
+        let mut until = self.unasked_until.lock();
+        if until.is_none() {
+            self.has_some.notify_one();
+        }
+        *until = until.max(Some(Instant::now() + life));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.threads.is_empty() && self.unasked_until.lock().is_none()
     }
 
     /// The thread must still be waiting for its answer, since it may end as soon as it has that.
@@ -108,7 +135,7 @@ impl Callers {
 
     /// For an heir, which does not know who has used the mount.
     pub(crate) fn meet_everybody(&self) {
-        self.acquaintances.lock().extend(Thread::births().map(|(leader, _)| leader));
+        self.acquaintances.lock().extend(Thread::leaders());
     }
 
     pub(super) fn acquaintances(&self) -> Vec<Thread> {
@@ -148,16 +175,28 @@ impl Watches {
 }
 
 impl Lookout {
-    /// `device` is the mount's `major:minor`.
-    pub(crate) fn new(callers: Arc<Callers>, device: &str) -> Self {
+    /// `device` is the mount's `major:minor`, and `folder` is where this user's daemons share their census.
+    pub(crate) fn new(callers: Arc<Callers>, device: &str, folder: &Path) -> Self {
+        let census = Consultation::Idle(Box::new(Census::new(folder, device_number(device))));
         let (device, watchers) = (device_field(device), callers.acquaintances.clone());
         let searching =
             Arc::new(Searching { device, watchers, threads: Semaphore::new(THREADS_MAX) });
-        let (known, now) = (HashSet::from_iter(Thread::births()), Instant::now());
-        let sweeps = Sweeps::new(now, known.len());
-        let (users, watches, adrift) = Default::default();
-        let [looked_at, rests_until] = [now; 2];
-        Self { callers, searching, known, users, watches, adrift, sweeps, looked_at, rests_until }
+        let (users, watches, adrift, listed_at, unlisted_until) = Default::default();
+        let [looked_at, rests_until] = [Instant::now(); 2];
+        let sweeps = Sweeps::new(looked_at);
+        Self {
+            callers,
+            searching,
+            census,
+            listed_at,
+            unlisted_until,
+            users,
+            watches,
+            adrift,
+            sweeps,
+            looked_at,
+            rests_until,
+        }
     }
 
     /// Has the first look find the watches that were added under another daemon.
@@ -167,12 +206,15 @@ impl Lookout {
 
     /// Whether there could be a watch that the last look did not find.
     pub(crate) fn has_suspects(&self) -> bool {
-        self.sweeps.is_owed() || self.has_leads()
+        self.sweeps.is_owed()
+            || self.has_leads()
+            || self.unlisted_until.is_some()
+            || matches!(self.census, Consultation::UnderWay(_))
     }
 
-    /// The same, without the watches that only a sweep could find.
+    /// The same, without the watches that only a census could find.
     fn has_leads(&self) -> bool {
-        !self.callers.threads.is_empty()
+        !self.callers.is_empty()
             || !self.adrift.is_empty()
             || self.users.values().any(User::is_suspect)
     }
@@ -210,20 +252,13 @@ impl Lookout {
     /// Searches the processes of each user that is not resting, and brings the watches up to date.
     pub(crate) async fn look(&mut self) -> Discovery {
         let began = Instant::now();
-        if !self.callers.threads.is_empty() || self.users.values().any(User::has_callers) {
+        if !self.callers.is_empty() || self.users.values().any(User::has_callers) {
             self.sweeps.note_callers(began);
+            self.unlisted_until = Some(began);
         }
-        let is_sweep = self.sweeps.begin_if_due(began, self.adrift.values().any(Option::is_none));
-        if is_sweep {
-            self.known.clear();
-            self.adrift.values_mut().for_each(|swept_at| _ = swept_at.get_or_insert(began));
-        }
-        // Until a sweep is due, a mount that nobody uses or watches has no reason to list the processes.
-        let is_idle = !is_sweep && !self.has_leads() && self.users.is_empty();
-        let mut cost = if is_idle { Duration::ZERO } else { self.gather_suspects().await };
-        if is_sweep {
-            self.sweeps.add_to_toll(Toll { cost: std::mem::take(&mut cost), ..Toll::default() });
-        }
+        let cost = self.gather_suspects(began).await;
+        // This comes second, so that a caller's heir is listed if the caller is found to have ended.
+        let is_sweep = self.consult_census(began).await;
         for user in self.users.values_mut() {
             user.is_swept |= is_sweep;
             user.start_search(&self.searching, began, self.sweeps.owed_since());
@@ -234,14 +269,22 @@ impl Lookout {
             since = since.into_iter().chain(user.finish_search(deadline).await).min();
             let State::Resting(processes) = &mut user.state else { continue };
             self.sweeps.add_to_toll(std::mem::take(&mut processes.toll));
+            let mut lost = before.difference(&user.watches).peekable();
+            // A process that keeps other watches may have passed this one on.
+            if lost.peek().is_some() {
+                self.sweeps.note_callers(Instant::now());
+                self.unlisted_until = Some(Instant::now());
+            }
             if processes.has_lost_watcher {
-                self.adrift.extend(before.difference(&user.watches).map(|watch| (*watch, None)));
+                self.adrift.extend(lost.map(|watch| (*watch, Instant::now())));
             }
         }
         self.users.retain(|_, user| user.is_suspect() || !user.watches.is_empty());
 
-        let (known_until, adrift) = (self.known_until(), self.adrift.len());
-        self.adrift.retain(|_, swept_at| swept_at.is_none_or(|it| it > known_until));
+        self.looked_at = began;
+        let (swept_at, adrift) =
+            (self.sweeps.end_if_searched(self.known_until()), self.adrift.len());
+        self.adrift.retain(|_, lost_at| Some(*lost_at) >= swept_at);
 
         let mut added = Watches::default();
         if since.is_some() || self.adrift.len() < adrift {
@@ -258,13 +301,11 @@ impl Lookout {
         let is_unwatched = self.watches.is_empty() && !self.users.values().any(User::is_searching);
         let rest_min = if is_unwatched { UNWATCHED_LOOK_INTERVAL_MIN } else { LOOK_INTERVAL_MIN };
         self.rests_until = Instant::now() + rest_after(cost).clamp(rest_min, LOOK_INTERVAL_MAX);
-        self.looked_at = began;
-        self.sweeps.end_if_searched(self.known_until());
         Discovery { watches: added, since: since.unwrap_or(began) }
     }
 
-    /// Hands the callers and the new processes to their users. Returns the processor time that it took.
-    async fn gather_suspects(&mut self) -> Duration {
+    /// Hands the callers to their users, in the look that `began` then. Returns the processor time that it took.
+    async fn gather_suspects(&mut self, began: Instant) -> Duration {
         let (mut callers, mut quiet_until) = (Vec::new(), Instant::now());
         self.callers.threads.retain(|thread, (process, called_at)| {
             callers.extend(process.map(|process| (*thread, process)));
@@ -276,28 +317,52 @@ impl Lookout {
             let owed_since = self.sweeps.owed_since().unwrap_or(quiet_until);
             self.looked_at = self.looked_at.max(quiet_until.min(owed_since));
         }
-        // This comes second, so that a caller's heir is listed if the caller is found to have ended.
-        let known = std::mem::take(&mut self.known);
-        let acquaintances = self.callers.acquaintances();
-        let (newcomers, cost);
-        ((self.known, newcomers), cost) = timed(move || {
-            let present = HashSet::<_>::from_iter(Thread::births());
-            let new = present.difference(&known).filter_map(|(leader, _)| leader.process());
-            let new = Vec::from_iter(new);
-            (present, new)
+        let may_not_ask = {
+            let mut until = self.callers.unasked_until.lock();
+            until.take_if(|until| *until < began).or(*until).is_some()
+        };
+        if callers.is_empty() && !may_not_ask {
+            return Duration::ZERO;
+        }
+        let all = self.callers.clone();
+        let (unasked, cost) = timed(move || {
+            let mut living = all.acquaintances();
+            for ended in living.extract_if(.., |process| process.is_gone()) {
+                all.acquaintances.lock().remove(&ended);
+            }
+            living.retain(|_| may_not_ask);
+            Vec::from_iter(living.into_iter().filter_map(|it| Some((it, it.process()?))))
         })
         .await;
-        let living = HashSet::<_>::from_iter(self.known.iter().map(|(leader, _)| *leader));
-        for ended in acquaintances.iter().filter(|process| !living.contains(process)) {
-            self.callers.acquaintances.lock().remove(ended);
-        }
-        for (thread, Process { leader, user }) in callers {
+        for (thread, Process { leader, user }) in callers.into_iter().chain(unasked) {
             self.user(user).suspects.insert(thread, leader);
         }
-        for Process { leader, user } in newcomers {
-            self.user(user).newcomers.insert(leader);
-        }
         cost
+    }
+
+    /// Hands the processes that the census names to their users. Returns whether they are those of a sweep.
+    async fn consult_census(&mut self, began: Instant) -> bool {
+        let sweep_since = self.sweeps.needed_since(began, self.adrift.values().copied().min());
+        let listing_since = if self.users.is_empty() { self.unlisted_until } else { Some(began) };
+        let need = listing_since.or(sweep_since).map(|listing_since| Need {
+            listing_since,
+            sweep_since,
+            is_urgent: self.sweeps.is_urgent(),
+        });
+        let Some(report) = self.census.ask(need).await else { return false };
+        self.unlisted_until.take_if(|until| *until < report.listed_at);
+        let is_sweep = sweep_since.is_some_and(|since| since < report.swept_at);
+        if is_sweep {
+            self.sweeps.begin(began, report.swept_at, report.has_met_recipient);
+        }
+        // Those that a sweep has left unread cost this mount a search only if it needs that sweep.
+        let heard_until = self.listed_at.replace(report.listed_at);
+        for Lead { process, at, is_watcher } in report.processes {
+            if is_sweep || Some(at) > heard_until && (is_watcher || at > report.swept_at) {
+                self.user(process.user).newcomers.insert(process.leader, is_watcher);
+            }
+        }
+        is_sweep
     }
 
     fn user(&mut self, user: u32) -> &mut User {
@@ -313,6 +378,25 @@ impl Lookout {
                 state,
             }
         })
+    }
+}
+
+impl Consultation {
+    /// Asks about `need` unless an earlier question is still open, and waits briefly for the answer.
+    async fn ask(&mut self, need: Option<Need>) -> Option<Report> {
+        let mut patience = Duration::ZERO;
+        if let Self::Idle(idle) = self {
+            let (need, mut census) = (need?, std::mem::take(idle));
+            let consult = async move {
+                let report = census.consult(need).await;
+                (census, report)
+            };
+            (*self, patience) = (Self::UnderWay(tokio::spawn(consult)), SEARCH_PATIENCE);
+        }
+        let Self::UnderWay(task) = self else { return None };
+        let (census, report) = timeout_at(Instant::now() + patience, task).await.ok()?.ok()?;
+        *self = Self::Idle(census);
+        Some(report)
     }
 }
 
@@ -382,14 +466,15 @@ mod tests {
 
     #[test]
     fn changes_alone_do_not_keep_sweeps_going() {
-        let mut lookout = Lookout::new(Arc::new(Callers::new()), "0:1");
+        let mut lookout = Lookout::new(Arc::new(Callers::new()), "0:1", Path::new("/nowhere"));
         let later = || {
             std::thread::sleep(Duration::from_millis(1));
             Instant::now()
         };
-        lookout.sweeps = Sweeps::new(later(), 0);
+        lookout.sweeps = Sweeps::new(later());
         lookout.sweeps.note_change(true);
-        assert!(lookout.sweeps.begin_if_due(later(), false));
+        assert!(lookout.sweeps.needed_since(later(), None).is_some());
+        lookout.sweeps.begin(later(), later(), false);
         let during = later();
         lookout.note_change();
         lookout.sweeps.end_if_searched(during);
@@ -399,21 +484,39 @@ mod tests {
     #[tokio::test]
     async fn a_watch_is_no_older_than_the_first_call_since_a_quiet_time() {
         let callers = Arc::new(Callers::new());
-        let mut lookout = Lookout::new(callers.clone(), "0:1");
+        let mut lookout = Lookout::new(callers.clone(), "0:1", Path::new("/nowhere"));
         std::thread::sleep(Duration::from_millis(1));
         let woken_at = Instant::now();
         callers.note(Thread::current());
         let answered_at = Instant::now();
         lookout.note_change();
-        lookout.gather_suspects().await;
+        lookout.gather_suspects(Instant::now()).await;
         assert!((woken_at..=answered_at).contains(&lookout.told_until()));
     }
 
-    #[test]
-    fn the_first_sweep_of_a_crowded_machine_is_put_off() {
-        let now = Instant::now();
-        let mut sweeps = Sweeps::new(now, 5000);
-        assert!(!sweeps.begin_if_due(now + Duration::from_secs(60), true));
-        assert!(sweeps.begin_if_due(now + Duration::from_secs(120), true));
+    #[tokio::test]
+    async fn a_watch_that_was_added_without_a_request_is_found_before_any_sweep() {
+        use rustix::fs::{inotify, major, minor, stat};
+
+        let (folder, callers) = (tempfile::tempdir().unwrap(), Arc::new(Callers::new()));
+        let found = stat(folder.path()).unwrap();
+        let device = format!("{}:{}", major(found.st_dev), minor(found.st_dev));
+        let mut lookout = Lookout::new(callers.clone(), &device, folder.path());
+        callers.note(Thread::current());
+        callers.allow_for_unasked(Duration::from_secs(3600));
+        while lookout.listed_at.is_none() || !callers.threads.is_empty() {
+            lookout.look().await;
+        }
+        lookout.users.clear();
+        let instance = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
+        inotify::add_watch(&instance, folder.path(), inotify::WatchFlags::CREATE).unwrap();
+        for _ in 0..600 {
+            lookout.look().await;
+            if lookout.watches().has(Ino(found.st_ino)) {
+                return;
+            }
+            tokio::time::sleep_until(lookout.rests_until()).await;
+        }
+        panic!("the watch was never found");
     }
 }

@@ -145,6 +145,13 @@ impl Replay {
         self.vacating_in.load(SeqCst) == directory.0
     }
 
+    /// Records that `thread` is about to get a reply after which the kernel may keep attributes for `life`. In that time a
+    /// watch can be added with no request, so each look searches every process that has ever made one.
+    pub fn note_kept_attributes(&self, thread: Thread, life: Duration) {
+        self.callers.note(thread);
+        self.callers.allow_for_unasked(life);
+    }
+
     /// Waits until what has stepped aside from `directory` is back. A watcher that hears of it will look for it at once.
     pub async fn outlast_vacancy(&self, thread: Thread, directory: NodeId) {
         let is_vacated = || self.has_vacancy(directory);

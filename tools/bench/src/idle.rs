@@ -1,6 +1,9 @@
 //! A packed worker: many volumes, each with one mount that does a task and is then left alone.
 
-use std::thread::sleep;
+use std::collections::VecDeque;
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -26,6 +29,12 @@ pub(crate) struct Options {
     /// For how long they are left alone after the last task.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    /// Meanwhile, stat each one twice a second, as an editor might.
+    #[arg(long)]
+    in_use: bool,
+    /// Meanwhile, start so many unrelated processes a second, which live for 2 s.
+    #[arg(long, default_value_t = 0)]
+    births: u32,
 }
 
 struct Tenant {
@@ -44,13 +53,55 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
             Tenant::do_task(testbed, &template, &sources, number)
         })?;
         eprintln!("{}: the tasks are done", target.name());
-        sleep(Duration::from_secs(options.seconds));
-        tenants.iter().try_for_each(|tenant| tenant.weigh(&column))?;
-        count_costs(testbed, &tenants, &column)?;
+        beside_neighbours(&tenants, options, || {
+            sleep(Duration::from_secs(options.seconds));
+            tenants.iter().try_for_each(|tenant| tenant.weigh(&column))?;
+            count_costs(testbed, &tenants, &column)
+        })?;
         parallel::map(&tenants, options.at_once, |tenant| tenant.go_on(testbed, &column))?;
         Mount::unmount_all(tenants.into_iter().map(|tenant| tenant.mount).collect())?;
     }
     Ok(())
+}
+
+/// Calls `measure` while the `options`' editors and unrelated processes are at work.
+fn beside_neighbours(
+    tenants: &[Tenant],
+    options: &Options,
+    measure: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let is_over = AtomicBool::new(false);
+    let repeat = |per_second: u32, step: &mut dyn FnMut(u32) -> Result<()>| {
+        let began = Instant::now();
+        for count in (0..).take_while(|_| per_second > 0 && !is_over.load(Ordering::Relaxed)) {
+            sleep((Duration::from_secs(count.into()) / per_second).saturating_sub(began.elapsed()));
+            step(count)?;
+        }
+        anyhow::Ok(())
+    };
+    let edit = || {
+        let root = |count| &tenants[count as usize % tenants.len()].mount.root;
+        let per_second = if options.in_use { 2 * tenants.len() as u32 } else { 0 };
+        repeat(per_second, &mut |count| Ok(root(count).metadata().map(drop)?))
+    };
+    let give_birth = || {
+        let mut living = VecDeque::<Child>::new();
+        repeat(options.births, &mut |_| {
+            living.push_back(Command::new("sleep").arg("2").spawn()?);
+            while living.pop_front_if(|it| !matches!(it.try_wait(), Ok(None))).is_some() {}
+            Ok(())
+        })?;
+        living.into_iter().try_for_each(|mut it| Ok(it.wait().map(drop)?))
+    };
+    thread::scope(|scope| {
+        let neighbours = [scope.spawn(edit), scope.spawn(give_birth)];
+        let measured = measure();
+        is_over.store(true, Ordering::Relaxed);
+        neighbours
+            .into_iter()
+            .try_for_each(|it| it.join().expect("it does not panic"))
+            .and(measured)
+    })
 }
 
 impl Tenant {

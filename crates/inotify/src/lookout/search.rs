@@ -24,9 +24,11 @@ const SEARCHES_MIN: u32 = 2;
 const SEARCHES_MAX: u32 = 50;
 /// How long a process may hold up its user's others. Reading its entry blocks while it is in `exec`,
 /// and that may be waiting for any filesystem.
-const PROCESS_PATIENCE: Duration = Duration::from_millis(500);
+pub(super) const PROCESS_PATIENCE: Duration = Duration::from_millis(500);
 /// How many such processes of one user are left to be read in the background.
-const STRAGGLERS_MAX: usize = 4;
+pub(super) const STRAGGLERS_MAX: usize = 4;
+/// How many threads may be reading `/proc`, for all users together.
+pub(super) const THREADS_MAX: usize = 32;
 
 pub(super) type Found = HashSet<(Ino, NodeId)>;
 
@@ -34,7 +36,7 @@ pub(super) type Found = HashSet<(Ino, NodeId)>;
 #[derive(Default)]
 pub(super) struct Toll {
     pub(super) cost: Duration,
-    /// Whether some process had descriptors on their way to it.
+    /// Whether a watch may have been on its way from one process to another.
     pub(super) has_met_recipient: bool,
 }
 
@@ -104,12 +106,13 @@ impl Processes {
         (self.watches.clone(), self.since)
     }
 
-    /// Reads the watches of the `suspects`' processes, the `newcomers` and the known watchers.
+    /// Reads the watches of the `suspects`' processes, the `newcomers` and the known watchers. Each newcomer comes with
+    /// whether a census has seen it watch this mount.
     pub(super) async fn search(
         &mut self,
         searching: &Arc<Searching>,
         suspects: HashMap<Thread, Thread>,
-        newcomers: HashSet<Thread>,
+        newcomers: HashMap<Thread, bool>,
         since: Since,
         is_sweep: bool,
     ) {
@@ -122,7 +125,7 @@ impl Processes {
 
         let (mut watches, mut oldest) = (Found::new(), since.added);
         self.has_lost_watcher = false;
-        for process in &regulars | &newcomers {
+        for process in &regulars | &HashSet::from_iter(newcomers.keys().copied()) {
             let earlier = self.stragglers.remove(&process);
             let patience = if earlier.is_some() { Duration::ZERO } else { PROCESS_PATIENCE };
             let is_regular = regulars.contains(&process);
@@ -141,7 +144,8 @@ impl Processes {
                 continue;
             };
             let (Reading { found, is_recipient }, took) = outcome.unwrap_or_default();
-            self.toll.has_met_recipient |= is_recipient;
+            self.toll.has_met_recipient |=
+                is_recipient || found.is_empty() && newcomers.get(&process) == Some(&true);
             self.toll.cost += if is_sweep && !is_regular { took } else { Duration::ZERO };
             // A newcomer is read only once, and most have nothing to do with this mount.
             cost += if is_regular { took } else { took / REST_FACTOR };
@@ -187,11 +191,15 @@ pub(crate) async fn timed<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (T, Duration) {
     let timed = move || {
-        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let before = used();
-        (work(), used().saturating_sub(before))
+        let before = processor_time();
+        (work(), processor_time().saturating_sub(before))
     };
     blocking::Thread::wait_for_one().await.run(timed).await
+}
+
+/// How much the calling thread has had.
+pub(super) fn processor_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 async fn read(
@@ -214,8 +222,18 @@ async fn read(
 
 /// How a line of `fdinfo` names the mount whose device is `major:minor`.
 pub(crate) fn device_field(device: &str) -> String {
+    format!(" sdev:{:x} ", device_number(device))
+}
+
+/// The kernel's own number for the device `major:minor`.
+pub(super) fn device_number(device: &str) -> u32 {
     let numbers = device.split(':').filter_map(|number| number.parse::<u32>().ok());
-    format!(" sdev:{:x} ", numbers.fold(0, |major, minor| major << 20 | minor))
+    numbers.fold(0, |major, minor| major << 20 | minor)
+}
+
+/// The [`device_number`] in a line of `fdinfo`.
+pub(super) fn device_of(line: &str) -> Option<u32> {
+    u32::from_str_radix(line.split(' ').find_map(|field| field.strip_prefix("sdev:"))?, 16).ok()
 }
 
 /// The watches that `process` has on the mount with this [`device_field`], each with its mask. It may block.

@@ -1,4 +1,4 @@
-//! When to look at every process.
+//! When this mount needs a sweep of every process (`census`).
 //!
 //! Any caller may have added a watch and sent its descriptor away before we looked. So once there have been callers,
 //! other mounts' changes are *owed* to such a watch, and are kept until a sweep has shown where it is. Nothing shows what
@@ -10,10 +10,6 @@ use tokio::time::Instant;
 
 use super::search::{REST_FACTOR, Toll};
 
-/// A sweep adds to every user's search, and a busy mount always owes one.
-const INTERVAL_MIN: Duration = Duration::from_secs(2);
-/// About what a sweep costs for each process. The first is paid for in advance, or every new mount would read them all.
-const PROCESS_COST: Duration = Duration::from_micros(200);
 /// How long a change is kept for a descriptor in a socket. Some programs keep descriptors there for good.
 const SOCKET_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -22,22 +18,29 @@ pub(super) struct Sweeps {
     called_at: Option<Instant>,
     /// When the first and the last of the changes that are owed arrived.
     owed: Option<(Instant, Instant)>,
+    /// When the last sweep that this mount has heard of began.
+    swept_at: Instant,
+    /// When it heard, if the processes that the sweep has named are still being searched.
     under_way: Option<Instant>,
     toll: Toll,
     rests_until: Instant,
+    is_urgent: bool,
 }
 
 impl Sweeps {
-    pub(super) fn new(now: Instant, processes: usize) -> Self {
-        let (called_at, owed, under_way, toll) = Default::default();
-        let rests_until = now + PROCESS_COST * processes as u32 * REST_FACTOR;
-        Self { called_at, owed, under_way, toll, rests_until }
+    pub(super) fn new(now: Instant) -> Self {
+        let (called_at, owed, under_way, toll, is_urgent) = Default::default();
+        Self { called_at, owed, swept_at: now, under_way, toll, rests_until: now, is_urgent }
     }
 
     /// Has one begin at once, since a predecessor's callers may have watches.
     pub(super) fn inherit(&mut self, now: Instant) {
-        (self.owed, self.rests_until) = (Some((now, now)), now);
+        (self.owed, self.is_urgent) = (Some((now, now)), true);
         self.note_callers(now);
+    }
+
+    pub(super) fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     pub(super) fn is_owed(&self) -> bool {
@@ -60,14 +63,16 @@ impl Sweeps {
         }
     }
 
-    /// Returns whether one has begun. It does only if it is owed or `is_wanted`.
-    pub(super) fn begin_if_due(&mut self, now: Instant, is_wanted: bool) -> bool {
-        let is_due =
-            (is_wanted || self.is_owed()) && self.under_way.is_none() && now >= self.rests_until;
-        if is_due {
-            self.under_way = Some(now);
-        }
-        is_due
+    /// If it needs one now, the time after which that must begin. A watcher has been `lost_at` that time.
+    pub(super) fn needed_since(&self, now: Instant, lost_at: Option<Instant>) -> Option<Instant> {
+        let since = self.owed_since().into_iter().chain(lost_at).min()?.max(self.swept_at);
+        (self.under_way.is_none() && now >= self.rests_until).then_some(since)
+    }
+
+    /// Takes up a sweep that began at `swept_at`, whose processes are searched from `now` on.
+    pub(super) fn begin(&mut self, now: Instant, swept_at: Instant, has_met_recipient: bool) {
+        (self.swept_at, self.under_way, self.is_urgent) = (swept_at, Some(now), false);
+        self.toll.has_met_recipient |= has_met_recipient;
     }
 
     pub(super) fn add_to_toll(&mut self, Toll { cost, has_met_recipient }: Toll) {
@@ -75,11 +80,11 @@ impl Sweeps {
         self.toll.has_met_recipient |= has_met_recipient;
     }
 
-    /// Ends the sweep if every user has had a search that began no earlier, as `searched_at` shows.
-    pub(super) fn end_if_searched(&mut self, searched_at: Instant) {
-        let Some(began) = self.under_way.take_if(|began| *began <= searched_at) else { return };
+    /// Ends the sweep if every user has had a search since it was taken up, as `searched_at` shows. Returns when it began.
+    pub(super) fn end_if_searched(&mut self, searched_at: Instant) -> Option<Instant> {
+        let (heard_at, began) = (self.under_way.take_if(|it| *it <= searched_at)?, self.swept_at);
         let Toll { cost, has_met_recipient } = std::mem::take(&mut self.toll);
-        self.rests_until = began + (cost * REST_FACTOR).max(INTERVAL_MIN);
+        self.rests_until = heard_at + cost * REST_FACTOR;
         self.called_at.take_if(|at| *at < began && !has_met_recipient);
         let patience = if has_met_recipient { SOCKET_PATIENCE } else { Duration::ZERO };
         let settled = began.checked_sub(patience);
@@ -87,5 +92,6 @@ impl Sweeps {
         if let Some(((first, _), settled)) = self.owed.as_mut().zip(settled) {
             *first = settled.max(*first);
         }
+        Some(began)
     }
 }

@@ -33,7 +33,7 @@ use tarn_volume::{Hold, check_at_rest, first_contact, guarded_path};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::control::Control;
+use crate::control::{Control, socket_folder};
 use crate::daemon::{self, Parent};
 use crate::failure::Failure;
 use crate::mount_point::{self, outside};
@@ -253,7 +253,7 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
     let (entry, directory) = (mount.entry().clone(), mount.entry().directory.clone());
     // If the mount was cleared away after the kill, the file may be its replacement's by now.
     let pid_file = pid_file.filter(|_| !is_heir || mount.place().is_connected());
-    let serving = match mount.serve(filesystem.clone()).await {
+    let serving = match mount.serve(filesystem.clone(), &socket_folder(entry.owner)).await {
         // The writer and the mount are left to the next heir.
         Err(error) if is_heir => {
             filesystem.succession.estate().stop();
