@@ -4,10 +4,10 @@ import subprocess
 import time
 
 
-def start(rig, **options):
+def start(rig, *flags, **options):
     """Returns the log's endpoint."""
     log = rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log", "--latency-ms", "2-5", *options.get("store_flags", ()))
-    rig.start("--log", "s3://l/v", **options)
+    rig.start("--log", "s3://l/v", *flags, **options)
     return log
 
 

@@ -39,7 +39,7 @@ pub enum MountError {
     SilentWriter(String),
     /// These keys may not write, and the volume's writers do not wait for such a mount unless it has joined a steward.
     #[error(
-        "these keys may only read, the volume has no steward at work, and its setting `read-only-keys` is off"
+        "this mount cannot write to the store, the volume has no steward at work, and its setting `read-only-keys` is off"
     )]
     NoPolling,
     /// Every seat is taken by a mount that is at work.

@@ -161,7 +161,7 @@ impl From<MountError> for Failure {
                 "If it has gone, leave the volume alone for 30 s, and run `tarn gc` with keys that may write."
             }
             MountError::NoPolling => {
-                "Run `tarn read-only-keys URL on` with keys that may write, or mount a snapshot."
+                "Run `tarn read-only-keys URL on` with keys that may write. Or mount a snapshot, or URL@now."
             }
             MountError::MembersBehind(_) => "Upgrade them, or unmount them. `tarn level` lists them.",
             MountError::Estate(_) => "Upgrade by one release at a time.",

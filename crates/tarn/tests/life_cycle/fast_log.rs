@@ -64,6 +64,7 @@ fn commits_go_to_the_log_alone_and_outlive_every_mount() {
 #[test]
 fn a_paused_volume_is_read_without_its_log() {
     let testbed = Testbed::with_fast_log(TARN);
+    succeed(testbed.tarn().args(["read-only-keys", VOLUME, "on"]));
     let mount = testbed.mount();
     mount.run("echo saved > file");
     mount.unmount();

@@ -35,6 +35,8 @@ def run(rig):
 
     rig.tarn("fork", rig.url, "s3://b/fork", check=True)
     check_refusal("s3://b/fork")
+    point = rig.mount("point", "--read-only", url="s3://b/fork@now", env=READER)
+    rig.expect((point / "file").read_text() == "first", "the latest point is wrong")
     rig.tarn("copy", rig.url, "s3://b/copy", check=True)
     rig.expect(is_on("s3://b/copy"), "a copy has lost the setting")
     rig.expect(not is_on(rig.url, "off") and not is_on(rig.url), "it could not be turned off")

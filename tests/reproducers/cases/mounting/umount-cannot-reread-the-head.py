@@ -7,7 +7,7 @@ import threading
 
 def run(rig):
     log = rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log-store", "--latency-ms", "2")
-    rig.start("--log", "s3://fast/log", latency="5")
+    rig.start("--read-only-keys", "--log", "s3://fast/log", latency="5")
     is_leaving = threading.Event()
 
     def damage(method, path, headers, forward):

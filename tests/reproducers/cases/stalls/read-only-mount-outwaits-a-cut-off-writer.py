@@ -13,7 +13,7 @@ SCENE = runpy.run_path(Path(__file__).with_name("late-read-only-mount-misses-an-
 
 
 def run(rig):
-    rig.start(latency="5")
+    rig.start("--read-only-keys", latency="5")
     log = HeldLog(rig)
     writer = rig.mount("writer", env=log.env)
     (writer / "old").write_text("")

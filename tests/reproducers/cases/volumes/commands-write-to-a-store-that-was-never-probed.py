@@ -8,7 +8,7 @@ import fast_logs
 
 
 def run(rig):
-    log = fast_logs.start(rig, latency="2")
+    log = fast_logs.start(rig, "--read-only-keys", latency="2")
     (rig.mount("a") / "file").write_text("file")
     rig.umount("a").check_returncode()
     rig.tarn("snapshot", rig.url, "first", check=True)
