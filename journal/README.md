@@ -35,6 +35,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How can a mount pay for what it uses, and what limits a busy workspace?](fan-out.md) | By excerpts ahead of each grant. The limit is the kernel's one lock for renames, and the target is missed. |
 | [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
 | [Why did the close after an fsync wait for a second PUT?](close-after-fsync.md) | It took any `mkdir` for a change of its path. |
+| [Why did a backlog replace one steward after another?](backlogs.md) | Each sent every mount every batch, compared all requests with each other, and blamed others for its own queue. |
 | [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
 | [How do inode numbers fit in 32 bits?](inode-numbers.md) | In blocks that follow from the writer's id. |
 | [What may a caller do that the daemon cannot see?](unseen-callers.md) | Read, and nothing else. |

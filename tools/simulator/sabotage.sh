@@ -254,4 +254,10 @@ without "a commit ends a loss" until_a_commit_or_an_fsync \
     fs 's/=> mark.writer == own && is_still_lost()/=> true || mark.writer == own \&\& is_still_lost()/'
 without "fix for a rename that gains a target" saved_only_while_it_asks \
     fs 's/asked.contains(&(ino, purpose))/asked.iter().any(|it| it.0 == ino)/'
+without "a selective welcome brings what a mount holds" mounts_stay_selective \
+    coordination 's/readable(&self.table, recipient.seat, &leases)/readable(\&self.table, recipient.seat, \&leases[..0])/'
+without "a selective welcome brings a mount's own changes" mounts_stay_selective \
+    coordination 's/durable.batch.id.writer == writer);/durable.batch.id.writer == writer \&\& false);/'
+without "mounts leave a throttling store to their steward" leave_a_throttling_store \
+    coordination 's/store.health() == Health::Throttling/store.health() == Health::Throttling \&\& false/'
 exit $missed

@@ -45,8 +45,8 @@ pub(crate) enum Swap {
 pub(crate) enum Precedence {
     /// A lease depends on the request, so it is sent again at once.
     First,
-    /// The request is a newcomer's. It backs off, so that mounts that are already working can
-    /// finish.
+    /// The request is a newcomer's, or other mounts make the same. It backs off, so that those on which leases
+    /// depend get through.
     Last,
 }
 

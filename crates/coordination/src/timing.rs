@@ -142,6 +142,8 @@ pub(crate) const BURST_LEAD: Duration = scaled(TRIP, 2, 5);
 pub(crate) const UNSYNCED: Duration = scaled(EXCHANGE, 2, 1);
 /// How long a batch waits on one route to the store before it tries the other too.
 pub(crate) const FLUSH: Duration = RESPITE;
+/// The same for a batch that the steward has, while the store is throttling.
+pub(crate) const THROTTLED_FLUSH: Duration = scaled(LEASE, 1, 2);
 /// The longest that announcements are gathered for one round, which a close does not notice beside
 /// a usual PUT.
 pub(crate) const ROUND: Duration = scaled(TRIP, 1, 3);

@@ -76,7 +76,7 @@ pub(crate) struct Options {
     /// Let it happen to the steward instead of the last mount.
     #[arg(long, requires = "event")]
     steward: bool,
-    /// For how many seconds a mount is paused or cut off.
+    /// For how many seconds a mount is paused or cut off, or the store throttles.
     #[arg(long, default_value_t = 10.0)]
     pause: f64,
     /// The shell command that cuts a mount off. It runs on that mount's host.
@@ -112,6 +112,8 @@ enum Event {
     Leave,
     /// It mounts only then.
     Join,
+    /// The store allows all the mounts together only 10 writes and 20 reads a second.
+    Throttle,
 }
 
 impl Options {

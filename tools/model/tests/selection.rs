@@ -16,6 +16,9 @@ enum Rule {
     KeepTheLastCheckpointsBatches,
     SwitchIndexAtTheNextCheckpoint,
     SwitchIndexBeforeCatchingUp,
+    WelcomeWithWhatItHolds,
+    WelcomeWithWhatItCarries,
+    ForgetWhatItWasToldAtAWelcome,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -44,6 +47,8 @@ enum Step {
     CatchUp,
     Deliver,
     Switch,
+    /// The link is lost, and a steward welcomes the mount as a selective one.
+    Rejoin,
 }
 
 /// Changes are numbered from 1, and most fields give the last of some kind.
@@ -131,6 +136,7 @@ impl Model for Selection {
             (has_room && it.is_selective, Step::CatchUp),
             (!it.link.is_empty(), Step::Deliver),
             (it.next_index.is_some(), Step::Switch),
+            (true, Step::Rejoin),
         ];
         actions.extend(steps.into_iter().filter_map(|(may, step)| may.then_some(step)));
     }
@@ -199,6 +205,25 @@ impl Model for Selection {
                 Message::SwitchIndex => {}
             },
             Step::Switch => it.switch(),
+            Step::Rejoin => {
+                (it.link, it.is_leased, it.is_selective) = (Vec::new(), it.has_lease, true);
+                (it.index, it.next_index, it.keys, it.attributes) =
+                    (it.checkpointed, None, 0, None);
+                if obeys(Rule::ForgetWhatItWasToldAtAWelcome) {
+                    it.told = it.checkpointed;
+                }
+                let undurable = it.published + 1..=it.applied;
+                if (it.has_lease && obeys(Rule::WelcomeWithWhatItHolds))
+                    || (!undurable.is_empty() && obeys(Rule::WelcomeWithWhatItCarries))
+                {
+                    (it.told.max(it.checkpointed) + 1..=it.published)
+                        .for_each(|change| it.write(change));
+                    it.told = it.published;
+                }
+                it.applied = undurable.clone().next_back().unwrap_or(it.checkpointed);
+                it.sent = it.applied;
+                undurable.for_each(|change| it.write(change));
+            }
         }
         Some(it)
     }
@@ -228,6 +253,9 @@ fn a_selective_mount_shows_no_stale_or_mixed_file_unless_a_rule_is_taken_away() 
         KeepTheLastCheckpointsBatches,
         SwitchIndexAtTheNextCheckpoint,
         SwitchIndexBeforeCatchingUp,
+        WelcomeWithWhatItHolds,
+        WelcomeWithWhatItCarries,
+        ForgetWhatItWasToldAtAWelcome,
     ] {
         assert!(!holds(Some(rule)), "{rule:?}");
     }

@@ -94,6 +94,7 @@ pub(super) fn greetings() -> Vec<Greeting> {
         doubted,
         probed: Some(vec![7]),
         memoirs: None,
+        open: None,
     };
     let taken = Taken { keys: vec![Key::everything()], is_spared: true };
     let memoir = Memoir { has_recovered: true, taken: [(WRITER, taken)].into() };
@@ -104,6 +105,7 @@ pub(super) fn greetings() -> Vec<Greeting> {
             memoirs: Some([(Epoch(16), memoir)].into()),
             ..join(None)
         })),
+        Greeting::Join(Box::new(Join { open: Some(vec![Ino(5)]), ..join(None) })),
         Greeting::Summons { writer: WRITER, steward: whereabouts() },
         Greeting::Died(WRITER),
         Greeting::Status,
@@ -170,7 +172,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
 }
 
 pub(super) fn to_mount() -> Vec<ToMount> {
-    let welcome = Welcome {
+    let welcome = |selection| Welcome {
         epoch: Epoch(17),
         writer: WRITER,
         seat: Seat(13),
@@ -181,10 +183,13 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         roster: roster(),
         share_lane: false,
         read_lease_max: Duration::new(1, 2),
+        selection,
     };
+    let selection = Selection { published: vec![WATERMARK], excerpts: Vec::new() };
     let [sent, read_lease, lease] = [1, 2, 3].map(Duration::from_secs);
     vec![
-        ToMount::Welcome(Box::new(welcome)),
+        ToMount::Welcome(Box::new(welcome(None))),
+        ToMount::Welcome(Box::new(welcome(Some(selection)))),
         ToMount::Suspended,
         ToMount::Expired,
         ToMount::Refused(Refusal::Overtaken),

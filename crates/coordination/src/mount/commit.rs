@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use tarn_format::{Ino, Key, Part, WriterId};
 use tarn_host::Moment;
+use tarn_store::Health;
 
 use super::call_context::Party;
 use super::copies::Urge;
@@ -23,8 +24,7 @@ use super::writer::Writer;
 use crate::Unavailable;
 use crate::message::ToSteward;
 use crate::news::News;
-use crate::timing::FLUSH;
-use crate::timing::HICCUP;
+use crate::timing::{FLUSH, HICCUP, THROTTLED_FLUSH};
 
 const SLOW_OFFER_BYTES_MAX: usize = 4 << 20;
 const SEGMENT_BYTES_MAX: usize = 4 << 20;
@@ -331,6 +331,9 @@ impl Shared {
         let steward_stores_offers = state.is_in_touch()
             && state.session.as_ref().is_some_and(|session| !session.hosts_steward);
         let may_race = state.budget.as_ref().is_none_or(|it| it.debt.allows_races(state.now));
+        // A store that throttles would only be asked by every mount for what one can ask for all.
+        let is_throttled = self.setup.store.health() == Health::Throttling;
+        let patience = if is_throttled { THROTTLED_FLUSH } else { FLUSH };
         let (now, writer) = (state.now, state.writer.as_mut()?);
         let role = match state.session.is_some() && state.shares_lane {
             false => Role::Private,
@@ -340,7 +343,7 @@ impl Shared {
         let is_ours_to_store = |pending: &Pending| {
             !pending.in_lane
                 && pending.due_at <= now
-                && (!pending.offered || !steward_stores_offers || now - pending.since > FLUSH)
+                && (!pending.offered || !steward_stores_offers || now - pending.since > patience)
         };
         while writer.outbox.closed().any(is_ours_to_store) {
             let opens_at = writer.lane.opens_at(

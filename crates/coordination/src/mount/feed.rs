@@ -129,9 +129,13 @@ impl Mount {
 }
 
 impl State {
-    pub(super) fn say_if_all_is_wanted(&mut self) {
+    pub(super) fn wants_all(&self) -> bool {
         // An heir has yet to find its predecessor's watches.
-        let is_wanted = Arc::strong_count(&self.interest.0) > 1 || self.followed.is_some();
+        Arc::strong_count(&self.interest.0) > 1 || self.followed.is_some()
+    }
+
+    pub(super) fn say_if_all_is_wanted(&mut self) {
+        let is_wanted = self.wants_all();
         if let Some(session) = self.session.as_mut().filter(|it| it.wants_all != is_wanted) {
             session.wants_all = is_wanted;
             session.sender.send(&ToSteward::WantsAll(is_wanted));

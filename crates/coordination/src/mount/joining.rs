@@ -87,7 +87,12 @@ impl Shared {
         let brings_kept = self.setup.may_store && bytes <= UNDURABLE_BYTES_MAX;
         let kept = if brings_kept { state.kept.in_order() } else { Vec::new() };
         let heartbeat = self.liveness.lock().heartbeat(state.now);
+        let is_at_work = state.writer.as_ref().is_some_and(|writer| !writer.is_suspended)
+            && !state.is_mounting()
+            && state.doubt.is_none();
+        let may_be_selective = is_at_work && self.setup.may_store && !state.wants_all();
         let join = Join {
+            open: may_be_selective.then(|| self.in_use.open()),
             writer: state.writer_id().or(reserved),
             address: self.setup.network.address(),
             epoch: state.epoch,
@@ -117,7 +122,7 @@ impl Shared {
     pub(super) fn handle_welcome(
         self: &Arc<Self>,
         state: &mut State,
-        welcome: Welcome,
+        mut welcome: Welcome,
         sender: Sender,
         joining: &Joining,
     ) {
@@ -137,6 +142,14 @@ impl Shared {
         state.alert(None, Vec::new());
         if !welcome.keeps_view {
             state.view.reset(&welcome.manifest, &welcome.watermarks);
+        }
+        if let Some(selection) = &mut welcome.selection {
+            tracing::debug!(
+                excerpts = selection.excerpts.len(),
+                "this mount joins as a selective one"
+            );
+            state.view.is_partial = true;
+            selection.excerpts.drain(..).for_each(|excerpt| state.view.apply_excerpt(excerpt));
         }
         let writer = state.writer.get_or_insert_with(|| Writer::new(welcome.writer, welcome.seat));
         assert_eq!(
@@ -184,7 +197,7 @@ impl Shared {
             has_asked_to_leave: false,
             has_awaited_answers: None,
             awaits_checkpoint: false,
-            is_selective: false,
+            is_selective: welcome.selection.is_some(),
             wants_all: false,
             copies: Copies::default(),
             holdings: std::mem::take(&mut writer.retained).resumed(state.now),

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use tarn_format::Epoch;
 use tarn_host::{Channel, DialError, Link, Moment, Task};
-use tarn_store::Version;
+use tarn_store::{Health, Version};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -124,7 +124,7 @@ impl Supervisor {
             _ => {}
         });
         let usual = if matches!(answer, Answer::Nothing) { Duration::ZERO } else { EXCHANGE };
-        let pause = match self.precedence() {
+        let pause = match self.precedence_of_reads() {
             Precedence::First => self.shared.setup.jittered(usual),
             Precedence::Last => self.shared.setup.backed_off(usual),
         };
@@ -188,6 +188,7 @@ impl Supervisor {
                 if !facts.is_mounting {
                     self.log_probe.renew(&setup);
                 }
+                let precedence = self.precedence_of_reads();
                 let read = async move { found(head::read(&setup, precedence, patience).await) };
                 self.request = Some(read.boxed());
             }
@@ -336,6 +337,17 @@ impl Supervisor {
             shared.signal(Signal::Link(number, Event::LinkEnded { was_refused, has_died }));
         });
         self.link = Some((number, task));
+    }
+
+    /// While the store throttles and the steward answers, only a few mounts insist on watching the head. All together they
+    /// would use up the requests that its renewal needs.
+    fn precedence_of_reads(&self) -> Precedence {
+        let state = self.shared.state.read();
+        let is_spare = self.shared.setup.store.health() == Health::Throttling
+            && state.is_in_touch()
+            && !state.is_among_oldest();
+        drop(state);
+        if is_spare { Precedence::Last } else { self.precedence() }
     }
 
     /// A mount that has slept backs off only for a while, since its programs' calls have deadlines.

@@ -41,9 +41,14 @@ impl Mount {
 impl State {
     /// As in [`Facts::dead_steward`](crate::election::Facts::dead_steward).
     pub(super) fn dead_steward(&self) -> Option<WriterId> {
+        Some(self.roster.steward)
+            .filter(|steward| self.is_among_oldest() && self.dead.contains(steward))
+    }
+
+    /// Whether this mount is one of the few that should be the first to replace the steward.
+    pub(super) fn is_among_oldest(&self) -> bool {
         let living = self.roster.members.iter().filter(|(member, _)| !self.dead.contains(member));
-        let is_heir = living.take(HEIRS).any(|(member, _)| Some(*member) == self.writer_id());
-        Some(self.roster.steward).filter(|steward| is_heir && self.dead.contains(steward))
+        living.take(HEIRS).any(|(member, _)| Some(*member) == self.writer_id())
     }
 }
 

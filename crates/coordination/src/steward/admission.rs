@@ -5,6 +5,7 @@ use tarn_host::Link;
 
 use super::job::{Applicant, Job};
 use super::level::admits;
+use super::omissions::Needs;
 use super::outgoing::Outgoing;
 use super::peer::{Demand, Peer, PeerLink, Standing};
 use super::receipts::Receipts;
@@ -104,6 +105,7 @@ impl Steward {
         Applicant { join, sender, receiver, is_host }: Applicant,
     ) -> Result<(), End> {
         tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), offers = join.offers.len(), "a mount has joined");
+        let needs = Needs::of(&join);
         self.probed.extend(join.probed.into_iter().flatten());
         self.take_slots(writer, join.segments)?;
         self.offer_kept(writer);
@@ -130,6 +132,7 @@ impl Steward {
             accounted_for: true,
             last_join: join.number,
             progress: join.progress,
+            needs,
             link: Some(PeerLink {
                 number,
                 outgoing: Outgoing::new(sender),
@@ -161,7 +164,7 @@ impl Steward {
         Ok(())
     }
 
-    /// Returns how many batches it has sent.
+    /// Returns how many batches and excerpts it has sent.
     pub(super) fn welcome(&mut self, writer: WriterId) -> usize {
         // A mount keeps its view only if it has the present index. Batches that were checkpointed
         // after it last heard of the index can no longer be sent to it.
@@ -178,9 +181,15 @@ impl Steward {
             // Every writer is by now waiting for a checkpoint, so the tail will be short after that.
             return 0;
         }
-        let count = tail.len();
-        let (keeps_view, tail) = (progress.is_some(), tail.into_iter().cloned().collect());
-        self.peers[writer].progress = None;
+        let (keeps_view, lacked) =
+            (progress.is_some(), progress.map(|_| tail.into_iter().cloned().collect()));
+        let selection = if keeps_view { None } else { self.select_from_the_start(writer) };
+        let tail: Vec<_> = match &selection {
+            Some(_) => Vec::new(),
+            None => lacked.unwrap_or_else(|| self.ledger.tail().to_vec()),
+        };
+        let count = selection.as_ref().map_or(tail.len(), |it| it.excerpts.len());
+        (self.peers[writer].progress, self.peers[writer].needs) = (None, None);
         let head = self.renewal.head();
         let welcome = Welcome {
             epoch: head.epoch,
@@ -190,6 +199,7 @@ impl Steward {
             watermarks: head.members.iter().map(Watermark::checkpointed).collect(),
             keeps_view,
             tail,
+            selection,
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
             read_lease_max: match head.long_read_lease_ms {

@@ -157,6 +157,10 @@ impl Steward {
             // Until the steward's own mount has joined, no mount is served, so that wait counts
             // too.
             Standing::Absent => waited(host.heard_at) > timing::HOST_GRACE,
+            // It stores every mount's batches, so under load it is the first to fall behind, as its successor would be.
+            _ if self.is_busy() && waited(host.released_at) <= timing::GRACE => {
+                host.demands.values().any(|since| waited(*since) > timing::ALLOWANCE_MAX)
+            }
             _ => host.demands.values().any(|since| waited(*since) > timing::HOST_GRACE),
         };
         let has_read_only_mounts =

@@ -1,10 +1,11 @@
 //! The task that runs a [`Steward`]: it reads the clock, and carries out the steward's jobs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tarn_chunks::Reader;
 use tarn_format::{Epoch, WriterId};
-use tarn_host::{Channel, DialError, HostRef, Network, Task};
+use tarn_host::{Channel, DialError, HostRef, Moment, Network, Task};
 use tarn_upkeep::{Revision, Upkeep};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
@@ -37,11 +38,38 @@ struct Driver {
     events: Mailbox,
 }
 
-/// The steward's one queue of events.
+/// Where the steward's events are left.
 #[derive(Clone)]
 struct Mailbox {
-    queue: mpsc::UnboundedSender<Event>,
+    /// Each with when it came.
+    queue: mpsc::UnboundedSender<(Moment, Event)>,
+    /// The next swap of the head waits for the outcome of the last, so that passes any backlog.
+    swaps: mpsc::UnboundedSender<Event>,
     bell: Arc<Notify>,
+    host: HostRef,
+}
+
+/// Where they are taken.
+struct Inbox {
+    queue: mpsc::UnboundedReceiver<(Moment, Event)>,
+    swaps: mpsc::UnboundedReceiver<Event>,
+}
+
+impl Inbox {
+    fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.swaps.is_empty()
+    }
+
+    /// Adds some to `events`. If it leaves any, it returns when the last that it took had come.
+    async fn take(&mut self, events: &mut Vec<Event>) -> Option<Moment> {
+        let mut taken = Vec::new();
+        if !self.queue.is_empty() {
+            self.queue.recv_many(&mut taken, EVENTS_AT_ONCE).await;
+        }
+        let behind_since = taken.get(EVENTS_AT_ONCE - 1).map(|(came, _)| *came);
+        events.extend(taken.into_iter().map(|(_, event)| event).chain(self.swaps.try_recv().ok()));
+        behind_since
+    }
 }
 
 impl Mailbox {
@@ -52,7 +80,10 @@ impl Mailbox {
 
     /// Queues an event for whenever the steward next wakes. Returns false if it has ended.
     fn leave(&self, event: Event) -> bool {
-        self.queue.send(event).is_ok()
+        match event {
+            Event::Swapped(_) => self.swaps.send(event).is_ok(),
+            _ => self.queue.send((self.host.now(), event)).is_ok(),
+        }
     }
 }
 
@@ -86,8 +117,14 @@ impl StewardHandle {
     ) -> Self {
         let host = setup.network.stewards_host().unwrap_or_else(|| setup.host.clone());
         let epoch = term.current.head.epoch;
-        let (queue, inbox) = mpsc::unbounded_channel();
-        let events = Mailbox { queue, bell: Arc::default() };
+        let (queue, swaps) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let inbox = Inbox { queue: queue.1, swaps: swaps.1 };
+        let events = Mailbox {
+            queue: queue.0,
+            swaps: swaps.0,
+            bell: Arc::default(),
+            host: setup.host.clone(),
+        };
         let driver = Driver {
             host: host.clone(),
             upkeep: Upkeep::new(setup.host.clone(), setup.store.clone(), reader.clone(), epoch),
@@ -97,7 +134,7 @@ impl StewardHandle {
             reader,
             epoch,
         };
-        let steward = Steward::new(driver.facts(), term, host.random());
+        let steward = Steward::new(driver.facts(None), term, host.random());
         let task = Task::spawn(&host, async move {
             tracing::info!(%epoch, "this mount is now the steward");
             match driver.run(steward, inbox).await {
@@ -117,11 +154,12 @@ impl StewardHandle {
 }
 
 impl Driver {
-    async fn run(self, mut steward: Steward, mut inbox: mpsc::UnboundedReceiver<Event>) -> End {
+    async fn run(self, mut steward: Steward, mut inbox: Inbox) -> End {
         let (mut events, mut jobs) = (Vec::new(), Vec::<(Wanted, Task)>::new());
         let mut gauge = Gauge { network: self.setup.network.clone(), is_busy: false };
+        let mut behind_since = None;
         loop {
-            let facts = self.facts();
+            let facts = self.facts(behind_since);
             if let Err(end) = steward.handle(facts, events.drain(..)) {
                 return end;
             }
@@ -149,9 +187,7 @@ impl Driver {
             if inbox.is_empty() {
                 let _ = timeout(nap, rung).await;
             }
-            if !inbox.is_empty() {
-                inbox.recv_many(&mut events, EVENTS_AT_ONCE).await;
-            }
+            behind_since = inbox.take(&mut events).await;
         }
     }
 
@@ -162,10 +198,12 @@ impl Driver {
         }
     }
 
-    fn facts(&self) -> Facts {
+    fn facts(&self, behind_since: Option<Moment>) -> Facts {
         let Setup { host, store, .. } = &self.setup;
+        let now = host.now();
         Facts {
-            now: host.now(),
+            now,
+            lag: behind_since.map_or(Duration::ZERO, |since| now - since),
             is_cut_off_from_log: store.is_cut_off_from_log(),
             is_log_swamped: store.is_log_swamped(),
             commit_tempo: store.commit_tempo(),

@@ -88,9 +88,11 @@ impl Steward {
         let candidates = present.filter(|peer| peer.may_store || is_lone);
         let mut chosen = Vec::from_iter(candidates.filter_map(|it| Some((it, it.link.as_ref()?))));
         chosen.sort_by_cached_key(|(peer, _)| {
+            // Under load any keeper is late now and then, and a new one must first catch up with every batch.
+            let is_suspect = |since| !self.is_busy() || self.now - since > timing::EXCHANGE;
             let is_late = peer.is_stuck
                 || peer.is_silent(self.now)
-                || peer.demands.contains_key(&Demand::SignOfLife);
+                || peer.demands.get(&Demand::SignOfLife).copied().is_some_and(is_suspect);
             (is_late, machine_of(&peer.record.address) == machine, !self.is_deputy(peer))
         });
         chosen.truncate(1);

@@ -98,6 +98,10 @@ impl Ledger {
         &self.tail
     }
 
+    pub(super) fn tail_and_omissions(&mut self) -> (&[DurableBatch], &mut Omissions) {
+        (&self.tail, &mut self.omissions)
+    }
+
     /// Roughly the bytes that the tail takes up, in lanes and in memory.
     pub(super) fn tail_weight(&self) -> usize {
         self.totals.weight.chunks + self.totals.metadata_size * METADATA_WEIGHT

@@ -13,7 +13,7 @@ use crate::message::ToMount;
 use crate::timing;
 
 /// Further welcomes wait for the next review once so many batches have been sent, so that a crowd does not stall the steward.
-const WELCOMED_BATCHES_MAX: usize = 200_000;
+const WELCOMED_BATCHES_MAX: usize = 20_000;
 
 impl Steward {
     /// Every listed writer must now join, and say which leases it holds, or be sealed.

@@ -120,6 +120,8 @@ struct Facts {
     is_log_swamped: bool,
     /// How many times as often commits may be sent as to an ordinary bucket.
     commit_tempo: u32,
+    /// For how long the events that are still in its queue may have been waiting.
+    lag: Duration,
 }
 
 /// Why a term ended.
@@ -200,7 +202,7 @@ struct Steward {
 
 impl Steward {
     fn new(facts: Facts, term: Term, luck: u64) -> Self {
-        let Facts { now, is_cut_off_from_log, is_log_swamped, commit_tempo } = facts;
+        let Facts { now, is_cut_off_from_log, is_log_swamped, commit_tempo, .. } = facts;
         let Term { current, sent, claim, shares_lane, deputy, memoirs } = term;
         let mut steward = Self {
             now,
@@ -258,13 +260,14 @@ impl Steward {
             is_cut_off_from_log: self.is_cut_off_from_log,
             is_log_swamped: self.is_log_swamped,
             commit_tempo: self.commit_tempo,
+            lag: self.renewal.lag,
         } = facts;
         if self.now - self.wakes_at > timing::HICCUP {
             // This process was paused, so the silence of that time must not count against the other
             // mounts.
             self.renewal.woke(self.now);
         }
-        if self.now - self.wakes_at > timing::TRIP {
+        if (self.now - self.wakes_at).max(facts.lag) > timing::TRIP || self.table.has_backlog() {
             self.fitness.note_distraction(self.now);
         }
         // The pause may have begun with the longest nap of `next_check`.
@@ -287,14 +290,17 @@ impl Steward {
             self.pass_leases();
             self.advance_rounds();
             self.wakes_at = self.next_round_at().unwrap_or(review_at).min(review_at);
-            return Ok(());
+        } else {
+            self.reviewed_at = self.now;
+            self.advance()?;
+            self.appoint_deputy();
+            self.advance_selection();
+            self.peers.flush_deferred(self.now);
+            self.wakes_at = self.next_check();
         }
-        self.reviewed_at = self.now;
-        self.advance()?;
-        self.appoint_deputy();
-        self.advance_selection();
-        self.peers.flush_deferred(self.now);
-        self.wakes_at = self.next_check();
+        if self.has_leases_to_pass() {
+            self.wakes_at = self.now;
+        }
         Ok(())
     }
 
@@ -427,9 +433,7 @@ impl Steward {
     /// `advance` too often is cheap.
     fn next_check(&self) -> Moment {
         let unsettled = |peer: &Peer| peer.standing != Standing::Present && !peer.holds_nothing();
-        let serves_rounds =
-            self.handover.has_successor() || (self.recovery.is_none() && !self.is_closing_volume());
-        if let Some(at) = self.next_round_at().filter(|_| serves_rounds) {
+        if let Some(at) = self.next_round_at().filter(|_| self.serves_requests()) {
             at.max(self.now)
         } else if self.retirement.is_some()
             || self.strays.may_answer(self.now)

@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use tarn_format::{Batch, DurableBatch, Key, Part, Seat};
 use tarn_host::Moment;
 
-use crate::lease::Claim;
-use crate::message::{Excerpt, Missed};
+use crate::lease::{Claim, Lease};
+use crate::message::{Excerpt, Join, Missed};
 use crate::weight::Weight;
 
 /// A grant grows over so many changed subjects each way, which bounds its cost.
@@ -47,9 +47,41 @@ pub(super) struct Recipient {
     pub(super) since: u64,
 }
 
+/// What a mount that joins uses without asking first, besides its own batches.
+pub(super) struct Needs {
+    pub(super) leases: Vec<Lease>,
+    /// Those of its open files and of its offers.
+    pub(super) subjects: Vec<Key>,
+}
+
+impl Needs {
+    /// `None` if the mount must be sent everything.
+    pub(super) fn of(join: &Join) -> Option<Self> {
+        let open = join.open.as_ref()?.iter().map(|ino| Key::first_of(*ino));
+        let offered = join.offers.iter().flat_map(|loose| subjects_of(&loose.batch));
+        Some(Self { leases: join.leases.clone(), subjects: open.chain(offered).collect() })
+    }
+}
+
 impl Omissions {
     pub(super) fn next_position(&self) -> u64 {
         self.first + self.batches.len() as u64
+    }
+
+    /// Starts again with `tail`, which nobody has. Returns the batches that it had.
+    pub(super) fn begin_with(&mut self, tail: &[DurableBatch]) -> Vec<DurableBatch> {
+        let forgotten = self.forget_before(self.next_position());
+        // Nobody knows when they were published, so a feed is not given them as news.
+        tail.iter().for_each(|durable| self.add(Moment::default(), durable.clone(), &[]));
+        forgotten
+    }
+
+    /// The mount in `seat`, with nothing but the index. `None` unless all the `count` batches after that are here.
+    pub(super) fn start_afresh(&mut self, seat: Seat, count: usize) -> Option<Recipient> {
+        let since =
+            Some(self.uncheckpointed).filter(|it| it + count as u64 == self.next_position())?;
+        self.subjects.values_mut().for_each(|subject| subject.told.retain(|(it, _)| *it != seat));
+        Some(Recipient { seat, since })
     }
 
     /// Takes in a batch that has just been published, and that the mounts in `seats` have.

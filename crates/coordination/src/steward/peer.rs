@@ -9,7 +9,7 @@ use tarn_host::Moment;
 
 use super::job::{Applicant, Running};
 use super::offers::Dependencies;
-use super::omissions::Recipient;
+use super::omissions::{Needs, Recipient};
 use super::outgoing::Outgoing;
 use super::receipts::Receipts;
 use crate::lane::Slots;
@@ -36,6 +36,8 @@ pub(super) struct Peer {
     pub(super) last_join: u64,
     /// What that join said of its view, until it is welcomed.
     pub(super) progress: Option<Progress>,
+    /// Until then, what it needs if it is to be selective from the start.
+    pub(super) needs: Option<Needs>,
     pub(super) link: Option<PeerLink>,
     /// Its latest heartbeat, and when that arrived.
     pub(super) heartbeat: Option<(Heartbeat, Moment)>,
@@ -48,6 +50,8 @@ pub(super) struct Peer {
     pub(super) valid_until: Moment,
     /// What the steward has asked of the writer and is still waiting for, and since when.
     pub(super) demands: BTreeMap<Demand, Moment>,
+    /// When it last answered a recall.
+    pub(super) released_at: Moment,
     /// When the writer first joined again with a recall unanswered, if it has answered none since. Each
     /// join restarts its grace, so a mount that can dial but not answer would otherwise never run
     /// out of time.
@@ -177,6 +181,7 @@ impl Peer {
             has_unreadable_lane: false,
             last_join: 0,
             progress: None,
+            needs: None,
             link: None,
             heartbeat: None,
             heard_at: now,
@@ -184,6 +189,7 @@ impl Peer {
             open: None,
             valid_until: Moment::default(),
             demands: BTreeMap::new(),
+            released_at: Moment::default(),
             in_arrears_since: None,
             is_long_in_arrears: false,
             is_yielding: false,

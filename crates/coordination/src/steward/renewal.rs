@@ -28,6 +28,8 @@ pub(super) struct Renewal {
     awake_since: Moment,
     /// Since when the steward's authority has been unbroken.
     steady_since: Moment,
+    /// How far the steward is behind with its events. An answer may be among those, so that time counts against nobody.
+    pub(super) lag: Duration,
     /// Whether the next swap has something new to record.
     head_has_changed: bool,
     /// Whether anything is waiting for the next swap, which is then sent at once.
@@ -45,6 +47,7 @@ impl Renewal {
             latency: (now - renewed_at).min(timing::TRIP),
             awake_since: now,
             steady_since: now,
+            lag: Duration::ZERO,
             head_has_changed: false,
             is_wanted: false,
             in_flight: None,
@@ -164,7 +167,7 @@ impl Renewal {
 
     /// How much of the time `since` counts against another mount.
     pub(super) fn waited(&self, now: Moment, since: Moment) -> Duration {
-        now - since.max(self.steady_since)
+        now - (since.max(self.steady_since) + self.lag)
     }
 
     /// Whether the steward can give read leases, and has been able to for the last `time`.
@@ -174,7 +177,7 @@ impl Renewal {
 
     /// For how much of the time `since` this process has been running, with or without authority.
     pub(super) fn watched(&self, now: Moment, since: Moment) -> Duration {
-        now - since.max(self.awake_since)
+        now - (since.max(self.awake_since) + self.lag)
     }
 
     /// Answers a heartbeat. It extends the mount's membership and, if the mount `may_read`, its read

@@ -8,11 +8,11 @@ use tarn_format::{DurableBatch, Key, KeyRange, LooseBatch, Part, QuotaKey, Seat,
 
 use super::Steward;
 use super::job::Action;
-use super::omissions::{Omissions, Recipient, subjects_of};
+use super::omissions::{Needs, Omissions, Recipient, subjects_of};
 use super::peer::{Peer, Standing};
 use super::table::LeaseTable;
 use crate::lease::Lease;
-use crate::message::{Excerpt, Message, ToMount};
+use crate::message::{Excerpt, Message, Selection, ToMount};
 
 /// Mounts also become selective once so many batches have been sent, to all together, since the last checkpoint.
 const DELIVERIES_MAX: usize = 20_000;
@@ -47,6 +47,31 @@ impl Steward {
         for (durable, seats) in published.into_iter().zip(seats.unwrap_or_default()) {
             self.ledger.omissions.add(self.now, durable, &seats);
         }
+    }
+
+    /// Makes a mount selective as it is welcomed, if it soon would be anyway. Otherwise each change of steward on a busy
+    /// volume would send every mount every batch.
+    pub(super) fn select_from_the_start(&mut self, writer: WriterId) -> Option<Selection> {
+        let Needs { leases, subjects } = self.peers[writer].needs.take()?;
+        if !self.is_busy() || self.ledger.changes_accounts() || self.peers.is_host(writer) {
+            return None;
+        }
+        let published = self.ledger.watermarks();
+        let (tail, omissions) = self.ledger.tail_and_omissions();
+        if self.peers.iter().all(|peer| peer.selective.is_none()) {
+            self.actions.push(Action::Discard(omissions.begin_with(tail)));
+        }
+        let recipient = omissions.start_afresh(self.peers[writer].record.seat, tail.len())?;
+        let own = tail.iter().filter(|durable| durable.batch.id.writer == writer);
+        let mut excerpts = Vec::new();
+        for subject in own.flat_map(|durable| subjects_of(&durable.batch)).chain(subjects) {
+            omissions.excerpt(recipient, &subject..=&subject, &mut excerpts);
+        }
+        for range in readable(&self.table, recipient.seat, &leases) {
+            omissions.excerpt(recipient, range, &mut excerpts);
+        }
+        self.peers[writer].selective = Some(recipient);
+        Some(Selection { published, excerpts })
     }
 
     /// Makes mounts selective, and lets those catch up that should no longer be.

@@ -1,5 +1,7 @@
 //! The lease table: who holds which keys, and who is waiting. It does no I/O and has no clock.
 
+mod arrivals;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -7,6 +9,7 @@ use rangemap::RangeMap;
 use tarn_format::{Ino, Key, KeyRange, Part, Seat};
 use tarn_host::Moment;
 
+use self::arrivals::Arrivals;
 use super::contention::Contention;
 use super::seats::Seats;
 use super::vacated::Vacated;
@@ -33,6 +36,7 @@ pub(super) struct LeaseTable {
     active: Vec<Request>,
     /// The requests whose turn has not come, in order of arrival.
     queued: Vec<Request>,
+    arrivals: Arrivals,
     /// The seats of the silent mounts.
     silent: Seats,
     /// Whether any of the queued may have had its turn come.
@@ -100,14 +104,7 @@ struct GrantLog {
 
 impl LeaseTable {
     /// Requests are served in the order of their arrival, except as their `turn` says.
-    pub(super) fn request(
-        &mut self,
-        now: Moment,
-        seat: Seat,
-        id: u64,
-        claims: Vec<Claim>,
-        turn: Turn,
-    ) {
+    fn request(&mut self, now: Moment, seat: Seat, id: u64, claims: Vec<Claim>, turn: Turn) {
         for claim in claims.iter().filter(|claim| claim.mode == Mode::Exclusive) {
             if let Some(Part::Entry(_)) = claim.needed.start.part() {
                 self.note_writer(now, seat, claim.needed.start.ino());
@@ -218,6 +215,7 @@ impl LeaseTable {
         let held = self.holders.iter().filter(|(_, holders)| holders.seats.has(seat));
         let (exclusive, shared): (Vec<_>, Vec<_>) = held.partition(|(_, it)| it.exclusive);
         let awaited = self.active.iter().chain(&self.queued).filter(|it| it.seat == seat).count();
+        let awaited = awaited + self.arrivals.count(seat);
         Leases { shared: shared.len(), exclusive: exclusive.len(), awaited }
     }
 
@@ -233,6 +231,7 @@ impl LeaseTable {
     pub(super) fn cancel_requests(&mut self, seat: Seat) {
         self.active.retain(|request| request.seat != seat);
         self.queued.retain(|request| request.seat != seat);
+        self.arrivals.cancel(seat);
         self.must_review = true;
     }
 

@@ -36,6 +36,7 @@ struct Rig {
     sealed_at: BTreeMap<WriterId, Moment>,
     /// What the next mount to join speaks.
     levels: Levels,
+    lag: Duration,
 }
 
 impl Rig {
@@ -85,6 +86,7 @@ impl Rig {
             answers,
             sealed_at,
             levels: Levels::SPOKEN,
+            lag: Duration::ZERO,
         };
         rig.join(HOST);
         rig.join(PROMPT);
@@ -124,6 +126,7 @@ impl Rig {
             resumption,
             read_leases_left: None,
             levels: self.levels,
+            open: None,
             namespace: 0,
             doubted: None,
             probed: None,
@@ -190,7 +193,7 @@ impl Rig {
     }
 
     fn handle(&mut self, events: Vec<Event>) {
-        self.steward.handle(facts(self.now), events).unwrap();
+        self.steward.handle(Facts { lag: self.lag, ..facts(self.now) }, events).unwrap();
         while let Some(action) = self.steward.poll_action() {
             match action {
                 Action::Start { job: Job::Swap { version, mut next }, .. } => {
@@ -239,7 +242,13 @@ impl Rig {
 }
 
 fn facts(now: Moment) -> Facts {
-    Facts { now, is_cut_off_from_log: false, is_log_swamped: false, commit_tempo: 1 }
+    Facts {
+        now,
+        is_cut_off_from_log: false,
+        is_log_swamped: false,
+        commit_tempo: 1,
+        lag: Duration::ZERO,
+    }
 }
 
 #[test]
@@ -269,6 +278,37 @@ fn a_silent_holders_keys_move_once_it_is_sealed_and_its_read_lease_has_run_out()
         rig.run(TRIP / 5);
     }
     assert!(rig.sealed_at[&LATE] - asked_at > GRACE && rig.now >= valid_until);
+}
+
+#[test]
+fn nobody_is_sealed_while_its_answer_may_be_in_the_stewards_own_queue() {
+    let mut rig = Rig::with_silent_holder();
+    rig.lag = 2 * GRACE;
+    rig.ask_for_everything(PROMPT);
+    rig.run(2 * GRACE);
+    assert_eq!(rig.sealed_at.len(), 0);
+    rig.run(GRACE + HICCUP);
+    assert!(rig.sealed_at.keys().eq([&LATE]));
+}
+
+#[test]
+fn a_busy_steward_stays_while_its_own_mount_is_behind_but_still_answers() {
+    for answers in [true, false] {
+        let mut rig = Rig::taking_over();
+        rig.join(PREDECESSOR);
+        rig.join(LATE);
+        rig.ask_for_everything(HOST);
+        rig.run(READ_LEASE);
+        rig.ask_for_everything(PROMPT);
+        for _ in 0..8 {
+            rig.steward.traffic = super::traffic::Traffic::new(rig.now, true);
+            let earlier =
+                ToSteward::Release { recall: Some(0), ranges: Vec::new(), grants_seen: 0 };
+            rig.handle(Vec::from_iter(answers.then(|| rig.said(HOST, earlier))));
+            rig.run(HICCUP);
+        }
+        assert_eq!(rig.steward.holds_others_up(), !answers);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::thread;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use super::generator::{Orders, Remote};
 use super::history::History;
@@ -72,7 +73,7 @@ impl<'a> Worker<'a> {
                 active.start = timeline.now();
             }
             Some(Event::Kill | Event::Leave) => active.end = event_time,
-            Some(Event::Pause | Event::Cut) | None => {}
+            Some(Event::Pause | Event::Cut | Event::Throttle) | None => {}
         }
         let cpu_before = self.cpu_seconds();
         let mut history = thread::scope(|scope| {
@@ -132,6 +133,15 @@ impl<'a> Worker<'a> {
                 shell.args(["-c", script, "cut"]);
                 shell.arg((start - timeline.now()).max(0.0).to_string()).args(cut_with);
                 output(shell.arg(pause.to_string()).args(mend_with)).map(drop)
+            }
+            Some(Event::Throttle) => {
+                let store = &self.testbed.store;
+                let usual = store.settings().context("only a `tarn store` can be limited")?;
+                let limits = |writes: &Value, reads: &Value| json!({ "writes_per_second": writes, "reads_per_second": reads });
+                timeline.sleep_until(start);
+                store.change(&limits(&json!(10), &json!(20)))?;
+                timeline.sleep_until(start + pause);
+                store.change(&limits(&usual["writes_per_second"], &usual["reads_per_second"]))
             }
             Some(Event::Leave | Event::Join) | None => Ok(()),
         }

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join, join_all, join3};
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Fed, Feed};
 use tokio::time::sleep;
 
-use super::{assert_sound, make_file, mounts, root};
+use super::{assert_sound, harm, make_file, mounts, root};
 use crate::client::{Client, Finish};
-use crate::history::{Call, Data, Edit};
+use crate::history::{Answer, Call, Data, Edit};
 use crate::run::simulate;
-use crate::{Plan, workload};
+use crate::{Fault, Plan, chronicle, workload};
 
 /// Commits for long enough to make the volume busy.
 async fn rush(clients: &[Client]) {
@@ -80,6 +80,65 @@ fn a_selective_mount_reads_every_change_whenever_it_looks_and_whoever_is_steward
         assert_sound(&outcome);
         assert!(outcome.mentions("has become selective") >= 6);
     }
+}
+
+#[test]
+fn mounts_stay_selective_when_a_busy_volume_loses_its_steward_or_their_links() {
+    for seed in 0..9 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let clients = mounts(world, 8).await;
+            clients.iter().for_each(harm);
+            let strike = async {
+                chronicle::next_mention("has become selective").await;
+                sleep(world.dice.millis(100, 1500)).await;
+                let steward = world.steward().await.unwrap();
+                match seed % 3 {
+                    0 => world.kill(&steward),
+                    1 => world.inflict(&steward, Fault::Pause, Duration::from_secs(4)).await,
+                    _ => world.switch.break_connections(steward.process.id, 1.0),
+                }
+            };
+            // Each changes the names in one directory, and reads what the others write.
+            let mingle = clients[1..].iter().map(async |client| {
+                for turn in 0..60 {
+                    let name = root(&format!("{}-{turn}", client.process.id));
+                    client.call(Call::Make(name, Kind::Directory)).await.unwrap();
+                    let log = root(&format!("rush{}", world.dice.between(0, 23)));
+                    if let Ok(ino) = client.find(Call::Lookup(log)).await {
+                        client.call(Call::Stat(ino)).await.unwrap();
+                    }
+                    sleep(world.dice.millis(0, 200)).await;
+                }
+            });
+            join3(rush(&clients[1..7]), join_all(mingle), strike).await;
+            workload::survey(&clients[7]).await.unwrap();
+            let root = clients[7].call(Call::Stat(Ino::ROOT)).await;
+            assert!(matches!(root, Ok(Answer::Stat { links: 422, .. })), "{root:?}");
+            sleep(Duration::from_secs(1)).await;
+        });
+        assert_sound(&outcome);
+        assert!(outcome.mentions("joins as a selective one") >= 4, "seed {seed}");
+    }
+}
+
+#[test]
+fn mounts_leave_a_throttling_store_to_their_steward() {
+    let mut refusals = 0;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let clients = mounts(world, 25).await;
+        clients.iter().for_each(harm);
+        let throttle = async {
+            chronicle::next_mention("has become selective").await;
+            world.bucket.service.lock().throttled = 0.97;
+            sleep(Duration::from_secs(12)).await;
+            world.bucket.service.lock().throttled = 0.0;
+            refusals = *world.bucket.refusals.lock();
+        };
+        join(rush(&clients[1..]), throttle).await;
+        sleep(Duration::from_secs(1)).await;
+    });
+    assert_sound(&outcome);
+    assert!(refusals < 3500, "{refusals} requests were refused");
 }
 
 #[test]

@@ -202,3 +202,36 @@ fn a_reader_that_has_queued_behind_a_writer_is_postponed_like_any_other() {
     table.release(A, Some(recall), &[Surrender { range: inodes(1..2), keep_shared: true }], 1);
     assert_eq!(table.decide(NOW, true, |_, _| true), []);
 }
+
+#[test]
+fn a_backlog_enters_in_slices_in_its_order_and_readers_pass_while_nobody_may_write() {
+    let mut table = LeaseTable::default();
+    for id in 1..=1000 {
+        let mode = if id % 100 == 0 { Mode::Shared } else { Mode::Exclusive };
+        table.receive(NOW, A, id, exact(inodes(id..id + 1), mode), Turn::First);
+    }
+    let mut serve = |may_write| {
+        table.admit(NOW, may_write);
+        let id =
+            |decision| if let Decision::Grant { request, .. } = decision { request } else { 0 };
+        Vec::from_iter(table.decide(NOW, may_write, is_never_costly).into_iter().map(id))
+    };
+    assert_eq!(serve(false), Vec::from_iter((100..=1000).step_by(100)));
+    let slices = [(); 8].map(|()| serve(true));
+    assert!(slices.iter().all(|slice| slice.len() <= 128));
+    assert_eq!(slices.concat(), Vec::from_iter((1..1000).filter(|id| id % 100 != 0)));
+}
+
+#[test]
+fn requests_that_wait_for_a_silent_mount_do_not_keep_the_rest_out() {
+    let mut table = LeaseTable::default();
+    ask(&mut table, C, exact(inodes(1..2), Mode::Exclusive));
+    (0..128)
+        .for_each(|id| table.receive(NOW, A, id, exact(inodes(1..2), Mode::Shared), Turn::First));
+    table.admit(NOW, true);
+    table.decide(NOW, true, is_never_costly);
+    table.receive(NOW, B, 0, exact(inodes(2..3), Mode::Shared), Turn::First);
+    let later = NOW + timing::MOMENT;
+    table.admit(later, true);
+    assert_eq!(table.decide(later, true, is_never_costly), grant(B, inodes(2..3), Mode::Shared));
+}
