@@ -84,6 +84,8 @@ pub enum Section {
     Marks = 55,
     /// A name that the kernel of a cached mount may keep, by its directory's node id and a number.
     LastingName = 63,
+    /// A thread whose call the kernel has started again, by its id.
+    SecondTry = 79,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -1,5 +1,6 @@
 //! Looking up, listing, making and removing names.
 
+mod preparing;
 pub(crate) mod rename;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use tarn_coordination::{Life, Stake, Tenure, Transaction};
 use tarn_format::{Attributes, Entry, Ino, Key, KeyRange, Kind, Part, Reason, UnsavedMark, Usage};
 
+use self::preparing::Preparing;
 use crate::commit::{Collected, Commits};
 use crate::context::Context;
 use crate::error::require;
@@ -49,6 +51,7 @@ pub struct Names {
     quotas: Arc<Quotas>,
     commits: Arc<Commits>,
     rebuildable: Arc<Rebuildable>,
+    preparing: Preparing,
     /// What an heir must know of the latest.
     pub makings: Makings,
 }
@@ -61,7 +64,7 @@ impl Names {
         rebuildable: Arc<Rebuildable>,
     ) -> Self {
         let makings = Makings::new(context.open.estate.clone());
-        Self { context, quotas, commits, rebuildable, makings }
+        Self { context, quotas, commits, rebuildable, preparing: Preparing::default(), makings }
     }
 
     /// What `name` refers to in `parent`.

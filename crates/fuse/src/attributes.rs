@@ -87,10 +87,13 @@ impl InodeAttributes {
         });
         let prelude = self.namespace.sightings.note_stat(thread, node);
         let is_directory = self.nodes.is_directory(node) || node == NodeId::ROOT;
+        if is_directory {
+            self.namespace.second_tries.go_on_waiting(thread).await?;
+        }
         let count_setbacks = || is_directory.then(|| self.filesystem.names.setbacks());
         let mut setbacks = count_setbacks();
         if is_directory {
-            self.catch_up_with_names(thread, node).await?;
+            self.catch_up_with_names(thread, node, prelude.is_none()).await?;
         } else {
             self.files.end_opening(self.nodes.ino(node), thread);
         }
@@ -104,7 +107,7 @@ impl InodeAttributes {
         };
         while stat.is_ok() && setbacks != count_setbacks() {
             setbacks = count_setbacks();
-            self.catch_up_with_names(thread, node).await?;
+            self.catch_up_with_names(thread, node, false).await?;
             stat = Box::pin(mirror.catch_up(node, Some(thread))).await;
         }
         self.replay.note_caller(thread, node);
@@ -151,10 +154,22 @@ impl InodeAttributes {
     /// Sees to it that a `stat` of `directory` shows what other mounts have done to its names.
     ///
     /// That recalls the leases of all who write there. So it is not done for the checks of permissions that
-    /// every path brings, which ask in the same way, if they can be told apart.
-    async fn catch_up_with_names(&self, thread: Thread, directory: NodeId) -> Result<()> {
+    /// every path brings, which ask in the same way, if they can be told apart. If one `is_on_path` to a change, it prepares that.
+    async fn catch_up_with_names(
+        &self,
+        thread: Thread,
+        directory: NodeId,
+        is_on_path: bool,
+    ) -> Result<()> {
         let (names, ino) = (&self.filesystem.names, self.nodes.ino(directory));
-        if names.is_caught_up(ino) || Box::pin(thread.is_checking_permissions()).await {
+        if names.is_caught_up(ino) {
+            return Ok(());
+        }
+        let call = Box::pin(thread.waiting_call()).await;
+        if thread.is_checking_permissions_in(call) {
+            if let Some(call) = call.filter(|_| is_on_path) {
+                Box::pin(self.namespace.prepare_change(thread, call, directory)).await;
+            }
             return Ok(());
         }
         let _holding = self.notifier.holding(directory);

@@ -6,6 +6,7 @@ mod restarts;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Filesystem, NewNode, RenameMode, Result};
@@ -14,7 +15,6 @@ use tarn_linux::threads::Thread;
 use tarn_mirror::{Nodes, Unlinking, Unsent};
 
 pub(crate) use self::listing::{Listings, OpenedDirectory};
-use self::restarts::Restarts;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::{Changing, Entry, Namespace, RENAME_LOCK};
 use crate::permissions::Check;
@@ -26,19 +26,12 @@ pub(crate) struct Names {
     filesystem: Arc<Filesystem>,
     nodes: Arc<Nodes>,
     namespace: Arc<Namespace>,
-    restarts: Restarts,
 }
 
 impl Names {
     pub(crate) fn new(cache: &Arc<KernelCache>, namespace: &Arc<Namespace>) -> Self {
         let (filesystem, nodes) = (cache.filesystem.clone(), cache.nodes.clone());
-        Self {
-            cache: cache.clone(),
-            filesystem,
-            nodes,
-            namespace: namespace.clone(),
-            restarts: Restarts::default(),
-        }
+        Self { cache: cache.clone(), filesystem, nodes, namespace: namespace.clone() }
     }
 
     pub(crate) async fn make(
@@ -126,7 +119,8 @@ impl Names {
         self.namespace.sightings.note_removal(thread);
         let changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
         let sources = &[from, to][..if mode == RenameMode::Exchange { 2 } else { 1 }];
-        let must_be_durable = self.end_lives_of(thread, sources)?;
+        let is_second_try = self.namespace.second_tries.take(thread);
+        let must_be_durable = self.end_lives_of(sources, is_second_try)?;
         let _moving =
             (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
@@ -163,7 +157,13 @@ impl Names {
             _ => None,
         };
         let names = &self.filesystem.names;
-        while !names.rename_if(check, source, target, mode, is_locked, may_move).await? {
+        let wait = |wait: BoxFuture<'static, _>| async move {
+            match is_second_try {
+                true => wait.await,
+                false => self.namespace.wait_without_locks(thread, from.directory, wait).await,
+            }
+        };
+        while !names.rename_if(check, source, target, mode, is_locked, may_move, wait).await? {
             let dirty = dirty.lock().take();
             match dirty {
                 Some(ino) => self.cache.write_back(ino).await?,

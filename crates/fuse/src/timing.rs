@@ -26,6 +26,11 @@ pub(crate) const LOST_LOCKS_PATIENCE: Duration = Duration::from_secs(10);
 
 // Names.
 
+/// A rename that has waited this long for another mount to save its file lets go of the kernel's locks.
+pub(crate) const WAIT_UNDER_LOCKS_MAX: Duration = Duration::from_millis(250);
+/// Two threads that change names this close together may soon keep each other waiting, and are taken to for so long.
+pub(crate) const CROWD_GAP: Duration = Duration::from_millis(10);
+pub(crate) const CROWD_MEMORY: Duration = Duration::from_secs(1);
 /// How often the kernel's inodes are counted.
 pub(crate) const CROWDING_INTERVAL: Duration = Duration::from_secs(2);
 /// How long to wait for the FORGET requests that follow an eviction.

@@ -219,6 +219,11 @@ impl Transaction<'_> {
         self.put_bytes(key, None);
     }
 
+    /// Takes the lease that a change of `key` would need, and changes nothing.
+    pub fn claim(&mut self, key: &Key) {
+        self.lease(key, Mode::Exclusive);
+    }
+
     /// Sets or removes `key`.
     pub fn put_bytes(&mut self, key: Key, value: Option<Bytes>) {
         self.lease(&key, Mode::Exclusive);

@@ -5,9 +5,11 @@
 //! the calls that follow it unawares, as `chmod u+s` follows `chown root`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tarn_coordination::{Holder, Transaction};
 use tarn_format::Ino;
@@ -115,14 +117,25 @@ impl Commits {
     }
 
     /// Whether a transaction has failed only because other mounts had yet to be asked, as they now have been.
-    pub(crate) async fn must_try_again(&self, so_far: &mut Collected) -> Result<bool> {
-        let Some((ino, purpose, holders)) = so_far.unasked.take() else { return Ok(false) };
+    pub(crate) async fn must_try_again(self: &Arc<Self>, so_far: &mut Collected) -> Result<bool> {
+        let Some(asking) = self.ask_unasked(so_far) else { return Ok(false) };
+        asking.await.map(|()| true)
+    }
+
+    /// The asking that such a transaction waits for, if it is one.
+    pub(crate) fn ask_unasked(
+        self: &Arc<Self>,
+        so_far: &mut Collected,
+    ) -> Option<BoxFuture<'static, Result<()>>> {
+        let (this, (ino, purpose, holders)) = (self.clone(), so_far.unasked.take()?);
         so_far.asked.push((ino, purpose));
-        match Box::pin(self.ask(ino, &holders)).await {
-            // The file may have been removed and reclaimed during the wait, and its name given to another.
-            Ok(()) | Err(Errno(libc::ESTALE)) => Ok(true),
-            Err(errno) => Err(errno),
-        }
+        Some(Box::pin(async move {
+            match this.ask(ino, &holders).await {
+                // The file may have been removed and reclaimed during the wait, and its name given to another.
+                Err(Errno(libc::ESTALE)) => Ok(()),
+                asked => asked,
+            }
+        }))
     }
 
     /// [`Self::recall`], as the last step of a transaction.

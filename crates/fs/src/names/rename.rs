@@ -1,5 +1,6 @@
 //! Renames. Each is one transaction, whichever directories and whoever's leases it spans.
 
+use futures::future::BoxFuture;
 use tarn_coordination::Transaction;
 use tarn_format::{Entry, Ino, Key, Kind, Time};
 
@@ -34,13 +35,17 @@ impl Names {
         mode: RenameMode,
         is_between_writes: impl Fn(Ino) -> bool,
     ) -> Result<()> {
-        self.rename_if(caller, from, to, mode, is_between_writes, |_, _| true).await.map(drop)
+        self.rename_if(caller, from, to, mode, is_between_writes, |_, _| true, |wait| wait)
+            .await
+            .map(drop)
     }
 
     /// Like [`Self::rename`], but returns `false` and moves nothing unless `may_move` agrees.
     ///
     /// `may_move` is shown the source, and in an exchange the target. It runs within the transaction.
-    pub async fn rename_if(
+    /// `await_others` runs each wait for other mounts to save a file. If that fails, nothing has moved.
+    #[expect(clippy::too_many_arguments, reason = "three are hooks for the kernel's sake")]
+    pub async fn rename_if<F: Future<Output = Result<()>>>(
         &self,
         caller: &dyn Permissions,
         from: (Ino, &[u8]),
@@ -48,6 +53,7 @@ impl Names {
         mode: RenameMode,
         is_between_writes: impl Fn(Ino) -> bool,
         may_move: impl Fn(Ino, Option<Ino>) -> bool,
+        await_others: impl Fn(BoxFuture<'static, Result<()>>) -> F,
     ) -> Result<bool> {
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
         let (mut committed, mut collected, mut replaced) = (Vec::new(), Collected::default(), None);
@@ -86,7 +92,8 @@ impl Names {
                 Ok(Attempt::Done(removed.transpose()?.flatten()))
             });
             let attempt = attempt.await;
-            if self.commits.must_try_again(&mut collected).await? {
+            if let Some(asking) = self.commits.ask_unasked(&mut collected) {
+                Box::pin(await_others(asking)).await?;
                 continue;
             }
             match attempt? {

@@ -61,7 +61,7 @@ impl Adapter {
             // Their flags are in the files' records, and the kernel sends their waits again.
             sqlite: _,
             ioctls: _,
-            // It records its sightings. Its moves are in the nodes' records, and a drain waits for its guards.
+            // It records its sightings and second tries. Its moves are in the nodes' records, and a drain waits for its guards.
             namespace,
             // They are about staged writes.
             logs: _,
@@ -81,6 +81,7 @@ impl Adapter {
         replay.bequeath();
         files.bequeath();
         namespace.sightings.bequeath();
+        namespace.second_tries.bequeath();
         locks.given_up.bequeath();
         losers.bequeath();
         reads.calls.bequeath();
@@ -106,6 +107,7 @@ impl Adapter {
         self.cache.files.inherit()?;
         self.reads.calls.inherit()?;
         self.namespace.sightings.inherit()?;
+        self.namespace.second_tries.inherit()?;
         self.listings.inherit(&self.namespace)?;
         let openings = estate.take::<u64>(Section::Opening)?;
         openings.iter().for_each(|(Id(handle, _), id)| _ = self.openings.insert(*handle, *id));

@@ -40,6 +40,32 @@ impl SystemCall {
         }
     }
 
+    /// The addresses of the paths whose last names it is sure to change, each with whether it takes that name away.
+    pub fn changed_paths(&self) -> Vec<(u64, bool)> {
+        let is_exclusive = |flags: usize| self.arguments[flags] & O_EXCL as u64 != 0;
+        let paths: &[_] = match self.number {
+            _ if !self.is_known() => &[],
+            SYS_renameat2 => &[(1, true), (3, false)],
+            SYS_unlinkat => &[(1, true)],
+            SYS_mkdirat | SYS_mknodat => &[(1, false)],
+            SYS_openat if is_exclusive(2) => &[(1, false)],
+            SYS_symlinkat => &[(2, false)],
+            SYS_linkat => &[(3, false)],
+            #[cfg(target_arch = "x86_64")]
+            SYS_renameat => &[(1, true), (3, false)],
+            #[cfg(target_arch = "x86_64")]
+            SYS_rename => &[(0, true), (1, false)],
+            #[cfg(target_arch = "x86_64")]
+            SYS_unlink | SYS_rmdir => &[(0, true)],
+            #[cfg(target_arch = "x86_64")]
+            SYS_mkdir => &[(0, false)],
+            #[cfg(target_arch = "x86_64")]
+            SYS_symlink | SYS_link => &[(1, false)],
+            _ => &[],
+        };
+        paths.iter().map(|(argument, is_taken)| (self.arguments[*argument], *is_taken)).collect()
+    }
+
     pub(super) fn may_show_attributes(&self) -> bool {
         match self.number {
             SYS_statx | SYS_newfstatat | SYS_fstat => true,

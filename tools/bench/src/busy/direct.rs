@@ -87,6 +87,13 @@ impl Direct {
         Ok(self.filesystem.names.lookup(name.directory, name.name).await?.ino)
     }
 
+    /// Takes a change's leases before the locks, as a daemon does while the kernel walks the path.
+    async fn prepare(&self, name: &Name<'_>, is_taken: bool) {
+        if !self.filesystem.names.is_caught_up(name.directory) {
+            self.filesystem.names.prepare(name.directory, name.name, is_taken).await;
+        }
+    }
+
     /// Locks the directory and looks the name up, as the kernel does before it changes one.
     async fn lock<'a>(&self, name: &'a Name<'_>) -> tokio::sync::MutexGuard<'a, ()> {
         let locked = name.lock.lock().await;
@@ -125,6 +132,7 @@ impl Calls for Direct {
     async fn create(&self, path: &str, bytes: &[u8], made: impl Fn() + Send) -> Result<()> {
         let (Filesystem { names, handles, .. }, at) = (&*self.filesystem, self.walk(path).await?);
         self.call(async move {
+            self.prepare(&at, false).await;
             let locked = self.lock(&at).await;
             let file =
                 names.create(&Trusted, at.directory, at.name, &node(Kind::File, 0o644)).await;
@@ -161,6 +169,8 @@ impl Calls for Direct {
     async fn rename(&self, from: &str, to: &str) -> Result<()> {
         let (from, to) = (self.walk(from).await?, self.walk(to).await?);
         self.call(async {
+            self.prepare(&from, true).await;
+            self.prepare(&to, false).await;
             let mut locks = Vec::new();
             if from.directory != to.directory {
                 locks.extend([self.rename_lock.lock().await, to.lock.lock().await]);
@@ -186,6 +196,7 @@ impl Calls for Direct {
     async fn remove_file(&self, path: &str) -> Result<()> {
         let at = self.walk(path).await?;
         self.call(async {
+            self.prepare(&at, true).await;
             let _locked = self.lock(&at).await;
             self.filesystem.names.unlink(&Trusted, at.directory, at.name).await
         })
@@ -195,6 +206,7 @@ impl Calls for Direct {
     async fn make_directory(&self, path: &str) -> Result<()> {
         let (directory, at) = (node(Kind::Directory, 0o755), self.walk(path).await?);
         self.call(async {
+            self.prepare(&at, false).await;
             let _locked = self.lock(&at).await;
             self.filesystem.names.make(&Trusted, at.directory, at.name, &directory).await.map(drop)
         })
@@ -204,6 +216,7 @@ impl Calls for Direct {
     async fn remove_directory(&self, path: &str) -> Result<()> {
         let at = self.walk(path).await?;
         self.call(async {
+            self.prepare(&at, true).await;
             let _locked = self.lock(&at).await;
             self.filesystem.names.remove_directory(&Trusted, at.directory, at.name).await
         })

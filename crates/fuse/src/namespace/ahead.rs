@@ -1,0 +1,59 @@
+//! Taking the leases for a change of a name while its path is being walked (`journal/before-the-locks.md`).
+//!
+//! The kernel locks the directory, and for a rename the whole mount, before it looks the name up. So threads that change names
+//! would wait for the network one after another. But it first checks the directory's permissions, with no lock. Only speed rests on this.
+
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::threads::{SystemCall, Thread};
+
+use super::Namespace;
+use crate::timing::{CROWD_GAP, CROWD_MEMORY};
+
+/// Whether several threads are changing names. One alone keeps nobody waiting, and is not worth a look at its paths.
+#[derive(Default)]
+pub(super) struct Crowd(Mutex<Changes>);
+
+#[derive(Default)]
+struct Changes {
+    last: Option<(Thread, Instant)>,
+    crowded_at: Option<Instant>,
+}
+
+impl Crowd {
+    pub(super) fn note_change(&self, thread: Thread) {
+        let (now, mut changes) = (Instant::now(), self.0.lock());
+        let last = changes.last.replace((thread, now));
+        if last.is_some_and(|(other, at)| other != thread && now - at < CROWD_GAP) {
+            changes.crowded_at = Some(now);
+        }
+    }
+
+    fn is_there(&self) -> bool {
+        self.0.lock().crowded_at.is_some_and(|at| at.elapsed() < CROWD_MEMORY)
+    }
+}
+
+impl Namespace {
+    /// `thread` is in `call`, and is checking `directory` on its way.
+    pub(crate) async fn prepare_change(&self, thread: Thread, call: SystemCall, directory: NodeId) {
+        let paths = call.changed_paths();
+        if paths.is_empty() || !self.crowd.is_there() {
+            return;
+        }
+        let read = move || {
+            paths.into_iter().map(|(at, is_taken)| Some((thread.names_at(at)?, is_taken))).collect()
+        };
+        let paths: Vec<_> = self.cache.looks().at(thread, read).await.unwrap_or_default();
+        let own_name = self.nodes.dentry_of(directory).map(|dentry| dentry.name);
+        for (mut names, is_taken) in paths {
+            if let Some(name) = names.pop()
+                && names.pop().is_none_or(|parent| Some(parent) == own_name)
+            {
+                self.filesystem.names.prepare(self.nodes.ino(directory), &name, is_taken).await;
+            }
+        }
+    }
+}
