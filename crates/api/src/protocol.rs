@@ -59,6 +59,8 @@ pub struct Options {
     pub id_mapped: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub best_effort: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cached: bool,
 }
 
 /// Those that name the machine's files and addresses, or spend its resources.

@@ -29,6 +29,7 @@ pub(crate) fn options(capability: &VolumeCapability) -> Result<Options, Status> 
             "rejoin" => options.rejoin = true,
             "id-mapped" => options.id_mapped = true,
             "best-effort" => options.best_effort = true,
+            "cached" => options.cached = true,
             "rw" | "nosuid" | "nodev" | "noatime" => {}
             _ => {
                 // The specification counts an option's value as a secret.
@@ -39,6 +40,8 @@ pub(crate) fn options(capability: &VolumeCapability) -> Result<Options, Status> 
             }
         }
     }
+    // One class serves writers and readers, and only a mount for writing can be a cached one.
+    options.cached &= !options.read_only;
     Ok(options)
 }
 

@@ -6,6 +6,7 @@ mod xattrs;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tarn_format::Kind;
 use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat};
@@ -19,7 +20,7 @@ use tarn_mirror::{Access, Life, Nodes, Receipt, Unconditional};
 pub(crate) use self::xattrs::Xattrs;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
-use crate::namespace::Namespace;
+use crate::namespace::{Entry, Found, Namespace};
 use crate::open_files::{OpenFiles, has_no_descriptor};
 use crate::permissions::{Check, SET_GROUP, SET_USER, set_id};
 use crate::programs::ld;
@@ -149,6 +150,23 @@ impl InodeAttributes {
             self.filesystem.outsiders.note_open_passage(stat.ino);
         }
         life
+    }
+
+    /// The same for the attributes in the answer to a LOOKUP. They have none unless that `is_prompt`, and waits for no store.
+    pub(crate) fn give_first_life(
+        &self,
+        caller: Caller,
+        Found(entry, name): &Found,
+        is_prompt: impl FnOnce() -> bool,
+    ) -> Duration {
+        let is_plain = |it: &&Entry| matches!(it.stat.attributes.kind, Kind::File | Kind::Symlink);
+        let Some(Entry { node, stat, .. }) = entry.as_ref().filter(is_plain) else {
+            return Duration::ZERO;
+        };
+        match name.0.is_zero() {
+            true => Duration::ZERO,
+            false => self.cache.mirror.give_first_life(caller.thread, *node, stat, is_prompt),
+        }
     }
 
     /// Sees to it that a `stat` of `directory` shows what other mounts have done to its names.

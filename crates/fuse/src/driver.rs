@@ -161,6 +161,10 @@ impl Driver for Linux {
         self.notifier.void_replies(node);
     }
 
+    fn invalidate(&self, node: NodeId) -> bool {
+        self.notifier.has_inode(node)
+    }
+
     fn refresh(&self, node: NodeId, caller: Option<Thread>) -> BoxFuture<'_, Refresh> {
         Box::pin(async move {
             let (target, refresh) =

@@ -93,12 +93,21 @@ impl Replay {
     /// Keeps [`Self::eavesdroppers`] up to date. The future never ends.
     pub async fn survey_outsiders(self: Arc<Self>) {
         let this = self.clone();
-        let outsiders = move || {
-            let mut processes = this.callers.acquaintances();
+        let outsiders = move |takes_all| {
+            let mut processes = match takes_all {
+                true => Vec::from_iter(Thread::leaders()),
+                false => this.callers.acquaintances(),
+            };
             processes.retain(|process| !this.hook.is_in_run(*process));
             this.filesystem.batches.has_run().then_some(processes)
         };
-        self.eavesdroppers.keep_surveying(&self.own_calls.mount.device, Arc::new(outsiders)).await;
+        self.eavesdroppers
+            .keep_surveying(
+                &self.own_calls.mount.device,
+                self.nodes.is_cached(),
+                Arc::new(outsiders),
+            )
+            .await;
     }
 
     /// Records what the watches have been told, in an estate that has just begun to be kept.

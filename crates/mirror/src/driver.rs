@@ -90,6 +90,8 @@ pub trait Driver: Send + Sync + 'static {
     fn carry_out(&self, action: Action) -> BoxFuture<'_, ()>;
     /// Invalidates the attributes of `node`, those in the LOOKUPs and GETATTRs that are under way included. It never waits.
     fn void_replies(&self, node: NodeId);
+    /// The same, which returns whether the kernel has such an inode.
+    fn invalidate(&self, node: NodeId) -> bool;
     /// Makes the kernel ask for the attributes of a node that `caller` is using.
     fn refresh(&self, node: NodeId, caller: Option<Thread>) -> BoxFuture<'_, Refresh>;
     /// The change time in the kernel's copy of such a node. Looking takes no lock.

@@ -55,6 +55,11 @@ impl Owed {
         owed.inspect(|owed| _ = owed.taken_by.get_or_init(|| observer.now()));
     }
 
+    /// The reply that has just been begun for `thread`, unless another thread's has displaced it.
+    pub(crate) fn last_of(&self, thread: Thread) -> Option<Arc<TimedDelivery>> {
+        self.slot(thread).lock().clone().filter(|owed| owed.delivery.thread == thread)
+    }
+
     fn slot(&self, thread: Thread) -> &Mutex<Option<Arc<TimedDelivery>>> {
         // The threads of one program have neighbouring ids, and should not share a cache line.
         &self.0[thread.0.wrapping_mul(9) as usize % self.0.len()]

@@ -8,6 +8,9 @@ mod names;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use parking_lot::Mutex;
@@ -17,6 +20,7 @@ use tarn_linux::dentry::NodeId;
 use self::attributes::AttributeLife;
 pub(crate) use self::names::{Name, Names};
 use crate::driver::Observer;
+use crate::expiry::TimedDelivery;
 use crate::timing::CONTENTION_TIME;
 
 /// How many records on each side of a recall are searched for one that is worth sparing.
@@ -26,6 +30,10 @@ pub(crate) struct Lives {
     /// In the order of the keys, since leases are given up by range. Notifications are sent under this lock, so
     /// whoever has had it knows that they are over.
     pub(crate) records: Mutex<Records>,
+    /// The replies whose lives a notification has failed to end (`mirror/first_lookups.rs`). Lock it after the records.
+    pub(crate) late: Mutex<Vec<Late>>,
+    /// It spares the other replies that lock.
+    pub(crate) has_late: AtomicBool,
     /// The directories that have doubtful names.
     doubts: UnboundedSender<(Ino, NodeId)>,
     pub(crate) unheeded_doubts: Mutex<Option<UnboundedReceiver<(Ino, NodeId)>>>,
@@ -49,19 +57,32 @@ pub(crate) struct Record {
     pub(crate) names: Option<Box<Names>>,
 }
 
+#[derive(Clone)]
+pub(crate) struct Late {
+    pub(crate) node: NodeId,
+    pub(crate) reply: Arc<TimedDelivery>,
+}
+
 /// The means of acting on what a change does to the records.
 #[derive(Clone, Copy)]
 pub(crate) struct Ender<'a> {
     pub(crate) lives: &'a Lives,
     pub(crate) observer: &'a dyn Observer,
-    pub(crate) invalidate: &'a dyn Fn(NodeId),
+    pub(crate) invalidate: &'a dyn Fn(NodeId) -> bool,
 }
 
 impl Default for Lives {
     fn default() -> Self {
         let (doubts, receiver) = unbounded();
-        let (records, doubted) = Default::default();
-        Self { records, doubted, doubts, unheeded_doubts: Mutex::new(Some(receiver)) }
+        let (records, doubted, late, has_late) = Default::default();
+        Self {
+            records,
+            doubted,
+            late,
+            has_late,
+            doubts,
+            unheeded_doubts: Mutex::new(Some(receiver)),
+        }
     }
 }
 
@@ -75,6 +96,13 @@ impl Lives {
         let mut records = self.records.lock();
         let names = records.by_node.get_mut(&directory).and_then(|it| it.names.as_deref_mut());
         names.map(action).unwrap_or_default()
+    }
+
+    /// Notes that `reply` can leave the kernel with no life.
+    pub(crate) fn forget_late(&self, reply: &Arc<TimedDelivery>) {
+        let mut late = self.late.lock();
+        late.retain(|it| !Arc::ptr_eq(&it.reply, reply));
+        self.has_late.store(!late.is_empty(), SeqCst);
     }
 
     /// Every name, with its directory.
@@ -234,8 +262,14 @@ impl Ender<'_> {
     }
 
     pub(crate) fn end(self, id: NodeId, record: &mut Record) {
-        if record.attributes.take().is_some_and(|life| !life.is_over(self.observer)) {
-            (self.invalidate)(id);
+        let Some(life) = record.attributes.take().filter(|it| !it.is_over(self.observer)) else {
+            return;
+        };
+        let untaken = life.first.filter(|reply| !reply.has_receipt());
+        if let (false, Some(reply)) = ((self.invalidate)(id), untaken) {
+            let mut late = self.lives.late.lock();
+            late.push(Late { node: id, reply });
+            self.lives.has_late.store(true, SeqCst);
         }
     }
 

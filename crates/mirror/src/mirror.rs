@@ -3,6 +3,7 @@
 mod catching_up;
 mod commits;
 mod deadlocks;
+mod first_lookups;
 mod lasting_names;
 mod listings;
 mod lives;

@@ -29,6 +29,8 @@ pub const REVOCATION_TIME: Duration = Duration::from_millis(200);
 pub const NAME_LIFE: Duration = Duration::from_millis(20);
 /// The longest life of attributes on a cached mount, and so the longest that a late reply can leave them stale.
 pub const ATTRIBUTE_LIFE: Duration = Duration::from_secs(1);
+/// How long after its daemon's last reply a kernel may go on using them, with the rounding to its ticks.
+pub const EXPIRY_TIME: Duration = ATTRIBUTE_LIFE.saturating_add(Duration::from_millis(30));
 /// The life of a name there. Nothing rests on its end.
 pub(crate) const LASTING_NAME_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// No name in a directory gets such a life for this long after another mount has wanted any of them.

@@ -46,7 +46,12 @@ impl<'a> Exchange<'a> {
             // Lookups and attributes.
             Op::Lookup { name } => {
                 let dentry = request.dentry(name);
-                self.answer(async move { adapter.namespace.lookup(caller, &dentry).await })
+                let dispatcher = self.scope.get();
+                self.answer(async move {
+                    let found = adapter.namespace.lookup(caller, &dentry).await?;
+                    let is_prompt = || !dispatcher.may_hold_lookup();
+                    Ok((adapter.attributes.give_first_life(caller, &found, is_prompt), found))
+                })
             }
             Op::Forget { lookups } => {
                 self.scope.get().forget(node, lookups);

@@ -20,15 +20,25 @@ pub(super) struct Leases {
     /// When the read lease ends, in nanoseconds.
     end: AtomicU64,
     renewed: Notify,
+    has_late_replies: Notify,
 }
 
 impl Leases {
     pub(super) fn new(mirror: &Arc<Mirror>) -> Self {
-        Self { mirror: Arc::downgrade(mirror), end: 0.into(), renewed: Notify::new() }
+        Self {
+            mirror: Arc::downgrade(mirror),
+            end: 0.into(),
+            renewed: Notify::new(),
+            has_late_replies: Notify::new(),
+        }
     }
 
     fn tell(&self, tell: impl FnOnce(&Mirror)) {
-        self.mirror.upgrade().as_deref().map(tell);
+        let Some(mirror) = self.mirror.upgrade() else { return };
+        tell(&mirror);
+        if mirror.has_late_replies() {
+            self.has_late_replies.notify_one();
+        }
     }
 
     fn left_at(&self, Moment(now): Moment) -> Duration {
@@ -70,12 +80,18 @@ impl KernelCache {
     }
 
     /// After this, whatever the kernel answers by itself is no older than this call. It never waits for another mount.
-    ///
+    pub(crate) async fn refresh(&self) {
+        self.end_lives_with_lease();
+        if self.mirror.has_late_replies() {
+            Box::pin(self.mirror.outlast_late_replies()).await;
+        }
+    }
+
     /// A life counts from when its reply is taken, and stands still while the machine is suspended. So it can outlast the read lease.
-    pub(crate) fn refresh(&self) {
+    fn end_lives_with_lease(&self) {
         let now = || self.filesystem.begin_waiting().moment();
-        if self.leases.as_ref().is_some_and(|leases| leases.left_at(now()).is_zero()) {
-            self.mirror.end_all_lives();
+        if let Some(leases) = self.leases.as_ref().filter(|it| it.left_at(now()).is_zero()) {
+            leases.tell(Mirror::end_all_lives);
         }
     }
 
@@ -86,13 +102,20 @@ impl KernelCache {
             loop {
                 match leases.left_at(self.filesystem.begin_waiting().moment()) {
                     Duration::ZERO => {
-                        self.refresh();
+                        self.end_lives_with_lease();
                         leases.renewed.notified().await;
                     }
                     left => sleep(left).await,
                 }
             }
         };
-        tokio::join!(self.mirror.withdraw_doubtful_names(), follow_read_lease);
+        // A program outside a run may send no request that would see to these.
+        let follow_late_replies = async {
+            loop {
+                leases.has_late_replies.notified().await;
+                self.mirror.outlast_late_replies().await;
+            }
+        };
+        tokio::join!(self.mirror.withdraw_doubtful_names(), follow_read_lease, follow_late_replies);
     }
 }

@@ -14,6 +14,8 @@ pub(crate) struct AttributeLife {
     replies: Vec<Arc<TimedDelivery>>,
     /// Some of those did not fit.
     has_lost_count: bool,
+    /// That of the LOOKUP from which the kernel makes the inode.
+    pub(crate) first: Option<Arc<TimedDelivery>>,
 }
 
 impl AttributeLife {
@@ -23,6 +25,11 @@ impl AttributeLife {
         self.replies.truncate(REPLIES_MAX - 1);
         self.replies.reserve_exact(1);
         self.replies.push(reply);
+    }
+
+    pub(crate) fn add_first(&mut self, reply: Arc<TimedDelivery>) {
+        self.add(reply.clone());
+        self.first = Some(reply);
     }
 
     /// Whether the kernel is known to have dealt with them all.

@@ -227,6 +227,8 @@ impl<D: Driver> Mirror<D> {
             record.names.get_or_insert_default().changed.push(name);
         }
         self.doubt_all_names();
+        // Its last replies may have been taken only since they were first invalidated.
+        self.nodes.all().into_iter().for_each(|node| self.driver.void_replies(node));
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Lets the kernel of a cached mount keep attributes, and ends their lives before they can be false (README.md).
 //!
-//! **Only the reply to a GETATTR gives attributes a life.** Its caller holds the inode, so a notification either ends
-//! that life or has the reply discarded. And whatever a GETATTR waits for has been seen to before the kernel stops asking.
+//! **It is the reply to a GETATTR that gives attributes a life**, but for `first_lookups.rs`. Its caller holds the inode, so a
+//! notification either ends that life or has the reply discarded. And whatever a GETATTR waits for has been seen to by then.
 //!
 //! Each life is recorded first and checked afterwards. So a change either finds the record, or fails the check.
 
@@ -62,11 +62,14 @@ impl<D: Driver> Mirror<D> {
             }
             record.has_doubts() || record.names.as_ref().is_some_and(|it| it.listing.is_doubtful())
         };
-        let left = (!has_doubts && is_fit() && (!is_directory || self.are_names_confirmed(node)))
-            .then(|| self.driver.lease_left_on(stat));
+        let is_fit = !has_doubts && is_fit() && (!is_directory || self.are_names_confirmed(node));
+        Life(if is_fit { self.life_of(stat) } else { Duration::ZERO }, Some(unsent))
+    }
+
+    pub(super) fn life_of(&self, stat: &Stat) -> Duration {
         // The kernel rounds a life up to whole ticks, and includes the last.
-        let life = left.flatten().unwrap_or_default().saturating_sub(3 * observer.tick());
-        Life(life.min(ATTRIBUTE_LIFE), Some(unsent))
+        let left = self.driver.lease_left_on(stat).unwrap_or_default();
+        left.saturating_sub(3 * self.nodes.observer.tick()).min(ATTRIBUTE_LIFE)
     }
 
     /// Has the kernel ask before it next uses the attributes of `node`, or a name in it. It never waits.
@@ -104,7 +107,7 @@ impl<D: Driver> Mirror<D> {
 
     pub(super) fn end_with(&self, action: impl FnOnce(Ender<'_>)) {
         if let Some(lives) = &self.nodes.lives {
-            let invalidate = &|node| self.driver.void_replies(node);
+            let invalidate = &|node| self.driver.invalidate(node);
             action(Ender { lives, observer: &*self.nodes.observer, invalidate });
         }
     }

@@ -72,6 +72,7 @@ fn each_sabotage_is_noticed() {
         (Sabotage::Invalidation, SHARING, "stale"),
         (Sabotage::Withdrawal, SHARING, "a stale name"),
         (Sabotage::Receipts, SHARING, "stale"),
+        (Sabotage::Hold, SHARING, "a stale time"),
         (Sabotage::Sharing, LOOKING, "stale"),
         (Sabotage::Refresh, LAPSING, "stale"),
         (Sabotage::Durability, RUNNING, "early"),
@@ -120,9 +121,9 @@ async fn program(caller: Caller, steps: &'static [Step]) {
             }
             InRun => {}
             Failing => caller.change(change, false, false).await,
-            Elsewhere => caller.change_elsewhere(change),
-            LookElsewhere => caller.look_elsewhere(),
-            Lapse => caller.lapse(change),
+            Elsewhere => caller.change_elsewhere(change).await,
+            LookElsewhere => caller.look_elsewhere().await,
+            Lapse => caller.lapse(change).await,
             Store => caller.volume.lock().store(),
             Evict => caller.evict(file).await,
         }

@@ -182,6 +182,10 @@ impl Driver for World {
         self.kernel(Kernel::touch);
     }
 
+    fn invalidate(&self, _: NodeId) -> bool {
+        unreachable!("nothing here has a life")
+    }
+
     fn refresh(&self, node: NodeId, _: Option<Thread>) -> BoxFuture<'_, Refresh> {
         Box::pin(self.own_thread(node, async |own: Caller| {
             let _inode = own.reach().await;

@@ -173,11 +173,6 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
     let Args {
         read_only, async_close, frugal, rejoin, id_mapped, best_effort, metrics_listen, ..
     } = *args;
-    if args.cached {
-        return Err(
-            Failure::new("an agent cannot make a cached mount yet").hint("Mount without --cached.")
-        );
-    }
     let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
     let mut variables = S3Config::from_env().into_variables();
     variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));
@@ -192,6 +187,7 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
             rejoin,
             id_mapped,
             best_effort,
+            cached: args.cached,
         },
         root_options: RootOptions {
             cache_dir: absolute(&args.cache_dir)?,
@@ -477,7 +473,7 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     if args.frugal {
         volume.store = volume.store.frugal();
     }
-    let executor = crate::will::executor(mount.will()?, volume.url.clone());
+    let executor = crate::will::executor(mount.will()?, volume.url.clone(), args.cached);
     let address = network.first_address();
     let mut setup = volume.setup_on(network, cache_dir.map(|path| (path, args.cache_bytes())));
     setup.is_errand = false;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tarn_linux::threads::Thread;
 use tarn_mirror::Observer;
 
+use super::daemon::Found;
 use super::kernel::Name;
 use super::volume::{Change, DIRECTORY, State, fact_of, ino_of};
 use super::world::{Mount, World};
@@ -81,6 +82,7 @@ impl Caller {
         let Some(inode) = self.kernel.lock().inodes[file].take_if(|it| it.users == 0) else {
             return;
         };
+        self.kernel.lock().evictions += 1;
         self.kernel.lock().names.retain(|_, it| it.file != Some(file));
         self.log(format!("file {file} is evicted"));
         self.machine.delay().await;
@@ -93,7 +95,12 @@ impl Caller {
         is_withheld: bool,
         succeeds: bool,
     ) -> Option<(Vec<usize>, usize)> {
-        self.machine.request(self.thread, self.answer_change(change, is_withheld, succeeds)).await
+        let answer = async {
+            let reply = self.answer_change(change, is_withheld, succeeds).await;
+            self.hold_until_fresh().await;
+            reply
+        };
+        self.machine.request(self.thread, answer).await
     }
 
     /// The call has returned. Only members may know of a run's change, but all are held to it.
@@ -161,16 +168,16 @@ impl Caller {
             if cached.file.is_some() {
                 let (asked_at, found, life) = self.look_up(name).await;
                 match found {
-                    Some((file, time)) if Some(file) == cached.file => {
+                    Some(Found { file, time, life: first }) if Some(file) == cached.file => {
                         let mut kernel = self.kernel.lock();
                         kernel.inode(file).lookups += 1;
-                        kernel.take(file, Some(asked_at), time, None);
+                        kernel.take(file, Some(asked_at), time, self.end_of(first));
                         if let Some(name) = kernel.with_name(cached.id) {
                             name.valid_until = self.end_of(life);
                         }
                         return cached;
                     }
-                    Some((file, _)) => self.mount.nodes.forget(ino_of(file).into(), 1),
+                    Some(Found { file, .. }) => self.mount.nodes.forget(ino_of(file).into(), 1),
                     None => {}
                 }
             }
@@ -186,19 +193,22 @@ impl Caller {
             drop(locks);
             return Box::pin(self.find(name, has_lock, must_ask)).await;
         }
+        let evictions = self.kernel.lock().evictions;
         let (asked_at, found, life) = self.look_up(name).await;
         // Making an inode can wait for memory.
         self.machine.block(self.thread, self.machine.delay()).await;
         let mut kernel = self.kernel.lock();
-        if let Some((file, time)) = found {
+        if let Some(Found { file, time, life }) = found {
+            // An eviction may have taken the trace of a notification with it.
+            let may_last = kernel.inodes[file].is_some() || kernel.evictions == evictions;
             let inode = kernel.inodes[file].get_or_insert_default();
             (inode.lookups, inode.users) = (inode.lookups + 1, inode.users + 1);
-            kernel.take(file, Some(asked_at), time, None);
+            kernel.take(file, Some(asked_at), time, self.end_of(life).filter(|_| may_last));
         }
-        kernel.add_name(name, found.map(|it| it.0), self.end_of(life))
+        kernel.add_name(name, found.map(|it| it.file), self.end_of(life))
     }
 
-    async fn look_up(&self, name: usize) -> (u64, Option<(usize, usize)>, Duration) {
+    async fn look_up(&self, name: usize) -> (u64, Option<Found>, Duration) {
         self.log(format!("{:?} sends LOOKUP {name}", self.thread));
         let asked_at = self.kernel.lock().clock;
         let (found, life) = self.machine.request(self.thread, self.answer_lookup(name)).await;

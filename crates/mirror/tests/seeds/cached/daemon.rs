@@ -13,6 +13,14 @@ use super::world::Sabotage;
 /// A reply, and what marks it as unsent.
 type Reply<T> = (T, Option<Unsent>);
 
+/// A file, with its time and the life of that.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Found {
+    pub(super) file: usize,
+    pub(super) time: usize,
+    pub(super) life: Duration,
+}
+
 fn dentry(name: usize) -> Dentry {
     Dentry { directory: NodeId::ROOT, name: vec![name as u8 + b'a'] }
 }
@@ -29,15 +37,13 @@ impl Caller {
         mount.confirm_names(self.thread, node).await.expect("nothing deadlocks");
         self.machine.delay().await;
         let Life(life, unsent) = mount.give_life(self.thread, node, &stat, || true);
+        self.hold_until_fresh().await;
         self.hold(number);
         ((time_in(&stat), life), unsent)
     }
 
-    /// Gives the file with its time, and the name's life.
-    pub(super) async fn answer_lookup(
-        &self,
-        name: usize,
-    ) -> Reply<(Option<(usize, usize)>, Duration)> {
+    /// Gives what it finds, and the name's life.
+    pub(super) async fn answer_lookup(&self, name: usize) -> Reply<(Option<Found>, Duration)> {
         let (mount, dentry, mark) = (&self.mount, dentry(name), self.mount.nodes.mark());
         let found = self.resolve(ino_of(DIRECTORY), &dentry.name).await.expect("it is in reach");
         let stat = match found {
@@ -48,11 +54,24 @@ impl Caller {
         self.machine.delay().await;
         let Life(life, unsent) =
             mount.give_name_life(self.thread, &dentry, node).unwrap_or_default();
+        let first = match stat.as_ref().zip(node).filter(|_| !life.is_zero()) {
+            Some((stat, node)) => mount.give_first_life(self.thread, node, stat, || true),
+            None => Duration::ZERO,
+        };
+        if first.is_zero() {
+            self.hold_until_fresh().await;
+        }
         if self.sabotage == Some(Sabotage::Receipts) {
             mount.confirm_names(self.thread, NodeId(u64::MAX)).await.expect("it has no names");
         }
         self.hold(fact_of(name));
-        ((stat.map(|it| (number_of(it.ino), time_in(&it))), life), unsent)
+        (
+            (
+                stat.map(|it| Found { file: number_of(it.ino), time: time_in(&it), life: first }),
+                life,
+            ),
+            unsent,
+        )
     }
 
     /// Gives the facts that have changed, and the revision. If the call is to fail, the reply shows neither.

@@ -10,6 +10,7 @@ pub(super) struct Kernel {
     pub(super) clock: u64,
     pub(super) inodes: [Option<Inode>; FILES + 1],
     pub(super) names: BTreeMap<usize, Name>,
+    pub(super) evictions: u64,
     names_made: u64,
 }
 
@@ -38,7 +39,7 @@ impl Kernel {
     pub(super) fn new() -> Self {
         let mut inodes: [_; _] = Default::default();
         inodes[DIRECTORY] = Some(Inode::default());
-        Self { clock: 0, inodes, names: BTreeMap::new(), names_made: 0 }
+        Self { clock: 0, inodes, names: BTreeMap::new(), evictions: 0, names_made: 0 }
     }
 
     pub(super) fn inode(&mut self, number: usize) -> &mut Inode {

@@ -31,7 +31,7 @@ pub(super) struct Volume {
     /// The latest revision in which each of those, and then each name, is known to some program to have changed.
     pub(super) known: [usize; FILES + 1 + NAMES],
     /// The same, whether or not any knows.
-    changed: [usize; FILES + 1 + NAMES],
+    pub(super) changed: [usize; FILES + 1 + NAMES],
     /// Which of them are not durable, each with its last durable revision.
     withheld: [Option<usize>; FILES + 1 + NAMES],
     /// The files on which this mount has leases, and the directory if it has those on its names.
@@ -109,10 +109,6 @@ impl Volume {
     /// Some program has learnt of `facts` as they were in `revision`.
     pub(super) fn make_known(&mut self, facts: &[usize], revision: usize) {
         facts.iter().for_each(|fact| self.known[*fact] = self.known[*fact].max(revision));
-    }
-
-    pub(super) fn make_all_known(&mut self) {
-        self.known = self.changed;
     }
 
     pub(super) fn store(&mut self) {

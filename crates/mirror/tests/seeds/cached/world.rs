@@ -34,6 +34,8 @@ pub(super) enum Sabotage {
     Sharing,
     /// Ending all lives with the read lease.
     Refresh,
+    /// The hold on replies and on input while a reply is late.
+    Hold,
     /// The check that what is to be kept is durable.
     Durability,
 }
@@ -97,36 +99,54 @@ impl World {
         self.volume.lock().leases.insert(number);
     }
 
-    pub(super) fn change_elsewhere(&self, change: Change) {
+    /// What the daemon does before a reply, and when a run's gate asks it.
+    pub(super) async fn hold_until_fresh(&self) {
+        if self.sabotage != Some(Sabotage::Hold) {
+            self.mirror().outlast_late_replies().await;
+        }
+    }
+
+    pub(super) async fn change_elsewhere(&self, change: Change) {
+        let (facts, revision) = self.make_elsewhere(change);
+        self.hold_until_fresh().await;
+        self.volume.lock().make_known(&facts, revision);
+    }
+
+    fn make_elsewhere(&self, change: Change) -> (Vec<usize>, usize) {
         let facts = self.volume.lock().facts_of(change);
-        let Some(&number) = facts.first() else { return };
+        let Some(&number) = facts.first() else { return (facts, 0) };
         if self.volume.lock().leases.remove(&number) {
             self.mirror().void_range(&Key::all_of(ino_of(number)));
         }
         self.log(format!("another mount makes {change:?}"));
         let mut volume = self.volume.lock();
         volume.store();
-        let revision = volume.apply(change, false);
-        volume.make_known(&facts, revision);
+        (facts, volume.apply(change, false))
     }
 
     /// Another mount sees all that this one has done, the calls that have yet to return included.
-    pub(super) fn look_elsewhere(&self) {
+    pub(super) async fn look_elsewhere(&self) {
         self.log("another mount looks".into());
         if self.sabotage != Some(Sabotage::Sharing) {
             self.mirror().share_range(&Key::everything());
         }
-        self.volume.lock().make_all_known();
+        let seen = self.volume.lock().changed;
+        self.hold_until_fresh().await;
+        for (fact, revision) in seen.into_iter().enumerate() {
+            self.volume.lock().make_known(&[fact], revision);
+        }
     }
 
-    pub(super) fn lapse(&self, change: Change) {
+    pub(super) async fn lapse(&self, change: Change) {
         self.log("the read lease runs out".into());
         self.volume.lock().leases.clear();
         self.volume.lock().has_read_lease = false;
-        self.change_elsewhere(change);
+        let (facts, revision) = self.make_elsewhere(change);
         if self.sabotage != Some(Sabotage::Refresh) {
             self.mirror().end_all_lives();
         }
+        self.hold_until_fresh().await;
+        self.volume.lock().make_known(&facts, revision);
     }
 
     fn mirror(&self) -> Mount {
@@ -164,10 +184,15 @@ impl Driver for World {
     }
 
     fn void_replies(&self, node: NodeId) {
+        self.invalidate(node);
+    }
+
+    fn invalidate(&self, node: NodeId) -> bool {
         self.log(format!("{node:?} is invalidated"));
         if self.sabotage != Some(Sabotage::Invalidation) {
             self.kernel.lock().invalidate(number_of(Ino(node.0)));
         }
+        self.kernel.lock().inodes[number_of(Ino(node.0))].is_some()
     }
 
     fn refresh(&self, _: NodeId, _: Option<Thread>) -> BoxFuture<'_, Refresh> {
