@@ -146,8 +146,9 @@ impl InodeAttributes {
             !is_directory || self.namespace.is_settled(node, stat) && !self.replay.has_vacancy(node)
         };
         let life = self.cache.mirror.give_life(caller.thread, node, stat, is_fit);
-        if is_directory && !life.0.is_zero() {
-            self.filesystem.outsiders.note_open_passage(stat.ino);
+        if !life.0.is_zero() {
+            self.replay.note_kept_attributes(caller.thread, life.0);
+            is_directory.then(|| self.filesystem.outsiders.note_open_passage(stat.ino));
         }
         life
     }
@@ -163,10 +164,14 @@ impl InodeAttributes {
         let Some(Entry { node, stat, .. }) = entry.as_ref().filter(is_plain) else {
             return Duration::ZERO;
         };
-        match name.0.is_zero() {
-            true => Duration::ZERO,
-            false => self.cache.mirror.give_first_life(caller.thread, *node, stat, is_prompt),
+        if name.0.is_zero() {
+            return Duration::ZERO;
         }
+        let life = self.cache.mirror.give_first_life(caller.thread, *node, stat, is_prompt);
+        if !life.is_zero() {
+            self.replay.note_kept_attributes(caller.thread, life);
+        }
+        life
     }
 
     /// Sees to it that a `stat` of `directory` shows what other mounts have done to its names.

@@ -6,6 +6,7 @@ use tarn_format::Ino;
 use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, NewNode, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_mirror::is_limbo;
+use tarn_mirror::timing::ATTRIBUTE_LIFE;
 
 use super::Exchange;
 use super::arguments::*;
@@ -253,6 +254,10 @@ impl<'a> Exchange<'a> {
             // Open directories.
             Op::OpenDir => self.answer(async move {
                 require_opening(&adapter.cache, caller, node, READ).await?;
+                if adapter.cache.is_cached() && !caller.is_own() {
+                    // A program that watches a tree lists it, and may send no other request.
+                    adapter.replay.note_kept_attributes(thread, ATTRIBUTE_LIFE);
+                }
                 let claim = adapter.namespace.claim(caller, node).await?;
                 let opened = adapter.listings.open_directory(node, claim, caller).await;
                 opened.inspect(|opened| adapter.note_opened(opened.handle, id))
