@@ -6,8 +6,7 @@ use std::time::Duration;
 use tarn_linux::threads::Thread;
 use tarn_mirror::Observer;
 
-use super::daemon::Found;
-use super::kernel::Name;
+use super::kernel::{Found, Name};
 use super::volume::{Change, DIRECTORY, State, fact_of, ino_of};
 use super::world::{Mount, World};
 

@@ -7,19 +7,12 @@ use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_mirror::{Driver, Life, Unsent};
 
 use super::calls::Caller;
+use super::kernel::Found;
 use super::volume::{Change, DIRECTORY, fact_of, ino_of, key_of, number_of};
 use super::world::Sabotage;
 
 /// A reply, and what marks it as unsent.
 type Reply<T> = (T, Option<Unsent>);
-
-/// A file, with its time and the life of that.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Found {
-    pub(super) file: usize,
-    pub(super) time: usize,
-    pub(super) life: Duration,
-}
 
 fn dentry(name: usize) -> Dentry {
     Dentry { directory: NodeId::ROOT, name: vec![name as u8 + b'a'] }

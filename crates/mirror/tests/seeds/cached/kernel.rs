@@ -35,6 +35,14 @@ pub(super) struct Name {
     pub(super) valid_until: Option<Duration>,
 }
 
+/// What a LOOKUP shows: a file, with its time and the life of that.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Found {
+    pub(super) file: usize,
+    pub(super) time: usize,
+    pub(super) life: Duration,
+}
+
 impl Kernel {
     pub(super) fn new() -> Self {
         let mut inodes: [_; _] = Default::default();
