@@ -28,6 +28,9 @@ use crate::user::User;
 /// More than a pipe or a terminal holds, so that one read empties it.
 pub(super) const PIECE_BYTES: usize = 128 << 10;
 const QUIETLY: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIGNAL);
+/// What an OpenSSH master and its client first say to each other. They go on to pass descriptors, which no relay carries, and the
+/// client would then give up. If this is cut off, it makes a connection of its own.
+const SSH_SHARING_GREETING: [u8; 12] = [0, 0, 0, 8, 0, 0, 0, 1, 0, 0, 0, 4];
 
 /// What one read has brought. It has no bytes at the end of the stream.
 #[derive(Default)]
@@ -119,7 +122,13 @@ impl End {
             Some(last_byte) => last_byte.read(self),
             None => self.read_with(RecvFlags::DONTWAIT),
         };
-        chunk.inspect(|chunk| _ = self.read_bytes.fetch_add(chunk.bytes.len(), Relaxed))
+        let chunk = chunk?;
+        let is_first = self.read_bytes.fetch_add(chunk.bytes.len(), Relaxed) == 0;
+        // Only a relay between a member and a Unix socket's other user has a sender.
+        match is_first && self.sender.is_some() && chunk.bytes == SSH_SHARING_GREETING {
+            true => Err(Errno::CONNRESET.into()),
+            false => Ok(chunk),
+        }
     }
 
     /// How much has been read, or is there to be.
