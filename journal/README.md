@@ -68,6 +68,8 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
 | [How does the daemon know who is in a run?](membership.md) | It decides once for each thread, and keeps a file open to tell when that has gone. |
 | [How is input held on a cached mount?](run-input.md) | Each relay reads, asks the daemon, and passes on. A pipe is copied, and not taken. |
+| [How does a later command join a run?](joining-a-run.md) | It has its own keeper, and borrows the first one's network and gate. |
+| [Can a run defer `fsync`?](deferred-fsync.md) | On request. A database inside then commits at about a disk's rate. |
 | [How quick is a run?](run-speed.md) | A round that takes 25 s by default takes 5.7 s, where the aim was 4. |
 | [What does a round in runs wait for?](run-waits.md) | Barriers and fsyncs are raced, and the hint has what was written last. What is left is the price of a request. |
 | [How is `stat` answered without a request?](stat-table.md) | From a table in shared memory, under a deadline that the caller checks last. |

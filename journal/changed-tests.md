@@ -711,6 +711,7 @@ Each was judged by somebody who had not written it.
 | Test | Change |
 | --- | --- |
 | `a_child_gets_the_keyboard_though_the_command_ignores_the_signal_that_asks_for_it` | The line and the prompt must still come in order, but the echo of the typed word may now come between them. It leaves by another stream, and came late in about one crowded run of twelve. |
+| `another-user-fails-a-run` | It ignores the top bit when it reads the tag from `/proc`, since a keeper now carries the tag with that set. The assertions are the same. |
 ## For the setting `read-only-keys`
 
 | Test | Change |

@@ -30,3 +30,19 @@ Those are from `run-with-a-user-slows-every-request`, with 1,000 calls, and incl
 | An entry that expires | `clone3` can ask for an id at once. |
 
 The descriptors are bounded by a sixteenth of the daemon's limit. Without one, the answer is simply not remembered.
+
+## Through `su` and sshd
+
+A login resets the limit, and its programs then waited for every close, though they were still behind the gate. Now the keeper carries the tag with its top bit set, and whatever descends from a keeper is a member.
+The keeper is a subreaper, so orphans stay below it. Descent from the run's maker would not do: a shell's earlier children become its children by `exec`, and are not gated. Test: `su-falls-out-of-a-run`.
+Thirty small files took 0.04 s through `su` in a run, and 1.9 s outside one.
+
+## What else reads `/proc`
+
+With that gone, opening, reading and closing files in `/proc` is about 5% of the daemon's time in `tar x` and in `rg`, and 2% in `rm -r`, where it had been 40% of the first. That is from one profile each, on three busy cores. The check for a reused id is 0.7%.
+
+| Look | What was done |
+| --- | --- |
+| `status`, for a thread's process | A first thread is recognised by `tgkill`, with no file. |
+| `status` and `cmdline`, to tell gVisor from others at each open for writing | Every member has a seccomp filter, so each open by Node's or uv's workers was handed to another thread. Those are now remembered. |
+| `syscall`, about five times for each new file | Kept. It tells which call is under way, and whether a security module hides the caller, which can change at an `exec`. |

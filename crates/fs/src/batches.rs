@@ -9,6 +9,7 @@
 //!
 //! These are not the batches of the log, which are groups of transactions.
 
+mod options;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -72,6 +73,7 @@ struct Batch {
     tag: Option<BatchTag>,
     /// The batch that its maker is in, which answers for its losses too.
     outer: Option<BatchTag>,
+    defers_syncs: bool,
     /// The handles, open for writing, that members have closed and the kernel has not yet released.
     /// They can still hold writes: stores through a mapping, or those of a commit that failed.
     unreleased: BTreeSet<Handle>,

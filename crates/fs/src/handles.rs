@@ -321,6 +321,11 @@ impl Handles {
 
     /// fsync, of a file or a directory: has every mount commit, whoever wrote, and waits for every mount's changes.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
+        self.sync_or_defer(handle, false).await
+    }
+
+    /// The same, but if it `may_defer`, a member of a run leaves the wait for the store to its gate.
+    pub async fn sync_or_defer(&self, handle: Handle, may_defer: bool) -> Result<()> {
         let open = self.context.open.handle(handle)?;
         if let Err(errno) = self.commits.commit_file(&open.file).await {
             Box::pin(self.lose_doomed(&open)).await;
@@ -347,9 +352,16 @@ impl Handles {
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
             self.context.await_kept_writes(&[open.file.ino]).await?;
-            self.context.mount.flush().await?;
         }
-        self.await_saved(&open).await?;
+        if may_defer && self.context.mount.defer_if_member() {
+            self.context.mount.announce_early(open.file.ino);
+            self.commits.await_alerts(open.file.ino).await;
+        } else {
+            if open.is_directory {
+                self.context.mount.flush().await?;
+            }
+            self.await_saved(&open).await?;
+        }
         self.context.mount.confirm_lease().await?;
         self.context.mount.check_life(open.life())?;
         self.context.update_losses();

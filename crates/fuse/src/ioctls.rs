@@ -23,6 +23,8 @@ pub(crate) const BEGIN_RUN: u32 = opcode::read::<u64>(GROUP, 0x15) as _;
 pub(crate) const SETTLE_RUN: u32 = opcode::none(GROUP, 0x16) as _;
 pub(crate) const BARRIER: u32 = opcode::none(GROUP, 0x17) as _;
 pub(crate) const AWAIT_FAILURE: u32 = opcode::none(GROUP, 0x18) as _;
+pub(crate) const NEST_RUN: u32 = opcode::write::<u64>(GROUP, 0x19) as _;
+pub(crate) const DEFER_SYNCS: u32 = opcode::none(GROUP, 0x1a) as _;
 pub(crate) const REFRESH: u32 = opcode::none(GROUP, 0x20) as _;
 
 /// The resource limit that carries a process's [`BatchTag`].
@@ -30,6 +32,9 @@ pub(crate) const REFRESH: u32 = opcode::none(GROUP, 0x20) as _;
 /// Linux has ignored this limit since 2.4.25, yet every child inherits it, through `exec`, `setsid`, a
 /// cleared environment and a new namespace. Setting it takes no privilege, and reading it one system call.
 pub(crate) const TAG_LIMIT: Resource = Resource::Locks;
+
+/// A run's keeper carries its tag with this bit. It is no member, but all its descendants are, whatever their limits.
+pub(crate) const KEEPER_BIT: u64 = 1 << 63;
 
 /// A batch on one mount. Dropping it makes its members' closes durable again, and confirms nothing.
 pub struct Batch {
@@ -79,6 +84,29 @@ impl Run {
     /// See [`Batch::joiner`].
     pub fn joiner(&self) -> impl Fn() + use<> {
         self.0.joiner()
+    }
+
+    /// Makes members of all the calling process's descendants, even those that reset their limits, as `su` does.
+    pub fn note_keeper(&self) {
+        _ = setrlimit(
+            TAG_LIMIT,
+            Rlimit { current: Some(self.tag() | KEEPER_BIT), ..getrlimit(TAG_LIMIT) },
+        );
+    }
+
+    /// What another run names it by.
+    pub fn tag(&self) -> u64 {
+        self.0.tag.0
+    }
+
+    /// Has the run with the tag `outer` answer for this one's losses too. The same user must have begun both.
+    pub fn nest_in(&self, mut outer: u64) -> io::Result<()> {
+        request(&self.0.directory, NEST_RUN, &mut outer)
+    }
+
+    /// Has members' `fsync` return without waiting for the store, as their closes do.
+    pub fn defer_syncs(&self) -> io::Result<()> {
+        request(&self.0.directory, DEFER_SYNCS, &mut ())
     }
 
     /// Blocks, through any outage, until all that the mount had made or applied at the call is durable.

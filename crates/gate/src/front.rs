@@ -19,6 +19,7 @@ use rustix::process::{WaitOptions, wait};
 use crate::arrivals::{Arrival, Arrivals};
 use crate::group;
 use crate::inherited::{Inherited, Lent};
+use crate::joining::Place;
 use crate::launch::{Launch, Session};
 use crate::link::{Link, Order, Report};
 use crate::plan::{Barrier, Failure, Plan};
@@ -33,9 +34,15 @@ const OWN_GROUP: Pid = Pid::from_raw(0);
 
 /// Runs a command behind a gate, and returns once its exit status and all its output have passed.
 ///
+/// Without a `place`, nobody can join it.
+///
 /// This process must have one thread. If the command did not start, the process is left as it was.
 /// Otherwise it has closed its outputs and blocked signals, and should exit.
-pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure> {
+pub fn run(
+    mut plan: Plan,
+    place: Option<Place>,
+    barrier: impl Barrier,
+) -> Result<ExitStatus, Failure> {
     members::check_numbering()?;
     // This admits the command's arguments, and all that its caller knew.
     let holds_input = barrier.refresh()?;
@@ -78,6 +85,7 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
             let screen = terminal.map(Terminal::into_channel);
             keeper::keep(
                 Launch { plan, holds_input, inherited, stand_ins, files, blocked, session, screen },
+                place,
                 barrier,
                 keepers_link,
             )
@@ -87,7 +95,7 @@ pub fn run(mut plan: Plan, barrier: impl Barrier) -> Result<ExitStatus, Failure>
             return Err(io::Error::from(error).into());
         }
     };
-    drop((keepers_link, slave, stand_ins, barrier, plan));
+    drop((keepers_link, slave, stand_ins, barrier, plan, place));
     let mut front = Front {
         link,
         signals,

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use crate::gate::Gate;
 use crate::job::Job;
+use crate::joining::{Door, Guest, Guests, Place};
 use crate::launch::{self, Launch, Launched};
 use crate::link::{Link, Order, Report};
 use crate::members;
@@ -39,15 +40,22 @@ enum Event {
     Flushed,
     /// No member is left, and nothing is held, except for peers that do not read.
     Drained,
+    GuestArrived,
     FrontGone,
     Shut(io::Error),
 }
 
-pub(crate) fn keep(launch: Launch, barrier: impl Barrier, link: Link) -> ! {
+pub(crate) fn keep(launch: Launch, place: Option<Place>, barrier: impl Barrier, link: Link) -> ! {
     // Whoever signals every process of a service is heard by the members, whose last words must still leave.
     _ = SigSet::all().thread_block();
     let link = Arc::new(link);
-    let runtime = launch::gain_privilege().and_then(|()| {
+    let (door, guest) = match place {
+        Some(Place::First(door)) => (Some(door), None),
+        Some(Place::Later(guest)) => (None, Some(Arc::new(guest))),
+        None => (None, None),
+    };
+    barrier.note_keeper();
+    let runtime = launch::gain_privilege(guest.as_deref()).and_then(|()| {
         Ok(tokio::runtime::Builder::new_multi_thread()
             .worker_threads(WORKERS)
             .enable_all()
@@ -61,21 +69,43 @@ pub(crate) fn keep(launch: Launch, barrier: impl Barrier, link: Link) -> ! {
         process::exit(1)
     };
     let runtime = runtime.unwrap_or_else(|failure| fail(failure));
-    let served = runtime.block_on(serve(launch, barrier, link.clone()));
+    let served = runtime.block_on(serve(launch, door, guest, barrier, link.clone()));
     served.unwrap_or_else(|failure| fail(failure));
     process::exit(0)
 }
 
-async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result<(), Failure> {
+async fn serve(
+    launch: Launch,
+    door: Option<Door>,
+    guest: Option<Arc<Guest>>,
+    barrier: impl Barrier,
+    link: Arc<Link>,
+) -> Result<(), Failure> {
     let (front, device, barrier) = (getppid(), launch.plan.gated_device, Detachable::new(barrier));
     let (events, mut arrivals) = unbounded_channel();
-    let gate = open_gate(barrier.clone(), launch.holds_input, &events);
+    let gate = open_gate(barrier.clone(), guest.clone(), launch.holds_input, &events);
     let on_refusal = refusal_reporter(gate.clone(), link.clone());
-    let Launched { command, session, relays, network } = launch.start(&gate, on_refusal).await?;
+    let Launched { command, session, relays, network } =
+        launch.start(&gate, guest.as_deref(), on_refusal).await?;
     link.send(&Report::Started { command: command.as_raw() });
     let failures = events.clone();
     let watcher = barrier.clone().watch(move |error| _ = failures.send(Event::Shut(error)));
-    let keeper = Arc::new(Keeper { barrier: barrier.clone(), gate, link, relays, network, events });
+    let (network, newcomers) = (network.map(Arc::new), events.clone());
+    let guests = door.zip(network.clone()).map(|(door, network)| {
+        Guests::receive(door, gate.clone(), network, move || {
+            _ = newcomers.send(Event::GuestArrived)
+        })
+    });
+    let keeper = Arc::new(Keeper {
+        barrier: barrier.clone(),
+        gate,
+        link,
+        relays,
+        network,
+        guests,
+        guest,
+        events,
+    });
     let mut job = session.map(|session| Job::new(session, command, front));
     keeper.listen();
     let (mut running, mut reporter) = (Some(command), JoinSet::new());
@@ -115,22 +145,24 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
             }
             Event::Flushed => is_flushed = true,
             Event::Drained => is_drained = true,
+            Event::GuestArrived => {}
             Event::FrontGone if is_told => {}
             Event::FrontGone => return keeper.fail(Failure::Abandoned),
             Event::Shut(error) => return keeper.fail(Failure::Shut(error.to_string())),
         }
         // If nobody is left behind, the run's ports are free by the time that the caller has its status.
-        if let Some(status) =
-            settled.take_if(|_| is_drained || is_flushed && members::has_children())
+        if let Some(status) = settled.take_if(|_| is_drained || is_flushed && keeper.has_members())
         {
             reporter.abort_all();
-            let has_rest = keeper.network.has_stalled_peers();
+            let has_rest = keeper.network.iter().any(|it| it.has_stalled_peers());
             let outcome = match keeper.relays.take_unwritten() {
                 Some((number, error)) => Err(Failure::Unwritten(number, error.to_string())),
                 // The end of a container's first process kills the keeper.
                 None if has_rest && front.as_raw() == 1 => Err(Failure::Undelivered),
                 // So may the end of a script or a service, which would take a success for delivery.
-                None if status == 0 && keeper.network.holds_a_finished_stream() => {
+                None if status == 0
+                    && keeper.network.iter().any(|it| it.holds_a_finished_stream()) =>
+                {
                     Err(Failure::Undelivered)
                 }
                 None => Ok(status),
@@ -139,31 +171,38 @@ async fn serve(launch: Launch, barrier: impl Barrier, link: Arc<Link>) -> Result
             is_told = true;
         }
     }
-    if keeper.network.has_stalled_peers() {
+    if let Some(network) = keeper.network.as_ref().filter(|it| it.has_stalled_peers()) {
         // If this fails, the mount only stays busy.
         _ = barrier.detach(device, &watcher);
-        keeper.network.outlast_stalled_peers().await;
+        network.outlast_stalled_peers().await;
     }
     Ok(())
 }
 
 fn open_gate(
     barrier: Arc<dyn Barrier>,
+    guest: Option<Arc<Guest>>,
     holds_input: bool,
     events: &UnboundedSender<Event>,
 ) -> Gate {
-    let reporting = |call: fn(&dyn Barrier) -> io::Result<()>| {
-        let (barrier, events) = (barrier.clone(), events.clone());
-        move || {
-            call(&*barrier).map_err(|error| {
-                let kind = error.kind();
-                _ = events.send(Event::Shut(error));
-                kind.into()
-            })
-        }
-    };
-    let gate = Gate::new(reporting(|it| it.pass()));
-    if holds_input { gate.holding_input(reporting(|it| it.refresh().map(drop))) } else { gate }
+    let (for_output, for_input) = (barrier.clone(), barrier);
+    let pass = move || guest.as_ref().map_or_else(|| for_output.pass(), |guest| guest.pass());
+    let gate = Gate::new(reporting_failure(pass, events.clone()));
+    let refresh = reporting_failure(move || for_input.refresh().map(drop), events.clone());
+    if holds_input { gate.holding_input(refresh) } else { gate }
+}
+
+fn reporting_failure(
+    call: impl Fn() -> io::Result<()>,
+    events: UnboundedSender<Event>,
+) -> impl Fn() -> io::Result<()> {
+    move || {
+        call().map_err(|error| {
+            let kind = error.kind();
+            _ = events.send(Event::Shut(error));
+            kind.into()
+        })
+    }
 }
 
 /// The path is a member's word, so it passes the gate too.
@@ -185,7 +224,10 @@ struct Keeper {
     gate: Gate,
     link: Arc<Link>,
     relays: Relays,
-    network: Network,
+    /// It has either a network of its own, or is a `guest`.
+    network: Option<Arc<Network>>,
+    guests: Option<Arc<Guests>>,
+    guest: Option<Arc<Guest>>,
     events: UnboundedSender<Event>,
 }
 
@@ -199,6 +241,10 @@ impl Keeper {
             }
             keeper.tell(Event::FrontGone);
         });
+        if let Some(guest) = self.guest.clone() {
+            let keeper = self.clone();
+            thread::spawn(move || keeper.tell(Event::Shut(guest.await_end())));
+        }
         let (keeper, runtime) = (self.clone(), tokio::runtime::Handle::current());
         thread::spawn(move || {
             let changes = WaitOptions::UNTRACED | WaitOptions::CONTINUED;
@@ -214,6 +260,10 @@ impl Keeper {
     fn fail(&self, failure: Failure) -> Result<(), Failure> {
         self.gate.shut();
         Err(failure)
+    }
+
+    fn has_members(&self) -> bool {
+        members::has_children() || self.guests.iter().any(|it| it.are_present())
     }
 
     fn tell(&self, event: Event) {
@@ -240,7 +290,9 @@ impl Keeper {
             Ok(()) => self.tell(Event::Settled { status }),
             Err(error) => return self.tell(Event::Shut(error)),
         }
-        self.network.flush().await;
+        if let Some(network) = &self.network {
+            network.flush().await;
+        }
         self.tell(Event::Flushed);
     }
 
@@ -256,6 +308,15 @@ impl Keeper {
     }
 
     async fn drain(&self) {
-        tokio::join!(self.relays.finish(), self.network.drain());
+        let network = async {
+            if let Some(guests) = &self.guests {
+                guests.outlast().await;
+            }
+            match (&self.network, self.guest.clone()) {
+                (Some(network), _) => network.drain().await,
+                (None, guest) => _ = spawn_blocking(|| guest.map(|it| it.free_ports())).await,
+            }
+        };
+        tokio::join!(self.relays.finish(), network);
     }
 }

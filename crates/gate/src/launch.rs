@@ -6,12 +6,13 @@ use std::path::Path;
 use std::process::Command;
 use std::{fs, io};
 
-use nix::sched::{CloneFlags, unshare};
+use nix::sched::{CloneFlags, setns, unshare};
 use nix::unistd::{Pid, getegid, geteuid, getpid, setsid, tcsetpgrp};
 use rustix::process::{Resource, Rlimit, ioctl_tiocsctty, setrlimit};
 
 use crate::gate::Gate;
 use crate::inherited::{Inherited, StandIns};
+use crate::joining::Guest;
 use crate::members;
 use crate::net::{Network, NetworkOptions};
 use crate::plan::{Account, Failure, Plan};
@@ -49,13 +50,17 @@ pub(crate) struct Launched {
     pub(crate) command: Pid,
     pub(crate) session: Option<Session>,
     pub(crate) relays: Relays,
-    pub(crate) network: Network,
+    /// A guest has none of its own.
+    pub(crate) network: Option<Network>,
 }
 
 /// Without root, only a user namespace allows the others. This process must have one thread.
-pub(crate) fn gain_privilege() -> Result<(), Failure> {
+pub(crate) fn gain_privilege(guest: Option<&Guest>) -> Result<(), Failure> {
     let (user, group) = (geteuid(), getegid());
     let enter = || {
+        if let Some(guest) = guest {
+            return Ok(setns(&guest.user_namespace, CloneFlags::CLONE_NEWUSER)?);
+        }
         unshare(CloneFlags::CLONE_NEWUSER)?;
         fs::write("/proc/self/setgroups", "deny")?;
         fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
@@ -71,6 +76,7 @@ impl Launch {
     pub(crate) async fn start(
         self,
         gate: &Gate,
+        guest: Option<&Guest>,
         on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
     ) -> Result<Launched, Failure> {
         let Self { plan, inherited, stand_ins, files, blocked, session, screen, .. } = self;
@@ -78,7 +84,16 @@ impl Launch {
         let user = account.as_ref().map(|account| account.user);
         members::become_keeper()?;
         let options = NetworkOptions { exempt_sockets, user, on_refusal };
-        let network = Network::start(gate.clone(), options).await.map_err(not_entered)?;
+        let (network, entrance): (_, Box<dyn Fn() -> _ + Send + Sync>) = match guest
+            .map(|it| it.entrance.clone())
+        {
+            Some(entrance) => (None, Box::new(move || entrance.enter())),
+            None => {
+                let network = Network::start(gate.clone(), options).await.map_err(not_entered)?;
+                let entrance = Box::new(network.entrance());
+                (Some(network), entrance)
+            }
+        };
         let mut channels = stand_ins.install()?;
         channels.extend(screen);
         if let Some(session) = &session {
@@ -86,7 +101,6 @@ impl Launch {
         }
 
         let may_ask = session.as_ref().is_some_and(|session| session.may_ask_for_keyboard);
-        let entrance = network.entrance();
         let enter = move || {
             entrance()?;
             account.iter().try_for_each(Account::assume)?;

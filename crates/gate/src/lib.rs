@@ -13,6 +13,7 @@ mod gate;
 mod group;
 mod inherited;
 mod job;
+mod joining;
 mod keeper;
 mod launch;
 mod link;
@@ -28,6 +29,7 @@ mod witnesses;
 
 pub use front::run;
 pub use gate::{Gate, Passing, Shut};
+pub use joining::{Door, Guest, Place};
 pub use members::is_member;
 pub use net::{Network, NetworkOptions, User};
 pub use plan::{Account, Barrier, Failure, Plan};

@@ -1,11 +1,15 @@
 //! What the front and the keeper say to each other. Each learns of the other's death by it too.
 
 use std::ffi::OsString;
-use std::io;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::io::retry_on_intr;
-use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, socketpair};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +17,7 @@ use crate::plan::Failure;
 
 /// Room for a path.
 const MESSAGE_BYTES_MAX: usize = 8 << 10;
+const DESCRIPTORS_MAX: usize = 3;
 
 /// From the keeper.
 #[derive(Serialize, Deserialize)]
@@ -57,20 +62,57 @@ impl Link {
     }
 
     pub(crate) fn send(&self, message: &impl Serialize) {
+        self.send_with_descriptors(message, &[]);
+    }
+
+    pub(crate) fn send_with_descriptors(
+        &self,
+        message: &impl Serialize,
+        descriptors: &[BorrowedFd<'_>],
+    ) {
         let bytes = postcard::to_stdvec(message).expect("a message can be encoded");
-        _ = retry_on_intr(|| rustix::net::send(self, &bytes, SendFlags::NOSIGNAL));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(descriptors));
+        _ = retry_on_intr(|| {
+            sendmsg(self, &[IoSlice::new(&bytes)], &mut control, SendFlags::NOSIGNAL)
+        });
     }
 
     /// `None` once the other has gone.
     pub(crate) fn receive<T: DeserializeOwned>(&self) -> Option<T> {
+        self.receive_with_descriptors().map(|(message, [])| message)
+    }
+
+    pub(crate) fn receive_with_descriptors<T: DeserializeOwned, const N: usize>(
+        &self,
+    ) -> Option<(T, [OwnedFd; N])> {
         let mut bytes = [0; MESSAGE_BYTES_MAX];
-        loop {
-            match rustix::net::recv(self, &mut bytes, RecvFlags::empty()) {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let length = loop {
+            match recvmsg(
+                self,
+                &mut [IoSliceMut::new(&mut bytes)],
+                &mut control,
+                RecvFlags::CMSG_CLOEXEC,
+            ) {
                 // A peer that exits with a message unread causes one reset, ahead of its last words.
                 Err(rustix::io::Errno::INTR | rustix::io::Errno::CONNRESET) => {}
-                received => return postcard::from_bytes(&bytes[..received.ok()?.0]).ok(),
+                received => break received.ok()?.bytes,
             }
-        }
+        };
+        let descriptors = match control.drain().next() {
+            Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
+            _ => Vec::new(),
+        };
+        postcard::from_bytes(&bytes[..length]).ok().zip(descriptors.try_into().ok())
+    }
+}
+
+impl From<OwnedFd> for Link {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket)
     }
 }
 

@@ -48,9 +48,12 @@ pub(crate) fn children() -> Vec<Pid> {
     children.into_iter().flatten().map(|child| child.pid).collect()
 }
 
-/// Every descendant.
-pub(crate) fn all() -> Vec<Pid> {
-    descendants(&[]).into_iter().map(|member| member.pid).collect()
+/// Every descendant of `keepers`.
+pub(crate) fn below(keepers: Vec<i32>) -> Vec<Pid> {
+    descendants(keepers.into_iter().map(Pid::from_raw).collect(), &[])
+        .into_iter()
+        .map(|member| member.pid)
+        .collect()
 }
 
 /// Kills every descendant, but for the children `spared` and theirs.
@@ -58,7 +61,7 @@ pub(crate) fn kill_all(spared: &[Pid]) {
     let (mut killed, since) = (HashSet::new(), Instant::now());
     loop {
         let mut is_done = true;
-        for Process { pid, is_dead } in descendants(spared) {
+        for Process { pid, is_dead } in descendants(vec![getpid()], spared) {
             _ = kill(pid, Signal::SIGKILL);
             // One that was only now killed may have forked since the list was read.
             is_done &= !killed.insert(pid) && (is_dead || since.elapsed() > PATIENCE);
@@ -71,8 +74,8 @@ pub(crate) fn kill_all(spared: &[Pid]) {
 }
 
 /// Parents come before their children.
-fn descendants(spared: &[Pid]) -> Vec<Process> {
-    let (mut families, mut parents, mut found) = (families(), vec![getpid()], Vec::new());
+fn descendants(mut parents: Vec<Pid>, spared: &[Pid]) -> Vec<Process> {
+    let (mut families, mut found) = (families(), Vec::new());
     while let Some(parent) = parents.pop() {
         let children = families.remove(&parent).into_iter().flatten();
         for child in children.filter(|child| !spared.contains(&child.pid)) {

@@ -20,11 +20,13 @@ mod owners;
 mod packets;
 mod policy;
 mod reservations;
+mod roster;
 mod sides;
 mod sockets;
 mod unix;
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,13 +35,14 @@ use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::gate::Gate;
 pub use crate::user::User;
-use calls::{Entrance, Supervisor};
+pub(crate) use calls::Entrance;
+use calls::Supervisor;
 use census::Closings;
 use datagrams::Datagrams;
 use inbound::Inbound;
 use kept::KeptSockets;
 use outbound::Outbound;
-use packets::{Packet, Tap};
+use packets::{Packet, TAP_PACKETS, Tap};
 use sides::Sides;
 use unix::UnixSockets;
 
@@ -56,7 +59,7 @@ pub struct NetworkOptions {
     pub on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
 }
 
-/// A run's network. Its members must all stay descendants of this process.
+/// A run's network. Its members must all stay descendants of the process that has started them.
 pub struct Network {
     supervisor: Arc<Supervisor>,
     entrance: Arc<Entrance>,
@@ -105,20 +108,36 @@ impl Network {
         move || entrance.enter()
     }
 
-    /// Waits until all that members have sent has left, and frees their ports. Call it once the last has ended.
-    /// It does not wait for a peer that has stopped reading.
-    pub async fn drain(&self) {
+    /// The parts of an [`Entrance`] for another process, which is a keeper of members until it closes them.
+    pub(crate) fn guest_entrance(&self) -> io::Result<[OwnedFd; 2]> {
+        Entrance::new(self.supervisor.clone()).map(Entrance::into_parts)
+    }
+
+    /// Makes these sockets exempt too, until the result is dropped.
+    pub(crate) fn exempt(&self, sockets: Vec<PathBuf>) -> impl Sized + use<> {
+        self.supervisor.unix.guests_exempt.add(sockets)
+    }
+
+    /// Waits until members' datagrams have left, and the ports and paths that they have closed are closed outside too.
+    pub(crate) async fn free_ports(&self) {
         let Supervisor { sides, inbound, datagrams, kept, .. } = &*self.supervisor;
         for tap in &sides.packets.taps {
-            while tap.take(|packet| carry(&self.supervisor, packet)).is_ok() {}
+            // Other members may go on sending.
+            _ = (0..TAP_PACKETS)
+                .try_for_each(|_| tap.take(|packet| carry(&self.supervisor, packet)));
         }
         _ = tokio::join!(
             sides.pass(),
             inbound.prune(None),
             datagrams.prune(None),
-            kept.prune(None),
-            sides.ending.after_members()
+            kept.prune(None)
         );
+    }
+
+    /// Waits until all that members have sent has left, and frees their ports. Call it once the last has ended.
+    /// It does not wait for a peer that has stopped reading.
+    pub async fn drain(&self) {
+        tokio::join!(biased; self.free_ports(), self.supervisor.sides.ending.after_members());
     }
 
     /// The same for what members have sent by now, though they may go on.

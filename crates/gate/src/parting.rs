@@ -70,6 +70,10 @@ impl<B: Barrier> Barrier for Detachable<B> {
         self.barrier.pass().or_else(|error| self.unless_detached(error))
     }
 
+    fn note_keeper(&self) {
+        self.barrier.note_keeper();
+    }
+
     fn refresh(&self) -> io::Result<bool> {
         self.barrier.refresh().or_else(|error| self.unless_detached(error).map(|()| true))
     }

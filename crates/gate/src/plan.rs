@@ -18,6 +18,8 @@ pub trait Barrier: Send + Sync + 'static {
     fn settle(&self) -> io::Result<()>;
     /// Returns once [`pass`](Self::pass) would fail.
     fn await_failure(&self) -> io::Error;
+    /// Is called in the keeper, before that has any descendant.
+    fn note_keeper(&self);
     /// Returns once members can be told nothing that was out of date at the call. It gives `false`, and always will, if they never can.
     fn refresh(&self) -> io::Result<bool>;
 }

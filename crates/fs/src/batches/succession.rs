@@ -18,6 +18,7 @@ struct CommandRecord {
     #[n(4)] maker: Option<(u32, u32)>,
     #[n(5)] outer: Option<u64>,
     #[n(6)] has_untold_loss: Option<bool>,
+    #[n(7)] defers_syncs: Option<bool>,
 }
 
 /// All is recorded under the lock of `running`.
@@ -32,6 +33,7 @@ impl Batches {
             maker: batch.maker.map(|BatchMaker { user, process }| (user, process)),
             outer: batch.outer.map(|BatchTag(tag)| tag),
             has_untold_loss: Some(batch.has_untold_loss),
+            defers_syncs: Some(batch.defers_syncs),
         });
     }
 
@@ -90,6 +92,7 @@ impl Batches {
                     maker,
                     tag,
                     outer,
+                    defers_syncs: record.defers_syncs.unwrap_or_default(),
                     has_lost_writes,
                     has_untold_loss,
                     _slot,

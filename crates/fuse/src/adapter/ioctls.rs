@@ -10,7 +10,8 @@ use tokio::time::sleep;
 
 use crate::caller::Caller;
 use crate::ioctls::{
-    BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, END_BATCH, REFRESH, SETTLE_RUN,
+    BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, DEFER_SYNCS, END_BATCH, NEST_RUN, REFRESH,
+    SETTLE_RUN,
 };
 use crate::kernel_cache::KernelCache;
 use crate::locks::LockWaits;
@@ -42,7 +43,13 @@ impl Ioctls {
     }
 
     /// Returns what the kernel is to copy back to the caller.
-    pub(crate) async fn ioctl(&self, caller: Caller, handle: Handle, number: u32) -> Result<Bytes> {
+    pub(crate) async fn ioctl(
+        &self,
+        caller: Caller,
+        handle: Handle,
+        number: u32,
+        argument: u64,
+    ) -> Result<Bytes> {
         match number {
             BEGIN_BATCH | BEGIN_RUN => {
                 if number == BEGIN_RUN {
@@ -61,6 +68,8 @@ impl Ioctls {
                 }
                 return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
             }
+            NEST_RUN => self.filesystem.batches.nest(handle, BatchTag(argument))?,
+            DEFER_SYNCS => self.filesystem.batches.defer_syncs(handle)?,
             END_BATCH => {
                 self.commit_leftovers(handle).await?;
                 self.filesystem.batches.confirm(handle).await?;

@@ -244,7 +244,7 @@ impl<'a> Exchange<'a> {
             Op::Fsync(handle) => {
                 let sync = adapter
                     .writes
-                    .sync(handle, thread)
+                    .sync(handle, caller)
                     .inspect_err(move |_| adapter.losers.note_failed_sync(file, handle));
                 self.answer_for_open_file(sync)
             }
@@ -271,10 +271,14 @@ impl<'a> Exchange<'a> {
                 Ok(page)
             }),
             Op::FsyncDir(handle) => {
-                let sync = adapter.listings.sync_directory(node, handle);
+                let sync = adapter.listings.sync_directory(
+                    node,
+                    handle,
+                    adapter.cache.membership.defers_syncs(caller),
+                );
                 self.answer(sync)
             }
-            Op::Ioctl { directory, command } => {
+            Op::Ioctl { directory, command, argument } => {
                 if matches!(command, BARRIER | AWAIT_FAILURE) {
                     let wait = adapter.ioctls.wait(self.heading.id, directory, command);
                     let channel = &self.scope.get().channel;
@@ -291,7 +295,7 @@ impl<'a> Exchange<'a> {
                 if command == BEGIN_RUN && !adapter.cache.filesystem.batches.has_run() {
                     self.scope.get().fifos.forget_members();
                 }
-                let work = adapter.ioctls.ioctl(caller, directory, command);
+                let work = adapter.ioctls.ioctl(caller, directory, command, argument);
                 self.answer(work.map_ok(Reply::of_ioctl))
             }
             Op::ReleaseDir(handle) => {

@@ -53,7 +53,7 @@ pub(super) enum Op<'a> {
     OpenDir,
     ReadDir(fuse_read_in),
     FsyncDir(Handle),
-    Ioctl { directory: Handle, command: u32 },
+    Ioctl { directory: Handle, command: u32, argument: u64 },
     ReleaseDir(Handle),
 
     GetXattr { name: &'a [u8], room: u32 },
@@ -153,7 +153,11 @@ impl<'a> Op<'a> {
             FUSE_FSYNCDIR => Self::FsyncDir(Handle(next.take()?)),
             FUSE_IOCTL => {
                 let fuse_ioctl_in { fh, cmd: command, .. } = next.take()?;
-                Self::Ioctl { directory: Handle(fh), command }
+                Self::Ioctl {
+                    directory: Handle(fh),
+                    command,
+                    argument: next.take().unwrap_or_default(),
+                }
             }
             FUSE_RELEASEDIR => Self::ReleaseDir(Handle(next.take()?)),
 

@@ -169,9 +169,14 @@ impl Listings {
         Ok(())
     }
 
-    pub(crate) async fn sync_directory(&self, node: NodeId, handle: Handle) -> Result<()> {
+    pub(crate) async fn sync_directory(
+        &self,
+        node: NodeId,
+        handle: Handle,
+        may_defer: bool,
+    ) -> Result<()> {
         let _holding = self.notifier.holding(node);
-        self.filesystem.handles.sync(handle).await
+        self.filesystem.handles.sync_or_defer(handle, may_defer).await
     }
 
     pub(crate) async fn release_directory(&self, handle: Handle) {

@@ -32,7 +32,7 @@ use super::sides::Sides;
 use super::sockets::{canonical, local_address, loopback_like};
 use super::unix::{UnixSockets, refuse_descriptors};
 use confinement::{Confinement, Rules, has_own_label};
-pub(super) use entrance::Entrance;
+pub(crate) use entrance::Entrance;
 
 pub(super) struct Supervisor {
     pub(super) sides: Arc<Sides>,
@@ -243,7 +243,9 @@ impl Supervisor {
             // An outsider's `connect` succeeds from then on, and that is how it waits for a server to be ready.
             Work::ListenAtPath => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Accept => accept::accept(&call, &self.sides, &self.unix).await,
-            Work::Signal if signals::stays_inside(&call) => Ok(Answer::GoAhead),
+            Work::Signal if signals::stays_inside(&call, &self.sides.keepers.all()) => {
+                Ok(Answer::GoAhead)
+            }
             Work::Signal | Work::Ipc => self.sides.pass().await.map(|()| Answer::GoAhead),
             Work::Reach(paths) => reach::reach(&self, &call, paths).await,
         };

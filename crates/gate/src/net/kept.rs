@@ -72,7 +72,8 @@ impl KeptSockets {
         };
         let mut orphans: HashSet<_> = self.by_inode.lock().iter().filter_map(gone).collect();
         if !orphans.is_empty() {
-            for (inode, link) in tokio::task::spawn_blocking(members_sockets).await? {
+            let keepers = self.sides.keepers.all();
+            for (inode, link) in tokio::task::spawn_blocking(|| members_sockets(keepers)).await? {
                 if orphans.remove(&inode) {
                     self.by_inode.lock().entry(inode).and_modify(|kept| kept.seen_at = link);
                 }
@@ -82,8 +83,8 @@ impl KeptSockets {
     }
 }
 
-fn members_sockets() -> Vec<(u64, PathBuf)> {
-    let members = members::all().into_iter();
+fn members_sockets(keepers: Vec<i32>) -> Vec<(u64, PathBuf)> {
+    let members = members::below(keepers).into_iter();
     let tables = members.flat_map(|member| fs::read_dir(format!("/proc/{member}/fd")));
     let links = tables.flatten().flatten().map(|entry| entry.path());
     links.filter_map(|link| Some((socket_at(&link)?, link))).collect()

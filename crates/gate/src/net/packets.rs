@@ -30,7 +30,7 @@ const ACK: u32 = 0x10;
 const HOPS: u8 = 64;
 const TAP_BYTES: i32 = 8 << 20;
 /// The kernel doubles that size, and counts over 512 bytes for any packet.
-const TAP_PACKETS: i32 = TAP_BYTES / 256;
+pub(super) const TAP_PACKETS: i32 = TAP_BYTES / 256;
 
 pub(super) enum Packet<'a> {
     Syn(Flow, TcpHeader),

@@ -13,6 +13,7 @@ use super::namespace::Namespace;
 use super::owners::{Owners, owner_of};
 use super::packets::Packets;
 use super::reservations::Reservations;
+use super::roster::Roster;
 use super::sockets::{
     Flow, IP_LOCAL_PORT_RANGE, SO_PASSRIGHTS, local_address, port_range, set_option,
 };
@@ -31,13 +32,15 @@ pub(super) struct Sides {
     pub(super) reservations: Reservations,
     pub(super) owners: Owners,
     pub(super) ending: Arc<Ending>,
+    /// The processes whose descendants are members: this one, and its guests' keepers.
+    pub(super) keepers: Roster<i32>,
 }
 
 impl Sides {
     pub(super) fn new(gate: Gate, user: Option<User>) -> io::Result<Sides> {
         let namespace = Namespace::new()?;
         let (census, packets) = (Arc::new(Census::new(&namespace)?), Packets::new(&namespace)?);
-        let (reservations, ending) = Default::default();
+        let (reservations, ending, keepers) = Default::default();
         Ok(Sides {
             gate,
             namespace,
@@ -46,6 +49,7 @@ impl Sides {
             reservations,
             owners: Owners::new(user),
             ending,
+            keepers,
         })
     }
 

@@ -16,6 +16,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 use super::census::Census;
 use super::namespace::cookie;
 use super::owners::as_peer_of;
+use super::roster::Roster;
 use super::sides::Sides;
 use super::sockets::{SO_PASSRIGHTS, set_option};
 use crate::user::User;
@@ -47,6 +48,7 @@ pub(super) enum Place {
 pub(super) struct UnixSockets {
     sides: Arc<Sides>,
     exempt: Vec<PathBuf>,
+    pub(super) guests_exempt: Roster<Vec<PathBuf>>,
     on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
     refused: Mutex<HashSet<PathBuf>>,
     /// A member's listener may be a blocking one, so nobody may take its connection between a poll and an accept.
@@ -62,6 +64,7 @@ impl UnixSockets {
         UnixSockets {
             sides,
             exempt,
+            guests_exempt: Roster::default(),
             on_refusal,
             refused: Mutex::default(),
             accepting: Mutex::default(),
@@ -71,7 +74,8 @@ impl UnixSockets {
     pub(super) fn locate(&self, member: &Socket, file: &OwnedFd) -> io::Result<Place> {
         let wanted = fstat(file)?;
         // Looked up each time, since an agent that restarts makes a new file.
-        let mut exempt = self.exempt.iter().filter_map(|path| stat(path).ok());
+        let guests = self.guests_exempt.all().concat();
+        let mut exempt = self.exempt.iter().chain(&guests).filter_map(|path| stat(path).ok());
         if exempt.any(|exempt| (exempt.st_dev, exempt.st_ino) == (wanted.st_dev, wanted.st_ino)) {
             return Ok(Place::Exempt);
         }

@@ -12,7 +12,7 @@ use std::{env, io};
 use rustix::fs::{AtFlags, StatxFlags, makedev, statx};
 use rustix::process::geteuid;
 use tarn_fuse::Run;
-use tarn_gate::{Barrier, Failure as GateFailure, Plan, foreground};
+use tarn_gate::{Barrier, Failure as GateFailure, Place, Plan, foreground};
 
 use self::login::Login;
 use crate::control::socket_folder;
@@ -32,6 +32,7 @@ is dropped, every program in the run is killed, and this exits with 125.
 
 Examples:
   tarn run /mnt/ws-42 --user dev -- bash --login
+  tarn run /mnt/ws-42 --user dev --join -- tmux attach
   tarn run . --pass-socket \"$SSH_AUTH_SOCK\" -- git clone git@github.com:django/django")]
 pub(crate) struct Args {
     /// Any directory in the mount that the command writes to
@@ -39,6 +40,14 @@ pub(crate) struct Args {
     /// Run the command as this user, which takes root: a name, an id, or UID:GID
     #[arg(long, value_parser = Login::parse)]
     user: Option<Login>,
+    /// Share one run, and its network, with this user's other commands on the mount that have --join
+    #[arg(long)]
+    join: bool,
+    /// Have fsync wait at the gate, as a close does, for development databases
+    // Gains a development database most of a disk's rate. It is off because an fsync then no longer guards what leaves by a channel
+    // that is not held, such as a file elsewhere. Turn it on if nothing does. See `journal/deferred-fsync.md`.
+    #[arg(long)]
+    defer_fsync: bool,
     /// Let the command inherit this descriptor as it is, so that what it writes there is not held
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(RawFd).range(0..))]
     pass_fd: Vec<RawFd>,
@@ -50,7 +59,9 @@ pub(crate) struct Args {
     command: Vec<OsString>,
 }
 
-pub(crate) fn run(Args { dir, user, pass_fd, pass_socket, command: words }: Args) -> ! {
+pub(crate) fn run(
+    Args { dir, user, join, defer_fsync, pass_fd, pass_socket, command: words }: Args,
+) -> ! {
     let wrapper = Wrapper::new("run", dir, words);
     if user.is_some() && !geteuid().is_root() {
         wrapper.refuse(Failure::new("only root may pass --user"));
@@ -76,6 +87,11 @@ pub(crate) fn run(Args { dir, user, pass_fd, pass_socket, command: words }: Args
     let run = wrapper
         .begin(Run::begin)
         .unwrap_or_else(|reason| wrapper.run_with_durable_closes(ungated(), reason));
+    if defer_fsync && let Err(error) = run.defer_syncs() {
+        eprintln!(
+            "Warning: fsync will wait for the store, because the mount's daemon cannot defer it: {error}."
+        );
+    }
     let mut command = prepared(1);
     join_before_exec(command.env(INSIDE, &device), run.joiner());
     let absolute = |path: &PathBuf| {
@@ -92,10 +108,26 @@ pub(crate) fn run(Args { dir, user, pass_fd, pass_socket, command: words }: Args
         exempt_sockets: pass_socket.iter().map(absolute).chain(control_sockets).collect(),
         describe_refusal,
     };
-    match tarn_gate::run(plan, Durability(run)) {
+    let place =
+        join.then(|| take_place(&run, &device, &plan)).transpose().unwrap_or_else(|error| {
+            eprintln!(
+                "Warning: this command has a run of its own, because it cannot join one: {error}."
+            );
+            None
+        });
+    match tarn_gate::run(plan, place, Durability(run)) {
         Ok(status) => foreground::exit_like(status),
         Err(failure) => explain(&wrapper, failure, ungated),
     }
+}
+
+/// The first command's gate will hold this one's output, so its run must answer for this one's losses.
+fn take_place(run: &Run, device: &str, plan: &Plan) -> io::Result<Place> {
+    let place = Place::take(device, run.tag(), &plan.exempt_sockets)?;
+    if let Place::Later(guest) = &place {
+        run.nest_in(guest.token)?;
+    }
+    Ok(place)
 }
 
 struct Durability(Run);
@@ -103,6 +135,10 @@ struct Durability(Run);
 impl Barrier for Durability {
     fn pass(&self) -> io::Result<()> {
         self.0.barrier()
+    }
+
+    fn note_keeper(&self) {
+        self.0.note_keeper();
     }
 
     fn refresh(&self) -> io::Result<bool> {

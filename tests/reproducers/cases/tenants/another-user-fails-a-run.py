@@ -23,7 +23,7 @@ def run(rig):
         def lose_a_write():
             files = [it for it in Path("/proc").glob("[0-9]*/limits") if it.parent.stat().st_uid == 1000]
             limits = [it.read_text().split("Max file locks")[1].split()[0] for it in files]
-            tag, = {int(it) for it in limits if it != "unlimited"}
+            tag, = {int(it) % (1 << 63) for it in limits if it != "unlimited"}  # A keeper adds the top bit.
             if not os.environ.get("CONTROL"):
                 resource.setrlimit(RLIMIT_LOCKS, (tag, resource.RLIM_INFINITY))
             file = os.open(a / "eve" / kind, os.O_RDWR | os.O_CREAT)  # noqa: B023

@@ -47,6 +47,8 @@ struct Episode<'a> {
     /// Few kinds at a time, or a wait for one would hide a leak by another.
     signs: Vec<Sign>,
     sabotage: Sabotage,
+    /// Whether members save by deferred syncs, and not by closes.
+    syncs: bool,
     closes: Cell<u64>,
     told: RefCell<BTreeMap<u64, Channel>>,
     /// Whether the next news to reach the outside kills every mount, which is the worst moment for that.
@@ -114,7 +116,10 @@ impl Episode<'_> {
             let mut is_own = false;
             if dice.chance(0.5) {
                 let number = self.closes.replace(self.closes.get() + 1);
-                is_own = member.save(self.places, number).await.is_ok();
+                is_own = match self.syncs {
+                    true => member.save_by_syncs(self.places, number).await.is_ok(),
+                    false => member.save(self.places, number).await.is_ok(),
+                };
                 known.extend(is_own.then_some(number));
             } else {
                 let signs = member.read_signs(self.places, dice.pick(&self.signs));
@@ -172,7 +177,7 @@ impl Episode<'_> {
     }
 }
 
-/// How many closes the outside has heard of, and those of them that are lost.
+/// How many closes the outside has heard of, and those of them that are lost. The seeds from [`SEEDS`] on have syncs in their place.
 fn episode(seed: u64, sabotage: Sabotage) -> (usize, Vec<(u64, Channel)>) {
     let (mut heard, mut lost) = (0, Vec::new());
     play(&Plan { rejoins: seed.is_multiple_of(2), ..Plan::calm() }, seed, async |world| {
@@ -181,7 +186,16 @@ fn episode(seed: u64, sabotage: Sabotage) -> (usize, Vec<(u64, Channel)>) {
         let places = outsider(&clients[0]).make_places().await.unwrap();
         let signs = Vec::from_iter((0..dice.between(1, 2)).map(|_| dice.pick(&Sign::ALL)));
         let (closes, told, is_ending) = Default::default();
-        let episode = Episode { world, places, signs, sabotage, closes, told, is_ending };
+        let episode = Episode {
+            world,
+            places,
+            signs,
+            sabotage,
+            syncs: seed >= SEEDS,
+            closes,
+            told,
+            is_ending,
+        };
         let some = || {
             let one = dice.pick(&clients).process.id;
             clients.iter().filter(move |it| it.process.id == one || dice.chance(0.4))
@@ -214,6 +228,20 @@ fn no_close_is_lost_once_the_outside_has_heard_of_it() {
         total += heard;
     }
     assert!(total as u64 > 10 * SEEDS, "the outside heard of only {total} closes");
+}
+
+#[test]
+fn nor_is_a_deferred_sync() {
+    let (seeds, mut total) = (SEEDS..SEEDS + 100, 0);
+    for seed in seeds.clone() {
+        let (heard, lost) = episode(seed, Sabotage::None);
+        assert_eq!(lost, [], "seed {seed}");
+        total += heard;
+    }
+    assert!(total > 1000, "the outside heard of only {total} syncs");
+    for sabotage in [Sabotage::Replies, Sabotage::Barriers] {
+        assert!(seeds.clone().any(|seed| !episode(seed, sabotage).1.is_empty()));
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ impl Writes {
         caller: Caller,
     ) -> Result<()> {
         if file.is_synchronous || !file.is_in_sandbox() {
-            return self.sync(handle, caller.thread).await;
+            return self.sync(handle, caller).await;
         }
         let Filesystem { batches, commits, handles, .. } = &*self.filesystem;
         let close = async {

@@ -13,13 +13,14 @@ use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::runtime::Handle;
 
 use super::Supervisor;
+use crate::net::call::field;
 use crate::net::filter::Program;
 use crate::net::policy;
 
 /// A signal then restarts, and does not fail, a call that the keeper has yet to take. Linux 7.3 and earlier reject this.
 const SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV: libc::c_ulong = 1 << 6;
 
-pub(in crate::net) struct Entrance {
+pub(crate) struct Entrance {
     namespace: File,
     program: Program,
     keeper: UnixStream,
@@ -36,8 +37,17 @@ impl Entrance {
         Ok(Entrance { namespace, program: policy::program(), keeper })
     }
 
+    /// What another process needs to have its own children enter.
+    pub(in crate::net) fn into_parts(self) -> [OwnedFd; 2] {
+        [self.namespace.into(), self.keeper.into()]
+    }
+
+    pub(crate) fn from_parts([namespace, keeper]: [OwnedFd; 2]) -> Entrance {
+        Entrance { namespace: namespace.into(), program: policy::program(), keeper: keeper.into() }
+    }
+
     /// Runs between `fork` and `exec`, so it makes only system calls.
-    pub(in crate::net) fn enter(&self) -> io::Result<()> {
+    pub(crate) fn enter(&self) -> io::Result<()> {
         move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
         let program = libc::sock_fprog {
             len: self.program.len() as u16,
@@ -70,9 +80,13 @@ fn admit(
     supervisor: &Arc<Supervisor>,
     runtime: &Handle,
 ) -> io::Result<()> {
+    let mut parent = None;
     loop {
+        let child = read_number(children)?;
+        parent =
+            parent.or_else(|| Some(supervisor.sides.keepers.add(field(child, "status", "PPid")?)));
         let (supervisor, runtime) = (supervisor.clone(), runtime.clone());
-        let started = fetch(read_number(children)?, read_number(children)?).and_then(|listener| {
+        let started = fetch(child, read_number(children)?).and_then(|listener| {
             thread::Builder::new().name("supervisor".into()).spawn(move || {
                 let _runtime = runtime.enter();
                 supervisor.supervise(listener);

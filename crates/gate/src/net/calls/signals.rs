@@ -2,7 +2,9 @@
 
 use crate::net::call::{Call, field};
 
-pub(super) fn stays_inside(call: &Call) -> bool {
+pub(super) fn stays_inside(call: &Call, keepers: &[i32]) -> bool {
+    let is_member = |process| descends_from(process, keepers);
+    let is_members_group = |group| is_members_group(group, is_member);
     match (call.number(), call.arguments()[0] as i32) {
         (libc::SYS_pidfd_send_signal, _) => {
             call.arguments()[3] == 0 && target_of_pidfd(call).is_some_and(is_member)
@@ -23,28 +25,28 @@ pub(super) fn is_for_own_process(call: &Call) -> bool {
 
 fn target_of_pidfd(call: &Call) -> Option<i32> {
     let pidfd = call.descriptor().ok()?;
-    field(keeper(), &format!("fdinfo/{}", std::os::fd::AsRawFd::as_raw_fd(&pidfd)), "Pid")
+    field(
+        std::process::id() as i32,
+        &format!("fdinfo/{}", std::os::fd::AsRawFd::as_raw_fd(&pidfd)),
+        "Pid",
+    )
 }
 
-fn is_member(process: i32) -> bool {
+fn descends_from(process: i32, keepers: &[i32]) -> bool {
     let parent = |&process: &i32| field(process, "status", "PPid");
-    std::iter::successors(parent(&process), parent).any(|ancestor| ancestor == keeper())
+    std::iter::successors(parent(&process), parent).any(|ancestor| keepers.contains(&ancestor))
 }
 
 /// A pipeline's group outlives its leader, and then only a search tells who is in it.
-fn is_members_group(group: i32) -> bool {
+fn is_members_group(group: i32, is_member: impl Fn(i32) -> bool) -> bool {
     is_member(group)
         || std::fs::read_dir("/proc").is_ok_and(|entries| {
             let processes =
                 entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-            processes.filter(|&process| group_of(process) == Some(group)).all(is_member)
+            processes.filter(|&process| group_of(process) == Some(group)).all(&is_member)
         })
 }
 
 fn group_of(process: i32) -> Option<i32> {
     nix::unistd::getpgid(Some(nix::unistd::Pid::from_raw(process))).ok().map(Into::into)
-}
-
-fn keeper() -> i32 {
-    std::process::id() as i32
 }

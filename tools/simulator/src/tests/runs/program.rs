@@ -131,6 +131,19 @@ impl Program {
         .await
     }
 
+    /// The same as a database does it, in a run that defers syncs. The file stays open.
+    pub(super) async fn save_by_syncs(&self, places: Places, number: u64) -> Result<()> {
+        self.call(async move |filesystem| {
+            let file = make(&filesystem, places.files, &number.to_string(), Kind::File).await?;
+            filesystem.handles.sync_or_defer(write(&filesystem, file, number).await?, true).await?;
+            let (directory, _) = filesystem.handles.open(places.files, OpenMode::default()).await?;
+            let synced = filesystem.handles.sync_or_defer(directory, true).await;
+            filesystem.handles.release(directory).await;
+            synced
+        })
+        .await
+    }
+
     pub(super) async fn is_saved(&self, places: Places, number: u64) -> bool {
         let found = self.call(async move |filesystem| {
             let file = filesystem.names.lookup(places.files, number.to_string().as_bytes()).await?;

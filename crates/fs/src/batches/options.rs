@@ -1,0 +1,39 @@
+//! What a run may ask for once it has begun, before it has members.
+
+use super::{BatchTag, Batches};
+use crate::error::require;
+use crate::{Errno, Handle, Result};
+
+impl Batches {
+    /// Has the run with the tag `outer` answer for the losses of `run` too, since its gate will hold their output.
+    pub fn nest(&self, run: Handle, outer: BatchTag) -> Result<()> {
+        let mut batches = self.running.lock();
+        let inner = batches.get(&run).filter(|it| it.spell.is_some()).ok_or(Errno(libc::EINVAL))?;
+        let around = batches.values().find(|it| it.tag == Some(outer) && it.spell.is_some());
+        let makers = inner.maker.zip(around.ok_or(Errno(libc::ESRCH))?.maker);
+        require(makers.is_some_and(|(own, its)| own.user == its.user), libc::EPERM)?;
+        // So no batch comes to be inside itself.
+        let has_inner = batches.values().any(|it| it.outer == inner.tag);
+        require(inner.outer.is_none() && inner.tag != Some(outer) && !has_inner, libc::EBUSY)?;
+        batches.entry(run).and_modify(|it| it.outer = Some(outer));
+        self.record(run, &batches[&run]);
+        Ok(())
+    }
+
+    /// Has the syncs of the members of `run` wait at its gate, as their closes do.
+    pub fn defer_syncs(&self, run: Handle) -> Result<()> {
+        let mut batches = self.running.lock();
+        let batch =
+            batches.get_mut(&run).filter(|it| it.spell.is_some()).ok_or(Errno(libc::EINVAL))?;
+        batch.defers_syncs = true;
+        self.record(run, batch);
+        Ok(())
+    }
+
+    /// Whether a process is in such a run. `tag` is called only while there is a run.
+    pub fn defers_syncs_for(&self, tag: impl FnOnce() -> Option<BatchTag>) -> bool {
+        let run =
+            self.has_run().then(tag).flatten().and_then(|tag| Some(self.gated.read().get(&tag)?.0));
+        run.is_some_and(|run| self.running.lock().get(&run).is_some_and(|it| it.defers_syncs))
+    }
+}

@@ -1,0 +1,231 @@
+//! How a later command joins a run, and so shares its network.
+//!
+//! The first command's keeper listens at a *door*. A *guest* has a front and a keeper of its own, for its terminal, its descriptors and
+//! its signals. But its command enters the first keeper's network, and its output waits at that keeper's gate, in order with the network's.
+//! The guest starts the command itself, so that has no right or view that its caller lacks.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use nix::unistd::{Pid, getegid, geteuid};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, SockAddr, Socket, Type};
+use tokio::runtime::Handle;
+use tokio_util::task::TaskTracker;
+
+use crate::gate::Gate;
+use crate::link::Link;
+use crate::net::{Entrance, Network};
+
+/// A door is busy only while it opens or closes.
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_millis(2);
+
+/// A command's place in a run that others may join.
+pub enum Place {
+    /// It is the first.
+    First(Door),
+    /// It joins.
+    Later(Guest),
+}
+
+/// Where later commands come.
+pub struct Door {
+    listener: Socket,
+    token: u64,
+}
+
+/// What a later command has been given.
+pub struct Guest {
+    /// What the first command gave to [`Place::take`].
+    pub token: u64,
+    pub(crate) user_namespace: OwnedFd,
+    pub(crate) entrance: Arc<Entrance>,
+    line: Link,
+    /// One request is made at a time.
+    asking: Mutex<()>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Pass,
+    /// The guest has no member left.
+    FreePorts,
+}
+
+impl Place {
+    /// Joins the run that has `name`, or else takes that name. Names are apart for each user and group, and for each of
+    /// their namespaces of users, processes and networks. The run may use the `exempt_sockets` for as long as a guest stays.
+    pub fn take(name: &str, token: u64, exempt_sockets: &[PathBuf]) -> io::Result<Self> {
+        let namespace = |kind| fs::metadata(format!("/proc/self/ns/{kind}")).map(|it| it.ino());
+        let (user, group, users, processes) =
+            (geteuid(), getegid(), namespace("user")?, namespace("pid")?);
+        let address =
+            SockAddr::unix(format!("\0tarn-run-{name}-{user}-{group}-{users}-{processes}"))?;
+        let began = Instant::now();
+        loop {
+            let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None)?;
+            if socket.bind(&address).is_ok() {
+                socket.listen(i32::MAX)?;
+                return Ok(Self::First(Door { listener: socket, token }));
+            }
+            match Guest::arrive(socket, &address, exempt_sockets) {
+                Err(error)
+                    if error.kind() != ErrorKind::PermissionDenied
+                        && began.elapsed() < PATIENCE =>
+                {
+                    thread::sleep(RETRY)
+                }
+                arrived => return arrived.map(Self::Later),
+            }
+        }
+    }
+}
+
+impl Guest {
+    fn arrive(socket: Socket, door: &SockAddr, exempt_sockets: &[PathBuf]) -> io::Result<Self> {
+        socket.set_write_timeout(Some(PATIENCE))?;
+        socket.connect(door)?;
+        if getsockopt(&socket, PeerCredentials)?.uid() != geteuid().as_raw() {
+            return Err(io::Error::new(
+                ErrorKind::PermissionDenied,
+                "another user has taken its name",
+            ));
+        }
+        let line = Link::from(OwnedFd::from(socket));
+        line.send(&Vec::from_iter(exempt_sockets.iter().map(|it| it.as_os_str())));
+        let (token, [user_namespace, network, keeper]) =
+            line.receive_with_descriptors().ok_or_else(ended)?;
+        let entrance = Arc::new(Entrance::from_parts([network, keeper]));
+        Ok(Self { token, user_namespace, entrance, line, asking: Mutex::default() })
+    }
+
+    /// Blocks as at the first keeper's gate.
+    pub(crate) fn pass(&self) -> io::Result<()> {
+        self.ask(Request::Pass)
+    }
+
+    /// Blocks until the ports that members have closed are free outside too.
+    pub(crate) fn free_ports(&self) -> io::Result<()> {
+        self.ask(Request::FreePorts)
+    }
+
+    /// Blocks until the first keeper has gone.
+    pub(crate) fn await_end(&self) -> io::Error {
+        _ = retry_on_intr(|| poll(&mut [PollFd::new(&self.line, PollFlags::empty())], None));
+        ended()
+    }
+
+    fn ask(&self, request: Request) -> io::Result<()> {
+        let _alone = self.asking.lock();
+        self.line.send(&request);
+        self.line.receive::<bool>().map(drop).ok_or_else(ended)
+    }
+}
+
+fn ended() -> io::Error {
+    io::Error::other("the run that it had joined has ended")
+}
+
+/// The first keeper's side.
+pub(crate) struct Guests {
+    /// The thread that accepts has the other copy. With both, the name goes.
+    listener: Mutex<Option<Arc<Socket>>>,
+    token: u64,
+    gate: Gate,
+    network: Arc<Network>,
+    runtime: Handle,
+    present: TaskTracker,
+}
+
+impl Guests {
+    /// Lets guests in, and calls `on_arrival` once each is counted.
+    pub(crate) fn receive(
+        door: Door,
+        gate: Gate,
+        network: Arc<Network>,
+        on_arrival: impl Fn() + Send + 'static,
+    ) -> Arc<Self> {
+        let (runtime, present) = (Handle::current(), TaskTracker::new());
+        present.close();
+        let (door, token) = (Arc::new(door.listener), door.token);
+        let listener = Some(door.clone()).into();
+        let guests = Arc::new(Self { listener, token, gate, network, runtime, present });
+        let this = guests.clone();
+        thread::spawn(move || {
+            loop {
+                let (accepted, listener) = (door.accept(), this.listener.lock());
+                match accepted {
+                    _ if listener.is_none() => return,
+                    Ok((socket, _)) if is_own_user(&socket) => {
+                        let (this, stay) = (this.clone(), this.present.token());
+                        on_arrival();
+                        _ = thread::Builder::new()
+                            .spawn(move || drop((this.serve(OwnedFd::from(socket).into()), stay)));
+                    }
+                    Ok(_) => {}
+                    // No descriptor is free.
+                    Err(_) => thread::sleep(RETRY),
+                }
+            }
+        });
+        guests
+    }
+
+    pub(crate) fn are_present(&self) -> bool {
+        !self.present.is_empty()
+    }
+
+    /// Waits until there is none, and then lets no more in.
+    pub(crate) async fn outlast(&self) {
+        loop {
+            self.present.wait().await;
+            if let Some(listener) = self.listener.lock().take_if(|_| !self.are_present()) {
+                _ = listener.shutdown(Shutdown::Both);
+                return;
+            }
+        }
+    }
+
+    fn serve(&self, line: Link) -> Option<()> {
+        let _runtime = self.runtime.enter();
+        let exempt_sockets: Vec<OsString> = line.receive()?;
+        let _exemption =
+            self.network.exempt(exempt_sockets.into_iter().map(PathBuf::from).collect());
+        let (user_namespace, [network, keeper]) =
+            (File::open("/proc/self/ns/user").ok()?, self.network.guest_entrance().ok()?);
+        line.send_with_descriptors(
+            &self.token,
+            &[user_namespace.as_fd(), network.as_fd(), keeper.as_fd()],
+        );
+        drop((user_namespace, network, keeper));
+        loop {
+            match line.receive()? {
+                Request::Pass => self.runtime.block_on(self.gate.pass()).ok()?,
+                Request::FreePorts => self.runtime.block_on(self.network.free_ports()),
+            }
+            line.send(&true);
+        }
+    }
+}
+
+/// In a keeper's user namespace every other user has one id, which may be its own. Only its own user's processes take its signals.
+fn is_own_user(socket: &Socket) -> bool {
+    getsockopt(socket, PeerCredentials).is_ok_and(|peer| {
+        peer.uid() == geteuid().as_raw()
+            && peer.pid() > 0
+            && nix::sys::signal::kill(Pid::from_raw(peer.pid()), None).is_ok()
+    })
+}
