@@ -724,3 +724,8 @@ Each was judged by somebody who had not written it.
 ## For the shared census
 
 `the_first_sweep_of_a_crowded_machine_is_put_off` is **deleted** with that delay. It kept each new mount from reading every process, which [one census](one-census.md) now does for all. `every-daemon-reads-every-process` counts the reads.
+## For direct reads into a mapping
+
+| Test | Change |
+| --- | --- |
+| `unseen-read-into-mapping-lost`, which was expected to fail | It accepts `EIO` from the `fsync` in place of the bytes, since [the fix](bugs/unseen-read-into-mapping-lost.md#the-refusal) is a refusal. It has ten more scenes. |

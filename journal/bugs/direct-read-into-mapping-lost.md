@@ -93,4 +93,4 @@ A second attempt must tell a dropped page from a living one without dropping it.
 
 [Another entry](unseen-read-into-mapping-lost.md) shows why no such attempt can be complete.
 
-**Tests.** `direct-read-into-mapping-lost` and `read-into-another-mounts-mapping-outlasts-every-drop` hold, as do the two above. `unseen-read-into-mapping-lost` is expected to fail.
+**Tests.** `direct-read-into-mapping-lost` and `read-into-another-mounts-mapping-outlasts-every-drop` hold, as do the two above. The other reads are now [refused](unseen-read-into-mapping-lost.md#the-refusal).

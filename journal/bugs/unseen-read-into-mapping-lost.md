@@ -1,10 +1,10 @@
-# A read that no daemon serves is lost if its buffer's pages are dropped (open)
+# A read that no daemon serves is lost if its buffer's pages are dropped (refused, where it can be seen)
 
 **The problem.** `O_DIRECT` from a disk, AIO, io_uring or another FUSE filesystem reads into a shared mapping of a Tarn file. The kernel pins the pages, something drops them, and the bytes land in pages of no file.
 The read and `fsync` succeed. [The first entry](direct-read-into-mapping-lost.md) has the measurements, and an attempt that was undone.
 
 **The claim.** While mappings use the FUSE inode's own pages, no daemon with bounded memory can prevent this, or refuse it without also refusing programs that only store. One design lies outside that condition, and is [at the end](#the-design-that-is-not-excluded).
-The source that we read is Linux 6.12.124. Nothing here was built. [A second reader](#a-second-reading) found the steps right, and **the bug not shown to be impossible**.
+The source that we read is Linux 6.12.124. [A second reader](#a-second-reading) found the steps right, and **the bug not shown to be impossible**. One of that reader's two ways [has been built](#the-refusal).
 
 ## 1. A drop cannot be prevented
 
@@ -63,7 +63,7 @@ It used `fs/fuse/file.c` and `inode.c` at 493ef1ab of the FUSE maintainer's tree
 
 The rest of steps 1 to 3 stands there. `fuse_file_mmap` still drops every page of a direct handle, `fuse_page_mkwrite` sends nothing, and the drop ignores references. A WRITE that fails does not keep its page either, since `fuse_launder_folio` does not return that error.
 
-But the claim asks too much: that *no* program which only stores is refused. It is enough that SQLite, LMDB and linkers go on. So two ways remain. Neither was built.
+But the claim asks too much: that *no* program which only stores is refused. It is enough that SQLite, LMDB and linkers go on. So two ways remain.
 
 **Refusing.** A pin for writing dirties its page, so a WRITE of that page always comes after the pin, and the drop waits for its answer. Before that answer, the daemon decides whether a read *can* be in flight:
 
@@ -90,4 +90,41 @@ In the tree that was read, `fuse_splice_read` asks the daemon for a direct handl
 
 So it takes neither a fault nor a second `mmap`. A rename, a lock or a question needs only a write-back, but a drop is the one notification that causes one.
 
-**Test.** `unseen-read-into-mapping-lost` is expected to fail.
+## The refusal
+
+We built the first way (`fuse/src/pins.rs`, `kernel_cache/pinned_pages.rs`, `linux/src/threads/pins.rs`). It differs from the plan in these points:
+
+| The plan | What was built, and why |
+| --- | --- |
+| Find the mappers in `/proc/*/maps`. | The opener, and whoever has faulted a page in. The commonest drop is an `mmap`, which keeps its process's memory locked until the write-back has been answered. And a drop sends a WRITE for each page. |
+| Find the buffer before answering. | Only the threads' calls and the descriptors are read then, which takes no such lock. The buffer is found afterwards, and a sync waits for that. |
+| Any busy ring makes every page suspect. | Only one that has an entry for a read into the file's mapping. A server's ring is always busy. |
+| Any context of AIO does. | Only beside a descriptor with `O_DIRECT` on another filesystem. Tarn has no `FUSE_ASYNC_DIO`, so a read of it keeps its thread in `io_submit`. |
+| `cachestat` shows a drop. | `FUSE_NOTIFY_RETRIEVE` does, with no descriptor. |
+| Every source counts. | A Tarn daemon that saves such reads says so by a lock on `/dev/fuse`. Otherwise `direct-read-into-mapping-lost` would give `EIO`. |
+
+The coarse rule, that any process with `O_DIRECT` makes its pages suspect, was rejected by reasoning. It would fail a program that reads a part, extends the file and reads the next, which works.
+
+**Measured**, on a busy machine. A thread read from a disk with `O_DIRECT` into a mapping, while another mapped the file again at a random moment:
+
+| Build and call | Right | `EIO`, bytes missing | `EIO`, bytes there | Lost in silence |
+| --- | --- | --- | --- | --- |
+| Before, `preadv` | 71 | 0 | 0 | 3 |
+| Now, `preadv` | 6 | 0 | 20 | 0 |
+| Now, `pread` of smaller parts | 23 | 1 | 25 | 0 |
+
+So most refusals in that race are needless. We take it that the reader is then waiting for the `mmap`'s lock, with some pages filled already, and nothing shows which.
+
+**Cost.** A write-back looks at each mapper's threads and descriptors, for at most a twentieth of the time unless a look takes over 5 ms. With a ring or such a descriptor it looks at every WRITE, and takes the pages twice. Neither was timed.
+
+**What is left** is whatever the look misses:
+
+- a mapper that may not be traced, or is a 32-bit program;
+- a child that has inherited the mapping and faulted nothing in, and after a daemon's replacement any process but the opener, until its next fault;
+- a source that was opened while an earlier look still stood, or was closed just before this one;
+- a thread that stays on its processor for 0.3 ms between the pin and its request;
+- a ring whose entry has been used again, or that has no descriptor, and `process_vm_writev`.
+
+Only passthrough would end those, and save the bytes.
+
+**Test.** `unseen-read-into-mapping-lost` has eleven scenes. It failed seven before. Three must not be refused.

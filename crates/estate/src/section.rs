@@ -86,6 +86,8 @@ pub enum Section {
     LastingName = 63,
     /// A thread whose call the kernel has started again, by its id.
     SecondTry = 79,
+    /// The pages that a read may have pinned, by their inode.
+    Suspects = 71,
 }
 
 /// Which entry of a [`Section`] is meant.

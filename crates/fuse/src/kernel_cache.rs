@@ -2,6 +2,7 @@
 
 mod dirty_pages;
 mod lives;
+mod pinned_pages;
 mod revocation;
 
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use tarn_fs::Filesystem;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::sentinel::Sentinel;
-use tarn_linux::threads::{Looks, Thread};
+use tarn_linux::threads::{Looks, PinFinder, Thread};
 use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
@@ -37,6 +38,7 @@ pub(crate) struct KernelCache {
     pub(crate) sentinel: Sentinel,
     /// Only a cached mount has this.
     leases: Option<Arc<Leases>>,
+    pin_finder: Arc<PinFinder>,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
     stopping: SetOnce<()>,
@@ -84,6 +86,7 @@ impl KernelCache {
             own_calls,
             sentinel,
             leases,
+            pin_finder: Arc::default(),
             revocations,
             stopping,
             withdrawal,

@@ -120,3 +120,9 @@ pub(crate) const SHORT_LIFE: Duration = Duration::from_millis(100);
 pub(crate) const VIGIL_DELAY: Duration = Duration::from_secs(3);
 /// How often an heir that cannot serve looks at them.
 pub(crate) const VIGIL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a write-back waits for a look at its file's mappers, which blocks if one of them has just begun an `exec`.
+pub(crate) const PIN_LOOK_PATIENCE: Duration = Duration::from_millis(500);
+/// The longest for which such a look stands.
+pub(crate) const PIN_TRUST_MAX: Duration = Duration::from_millis(100);
+/// How long a call that confirms writes waits to learn whether the kernel still has a page that a read may have pinned.
+pub(crate) const RETRIEVAL_PATIENCE: Duration = Duration::from_secs(10);

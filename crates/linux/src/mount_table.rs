@@ -330,6 +330,13 @@ pub(crate) fn is_read_only_volume(table: &[u8], id: &str) -> bool {
     })
 }
 
+/// The device and the type of the mount `id` in `table`.
+pub(crate) fn device_and_kind<'a>(table: &'a [u8], id: &str) -> Option<(&'a str, &'a str)> {
+    let fields = rows(table).find(|fields| fields.first() == Some(&id.as_bytes()))?;
+    let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
+    Some((str::from_utf8(fields.get(2)?).ok()?, str::from_utf8(kind).ok()?))
+}
+
 fn displaced() -> io::Error {
     io::Error::other("the volume is no longer the mount there")
 }

@@ -33,6 +33,7 @@ use self::followers::Followers;
 use self::post::Post;
 use crate::channel::{Answer, Channel};
 use crate::request::{REQUEST_BYTES_MAX, RawRequest};
+use crate::retrievals;
 
 /// Beyond this many they only wait for each other, in the kernel's one queue and at the mount's locks.
 const READERS_MAX: usize = 4;
@@ -202,7 +203,7 @@ impl<S: Server> Readers<S> {
         // Only the pages that a request fills are ever touched.
         buffer.reserve(REQUEST_BYTES_MAX);
         match self.server.channel().read(buffer) {
-            Ok(_) => Ok(true),
+            Ok(_) => Ok(!RawRequest::parse(buffer).is_some_and(|it| retrievals::deliver(&it))),
             Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => Ok(false),
             Err(Errno::NODEV | Errno::CONNABORTED) => Err(Ended),
             Err(error) => {

@@ -127,6 +127,7 @@ impl Reads {
         if access.reads_pages {
             self.files.get(handle)?.note_reader(thread);
         }
+        self.cache.note_pages_missing(ino, read.bytes());
         self.nodes.note_refilling(ino, read.bytes());
         let fill = async {
             // A fault that fails kills its program, so it does not share another request's deadline.

@@ -10,6 +10,7 @@ use tarn_mirror::Access;
 
 use super::OpenFiles;
 use crate::bypass::Bypass;
+use crate::pins::Pins;
 use crate::twins::Twins;
 use crate::write_calls::WriteCalls;
 
@@ -19,6 +20,8 @@ pub(super) struct OpenInode {
     storing_handles: usize,
     /// Kept while any could.
     twins: Twins,
+    /// The same.
+    pins: Option<Box<Pins>>,
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
     last_writer: Option<Thread>,
@@ -38,6 +41,7 @@ impl OpenFiles {
                 handles,
                 storing_handles,
                 twins,
+                pins: None,
                 bypass,
                 last_writer,
                 last_rewriter,
@@ -56,6 +60,7 @@ impl OpenFiles {
             open.storing_handles -= usize::from(access.can_store());
             if open.storing_handles == 0 {
                 open.twins = Twins::new(self.twin_room.clone(), ino);
+                open.pins = None;
             }
             open.handles == 0
         });
@@ -79,6 +84,18 @@ impl OpenFiles {
     /// `None` unless the file could be mapped for writing.
     pub(crate) fn twins<T>(&self, ino: Ino, action: impl FnOnce(&mut Twins) -> T) -> Option<T> {
         Some(action(&mut self.inodes.get_mut(&ino).filter(|it| it.storing_handles > 0)?.twins))
+    }
+
+    /// The same for the pages that reads may have pinned.
+    pub(crate) fn pins<T>(&self, ino: Ino, action: impl FnOnce(&mut Pins) -> T) -> Option<T> {
+        let mut open = self.inodes.get_mut(&ino).filter(|it| it.storing_handles > 0)?;
+        let new = || Box::new(Pins::new(ino, self.twin_room.estate.clone()));
+        Some(action(open.pins.get_or_insert_with(new)))
+    }
+
+    /// Whether [`Self::pins`] has been asked for since the file could last not be mapped for writing.
+    pub(crate) fn has_pins(&self, ino: Ino) -> bool {
+        self.inodes.get(&ino).is_some_and(|open| open.pins.is_some())
     }
 
     /// Notes the thread that has written to `ino`, which is `None` for a mapping's pages.

@@ -140,6 +140,8 @@ impl OpenFiles {
             files.into_iter().for_each(|(handle, file)| self.record(handle, &file));
         }
         self.inodes().into_iter().for_each(|ino| _ = self.twins(ino, |twins| twins.bequeath()));
+        let with_pins = self.inodes().into_iter().filter(|ino| self.has_pins(*ino));
+        with_pins.for_each(|ino| _ = self.pins(ino, |pins| pins.record()));
     }
 
     /// Notes that the kernel sends no more POLLs, to this daemon or a later one.
@@ -199,6 +201,11 @@ impl OpenFiles {
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         let declined = self.estate().take_one::<()>(Section::DeclinedPolls)?;
         self.has_declined_polls.store(declined.is_some(), Relaxed);
+        for (id @ Id(ino, _), suspects) in self.estate().take(Section::Suspects)? {
+            if self.pins(Ino(ino), |pins| pins.inherit(suspects)).is_none() {
+                self.estate().remove(Section::Suspects, id);
+            }
+        }
         for (id @ Id(_, handle), call) in self.estate().take(Section::SavedCall)? {
             match self.get(Handle(handle)) {
                 Ok(file) => file.write_calls.inherit(Handle(handle), call),

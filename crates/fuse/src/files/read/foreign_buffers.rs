@@ -29,12 +29,14 @@ pub(super) struct ForeignBuffers {
 
 impl ForeignBuffers {
     pub(super) fn new(cache: &Arc<KernelCache>) -> Arc<Self> {
+        Mappers(cache.notifier.device()).serve(cache.own_calls.device());
         Arc::new(Self { cache: cache.clone(), announced: Mutex::default() })
     }
 
     /// Tells the other daemons that `thread` is about to be given pages of `ino`, which could be a read's buffer.
     pub(super) fn announce(self: &Arc<Self>, thread: Thread, ino: Ino) {
         let Some(leader) = thread.leader() else { return };
+        self.cache.files.pins(ino, |pins| pins.note_mapper(leader));
         let mut announced = self.announced.lock();
         if announced.is_empty() {
             tokio::spawn(Self::weed(Arc::downgrade(self)));

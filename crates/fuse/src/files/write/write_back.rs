@@ -11,6 +11,7 @@ use tarn_fs::{Began, Cause, Handle, Io, Result};
 
 use super::Writes;
 use crate::open_files::OpenFile;
+use crate::programs::Sqlite;
 use crate::twins::Found;
 
 impl Writes {
@@ -21,6 +22,10 @@ impl Writes {
         pages: Bytes,
     ) -> Result<()> {
         let staging = file.bypass.write_backs.read().await;
+        let pages = match Sqlite::is_shared_memory(&self.nodes, file.ino) {
+            true => pages,
+            false => self.cache.look_for_pins(file, offset, pages).await,
+        };
         let staged = self.stage_in_time((handle, file), offset, pages).await;
         drop(staging);
         self.logs.commit_stores(handle, file).await;

@@ -1,0 +1,194 @@
+//! The signs that a process has a read in flight which has pinned its buffer, and where that buffer may be.
+//!
+//! A read pins its buffer if it has `O_DIRECT`, or may if its file is on FUSE. Nothing in `/proc` lists such reads.
+
+use std::cell::LazyCell;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::{Buffers, Mapping, SystemCall, Thread, field, numbered_entries};
+use crate::mount_table::device_and_kind;
+
+/// A thread that has pinned a buffer has gone to sleep within this time, or has counted some bytes as read.
+const RUNNING_PATIENCE: Duration = Duration::from_micros(300);
+/// A table of descriptors that is larger than this is not searched for each of its process's files.
+const SMALL_TABLE: u64 = 256;
+/// A search stands for this many times as long as it took.
+const TRUST_PER_SEARCH: u32 = 10;
+const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+/// A reason to think that a thread, or its process, has such a read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sign {
+    /// It is asleep in this call, which is a `read` or its like, or an `io_submit`.
+    Call(SystemCall),
+    /// It is running in a read, whose arguments cannot be seen.
+    Running,
+    /// It has a descriptor with `O_DIRECT`, which Linux's AIO reads with no thread.
+    DirectDescriptor,
+    /// It has a ring that has not completed all that it has taken.
+    BusyRing,
+}
+
+/// The descriptors through which a process could begin such a read.
+#[derive(Default)]
+struct Means {
+    files: Vec<u32>,
+    has_direct: bool,
+    rings: Vec<u32>,
+}
+
+/// Finds the signs, and remembers for a moment the means of the processes that have many descriptors.
+#[derive(Default)]
+pub struct PinFinder(Mutex<HashMap<Thread, (Instant, Arc<Means>)>>);
+
+impl PinFinder {
+    /// The signs in the process whose first thread is `leader`. `None` if it has no means to have had such a read even a
+    /// moment ago. A `read` from a FUSE device that `is_harmless` does not count.
+    ///
+    /// This waits for no lock on its memory, but can block if it begins an `exec`.
+    pub fn signs_in(
+        &self,
+        leader: Thread,
+        is_harmless: impl Fn(&str) -> bool,
+    ) -> Option<Vec<(Thread, Sign)>> {
+        let process = leader.or_survivor();
+        process.code_size().filter(|size| *size > 0)?;
+        if field(&process.read("status")?, "FDSize:")?.parse::<u64>().ok()? <= SMALL_TABLE {
+            return leader.signs(process, &process.means(is_harmless));
+        }
+        let means = {
+            let mut known = self.0.lock();
+            let began = Instant::now();
+            known.retain(|_, (end, _)| began < *end);
+            let search = || {
+                let means = Arc::new(process.means(is_harmless));
+                (Instant::now() + began.elapsed() * TRUST_PER_SEARCH, means)
+            };
+            known.entry(leader).or_insert_with(search).1.clone()
+        };
+        leader.signs(process, &means)
+    }
+}
+
+impl Thread {
+    /// `process` is one of its threads that lives.
+    fn signs(self, process: Self, means: &Means) -> Option<Vec<(Self, Sign)>> {
+        let threads = numbered_entries(&format!("/proc/{}/task", self.0))?.into_iter();
+        let mut signs = Vec::from_iter(
+            threads.filter_map(|(id, _)| Some((Self(id), Self(id).own_sign(means)?))),
+        );
+        signs.extend(means.has_direct.then_some((process, Sign::DirectDescriptor)));
+        let has_busy_ring = means.rings.iter().any(|ring| process.is_ring_busy(*ring));
+        signs.extend(has_busy_ring.then_some((process, Sign::BusyRing)));
+        (signs.len() + means.files.len() + means.rings.len() > 0).then_some(signs)
+    }
+
+    /// The bytes of the file `ino` on `device` that the read behind `sign` could fill. This waits for the lock on its memory.
+    pub fn pinned_bytes(self, sign: Sign, (device, ino): (&str, u64)) -> Option<Vec<Range<u64>>> {
+        let mut mappings = self.shared_mappings()?;
+        mappings.retain(|it| it.device == device && it.ino == ino && it.is_writable);
+        let bytes_of = |buffers| Some(bytes_in(&mappings, &self.addresses(buffers)?));
+        let is_in_file = |buffers| bytes_of(buffers).is_some_and(|bytes| !bytes.is_empty());
+        let could_fill_any = match sign {
+            _ if mappings.is_empty() => false,
+            Sign::Call(call) => match call.read_buffers() {
+                Some(buffers @ Buffers::One { .. }) => return bytes_of(buffers),
+                // Its vector may be overwritten once the call has returned.
+                Some(buffers) => match bytes_of(buffers).filter(|_| self.call() == Some(call)) {
+                    None => true,
+                    bytes => return bytes,
+                },
+                None => {
+                    self.being_submitted(call)?.iter().filter_map(|it| it.read()).any(is_in_file)
+                }
+            },
+            Sign::Running => true,
+            Sign::DirectDescriptor => self.mappings()?.any(|line| line.contains(" /[aio]")),
+            // The entry of the read itself may have been used again, but then probably for another like it.
+            Sign::BusyRing => self.in_rings()?.iter().filter_map(|it| it.read()).any(is_in_file),
+        };
+        Some(Vec::from_iter(could_fill_any.then_some(WHOLE_FILE)))
+    }
+
+    fn means(self, is_harmless: impl Fn(&str) -> bool) -> Means {
+        let table = LazyCell::new(|| self.read_start("mountinfo", u64::MAX).unwrap_or_default());
+        let mut means = Means::default();
+        for number in self.descriptors().into_iter().flatten() {
+            let Some(Ok(link)) = self.link_of(number) else { continue };
+            if link.as_os_str() == "anon_inode:[io_uring]" {
+                means.rings.push(number);
+            }
+            let info = link.is_absolute().then(|| self.read(&format!("fdinfo/{number}")));
+            let info = info.flatten().unwrap_or_default();
+            let flags = field(&info, "flags:").and_then(|it| i32::from_str_radix(it, 8).ok());
+            let reads = |flags: &i32| {
+                flags & libc::O_ACCMODE != libc::O_WRONLY && flags & libc::O_PATH == 0
+            };
+            let Some(flags) = flags.filter(reads) else { continue };
+            let is_direct = flags & libc::O_DIRECT != 0;
+            match field(&info, "mnt_id:").and_then(|id| device_and_kind(&table, id)) {
+                Some((device, kind)) if kind.starts_with("fuse") && is_harmless(device) => continue,
+                Some((_, kind)) if kind.starts_with("fuse") => {}
+                _ if is_direct => {}
+                _ => continue,
+            }
+            means.files.push(number);
+            means.has_direct |= is_direct;
+        }
+        means
+    }
+
+    fn own_sign(self, means: &Means) -> Option<Sign> {
+        let bytes_read = || Some(field(&self.read("io")?, "read_bytes:")?.to_owned());
+        let (began, mut read_before) = (Instant::now(), None);
+        loop {
+            let line = self.read("syscall")?;
+            if !line.starts_with("running") {
+                let call = SystemCall::parse(&line)?;
+                let reads = call.read_buffers().is_some()
+                    && means.files.contains(&(call.arguments[0] as u32));
+                let submits = call.is_made && call.number == libc::SYS_io_submit;
+                return (reads || submits).then_some(Sign::Call(call));
+            }
+            if means.files.is_empty() {
+                return None;
+            }
+            let read_before = read_before.get_or_insert_with(bytes_read);
+            if began.elapsed() > RUNNING_PATIENCE {
+                // Only a thread that is waiting for a processor shows its stack.
+                let stack = self.read("stack").unwrap_or_default();
+                let is_reading = stack.contains("read")
+                    && ["_dio_", "_direct_"].iter().any(|part| stack.contains(part));
+                let has_read = means.has_direct && *read_before != bytes_read();
+                return (is_reading || has_read).then_some(Sign::Running);
+            }
+        }
+    }
+
+    fn call(self) -> Option<SystemCall> {
+        SystemCall::parse(&self.read("syscall")?)
+    }
+
+    /// Some kernels show nothing of a ring while it is locked.
+    fn is_ring_busy(self, ring: u32) -> bool {
+        self.read(&format!("fdinfo/{ring}")).is_some_and(|info| {
+            field(&info, "SqHead:").is_none_or(|taken| Some(taken) != field(&info, "CqTail:"))
+        })
+    }
+}
+
+/// The bytes of their file that `mappings` have at `buffers`.
+fn bytes_in(mappings: &[Mapping], buffers: &[Range<u64>]) -> Vec<Range<u64>> {
+    let bytes = |mapping: &Mapping, buffer: &Range<u64>| {
+        let Range { start, end } = mapping.addresses;
+        let offset_of = |address: u64| mapping.offset + (address.clamp(start, end) - start);
+        offset_of(buffer.start)..offset_of(buffer.end)
+    };
+    let pairs = mappings.iter().flat_map(|it| buffers.iter().map(move |buffer| bytes(it, buffer)));
+    pairs.filter(|bytes| !bytes.is_empty()).collect()
+}
