@@ -729,3 +729,9 @@ Each was judged by somebody who had not written it.
 | Test | Change |
 | --- | --- |
 | `unseen-read-into-mapping-lost`, which was expected to fail | It accepts `EIO` from the `fsync` in place of the bytes, since [the fix](bugs/unseen-read-into-mapping-lost.md#the-refusal) is a refusal. It has ten more scenes. |
+
+## For the size of lost writes
+
+| Test | Change |
+| --- | --- |
+| `restart-ends-a-sendfile-after-a-lookup-as-if-complete`, which was expected to fail | Stricter. It also lists and opens the file, and checks what a later program sees. |

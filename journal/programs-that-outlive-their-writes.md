@@ -39,6 +39,19 @@ For that size, each write that extends a file updates one entry of the estate. I
 A copy that follows a refused rename may be a new program, as in `mv a b || cp a b`, or on another mount. So the target cannot be opened for writing while anybody reads the source.
 The earlier rule followed the one process that had been refused. It missed `cp`, and barred that process for good.
 
+## The kernel's one size, and its one set of pages
+
+`sendfile` ends at the kernel's size without asking, and any lookup gave the kernel the committed one. Discarding that reply would not do, since the mirror then imposes the size by a call of its own.
+So while a descriptor that has lost writes for good is open, the mirror and all lookups are shown the size of those writes (`fuse/src/lost_writes.rs`). Nobody may read the file then, so no program is owed the other size.
+
+A fault on a cached page sends no request either, so a later program's pages reached an earlier one's mapping (`restart-shows-a-mapping-a-later-programs-pages`). We weighed these, and built the last:
+
+| Option | Why not |
+| --- | --- |
+| A second FUSE node for later programs, with its own size and pages | It would mend both for good. But all the code takes a file's node id for its inode number. |
+| Refuse later programs altogether while an earlier descriptor is open | A `tail -f` would keep a database from recovering. |
+| **Refuse them only pages** | Chosen. Its price is `SIGBUS` for a later program that maps the file. The log says why. |
+
 ## A large read
 
 The kernel turns an error in a later piece of a `read` into a short count, so no daemon can fail such a call. One that cannot keep its commit therefore ends short, and the read that carries on from there gives `EIO`.
@@ -46,8 +59,8 @@ Our first try remembered the thread. Its own test read on from another thread, a
 
 ## What this does not reach
 
-- `sendfile` and its like [beyond the committed size](bugs/restart-ends-a-copy-of-lost-writes-as-if-complete.md), through a descriptor that was open already or can write. The kernel has one size for all programs, and a new one is owed the committed size.
-- A mapping of pages that a new program has read in since.
+- `sendfile` and its like [beyond the committed size](bugs/restart-ends-a-copy-of-lost-writes-as-if-complete.md), through a descriptor that was open already or can write, once the writer's has been closed. The kernel has one size for all programs, and a new one is owed the committed size.
+- A mapping after a conflict, or one of a descriptor that an earlier program has opened since, if a new program has read the pages in.
 - A new program that is told of the writes, such as the `cp` in `job > a && cp a b`. [A run](runs-that-lose-work.md) ends first.
 - Changes that a lapse has lost after their commit, once their descriptors are closed. `tarn rejoin` lists those.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A file whose handles have all lost writes for good only has its pages taken away. The kernel keeps the larger size, and so asks, and is refused.
 
-**What is left.** The kernel has one size for all of a file's descriptors, and takes it from each reply to a lookup or a `stat`. Other programs' `lseek` and mappings go by it too, and must show the last commit. So the false end is back once anybody uses the file's name, or if it is open through a handle that has lost nothing (`restart-ends-a-copy-by-name-as-if-complete`). To refuse the lookup [lost data](refused-stat-has-a-saved-file-started-afresh.md).
+**What is left.** The kernel has one size for all of a file's descriptors, and takes it from each reply to a lookup or a `stat`. Other programs' `lseek` and mappings go by it too, and must show the last commit. So the false end is back once anybody uses the file's name [after the writer's descriptor has been closed](../programs-that-outlive-their-writes.md#the-kernels-one-size-and-its-one-set-of-pages). To refuse the lookup [lost data](refused-stat-has-a-saved-file-started-afresh.md).
 
 **Cost.** `FIONREAD` on such a descriptor goes by the old size.
 

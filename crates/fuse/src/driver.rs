@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, Timespec, clock_getres, clock_gettime};
 use tarn_estate::Estate;
@@ -25,6 +26,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::detours::{lock, reach};
+use crate::lost_writes::LostWrites;
 use crate::open_files::OpenFiles;
 
 pub(crate) type Mirror = tarn_mirror::Mirror<Linux>;
@@ -36,6 +38,7 @@ pub(crate) struct Linux {
     notifier: Arc<Notifier>,
     own_calls: Arc<OwnCalls>,
     files: Arc<OpenFiles>,
+    lost_writes: Arc<LostWrites>,
     /// The threads that wait for the lock of a directory in which a file was made.
     directory_waiters: Shares,
 }
@@ -73,11 +76,12 @@ impl Linux {
         notifier: Arc<Notifier>,
         own_calls: Arc<OwnCalls>,
         files: Arc<OpenFiles>,
+        lost_writes: Arc<LostWrites>,
     ) -> Arc<Mirror> {
         let directory_waiters = Shares::of(64);
         Mirror::new(
             nodes.clone(),
-            Self { filesystem, nodes, notifier, own_calls, files, directory_waiters },
+            Self { filesystem, nodes, notifier, own_calls, files, lost_writes, directory_waiters },
         )
     }
 
@@ -211,7 +215,7 @@ impl Driver for Linux {
     }
 
     fn stat(&self, ino: Ino) -> impl Future<Output = Result<Stat>> + Send {
-        self.filesystem.inodes.stat(ino)
+        self.filesystem.inodes.stat(ino).map_ok(|stat| self.lost_writes.for_kernel(stat))
     }
 
     fn resolve(

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, SetOnce};
 
 use self::lives::Leases;
 use crate::driver::{KernelReferences, Linux, Mirror};
+use crate::lost_writes::LostWrites;
 use crate::membership::Membership;
 use crate::open_files::OpenFiles;
 use crate::twins::TwinRoom;
@@ -33,6 +34,7 @@ pub(crate) struct KernelCache {
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) oversight: Arc<Oversight>,
     pub(crate) files: Arc<OpenFiles>,
+    pub(crate) lost_writes: Arc<LostWrites>,
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
@@ -62,12 +64,14 @@ impl KernelCache {
             own_calls.clone(),
         ));
         let files = Arc::new(OpenFiles::new(oversight.clone(), Arc::new(twin_room)));
+        let lost_writes = Arc::new(LostWrites::new(&filesystem, &files));
         let mirror = Linux::mirror(
             filesystem.clone(),
             nodes.clone(),
             notifier.clone(),
             own_calls.clone(),
             files.clone(),
+            lost_writes.clone(),
         );
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
         let leases = nodes.is_cached().then(|| Arc::new(Leases::new(&mirror)));
@@ -82,6 +86,7 @@ impl KernelCache {
             oversight,
             mirror,
             files,
+            lost_writes,
             notifier,
             own_calls,
             sentinel,

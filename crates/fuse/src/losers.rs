@@ -3,11 +3,9 @@
 //! On a disk, whatever loses unsynced writes also ends every program. Here they go on, and any of them may have been told of
 //! the writes. So the file cannot be read while a descriptor that has lost writes is open, nor afterwards by a program that was
 //! running by then. That lasts until an fsync or the writer's own `close` has failed, or the file is written afresh.
-//! Later programs see the file as after a crash.
+//! Later programs see the file as after a crash, but not through the kernel's pages while an earlier one could share those.
 
-mod closes;
 mod movers;
-mod sizes;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -20,17 +18,15 @@ use tarn_format::Ino;
 use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, Result, Stat};
 use tarn_linux::threads::Thread;
 
-use self::closes::FailedCloses;
 use self::movers::Movers;
-use self::sizes::WrittenSizes;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
+use crate::lost_writes::LostWrites;
 use crate::open_files::OpenFile;
 
 pub(crate) struct Losers {
     cache: Arc<KernelCache>,
-    closes: Arc<FailedCloses>,
-    pub(crate) sizes: WrittenSizes,
+    lost: Arc<LostWrites>,
     /// An heir is not told of them.
     pub(crate) movers: Movers,
 }
@@ -45,12 +41,7 @@ pub(crate) enum Way {
 
 impl Losers {
     pub(crate) fn new(cache: &Arc<KernelCache>) -> Self {
-        Self {
-            cache: cache.clone(),
-            closes: FailedCloses::new(cache.filesystem.clone()),
-            sizes: WrittenSizes::new(cache.filesystem.clone()),
-            movers: Movers::new(cache),
-        }
+        Self { cache: cache.clone(), lost: cache.lost_writes.clone(), movers: Movers::new(cache) }
     }
 
     /// Runs `look`, which shows `caller` something of `ino` through `handle`.
@@ -120,7 +111,7 @@ impl Losers {
         if Box::pin(caller.thread.waiting_call()).await.is_some_and(|call| call.is_fstat()) {
             return Err(Io(Cause::LostWrites));
         }
-        if let Some(size) = self.sizes.of(stat.ino).filter(|it| *it != stat.attributes.size) {
+        if let Some(size) = self.lost.sizes.of(stat.ino).filter(|it| *it != stat.attributes.size) {
             // The kernel has one size for all programs, and must not keep this one.
             self.cache.notifier.void_replies(stat.ino.into());
             stat.attributes.size = size;
@@ -131,19 +122,25 @@ impl Losers {
 
     /// Whether `ino` lacks writes that `caller` may be relying on.
     async fn bars(&self, caller: Caller, ino: Ino, way: Way) -> bool {
-        let KernelCache { filesystem, files, .. } = &*self.cache;
+        let filesystem = &self.cache.filesystem;
         if caller.is_own() || !filesystem.handles.lacks_writes(ino) {
             return false;
         }
-        let mut unheard = filesystem.handles.with_discarded(ino);
-        unheard.retain(|handle| !self.closes.was_heard(ino, *handle));
+        let mut unheard = self.lost.unheard(ino);
         // After a conflict a writer can go on, once an fsync has told it. A fault that failed would kill it first.
         unheard.retain(|handle| way == Way::Call || filesystem.handles.has_lost_for_good(*handle));
-        // A release that is under way has been noted already.
-        if unheard.into_iter().any(|handle| files.get(handle).is_ok()) {
+        if !unheard.is_empty() {
             return true;
         }
-        let Some(closed) = self.closes.last_unheard(ino) else { return false };
+        // The kernel would show a later program's pages to an earlier one too, without asking.
+        if way == Way::Pages && self.lost.has_earlier_reader(ino) {
+            tracing::warn!(
+                "inode {ino} has lost writes, and cannot be mapped while it is still open from before: \
+                 restart its programs, or accept it as it is with `sync FILE`"
+            );
+            return true;
+        }
+        let Some(closed) = self.lost.closes.last_unheard(ino) else { return false };
         let thread = caller.thread;
         let started = Box::pin(self.cache.looks().at(thread, move || thread.program_started()));
         started.await.is_none_or(|started| started <= closed)
@@ -164,13 +161,13 @@ impl Losers {
                     && closer.is_living()
                     && closer.waiting_call().await.is_none_or(|it| it.number == libc::SYS_close));
         if is_heard {
-            return self.closes.note_heard(file.ino, handle, has_lost);
+            return self.lost.closes.note_heard(file.ino, handle, has_lost);
         }
         if is_writer && !filesystem.handles.has_discarded(handle) {
             // It has gone on since any earlier failure, which Python's `mmap` for one ignores.
-            self.closes.note_heard(file.ino, handle, false);
+            self.lost.closes.note_heard(file.ino, handle, false);
         }
-        let closed = self.closes.note_unheard(file.ino, handle);
+        let closed = self.lost.closes.note_unheard(file.ino, handle);
         if has_lost && file.has_write_failed.load(Relaxed) {
             self.note_failed_write(file.ino, handle);
         }
@@ -186,16 +183,16 @@ impl Losers {
     pub(crate) fn note_failed_sync(&self, ino: Ino, handle: Handle) {
         let handles = &self.cache.filesystem.handles;
         if handles.has_lost_for_good(handle) {
-            self.closes.note_heard(ino, handle, true);
+            self.lost.closes.note_heard(ino, handle, true);
         } else if !self.cache.filesystem.commits.has_staged(handle) {
             // It may write again, and lose that too.
-            self.closes.note_heard(ino, handle, false);
+            self.lost.closes.note_heard(ino, handle, false);
         }
     }
 
     /// Notes that a `write` through `handle` has failed because of its loss.
     pub(crate) fn note_failed_write(&self, ino: Ino, handle: Handle) {
-        self.closes.excuse_handle(ino, handle);
+        self.lost.closes.excuse_handle(ino, handle);
     }
 
     /// Runs the `release` of `handle`, which may have had no close since its loss, or may itself lose writes.
@@ -210,8 +207,8 @@ impl Losers {
             return self.forget_size_if_unused(ino);
         }
         let has_lost = handles.has_lost(handle);
-        if handles.has_discarded(handle) && !self.closes.knows(ino, handle) {
-            self.closes.note_unheard(ino, handle);
+        if handles.has_discarded(handle) && !self.lost.closes.knows(ino, handle) {
+            self.lost.closes.note_unheard(ino, handle);
         }
         if has_lost {
             self.end_runs_unless_told(ino, handle);
@@ -220,18 +217,18 @@ impl Losers {
             !has_lost && commits.has_staged(handle) && !file.has_close_failed.load(Relaxed);
         release.await;
         if may_lose && handles.lacks_writes(ino) {
-            self.closes.note_unheard(ino, handle);
+            self.lost.closes.note_unheard(ino, handle);
         }
         self.forget_size_if_unused(ino);
     }
 
     fn forget_size_if_unused(&self, ino: Ino) {
-        self.sizes.forget_if(ino, || self.cache.files.write_calls(ino).is_none());
+        self.lost.sizes.forget_if(ino, || self.cache.files.write_calls(ino).is_none());
     }
 
     /// Ends the runs in which `handle` has been let go of as if its writes were saved. Only a call through it counts as having told.
     fn end_runs_unless_told(&self, ino: Ino, handle: Handle) {
-        if !self.closes.has_told(ino, handle) {
+        if !self.lost.closes.has_told(ino, handle) {
             self.cache.filesystem.batches.note_untold_loss(handle);
         }
     }
@@ -241,36 +238,36 @@ impl Losers {
         let excuse = async |ino| {
             let links = self.cache.filesystem.inodes.stat(ino).await.map(|it| it.attributes.links);
             if matches!(links, Ok(0) | Err(Errno(libc::ESTALE | libc::ENOENT))) {
-                self.closes.excuse_file(ino);
+                self.lost.closes.excuse_file(ino);
             }
         };
-        let all = join_all(self.closes.untold().into_iter().map(excuse));
+        let all = join_all(self.lost.closes.untold().into_iter().map(excuse));
         self.cache.filesystem.begin_waiting().run(all).await;
     }
 
     /// Lists the files whose losses no call has reported, even once the mount has ended.
     pub(crate) fn untold(&self) -> impl Fn() -> BTreeSet<Ino> + use<> {
-        let closes = self.closes.clone();
+        let closes = self.lost.closes.clone();
         move || closes.untold()
     }
 
     pub(crate) fn bequeath(&self) {
-        self.closes.bequeath();
-        self.sizes.bequeath();
+        self.lost.closes.bequeath();
+        self.lost.sizes.bequeath();
     }
 
     /// Call it once all the handles that have failed are known.
     pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
-        self.closes.inherit()?;
+        self.lost.closes.inherit()?;
         let KernelCache { filesystem, files, .. } = &*self.cache;
         // One that only a mapping has kept open will have no close.
         for handle in filesystem.succession.handles() {
             if let (true, Ok(file)) = (filesystem.succession.has_failed(handle), files.get(handle))
             {
-                self.closes.note_unheard(file.ino, handle);
+                self.lost.closes.note_unheard(file.ino, handle);
             }
         }
-        self.sizes.inherit()
+        self.lost.sizes.inherit()
     }
 }
 

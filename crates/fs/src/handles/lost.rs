@@ -64,10 +64,14 @@ impl Handles {
         (!staged.is_empty()).then(|| staged.size(file.seen.lock().size))
     }
 
-    /// The handles on `ino` whose writes [have been thrown away](Self::has_discarded).
+    /// The handles on `ino`.
+    pub fn on(&self, ino: Ino) -> Vec<Handle> {
+        self.context.open.handles_of(ino).into_iter().map(|open| open.handle).collect()
+    }
+
+    /// Those whose writes [have been thrown away](Self::has_discarded).
     pub fn with_discarded(&self, ino: Ino) -> Vec<Handle> {
-        let handles = self.context.open.handles_of(ino).into_iter().map(|open| open.handle);
-        handles.filter(|handle| self.has_discarded(*handle)).collect()
+        self.on(ino).into_iter().filter(|handle| self.has_discarded(*handle)).collect()
     }
 
     /// Whether `handle` has lost writes for good, or has had some thrown away that no fsync through it has reported.

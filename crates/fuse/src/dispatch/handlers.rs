@@ -92,7 +92,7 @@ impl<'a> Exchange<'a> {
                         .attributes
                         .set_attributes(&check, node, handle, changes, drops_privileges)
                         .await;
-                    is_truncation.then(|| adapter.losers.sizes.note_change(file));
+                    is_truncation.then(|| adapter.cache.lost_writes.sizes.note_change(file));
                     set
                 })
             }
@@ -373,7 +373,8 @@ impl<'a> Exchange<'a> {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'a,
     ) -> Result<Option<Reply>> {
-        let (sizes, file) = (&self.scope.get().adapter.losers.sizes, Ino(self.heading.subject().0));
+        let (sizes, file) =
+            (&self.scope.get().adapter.cache.lost_writes.sizes, Ino(self.heading.subject().0));
         self.answer_for_open_file(work.inspect_ok(move |_| sizes.note_change(file)))
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 /// How often kept writes are looked at, to see whether they have been committed.
 const KEPT_INTERVAL: Duration = Duration::from_millis(500);
 
-pub(super) struct FailedCloses {
+pub(crate) struct FailedCloses {
     filesystem: Arc<Filesystem>,
     /// By the inode and the handle. Each outlasts its handle.
     table: Mutex<BTreeMap<Id, Closes>>,
@@ -29,30 +29,32 @@ pub(super) struct FailedCloses {
 #[rustfmt::skip]
 enum Closes {
     /// The last has failed at this time, and has told nobody, as at an exit. Its writes are lost, or may yet be.
-    #[n(0)] Unheard(#[n(0)] Tick),
+    /// The number is that of the newest handle on its file then.
+    #[n(0)] Unheard(#[n(0)] Tick, #[n(1)] Option<u64>),
     /// It has lost writes, and their program has been told.
     #[n(1)] Heard,
 }
 
 impl FailedCloses {
-    pub(super) fn new(filesystem: Arc<Filesystem>) -> Arc<Self> {
+    pub(crate) fn new(filesystem: Arc<Filesystem>) -> Arc<Self> {
         Arc::new(Self { filesystem, table: Mutex::default(), excused: Mutex::default() })
     }
 
     /// Notes that the program which has written through `handle` has been told that its writes are not saved.
-    pub(super) fn note_heard(&self, ino: Ino, handle: Handle, has_lost: bool) {
+    pub(crate) fn note_heard(&self, ino: Ino, handle: Handle, has_lost: bool) {
         self.update(Id(ino.0, handle.0), |_| has_lost.then_some(Closes::Heard));
     }
 
     /// Notes a failed close that has told it nothing, and returns its time.
-    pub(super) fn note_unheard(self: &Arc<Self>, ino: Ino, handle: Handle) -> Tick {
+    pub(crate) fn note_unheard(self: &Arc<Self>, ino: Ino, handle: Handle) -> Tick {
         let now = Tick::now();
+        let newest = self.filesystem.handles.on(ino).into_iter().map(|it| it.0).max();
         self.update(Id(ino.0, handle.0), |closes| match closes {
             Some(Closes::Heard) => closes,
-            Some(Closes::Unheard(_)) => Some(Closes::Unheard(now)),
+            Some(Closes::Unheard(..)) => Some(Closes::Unheard(now, newest)),
             None => {
                 tokio::spawn(self.clone().forget_once_saved(ino, handle));
-                Some(Closes::Unheard(now))
+                Some(Closes::Unheard(now, newest))
             }
         });
         now
@@ -102,30 +104,39 @@ impl FailedCloses {
         self.estate().remove(Section::FailedClose, id);
     }
 
-    pub(super) fn was_heard(&self, ino: Ino, handle: Handle) -> bool {
+    pub(crate) fn was_heard(&self, ino: Ino, handle: Handle) -> bool {
         matches!(self.table.lock().get(&Id(ino.0, handle.0)), Some(Closes::Heard))
     }
 
-    pub(super) fn knows(&self, ino: Ino, handle: Handle) -> bool {
+    pub(crate) fn knows(&self, ino: Ino, handle: Handle) -> bool {
         self.table.lock().contains_key(&Id(ino.0, handle.0))
     }
 
     /// Whether any call through `handle` has told its program of its loss.
-    pub(super) fn has_told(&self, ino: Ino, handle: Handle) -> bool {
+    pub(crate) fn has_told(&self, ino: Ino, handle: Handle) -> bool {
         self.was_heard(ino, handle) || self.excused.lock().contains(&Id(ino.0, handle.0))
     }
 
     /// The time of the last close of `ino` that has failed unheard.
-    pub(super) fn last_unheard(&self, ino: Ino) -> Option<Tick> {
+    pub(crate) fn last_unheard(&self, ino: Ino) -> Option<Tick> {
         let time = |(_, closes): (&Id, &Closes)| match closes {
-            Closes::Unheard(time) => Some(*time),
+            Closes::Unheard(time, _) => Some(*time),
             Closes::Heard => None,
         };
         self.table.lock().range(ids_of(ino)).filter_map(time).max()
     }
 
+    /// The newest handle that `ino` had at that close.
+    pub(crate) fn newest_at_last_unheard(&self, ino: Ino) -> Option<Handle> {
+        let newest = |(_, closes): (&Id, &Closes)| match closes {
+            Closes::Unheard(_, newest) => newest.map(Handle),
+            Closes::Heard => None,
+        };
+        self.table.lock().range(ids_of(ino)).filter_map(newest).max()
+    }
+
     /// The files that lack writes, though no call has told anybody so.
-    pub(super) fn untold(&self) -> BTreeSet<Ino> {
+    pub(crate) fn untold(&self) -> BTreeSet<Ino> {
         let (table, excused) = (self.table.lock(), self.excused.lock());
         let unheard =
             table.iter().filter(|(id, it)| !matches!(it, Closes::Heard) && !excused.contains(id));
@@ -133,12 +144,12 @@ impl FailedCloses {
     }
 
     /// Takes the loss of `handle` out of [`Self::untold`].
-    pub(super) fn excuse_handle(&self, ino: Ino, handle: Handle) {
+    pub(crate) fn excuse_handle(&self, ino: Ino, handle: Handle) {
         self.excuse(Id(ino.0, handle.0)..=Id(ino.0, handle.0));
     }
 
     /// The same for all those of `ino`.
-    pub(super) fn excuse_file(&self, ino: Ino) {
+    pub(crate) fn excuse_file(&self, ino: Ino) {
         self.excuse(ids_of(ino));
     }
 
@@ -147,14 +158,14 @@ impl FailedCloses {
         self.excused.lock().extend(table.range(ids).map(|(id, _)| *id));
     }
 
-    pub(super) fn bequeath(&self) {
+    pub(crate) fn bequeath(&self) {
         self.table
             .lock()
             .iter()
             .for_each(|(id, it)| self.estate().put(Section::FailedClose, *id, || it));
     }
 
-    pub(super) fn inherit(&self) -> Result<(), Unreadable> {
+    pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         for (id, closes) in self.estate().take(Section::FailedClose)? {
             let handles = &self.filesystem.handles;
             let is_needed = handles.lacks_writes(Ino(id.0)) || handles.has_lost(Handle(id.1));

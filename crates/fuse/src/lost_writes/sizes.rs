@@ -13,7 +13,7 @@ pub(crate) struct WrittenSizes {
 }
 
 impl WrittenSizes {
-    pub(super) fn new(filesystem: Arc<Filesystem>) -> Self {
+    pub(crate) fn new(filesystem: Arc<Filesystem>) -> Self {
         Self { filesystem, sizes: sharded() }
     }
 
@@ -29,25 +29,25 @@ impl WrittenSizes {
         }
     }
 
-    pub(super) fn of(&self, ino: Ino) -> Option<u64> {
+    pub(crate) fn of(&self, ino: Ino) -> Option<u64> {
         self.sizes.get(&ino).map(|size| *size)
     }
 
     /// Forgets the size of `ino` if it `is_unused`, and lacks no writes.
-    pub(super) fn forget_if(&self, ino: Ino, is_unused: impl FnOnce() -> bool) {
+    pub(crate) fn forget_if(&self, ino: Ino, is_unused: impl FnOnce() -> bool) {
         if self.of(ino).is_some() && is_unused() && !self.filesystem.handles.lacks_writes(ino) {
             self.sizes.remove(&ino);
             self.estate().remove(Section::WrittenSize, ino.0);
         }
     }
 
-    pub(super) fn bequeath(&self) {
+    pub(crate) fn bequeath(&self) {
         for size in &self.sizes {
             self.estate().put(Section::WrittenSize, size.key().0, || *size);
         }
     }
 
-    pub(super) fn inherit(&self) -> Result<(), Unreadable> {
+    pub(crate) fn inherit(&self) -> Result<(), Unreadable> {
         for (Id(ino, _), size) in self.estate().take(Section::WrittenSize)? {
             self.sizes.insert(Ino(ino), size);
             self.forget_if(Ino(ino), || true);
