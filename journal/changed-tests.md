@@ -735,3 +735,9 @@ Each was judged by somebody who had not written it.
 | Test | Change |
 | --- | --- |
 | `restart-ends-a-sendfile-after-a-lookup-as-if-complete`, which was expected to fail | Stricter. It also lists and opens the file, and checks what a later program sees. |
+
+## For a long pause beside dirty pages
+
+| Test | Change |
+| --- | --- |
+| `many-stores-of-a-long-paused-mount-hide-a-write`, which was expected to fail | It accepts `SIGBUS` in place of the new byte, since the daemon is killed. So its mapping is in a process of its own. The pages and the byte are the same, and the pause lasts until the close. |

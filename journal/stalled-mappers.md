@@ -41,8 +41,8 @@ The first write-back after each commit takes one more transaction. We timed neit
 
 ## What is left
 
-A daemon that is paused for over 30 s is dropped, and its kernel still has the pages that its sentinel could not reach (`many-stores-of-a-long-paused-mount-hide-a-write`). To wait longer would bar the file for good behind a machine that has vanished.
-A sentinel that took the write-backs itself could end that, and was not built.
+A daemon that is paused for over 30 s is dropped, and its kernel would still have the pages that its sentinel could not reach. So the sentinel [kills it just before](bugs/many-stores-hide-another-mounts-write.md).
+That does not help one that is running, cut off, and needs the store for its write-backs. It cannot tell that from an outage, through which its stores must last.
 
 A write-back cannot fail in that way, since its own stores would be lost. So after an outage of over 40 s it goes on, and the stalled mapper loses its staged pages with `EIO` (`long-outage-lets-stores-overtake-a-stalled-mapper`).
 

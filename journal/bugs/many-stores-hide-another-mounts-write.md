@@ -1,4 +1,4 @@
-# Many stores hide another mount's write (open beyond 30 s)
+# Many stores hide another mount's write (open for a cut of over 30 s)
 
 **Found by** a developer who was timing [the holding of pages](direct-read-into-mapping-lost.md). It is older than that.
 
@@ -20,4 +20,14 @@ That wait was an allowance, and no proof. It was too short if the daemon was pau
 
 **The second fix** replaced it: [the close waits for the mapper's answer](../stalled-mappers.md).
 
-**Tests.** `many-stores-hide-another-mounts-write`, `many-stores-of-a-cut-off-steward-hide-a-write` and `many-stores-of-a-paused-mount-hide-a-write`. `many-stores-of-a-long-paused-mount-hide-a-write` is expected to fail.
+**The third fix** is for a pause that outlasts that wait. If the sentinel has still not come to all the pages 27 s after its alarm, and the daemon is stopped, it kills the daemon (`linux/src/sentinel/watch.rs`). The write-backs then fail or go to an heir, and the pages go.
+
+| Option | Why not |
+| --- | --- |
+| Have the close wait for longer | It would bar the file for good behind a machine that has vanished. |
+| Have the sentinel take the write-backs | It cannot choose which requests it reads, nor give the others back without those that the daemon has begun. |
+| Spare a mount that is alone (built) | We had thought that it would keep its stores. But it lapses after 30 s too, and a newcomer may have come meanwhile. |
+
+It costs the stores of a pause that would have ended within the next two seconds, and a mount without `--restart` ends where it would have lapsed.
+
+**Tests.** `many-stores-hide-another-mounts-write`, `many-stores-of-a-cut-off-steward-hide-a-write`, `many-stores-of-a-paused-mount-hide-a-write` and `many-stores-of-a-long-paused-mount-hide-a-write`.

@@ -11,7 +11,7 @@ STALL = 20
 CUT = "nft 'table ip cut { chain i { type filter hook input priority 0; iifname eth0 drop; }; }'"
 
 
-def check(rig, fault, recovery, delay=0, mounts="ba", stall=STALL):
+def check(rig, fault, recovery, delay=0, mounts="ba"):
     """`fault` and `recovery` are commands, which have the pid of the mapping's daemon in $0. The first of `mounts` is the steward."""
     rig.start(latency="2")
     points = {name: rig.mount(name) for name in mounts}
@@ -25,7 +25,7 @@ def check(rig, fault, recovery, delay=0, mounts="ba", stall=STALL):
     pages[::4096] = b"y" * (SIZE // 4096)
     shell.stdin.write(b"\n")
     shell.stdout.readline()
-    (timer := threading.Timer(stall, shell.stdin.write, [b"\n"])).start()
+    (timer := threading.Timer(STALL, shell.stdin.write, [b"\n"])).start()
     if delay:
         os.listdir(points["b"]), os.stat(points["b"] / "file"), time.sleep(delay)
     with open(points["b"] / "file", "r+b") as there:

@@ -30,7 +30,7 @@ pub(super) enum HoldUps {
 }
 
 /// The threads that send the notifications. They go on if this is dropped.
-pub(super) struct Sweep(Vec<JoinHandle<()>>);
+pub(super) struct Sweep(Vec<JoinHandle<()>>, Arc<Mutex<Work>>);
 
 #[derive(Default)]
 struct Work {
@@ -60,20 +60,25 @@ impl Sweep {
                 (work.left.is_empty(), !work.running.is_empty(), work.count)
             };
             if is_all_begun && !is_running {
-                return Self(threads);
+                return Self(threads, work);
             }
             if !is_all_begun && std::mem::replace(&mut last_count, count) == count {
                 threads.retain(|thread| !thread.is_finished());
-                let work = work.clone();
-                let start = || thread::Builder::new().spawn(move || send_all(&work)).ok();
+                let shared = work.clone();
+                let start = || thread::Builder::new().spawn(move || send_all(&shared)).ok();
                 match (threads.len() < THREADS_MAX).then(start).flatten() {
                     Some(thread) => threads.push(thread),
                     None if is_running => {}
-                    None => return Self(threads),
+                    None => return Self(threads, work),
                 }
             }
             thread::sleep(LOOK_INTERVAL);
         }
+    }
+
+    /// Whether there are pages that no thread has come to.
+    pub(super) fn is_behind(&self) -> bool {
+        !self.1.lock().left.is_empty()
     }
 
     pub(super) fn is_over(&self) -> bool {

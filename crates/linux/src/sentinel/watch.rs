@@ -3,13 +3,13 @@
 use std::fs::File;
 use std::mem::offset_of;
 use std::os::fd::{FromRawFd, OwnedFd};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, io, process, ptr, thread};
 
 use libc::{SIGCONT, SIGHUP, SIGINT, SIGTERM};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, FdFlags, fcntl_setfd, retry_on_intr};
-use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use super::dying::hasten;
 use super::refusal::refuse_requests_during;
@@ -19,9 +19,12 @@ use super::sweep::{HoldUps, Sweep};
 use super::unmounts::abort_once_unmounted;
 use super::{NAME, list};
 use crate::bequest::Deposit;
+use crate::threads::Thread;
 
 const END_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const END_LOOKS: u32 = 1000;
+/// The other mounts wait for a mapper for 30 s from its last sign, which came up to a read lease before the alarm.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(27);
 
 /// Returns at once, unless a daemon has started this process as its sentinel. A program that mounts
 /// must call this first. Once that daemon has gone, `execute` is given its [will](super::Sentinel::will).
@@ -54,7 +57,7 @@ pub fn serve_if_sentinel(execute: fn(File)) {
         let nodes = guarded.intersection(&paged).chain(guarded.difference(&paged));
         Sweep::begin(nodes.copied(), hold_ups)
     };
-    if watch(daemon, &timer, || drop(sweep(HoldUps::GoRound))).is_err() {
+    if watch(daemon, &timer, || sweep(HoldUps::GoRound)).is_err() {
         process::exit(1);
     }
     hasten(daemon);
@@ -96,8 +99,8 @@ pub(super) fn listen_for_death() -> io::Result<()> {
     Ok(set_parent_process_death_signal(Some(Signal::CONT))?)
 }
 
-/// Calls `on_alarm` whenever `timer` goes off, until `daemon` dies.
-fn watch(daemon: Pid, timer: &File, on_alarm: impl Fn()) -> io::Result<()> {
+/// Begins a `sweep` whenever `timer` goes off, until `daemon` dies.
+fn watch(daemon: Pid, timer: &File, sweep: impl Fn() -> Sweep) -> io::Result<()> {
     // The kernel forgets the request when it runs a program that has capabilities of its own.
     listen_for_death()?;
     // SAFETY: it reads one whole set, and the descriptor that it returns is new.
@@ -106,18 +109,34 @@ fn watch(daemon: Pid, timer: &File, on_alarm: impl Fn()) -> io::Result<()> {
         // SAFETY: see above.
         number => unsafe { OwnedFd::from_raw_fd(number) },
     };
+    let mut overdue: Option<(Sweep, Instant)> = None;
     while getppid() == Some(daemon) {
         let mut events = [PollFd::new(&death, PollFlags::IN), PollFd::new(timer, PollFlags::IN)];
-        retry_on_intr(|| poll(&mut events, None))?;
+        let left = overdue.as_ref().map(|(_, end)| end.saturating_duration_since(Instant::now()));
+        let left = left.map(|left| left.try_into().expect("it is short"));
+        if retry_on_intr(|| poll(&mut events, left.as_ref()))? == 0
+            && overdue.take().is_some_and(|(sweep, _)| sweep.is_behind())
+        {
+            end_if_paused(daemon);
+        }
         if !events[0].revents().is_empty() && take_signal(&death)? == Some(daemon) {
             break;
         }
         // There is nothing to read if the daemon has just put the timer off.
         if rustix::io::read(timer, &mut [0; 8]).is_ok() {
-            on_alarm();
+            let end = Instant::now() + SWEEP_PATIENCE;
+            overdue = Some((sweep(), end)).filter(|(sweep, _)| sweep.is_behind());
         }
     }
     Ok(())
+}
+
+/// Each dirty page holds up a thread until the daemon takes it, so only a paused daemon's end frees those that are left.
+/// The other mounts are about to go on without it, and it would then lapse and lose those stores too.
+fn end_if_paused(daemon: Pid) {
+    if Thread(daemon.as_raw_pid() as u32).is_stopped() && getppid() == Some(daemon) {
+        let _ = kill_process(daemon, Signal::KILL);
+    }
 }
 
 /// Takes a signal that is waiting, and returns its sender.
