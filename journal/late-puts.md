@@ -20,6 +20,12 @@ A head that has stood for longer than the wait shows that no lease has, so a vol
 
 **It costs** an unmount the wait for its last race's losers, of at most 0.5 s, which it had already. With signatures of 5 s, the cases that wait took 21 to 74 s on three busy cores. No wait of the real length was run.
 
+**A detach and a rollback need that lease too** (`volume/src/lease.rs`), since one that had stalled stored the secret again when it woke. Each first leaves its sign, a notice or a filled fence, and then reads the head.
+It has the lease for a term after each such read that shows it not to be overtaken. Whoever overtakes it looks for those signs *after* changing the head, so it either sees the sign or has been seen.
+To add that term to every wait would have lengthened them all. So the term is taken out of the allowance for a clock that is ahead: it is what this machine's clock leaves of that, up to 30 s.
+It costs a rollback one more round trip, a purge and a detach one more listing, and a long detach a read of the head every 10 s. A detach that another has overtaken now fails.
+A purge that is killed as it waits, and run again at once, counts from a few seconds too early for such a rollback.
+
 **What is left.** A detach or a rollback that was killed left no word, until [a tester](attacks/purges-and-probes.md) showed the leak. A request that something on the way duplicates, and whose first copy is answered, is not known. Nor is an upload that a store takes in time and finishes much later.
 
 ## The store's clock

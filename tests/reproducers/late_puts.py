@@ -1,5 +1,6 @@
 """A PUT with a secret in it, which is held up on its way until after a purge."""
 import os
+import signal
 import subprocess
 import threading
 
@@ -58,5 +59,28 @@ class LatePut:
         rig.tarn("gc", rig.url, check=True)
         self.released.set()
         assert self.landed.wait(10)
+        rig.expect(not self.holders(), f"after a purge, the secret is in {self.holders()}")
+        rig.tarn("fsck", rig.url, "--data", check=True)
+
+
+class StalledCommand(LatePut):
+    """A command that is stopped just before it sends the secret, and woken after a purge. It then signs afresh."""
+
+    def stall(self, *words):
+        def stop_at_secret(method, path, headers, forward):
+            if method == "PUT" and "/repack/" in path and int(headers["Content-Length"]) > 20000 and not self.released.is_set():
+                self.command.send_signal(signal.SIGSTOP), self.held.set()
+                return None
+            return forward()
+
+        self.command = subprocess.Popen([self.rig.binary, *words], env=self.rig.env | self.rig.proxy(stop_at_secret))
+        assert self.held.wait(30)
+
+    def check_purge(self):
+        rig = self.rig
+        rig.tarn("history", rig.url, "--purge", "--yes", check=True)
+        rig.expect(not self.holders(), f"the purge left the secret in {self.holders()}")
+        self.released.set(), self.command.send_signal(signal.SIGCONT)
+        rig.expect(self.command.wait() != 0, "the command that had been overtaken succeeded")
         rig.expect(not self.holders(), f"after a purge, the secret is in {self.holders()}")
         rig.tarn("fsck", rig.url, "--data", check=True)

@@ -13,7 +13,7 @@ mod dependants;
 use tarn_format::{Head, Kinship};
 use tarn_store::{Store, StoreError};
 
-use self::adoption::adopt;
+use self::adoption::{adopt, suspect_rivals};
 use self::dependants::{check_dependants, redirect_snapshots};
 use crate::destroy::sweep_after;
 use crate::head::{check_paused, check_same_volume, enter_findings, read_head};
@@ -64,6 +64,7 @@ async fn free(
         })
         .await?;
     }
+    suspect_rivals(store, &kinship.adopted_directory()).await?;
     redirect_snapshots(store, &kinship).await?;
     match retire::release(store, &kinship).await {
         Ok(Some(parent)) => {

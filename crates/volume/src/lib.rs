@@ -24,6 +24,7 @@ mod history;
 mod hold;
 mod import;
 mod inode;
+mod lease;
 mod lineage;
 mod lookup;
 mod losses;

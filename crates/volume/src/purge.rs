@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tarn_coordination::Timing;
 use tarn_format::{Epoch, FastLog, Fence, Head, ObjectId, Pin, PinKey, WriterId};
-use tarn_store::{Listed, Object, Store, StoreError, Version};
+use tarn_store::{Listed, Object, Store, StoreError};
 use tarn_upkeep::{Pins, Residue, find_residue, list_pins};
 
 use crate::abandonment::await_sign;
@@ -64,8 +64,6 @@ pub struct Outset {
     epoch: Epoch,
     /// Whether every request until then had ended, even those of mounts that are yet to be found dead.
     is_settled: bool,
-    /// The fences of rollbacks that did not end.
-    filled: Vec<(String, Version)>,
 }
 
 impl Outset {
@@ -74,34 +72,46 @@ impl Outset {
         let (head, stored) = stored_head(store).await?;
         store.check_log().await?;
         let is_settled = requests_end_in(store, &head, &stored).is_zero();
-        let mut filled = Vec::new();
-        for Listed { key, size, .. } in store.list(PinKey::DIRECTORY, None).await? {
-            if size > 0
-                && Fence::parse(&key).is_some()
-                && let Some(fence) = store.read_if_present(&key).await?
-            {
-                if fence.age.is_none_or(|age| age < ROLLBACK_MAX) {
-                    store.suspect_unanswered();
-                }
-                filled.push((key, fence.version));
-            }
+        if filled_fences(store).await?.iter().any(|(_, fence)| is_recent(fence)) {
+            store.suspect_unanswered();
         }
-        Ok(Self { epoch: head.epoch, is_settled, filled })
+        Ok(Self { epoch: head.epoch, is_settled })
     }
 
     /// For how long the purge must wait, now that its mount has left through `store`, before no earlier PUT can land.
     pub async fn wait_needed(&self, store: &Store) -> Result<Duration, VolumeError> {
-        // That mount has told the head what they said.
-        for (key, version) in &self.filled {
-            store.replace(key, version, Bytes::new()).await?;
+        // That mount has told the head what they said. But a rollback that lives has had its lease until then.
+        let filled = filled_fences(store).await?;
+        for (key, fence) in &filled {
+            store.replace(key, &fence.version, Bytes::new()).await?;
         }
         let (head, stored) = stored_head(store).await?;
         let was_alone = head.epoch.0 == self.epoch.0 + 1 && store.unanswered_at().is_none();
-        Ok(match self.is_settled && was_alone {
+        let wait = match self.is_settled && was_alone {
             true => Duration::ZERO,
             false => requests_end_in(store, &head, &stored),
-        })
+        };
+        let has_rollback = filled.iter().any(|(_, fence)| is_recent(fence));
+        Ok(if has_rollback { wait.max(store.request_life()) } else { wait })
     }
+}
+
+/// The fences of rollbacks that have not ended.
+async fn filled_fences(store: &Store) -> Result<Vec<(String, Object)>, StoreError> {
+    let mut filled = Vec::new();
+    for Listed { key, size, .. } in store.list(PinKey::DIRECTORY, None).await? {
+        if size > 0
+            && Fence::parse(&key).is_some()
+            && let Some(fence) = store.read_if_present(&key).await?
+        {
+            filled.push((key, fence));
+        }
+    }
+    Ok(filled)
+}
+
+fn is_recent(fence: &Object) -> bool {
+    fence.age.is_none_or(|age| age < ROLLBACK_MAX)
 }
 
 async fn stored_head(store: &Store) -> Result<(Head, Object), VolumeError> {

@@ -22,6 +22,7 @@ use tarn_upkeep::{Upkeep, begin_history, history_of};
 use crate::deletion::after;
 use crate::head::enter_findings;
 use crate::history::volume_of;
+use crate::lease::unless_overtaken;
 use crate::recovery::{Stalled, at_rest};
 use crate::stored_view::current_head;
 use crate::{Hold, VolumeError};
@@ -83,11 +84,15 @@ async fn to_pinned(
     // A rival's fence of the same name does as well, and stays filled.
     let (fence, filling) = (Fence(next_writer), Bytes::from(host.random().to_string()));
     let _ = store.create(&fence.to_string(), filling.clone(), Urgency::Foreground).await?;
-    let (manifest, history, ()) = futures::try_join!(
-        upkeep.index_after_rollback(&old, &then, &earlier).err_into(),
-        upkeep.history_after_rollback(&old, &then, &earlier).err_into(),
-        secure(&store, level.min(then.level), proof)
-    )?;
+    let uploads = async {
+        futures::try_join!(
+            upkeep.index_after_rollback(&old, &then, &earlier).err_into(),
+            upkeep.history_after_rollback(&old, &then, &earlier).err_into(),
+            secure(&store, level.min(then.level), proof)
+        )
+    };
+    let is_current = |head: &Head| (head.revision, head.nonce) == (old.revision, old.nonce);
+    let (manifest, history, ()) = unless_overtaken(&store, is_current, uploads).await?;
     let mut next = Head {
         revision: old.revision + 1,
         nonce: host.random(),

@@ -12,7 +12,8 @@ use tarn_upkeep::{history_of, packs_of};
 use super::dependants::Snapshot;
 use crate::chunk_check::{Chunks, blame};
 use crate::head::swap;
-use crate::stored_view::{current_head, reader_of};
+use crate::lease::unless_overtaken;
+use crate::stored_view::reader_of;
 use crate::{OnProgress, Points, Problem, Progress, VolumeError};
 
 /// Each is in memory twice, and most are packs of 8 MiB.
@@ -37,16 +38,26 @@ pub(super) async fn adopt(
     // A purge fails if it finds any copy. So this empty one warns those that are to come, and the head shows the others.
     let notice = format!("{directory}/{}", ObjectId::hint(Epoch(0), store.host().random()));
     swap(store, &notice, None, Bytes::new()).await?;
-    let outcome = match history_of(&current_head(store).await?).purges == history_of(head).purges {
-        true => copy_all(store, objects, &directory, show).await,
-        false => Err(VolumeError::Overtaken),
+    let is_current = |now: &Head| {
+        history_of(now).purges == history_of(head).purges
+            && now.kinship.as_ref().is_some_and(|it| it.adopted.is_none())
     };
+    let copies = copy_all(store, objects, &directory, show);
+    let outcome = unless_overtaken(store, is_current, copies).await;
     // One that stays is an unused hint once the copies have been adopted.
     let is_in_doubt = outcome.is_err() && store.unanswered_at().is_some();
     if !is_in_doubt && !matches!(outcome, Err(VolumeError::Store(StoreError::Unavailable(_)))) {
         _ = store.delete(&[notice]).await;
     }
     outcome
+}
+
+/// Call it once the head shows the adoption. A detach whose notice still stands may have had its lease until then.
+pub(super) async fn suspect_rivals(store: &Store, directory: &str) -> Result<(), StoreError> {
+    if store.list(directory, None).await?.iter().any(|listed| listed.size == 0) {
+        store.suspect_unanswered();
+    }
+    Ok(())
 }
 
 async fn copy_all(
