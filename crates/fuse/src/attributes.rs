@@ -64,7 +64,11 @@ impl InodeAttributes {
         handle: Option<Handle>,
     ) -> Result<Stat> {
         let thread = caller.thread;
-        if caller.is_own() {
+        if caller.is_own() && self.own_calls.is_keeper(thread) {
+            // Its open needs no attributes, and new ones would have the file's pages dropped.
+            self.cache.notifier.void_replies(node);
+            return self.filesystem.inodes.stat(self.nodes.ino(node)).await;
+        } else if caller.is_own() {
             self.namespace.refuse_restart(thread)?;
             let stat = self.cache.mirror.answer_own_getattr(thread, node).await?;
             self.own_calls.note_size_told(thread, node, stat.attributes.size);

@@ -1,6 +1,7 @@
 //! The mirror of what the kernel has cached, and the waits that tie it to this mount's commits and outages.
 
 mod dirty_pages;
+mod kept_files;
 mod lives;
 mod pinned_pages;
 mod revocation;
@@ -17,6 +18,7 @@ use tarn_linux::threads::{Looks, PinFinder, Thread};
 use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
+use self::kept_files::KeptFiles;
 use self::lives::Leases;
 use crate::driver::{KernelReferences, Linux, Mirror};
 use crate::lost_writes::LostWrites;
@@ -38,6 +40,7 @@ pub(crate) struct KernelCache {
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
+    pub(crate) kept_files: Arc<KeptFiles>,
     /// Only a cached mount has this.
     leases: Option<Arc<Leases>>,
     pin_finder: Arc<PinFinder>,
@@ -80,6 +83,7 @@ impl KernelCache {
         }
         let (revocations, stopping, withdrawal) = Default::default();
         Self {
+            kept_files: Arc::new(KeptFiles::new(&own_calls, &nodes, sentinel.guards_pages())),
             membership: Membership::new(filesystem.batches.clone()),
             filesystem,
             nodes,
@@ -106,6 +110,7 @@ impl KernelCache {
     pub(crate) fn release(&self, ino: Ino, access: Access, since: ReplyMark) {
         self.nodes.release(ino, access, since);
         self.files.release(ino, access);
+        self.kept_files.note_release(ino);
     }
 
     /// Notes that the `open` which `thread` may be in is going to fail, so that its release commits no truncation.

@@ -11,6 +11,7 @@
 
 mod attempt;
 mod directory_lock;
+mod keeper;
 mod shelf;
 mod target;
 
@@ -29,6 +30,7 @@ use tokio::time::timeout;
 
 use self::attempt::attempt;
 pub use self::directory_lock::{Guard, GuardPermit, GuardPermits};
+pub use self::keeper::Keeper;
 pub use self::shelf::Shelf;
 pub use self::target::{NAME_BYTES, Target, may_open_by_number, node_of, open_by_number, step};
 use crate::dentry::NodeId;
@@ -71,6 +73,7 @@ struct Call {
     locked: Option<Sender<Unlock>>,
     /// The size in our last answer to a GETATTR that the call has sent for `node`.
     size_told: Option<u64>,
+    is_keeper: bool,
 }
 
 /// Dropping this lets the SETATTR whose caller holds the lock be answered, which frees the lock.
@@ -317,6 +320,11 @@ impl OwnCalls {
         }
     }
 
+    /// Whether `thread` is a [`Keeper`]'s.
+    pub fn is_keeper(&self, thread: Thread) -> bool {
+        self.running.get(&thread).is_some_and(|call| call.is_keeper)
+    }
+
     /// Whether `thread` is ours, and is still waiting for a file's lock.
     pub fn is_for_lock(&self, thread: Thread) -> bool {
         self.running.get(&thread).is_some_and(|call| call.locked.is_some())
@@ -396,7 +404,7 @@ impl OwnCalls {
 
 impl Call {
     fn on(node: NodeId, locked: Option<Sender<Unlock>>) -> Self {
-        Self { node, locked, size_told: None }
+        Self { node, locked, size_told: None, is_keeper: false }
     }
 }
 

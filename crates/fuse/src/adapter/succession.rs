@@ -130,6 +130,7 @@ impl Adapter {
         }
         if file.access.reads && !file.access.executes() {
             sentinel.guard(handle.0, file.ino.into());
+            nodes.may_have_pages(file.ino).then(|| self.cache.kept_files.note_paged(file.ino));
         }
     }
 

@@ -146,6 +146,7 @@ impl<'a> Exchange<'a> {
             }
 
             // Open files.
+            Op::Open(_) if caller.is_own() => Ok(Some(Reply::of_own_open())),
             Op::Open(fuse_open_in { flags, open_flags }) => {
                 let (how, channel) = (open(caller, flags, open_flags), &self.scope.get().channel);
                 self.answer(async move {

@@ -1,6 +1,5 @@
 //! The requests of the thread that replays other mounts' changes. None of them changes anything.
 
-use fuse_abi::linux::*;
 use tarn_fs::{AttributeChanges, Errno, RenameMode, Result};
 use tarn_inotify::Phantom;
 use tarn_linux::dentry::Dentry;
@@ -43,11 +42,7 @@ impl Exchange<'_> {
                 }
                 ().into()
             }
-            // No real handle has this number, so its RELEASE does nothing.
-            (Op::Open(_) | Op::OpenDir, _) => {
-                let open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO | FOPEN_NOFLUSH;
-                Reply::of(&fuse_open_out { fh: u64::MAX, open_flags, backing_id: 0 })
-            }
+            (Op::Open(_) | Op::OpenDir, _) => Reply::of_own_open(),
             (Op::RmDir { .. }, _) => adapter.replay.require_roles_shown()?.into(),
             (Op::Unlink { .. } | Op::Flush(_), _) => ().into(),
             (Op::GetXattr { .. }, _) => return Err(Errno(libc::ENODATA)),

@@ -150,6 +150,7 @@ impl Reads {
             }
             if !access.executes() {
                 self.paged_files.admit(ino).await;
+                self.cache.kept_files.note_paged(ino);
             }
             let bytes = self.fill_pages(handle, ino, read).await?;
             if self.buffers.may_be_buffer(ino) {

@@ -8,7 +8,7 @@ use std::future::pending;
 use std::thread;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
@@ -70,7 +70,7 @@ impl KernelCache {
                 aborted::drop_pages(&mount, paged);
                 end.send(())
             });
-            let _ = timeout(WITHDRAWAL_PATIENCE, ended).await;
+            let _ = timeout(WITHDRAWAL_PATIENCE, join(ended, self.kept_files.drop_pages())).await;
         }
     }
 

@@ -1,4 +1,4 @@
-"""After `umount -f` of a mount that is in use, a mapping shows old bytes for ever if no program has a descriptor of its file.
+"""After `umount -f` of a mount that is in use, a mapping that is under 2 s old shows old bytes for ever if no program has a descriptor of its file.
 
 Kind: wrong-answer
 Cause: the kernel takes no notification after the abort, and opens no file (journal/bugs/forced-unmount-leaves-mappings-stale.md).
