@@ -16,5 +16,7 @@
 
 **What this does not prove.** `renamed-program-is-called-deleted` has no fault, and uses neither name for two seconds. A replay of the rename could pass it, and would still leave the old path for 0.7 s, and the suffix whenever a program was quicker.
 A file does not know its names, so every mount with an open file would have to follow all other mounts' changes, as one with a watch does at about 0.6 cores on a busy volume. That was not built.
+To replay only once a program has looked the new name up would cost nothing meanwhile, but comes too late for this case, by reasoning. Its next lookup is of the old name. Any true answer to that drops the dentry, even one that a replay has moved while the lookup waited.
+So the replay would have to end before the parent's GETATTR is answered, as for a directory's cached names.
 
 **Tests.** `renamed-program-is-called-deleted` and `paused-mount-shows-a-renamed-programs-old-path`.
