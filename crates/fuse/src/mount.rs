@@ -8,6 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -27,7 +28,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use self::testator::Testator;
 use crate::adapter::Adapter;
-use crate::dispatch::{Dispatcher, Timings, Vigil};
+use crate::dispatch::{Dispatcher, Program, Timings, Vigil};
 use crate::driver::Linux;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::shedding::Held;
@@ -164,16 +165,31 @@ impl Mount {
     }
 }
 
+/// What a mount's requests cost.
+#[derive(Clone)]
+pub struct Gauges(Arc<Dispatcher>);
+
+impl Gauges {
+    /// The timings of the requests so far.
+    pub fn timings(&self) -> Vec<Timings> {
+        self.0.meter.read()
+    }
+
+    /// The programs that make requests in the next `period`. Those that wait longest come first.
+    pub async fn programs(&self, period: Duration) -> Vec<Program> {
+        self.0.callers.survey(period).await
+    }
+}
+
 impl Serving {
     /// The means of having this daemon replaced.
     pub fn testator(&self) -> Testator {
         Testator { dispatcher: self.dispatcher.clone(), can_resend: self.can_resend }
     }
 
-    /// Returns a function that gives the timings of the requests so far.
-    pub fn timings(&self) -> impl Fn() -> Vec<Timings> + use<> {
-        let dispatcher = self.dispatcher.clone();
-        move || dispatcher.meter.read()
+    /// The means of looking at its requests.
+    pub fn gauges(&self) -> Gauges {
+        Gauges(self.dispatcher.clone())
     }
 
     /// Returns a function that makes the kernel forget every inode that is not in use.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tarn_api::Kind;
 use tarn_fs::{Filesystem, PathChange, PathEvent, Vitals, VolumeStatus};
-use tarn_fuse::Timings;
+use tarn_fuse::{Gauges, Timings};
 use tarn_store::Store;
 use tarn_volume::{Sizes, count_sizes, list_losses};
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufWriter};
@@ -32,6 +32,8 @@ pub(crate) enum Question {
     Status,
     /// A [`Sample`].
     Sample,
+    /// Each [`tarn_fuse::Program`] that makes requests in the next so many seconds.
+    Programs(u8),
     /// The paths that are marked as rebuildable, or null if they cannot be read just now.
     Rebuildable,
     /// The same for the marks that have no effect, since their directories have changed owner.
@@ -99,21 +101,17 @@ pub(crate) async fn losses(store: &Store) -> Result<Vec<String>, String> {
 pub(crate) struct Observer {
     filesystem: Arc<Filesystem>,
     store: Store,
-    timings: Arc<dyn Fn() -> Vec<Timings> + Send + Sync>,
+    gauges: Gauges,
     started: Instant,
 }
 
 impl Observer {
-    pub(crate) fn new(
-        filesystem: Arc<Filesystem>,
-        store: Store,
-        timings: impl Fn() -> Vec<Timings> + Send + Sync + 'static,
-    ) -> Self {
-        Self { filesystem, store, timings: Arc::new(timings), started: Instant::now() }
+    pub(crate) fn new(filesystem: Arc<Filesystem>, store: Store, gauges: Gauges) -> Self {
+        Self { filesystem, store, gauges, started: Instant::now() }
     }
 
     pub(crate) fn sample(&self) -> Sample {
-        let (vitals, timings) = (self.filesystem.vitals(), (self.timings)());
+        let (vitals, timings) = (self.filesystem.vitals(), self.gauges.timings());
         Sample { uptime: self.started.elapsed(), vitals, timings }
     }
 
@@ -140,6 +138,10 @@ impl Observer {
                 send(&mut client, [status]).await
             }
             Question::Sample => send(&mut client, [self.sample()]).await,
+            Question::Programs(seconds) => {
+                send(&mut client, [self.gauges.programs(Duration::from_secs(seconds.into())).await])
+                    .await
+            }
             Question::Rebuildable => send(&mut client, [self.marks(true).await]).await,
             Question::InertMarks => send(&mut client, [self.marks(false).await]).await,
             Question::Sizes => send(&mut client, [sizes(&self.store).await]).await,

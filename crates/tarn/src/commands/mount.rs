@@ -267,7 +267,7 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
             restarts: args.restart,
             is_in_foreground: (args.foreground || std::process::id() == 1) && !is_heir,
         };
-        let observer = Observer::new(filesystem.clone(), store.clone(), serving.timings());
+        let observer = Observer::new(filesystem.clone(), store.clone(), serving.gauges());
         control.open_to(observer.clone());
         // Each thread's heap would otherwise keep as much as it has ever held.
         tokio::spawn(serving.bound_inodes(|| idle::return_freed_pages(|| {})));

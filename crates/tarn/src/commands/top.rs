@@ -5,12 +5,12 @@ use std::io::{self, IsTerminal, Write};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use indicatif::{FormattedDuration, HumanBytes};
 use serde_json::json;
 use tarn_fs::Vitals;
-use tarn_fuse::Timings;
+use tarn_fuse::{Program, Timings};
 
 use super::status::describe_mount;
 use crate::control::Daemon;
@@ -20,11 +20,16 @@ use crate::observer::{Question, Sample};
 use crate::output::{Format, time};
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
+/// Programs are counted for at most this long, which is less than a command waits for an answer.
+const SURVEY_SECONDS_MAX: u8 = 5;
+const PROGRAMS_SHOWN: usize = 8;
+/// A close that does not wait for the store takes far less than this share of a program's time.
+const SLOW_CLOSES: f64 = 0.1;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Rates are over the last interval, for this mount alone. Percentiles are rounded up to a power of
-two.
+two. Programs are counted by name, over the first 5 s of the interval.
 
 Examples:
   tarn top /mnt/ws-42
@@ -52,12 +57,18 @@ fn show(Args { dir, interval, count, format }: &Args) -> Result<(), Failure> {
     let clear = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
     let mut before = sample()?;
     for _ in 0..count.unwrap_or(u64::MAX) {
-        thread::sleep(Duration::from_secs(interval.get()));
+        let (began, surveyed) =
+            (Instant::now(), interval.get().min(SURVEY_SECONDS_MAX.into()) as u8);
+        // A daemon that is being replaced gives no answer, nor does an earlier release's.
+        let programs =
+            Daemon::connect(&entry)?.ask(Question::Programs(surveyed)).unwrap_or_default();
+        thread::sleep(Duration::from_secs(interval.get()).saturating_sub(began.elapsed()));
         let after = sample()?;
         if after.uptime < before.uptime {
             return Err(Failure::new("the mount has ended"));
         }
-        let interval = Interval { before: &before, after: &after };
+        let interval =
+            Interval { before: &before, after: &after, programs, surveyed: surveyed.into() };
         let mut screen = String::new();
         let drawn = match format.json {
             true => writeln!(screen, "{}", interval.to_json(&entry.source)),
@@ -76,6 +87,9 @@ fn show(Args { dir, interval, count, format }: &Args) -> Result<(), Failure> {
 struct Interval<'a> {
     before: &'a Sample,
     after: &'a Sample,
+    programs: Vec<Program>,
+    /// For how many seconds those were counted.
+    surveyed: f64,
 }
 
 impl Interval<'_> {
@@ -96,12 +110,24 @@ impl Interval<'_> {
                 "total": total,
             })
         });
+        let programs = self.programs.iter().map(|it| {
+            json!({
+                "name": it.name,
+                "pids": it.processes,
+                "in_run": it.is_in_run,
+                "requests": it.requests,
+                "waited_seconds": it.waited.as_secs_f64(),
+                "waited_in_closes_seconds": it.waited_in_closes.as_secs_f64(),
+            })
+        });
         json!({
             "url": url,
             "time": time(SystemTime::now()),
             "seconds": self.seconds(),
             "uptime_seconds": self.after.uptime.as_secs_f64(),
             "operations": Vec::from_iter(operations),
+            "programs": Vec::from_iter(programs),
+            "programs_seconds": self.surveyed,
             "this_mount": self.after.vitals,
         })
     }
@@ -124,6 +150,7 @@ impl Interval<'_> {
         writeln!(screen, ", up {}", FormattedDuration(self.after.uptime))?;
         writeln!(screen, "This mount is {}\n", describe_mount(vitals))?;
         self.draw_operations(screen)?;
+        self.draw_programs(screen)?;
 
         let rate = |counter: fn(&Vitals) -> u64| {
             (counter(vitals) - counter(&self.before.vitals)) as f64 / self.seconds()
@@ -173,6 +200,34 @@ impl Interval<'_> {
             writeln!(
                 screen,
                 "{operation:<9}{rate:>10.0}{mean:>10}{p50:>10}{p99:>10}{waiting:>10}{total:>11}"
+            )?;
+        }
+        Ok(())
+    }
+
+    fn draw_programs(&self, screen: &mut String) -> fmt::Result {
+        if !self.programs.is_empty() {
+            writeln!(screen, "\n      pid  program              requests/s  waiting  in closes")?;
+        }
+        for program in self.programs.iter().take(PROGRAMS_SHOWN) {
+            let Program { name, processes, .. } = program;
+            let [waiting, closing] = [program.waited, program.waited_in_closes]
+                .map(|it| it.as_secs_f64() / self.surveyed);
+            let place = match program.is_in_run {
+                true => "in a run",
+                false if closing >= SLOW_CLOSES => "OUTSIDE A RUN, and waits for its closes",
+                false => "outside a run",
+            };
+            let name = match processes.len() {
+                1 => name.escape_debug().to_string(),
+                count => format!("{} ({count})", name.escape_debug()),
+            };
+            let (pid, rate) =
+                (processes.first().unwrap_or(&0), program.requests as f64 / self.surveyed);
+            let [waiting, closing] = [waiting, closing].map(|share| 100.0 * share);
+            writeln!(
+                screen,
+                "{pid:>9}  {name:<21}{rate:>10.0}{waiting:>8.0}%{closing:>10.0}%  {place}"
             )?;
         }
         Ok(())
