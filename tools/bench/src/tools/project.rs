@@ -15,6 +15,7 @@ use crate::testbed::User;
 
 pub(super) const MANY_FILES: usize = 60_000;
 pub(super) const LARGE_FILE: &str = "large";
+pub(super) const LARGE_FILE_BYTES: usize = 50_000_000;
 pub(super) const DEEP_FILE: &str = "one/two/three/four/five/six";
 
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +31,14 @@ pub(crate) enum Project {
     Npm,
     /// The same package.json, with pnpm's lock file.
     Pnpm,
+    /// The package.json of an application with React, MUI, Next, Vite and Vitest, and its lock file.
+    WebBare,
+    /// The same installed, with four components, their tests, and the source of RxJS to lint.
+    Web,
+    /// Django, with a branch of 20 commits that is one behind `main`.
+    Topic,
+    /// Generated: 2,000 object files, and one that calls them all.
+    Objects,
     /// An empty virtual environment.
     PythonBare,
     /// The same with numpy, pandas and pytest.
@@ -119,6 +128,10 @@ impl Projects {
             Project::NpmBare => (None, include_str!("projects/npm-bare.sh")),
             Project::Npm => (Some(Project::NpmBare), include_str!("projects/npm.sh")),
             Project::Pnpm => (Some(Project::NpmBare), include_str!("projects/pnpm.sh")),
+            Project::WebBare => (None, include_str!("projects/web-bare.sh")),
+            Project::Web => (Some(Project::WebBare), include_str!("projects/web.sh")),
+            Project::Topic => (Some(Project::Django), include_str!("projects/topic.sh")),
+            Project::Objects => (None, include_str!("projects/objects.sh")),
             Project::PythonBare => (None, include_str!("projects/python-bare.sh")),
             Project::Python => (Some(Project::PythonBare), include_str!("projects/python.sh")),
             Project::Uv => (Some(Project::PythonBare), include_str!("projects/uv.sh")),
@@ -152,5 +165,5 @@ fn generate_two_files(tree: &Path) -> Result<()> {
     let deep = tree.join(DEEP_FILE);
     fs::create_dir_all(deep.parent().expect("a file has a parent"))?;
     fs::write(deep, Seeded::new(0, DEEP_FILE).small_text())?;
-    Ok(fs::write(tree.join(LARGE_FILE), Seeded::new(0, LARGE_FILE).noise(0, 50_000_000))?)
+    Ok(fs::write(tree.join(LARGE_FILE), Seeded::new(0, LARGE_FILE).noise(0, LARGE_FILE_BYTES))?)
 }

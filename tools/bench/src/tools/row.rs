@@ -3,7 +3,7 @@
 use std::fmt;
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -15,6 +15,8 @@ use crate::process::output;
 use crate::seeded::{EMPTY_CHECKSUM, Seeded, checksum};
 use crate::workspace::{git, walk};
 
+const NPM_CI: &str = "npm ci --offline --ignore-scripts --no-audit --no-fund";
+
 #[derive(Clone, Copy, ValueEnum)]
 pub(crate) enum Row {
     /// `git status` in Django
@@ -23,6 +25,14 @@ pub(crate) enum Row {
     Rg,
     /// eslint on the source of Express
     Eslint,
+    /// `tsc` in a web application
+    Tsc,
+    /// eslint there, on the source of RxJS
+    WebEslint,
+    /// Vitest there, on four components
+    Vitest,
+    /// GNU ld on 2,000 objects
+    Link,
     /// pytest on the tests of numpy.matrixlib
     Pytest,
     /// `import pandas`
@@ -31,6 +41,10 @@ pub(crate) enum Row {
     CargoBuild,
     /// 50 MB read in 512-byte pieces
     SmallReads,
+    /// The same file 20 times over, in pieces of 32 KiB
+    LargeReads,
+    /// 100,000 reads of 4 KiB from that file, at random
+    RandomReads,
     /// 10,000 stats of a file that is six names deep
     Stat,
     /// `find` over 60,000 files, with a stat of each
@@ -41,10 +55,14 @@ pub(crate) enum Row {
     GitClone,
     /// `git switch` from one release of Django to another
     GitSwitch,
+    /// `git rebase` of 20 commits in Django
+    GitRebase,
     /// `pip install numpy pandas pytest`, from wheels on the local disk
     PipInstall,
     /// `npm ci`, from a cache on the local disk
     NpmCi,
+    /// The same for the web application
+    WebNpmCi,
     /// `pnpm install`, from a store on the local disk, which it can link to only from that disk
     PnpmInstall,
     /// `uv pip install numpy pandas pytest`, from such a cache
@@ -106,6 +124,27 @@ impl Row {
             },
             Self::Rg => habit(Project::Django, Query("rg --no-config --count 'def get_\\w+' .")),
             Self::Eslint => habit(Project::Npm, Script("node_modules/.bin/eslint src")),
+            Self::Tsc => habit(Project::Web, Query("node_modules/.bin/tsc --listFiles")),
+            Self::WebEslint => habit(Project::Web, Query("node_modules/.bin/eslint src")),
+            Self::Vitest => habit(
+                Project::Web,
+                Script(
+                    "node_modules/.bin/vitest run --reporter=tap-flat >results; sed 's/ # time=.*//; s/ [0-9]* - / /' results",
+                ),
+            ),
+            Self::Link => {
+                habit(Project::Objects, Script("cc -fuse-ld=bfd -o program ./*.o; ./program"))
+            }
+            Self::LargeReads => habit(Project::TwoFiles, Calls(read_in_large_pieces)),
+            Self::RandomReads => habit(Project::TwoFiles, Calls(read_at_random)),
+            Self::GitRebase => Plan {
+                settle: Some(refresh_git_index),
+                ..install(
+                    Project::Topic,
+                    "GIT_COMMITTER_DATE='1800000000 +0000' git rebase --quiet main",
+                )
+            },
+            Self::WebNpmCi => install(Project::WebBare, NPM_CI),
             Self::Pytest => habit(
                 Project::Python,
                 Script(
@@ -136,9 +175,7 @@ impl Row {
                 Project::PythonBare,
                 ".venv/bin/python -m pip install --quiet --no-index $PROJECTS/downloads/wheels/*.whl",
             ),
-            Self::NpmCi => {
-                install(Project::NpmBare, "npm ci --offline --ignore-scripts --no-audit --no-fund")
-            }
+            Self::NpmCi => install(Project::NpmBare, NPM_CI),
             Self::PnpmInstall => {
                 install(Project::Pnpm, "pnpm install --offline --frozen-lockfile --ignore-scripts")
             }
@@ -263,6 +300,31 @@ fn read_in_small_pieces(root: &Path) -> Result<u64> {
             length => sum = checksum(sum, &piece[..length]),
         }
     }
+}
+
+fn read_in_large_pieces(root: &Path) -> Result<u64> {
+    const PIECE: usize = 32 << 10;
+    read_pieces(root, PIECE, (0..20).flat_map(|_| 0..project::LARGE_FILE_BYTES / PIECE))
+}
+
+fn read_at_random(root: &Path) -> Result<u64> {
+    const PIECE: usize = 4 << 10;
+    let mut random = Seeded::new(0, "pieces");
+    read_pieces(root, PIECE, (0..100_000).map(|_| random.below(project::LARGE_FILE_BYTES / PIECE)))
+}
+
+/// Each piece is summed by words, since a checksum of its bytes would take longer than the read.
+fn read_pieces(
+    root: &Path,
+    length: usize,
+    mut numbers: impl Iterator<Item = usize>,
+) -> Result<u64> {
+    let (file, mut piece) = (File::open(root.join(project::LARGE_FILE))?, vec![0; length]);
+    numbers.try_fold(EMPTY_CHECKSUM, |so_far, number| {
+        file.read_exact_at(&mut piece, (number * length) as u64)?;
+        let words = piece.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        Ok(checksum(so_far, &words.fold(0, u64::wrapping_add).to_le_bytes()))
+    })
 }
 
 fn stat_deep_file(root: &Path) -> Result<u64> {
