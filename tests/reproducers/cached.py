@@ -38,7 +38,41 @@ def warm(*paths):
     return [[look(path) for path in paths] for _ in range(3)][-1]
 
 
+def expect_kept(rig, name, path):
+    """`stat` of `path` comes to need no request."""
+    calls = 500
+    for _ in range(10):
+        before = requests(rig, name)
+        for _ in range(calls):
+            os.stat(path)
+        if (sent := (requests(rig, name) - before).total()) < calls / 10:
+            return
+        time.sleep(0.5)
+    rig.expect(False, f"{calls} calls still take {sent} requests")
+
+
 def await_request(thread):
     """Returns once `thread` waits for a daemon's answer."""
     while "request_wait_answer" not in Path(f"/proc/{thread}/stack").read_text():
         time.sleep(0.001)
+
+
+SAMPLE = "changed", "removed", "made", "moved", "moved/file", "arrived", "arrived/file", "."
+
+
+def make_sample(directory):
+    """Makes a directory with one name for each kind of change."""
+    (directory / "moved").mkdir(parents=True)
+    for name in "changed", "removed", "moved/file":
+        (directory / name).write_text("old")
+
+
+def change_sample(directory):
+    (directory / "changed").write_text("new bytes"), (directory / "removed").unlink(), (directory / "made").write_text("made")
+    (directory / "moved").rename(directory / "arrived")
+
+
+def expect_same_sample(rig, here, there):
+    for name in SAMPLE:
+        shown, true = look(here / name), look(there / name)
+        rig.expect(shown == true, f"{name} shows {shown}, and not {true}")

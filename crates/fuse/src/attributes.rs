@@ -1,6 +1,7 @@
 //! Reading and setting attributes.
 
 mod emptying;
+mod thoroughfares;
 mod truncation;
 mod xattrs;
 
@@ -17,6 +18,7 @@ use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Access, Life, Nodes, Receipt, Unconditional};
 
+use self::thoroughfares::Thoroughfares;
 pub(crate) use self::xattrs::Xattrs;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
@@ -35,6 +37,7 @@ pub(crate) struct InodeAttributes {
     namespace: Arc<Namespace>,
     replay: Arc<Replay>,
     files: Arc<OpenFiles>,
+    thoroughfares: Thoroughfares,
 }
 
 impl InodeAttributes {
@@ -52,6 +55,7 @@ impl InodeAttributes {
             namespace: namespace.clone(),
             replay: replay.clone(),
             files: cache.files.clone(),
+            thoroughfares: Thoroughfares::default(),
         }
     }
 
@@ -194,6 +198,9 @@ impl InodeAttributes {
         }
         let call = Box::pin(thread.waiting_call()).await;
         if thread.is_checking_permissions_in(call) {
+            if self.cache.is_cached() {
+                self.thoroughfares.note_check(&self.filesystem, ino);
+            }
             if let Some(call) = call.filter(|_| is_on_path) {
                 Box::pin(self.namespace.prepare_change(thread, call, directory)).await;
             }

@@ -26,6 +26,9 @@ pub(crate) const LOST_LOCKS_PATIENCE: Duration = Duration::from_secs(10);
 
 // Names.
 
+/// How long a cached mount waits before it next asks for the names of a directory that it only passes through.
+pub(crate) const THOROUGHFARE_PAUSE_MIN: Duration = Duration::from_secs(1);
+pub(crate) const THOROUGHFARE_PAUSE_MAX: Duration = Duration::from_secs(32);
 /// A rename that has waited this long for another mount to save its file lets go of the kernel's locks.
 pub(crate) const WAIT_UNDER_LOCKS_MAX: Duration = Duration::from_millis(250);
 /// Two threads that change names this close together may soon keep each other waiting, and are taken to for so long.

@@ -25,6 +25,9 @@ def run(rig):
     (mount / "d/e/file").write_text("work")
     sent, seconds = count(rig, "a")
     rig.expect(sent <= REQUESTS_PER_SECOND * (seconds + 1), f"{sent} requests in {seconds:.1f} s")
-    rig.mount("b", "--metrics-listen", f"0.0.0.0:{cached.METRICS_PORT}")
+    plain = rig.mount("b", "--metrics-listen", f"0.0.0.0:{cached.METRICS_PORT}")
     sent, _ = count(rig, "b")
     rig.expect(sent >= 8 * ROUNDS, f"a plain mount sent only {sent} requests")
+    # Nothing lists these directories afterwards.
+    (plain / "other").mkdir(), (plain / "d/other").mkdir()
+    cached.expect_kept(rig, "a", mount / "d/e/file")
