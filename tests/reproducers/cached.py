@@ -34,8 +34,11 @@ def look(path):
 
 
 def warm(*paths):
-    """New attributes are kept only at their second showing."""
-    return [[look(path) for path in paths] for _ in range(3)][-1]
+    """New attributes are kept only at their second showing, and a READ makes the kernel doubt them."""
+    looks = [[look(path) for path in paths] for _ in range(3)]
+    for path in paths:
+        os.path.lexists(path)
+    return looks[-1]
 
 
 def expect_kept(rig, name, path):
