@@ -104,6 +104,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. **Partly replaced:** [the write token](write-token.md) ended its merging. |
 | [Should the daemon check permissions?](who-checks-permissions.md) | No: it would halve the requests, but could not be as strict as the kernel. |
 | [Can the kernel cache the names of directories after all?](cached-names.md) | Yes, behind the request for their parent's attributes. |
+| [And attributes, all names, listings and pages?](cached-mounts.md) | As an option, behind attributes that live for a second. |
 | [Should a `chmod` ever wait for the store?](chmod-after-close.md) | Only the one with which a linker finishes a program. |
 | [How cheap can a request be?](followers.md) | About 8 µs, if it is answered on its caller's processor. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon polls after each reply. **Replaced** by [followers](followers.md). |

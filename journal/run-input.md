@@ -1,6 +1,6 @@
 # How is input held on a cached mount?
 
-**The problem.** [A cached mount](cached-names.md) lets its kernel answer by itself. A caller that takes its reply late can leave old attributes there, and if the daemon is stopped, nobody takes them back.
+**The problem.** [A cached mount](cached-mounts.md) lets its kernel answer by itself. A caller that takes its reply late can leave old attributes there, and if the daemon is stopped, nobody takes them back.
 A member could then be told "the file is ready", look, and find it as it was. So whatever can tell a member such a thing must wait until the daemon has made the kernel fresh.
 
 **The decision.** The gate has a second queue, whose barrier is one `ioctl` (`Gate::admit`). Each relay reads first and asks afterwards, so one answer covers all that had been read. The front asks once at the start, and on a plain mount never again.
