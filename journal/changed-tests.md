@@ -741,3 +741,7 @@ Each was judged by somebody who had not written it.
 | Test | Change |
 | --- | --- |
 | `many-stores-of-a-long-paused-mount-hide-a-write`, which was expected to fail | It accepts `SIGBUS` in place of the new byte, since the daemon is killed. So its mapping is in a process of its own. The pages and the byte are the same, and the pause lasts until the close. |
+
+## For quiet volumes
+
+The specimen of `Renewed`, and its line in `golden.txt`, gained a field. That line was already of the unreleased level.

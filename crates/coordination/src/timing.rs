@@ -60,6 +60,11 @@ pub(crate) const RENEWAL: Duration = scaled(READ_LEASE, 3, 8);
 /// How often a steward swaps the head at other times, only to show that the volume is not
 /// abandoned.
 pub(crate) const IDLE_RENEWAL: Duration = scaled(LEASE, 1, 5);
+/// How long nothing must have changed or gone wrong before a volume is *quiet*, and its steward renews as if it were idle.
+pub(crate) const QUIET: Duration = scaled(LEASE, 2, 1);
+/// The read lease of a quiet volume. It leaves as long for the next swap as the usual one does.
+pub(crate) const QUIET_READ_LEASE: Duration =
+    IDLE_RENEWAL.saturating_add(READ_LEASE).saturating_sub(RENEWAL);
 /// How often a mount that is in use asks for a longer read lease.
 pub(crate) const HEARTBEAT: Duration = scaled(READ_LEASE, 1, 4);
 /// How often an idle mount shows that it is alive, and finds out that its steward is.

@@ -25,6 +25,7 @@ mod newcomers;
 mod operations;
 mod orphans;
 mod polling;
+mod quiet;
 mod restores;
 mod runs;
 mod seals;

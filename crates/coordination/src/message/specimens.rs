@@ -204,6 +204,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
             lease,
             revision: 41,
             term: Some(tarn_format::Term { epoch: Epoch(3), nonce: 7, revision: 41 }),
+            is_quiet: Some(true),
         },
         ToMount::Grant { request: 5, leases: leases() },
         ToMount::Recall { recall: 5, claims: claims() },

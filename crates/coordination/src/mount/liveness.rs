@@ -13,7 +13,7 @@ use crate::election::Facts;
 use crate::message::{Heartbeat, Inbox, Receiver, Sender, ToMount, ToSteward};
 use crate::timing::{
     EXCHANGE, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE, LINGER, MOMENT,
-    OPERATION_DEADLINE, PATIENCE, READ_LEASE, RESPITE,
+    OPERATION_DEADLINE, PATIENCE, READ_LEASE, RENEWAL, RESPITE,
 };
 
 pub(super) struct Liveness {
@@ -52,6 +52,8 @@ struct Contact {
     grants_settled: u64,
     /// When the read lease would end if it had the usual length.
     valid_until: Moment,
+    /// As in the last answer.
+    is_quiet: bool,
     /// When the last heartbeat that was answered had been sent.
     answered_for: Moment,
     heard_at: Moment,
@@ -176,6 +178,7 @@ impl Liveness {
             heartbeat,
             grants_settled: 0,
             valid_until,
+            is_quiet: false,
             answered_for,
             heard_at: now,
             unanswered_since: None,
@@ -204,10 +207,25 @@ impl Liveness {
     }
 
     /// The steward has answered the heartbeat that was `sent`.
-    pub(super) fn note_answer(&mut self, sent: Moment, read_lease: Duration, lease: Duration) {
+    pub(super) fn note_answer(
+        &mut self,
+        sent: Moment,
+        read_lease: Duration,
+        lease: Duration,
+        is_quiet: bool,
+    ) {
         if let Some(contact) = &mut self.contact {
+            // On a quiet volume a still head says nothing until the next swap is due, or the quiet has ended. The
+            // steward then has as long as for a mount that has just come into use.
+            let has_ended = std::mem::replace(&mut contact.is_quiet, is_quiet) && !is_quiet;
+            if has_ended || is_quiet && read_lease > READ_LEASE - RENEWAL {
+                (contact.valid_until, self.in_use_since) = (sent, self.in_use_since.max(sent));
+            }
             // A long read lease is no reason to keep a steward that alone finds the store slow.
-            let usual = read_lease.min((lease + READ_LEASE).saturating_sub(LEASE));
+            let usual = match is_quiet {
+                true => read_lease,
+                false => read_lease.min((lease + READ_LEASE).saturating_sub(LEASE)),
+            };
             contact.valid_until = contact.valid_until.max(sent + usual);
             (contact.answered_for, self.answered_at) = (sent, sent);
         }

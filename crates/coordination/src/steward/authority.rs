@@ -12,15 +12,19 @@ use crate::head::Swap;
 use crate::timing;
 
 impl Steward {
-    /// Whether any mount needs a read lease, or might take a still head for a dead steward.
+    /// Whether any mount needs a read lease of the usual length, or might take a still head for a dead steward.
     pub(super) fn wants_authority(&self) -> bool {
+        self.has_business() || !self.is_quiet() && self.peers.iter().any(Peer::is_in_use)
+    }
+
+    /// Whether it has more to see to than read leases.
+    pub(super) fn has_business(&self) -> bool {
         self.recovery.is_some()
             || self.retirement.is_some()
             || !self.lobby.is_empty()
             || self.turned_away_at.is_some_and(|at| self.now - at < timing::LINGER)
             || self.peers.iter().any(|peer| {
-                peer.is_in_use()
-                    || peer.standing == Standing::Joined
+                peer.standing == Standing::Joined
                     || peer.is_silent(self.now)
                     || peer.is_stuck
                     || !peer.demands.is_empty()
@@ -30,9 +34,15 @@ impl Steward {
 
     pub(super) fn advance_renewal(&mut self) {
         self.advance_polling_setting();
+        self.advance_quiet();
         let is_brisk = self.renewal.head().steward.as_ref().is_some_and(|it| it.is_brisk);
-        let interval =
-            if is_brisk || self.wants_authority() { timing::RENEWAL } else { timing::IDLE_RENEWAL };
+        let lacks_read_leases =
+            !self.renewal.allows_quiet() && self.peers.iter().any(Peer::is_in_use);
+        let interval = if is_brisk || lacks_read_leases || self.wants_authority() {
+            timing::RENEWAL
+        } else {
+            timing::IDLE_RENEWAL
+        };
         if self.renewal.is_due(self.now, interval) && !self.is_closing_volume() && self.has_quorum()
         {
             self.renewal.swap(self.now, self.next_head(), &mut self.actions);
@@ -55,7 +65,9 @@ impl Steward {
             stranded: self.chores.stranded.clone(),
             history: Some(Box::new(self.chores.thinning.history.clone())),
             testimony: self.testimony(),
-            long_read_lease_ms: self.renewal.long_read_lease_ms(self.now),
+            long_read_lease_ms: self
+                .renewal
+                .long_read_lease_ms(self.now, self.wants_quiet_read_leases()),
             ..self.renewal.head().clone()
         };
         head.add_probed(self.probed.iter().copied());
@@ -95,7 +107,8 @@ impl Steward {
 
     pub(super) fn answer_heartbeat(&mut self, writer: WriterId) {
         let may_read = !self.is_waiting_out_read_only_mounts() || self.peers.is_host(writer);
-        self.renewal.answer_heartbeat(self.now, &mut self.peers[writer], may_read);
+        let is_quiet = self.is_quiet();
+        self.renewal.answer_heartbeat(self.now, &mut self.peers[writer], may_read, is_quiet);
     }
 
     /// Whether the steward may suspend a silent mount. It may only if its own last renewal is

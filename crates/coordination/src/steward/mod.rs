@@ -8,7 +8,7 @@
 //!
 //! | Concern | The parts |
 //! | --- | --- |
-//! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
+//! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store or a [`quiet`] volume, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, the [`strays`] of earlier terms, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
 //! | The log | the [`ledger`] with its [`omissions`], the [`keeping`] of second copies with their [`receipts`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
@@ -41,6 +41,7 @@ mod omissions;
 mod outgoing;
 mod peer;
 mod peers;
+mod quiet;
 mod quorum_check;
 mod receipts;
 mod recovery;
@@ -81,6 +82,7 @@ pub(crate) use self::memoirs::Memoirs;
 use self::offers::Offers;
 use self::peer::{Demand, Peer, Standing};
 use self::peers::Peers;
+use self::quiet::Quiet;
 use self::quorum_check::QuorumCheck;
 use self::recovery::Recovery;
 use self::renewal::Renewal;
@@ -152,6 +154,7 @@ struct Steward {
     stalled_until: Moment,
 
     renewal: Renewal,
+    quiet: Quiet,
     quorum_check: QuorumCheck,
     fitness: Fitness,
     succession: Succession,
@@ -213,6 +216,7 @@ impl Steward {
             wakes_at: now,
             reviewed_at: now,
             stalled_until: Moment::default(),
+            quiet: Quiet::new(now),
             quorum_check: QuorumCheck::default(),
             fitness: Fitness::new(now, claim),
             succession: claim.succession,
@@ -362,6 +366,7 @@ impl Steward {
     /// Takes from `message` what it shows of its sender and its link, before acting on it.
     fn hear(&mut self, writer: WriterId, message: ToSteward) -> Result<(), End> {
         self.peers.note_heard(self.now, writer);
+        self.quiet.hear(self.now, &message);
         let peer = &mut self.peers[writer];
         match message {
             // Its sender may not be hearing this steward, so this is no support in a quorum check.

@@ -90,8 +90,13 @@ impl Renewal {
         now < self.renewed_at + timing::GRACE + self.slowness()
     }
 
-    pub(super) fn long_read_lease_ms(&self, now: Moment) -> u32 {
-        self.long_read_leases.for_head(now)
+    pub(super) fn long_read_lease_ms(&self, now: Moment, is_for_quiet: bool) -> u32 {
+        self.long_read_leases.for_head(now, is_for_quiet)
+    }
+
+    /// Whether the last swap gives the read leases of a quiet volume.
+    pub(super) fn allows_quiet(&self) -> bool {
+        self.long_read_leases.allows_quiet()
     }
 
     pub(super) fn is_in_flight(&self) -> bool {
@@ -185,7 +190,13 @@ impl Renewal {
     ///
     /// The mount counts from when it sent the heartbeat and we from when it arrived, so the mount
     /// always stops first, however long either message took.
-    pub(super) fn answer_heartbeat(&self, now: Moment, peer: &mut Peer, may_read: bool) {
+    pub(super) fn answer_heartbeat(
+        &self,
+        now: Moment,
+        peer: &mut Peer,
+        may_read: bool,
+        is_quiet: bool,
+    ) {
         let (Standing::Present, Some((heartbeat, arrived))) = (peer.standing, peer.heartbeat)
         else {
             return;
@@ -198,7 +209,7 @@ impl Renewal {
             tracing::debug!(%writer, "withholding a read lease until a recall is answered");
         }
         let read_lease = if heartbeat.in_use && !is_stalling && may_read {
-            left_of(self.long_read_leases.current())
+            left_of(self.long_read_leases.to_give(is_quiet))
         } else {
             Duration::ZERO
         };
@@ -212,6 +223,7 @@ impl Renewal {
             lease: left_of(timing::LEASE),
             revision: self.head().revision,
             term: self.head().last_term(),
+            is_quiet: (is_quiet && self.allows_quiet()).then_some(true),
         });
     }
 }
