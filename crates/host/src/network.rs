@@ -40,6 +40,11 @@ pub struct Link {
 pub trait Outlet: Debug + Send + Sync {
     /// Sends `message` after all that is queued. Returns whether it is all in the socket. If not, the rest follows.
     fn send_now(&self, message: Bytes) -> bool;
+
+    /// The same, but the machine may keep it until another kind of send, or for 200 ms, so that several share a packet.
+    fn send_grouped(&self, message: Bytes) -> bool {
+        self.send_now(message)
+    }
 }
 
 impl Link {

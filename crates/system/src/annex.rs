@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::{io, thread};
 
@@ -47,7 +47,12 @@ pub(crate) struct Socket {
     stream: TcpStream,
     desk: Option<Desk>,
     _polled_by: Option<Arc<Thread>>,
+    cork: Cork,
+    is_corked: bool,
 }
+
+/// Whether the kernel is to keep what is next written to a socket, until more follows.
+pub(crate) type Cork = Arc<AtomicBool>;
 
 impl Annex {
     pub(crate) fn new() -> Self {
@@ -110,7 +115,19 @@ impl Desk {
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream) -> Self {
-        Self { stream, desk: None, _polled_by: None }
+        Self { stream, desk: None, _polled_by: None, cork: Cork::default(), is_corked: false }
+    }
+
+    pub(crate) fn cork(&self) -> Cork {
+        self.cork.clone()
+    }
+
+    fn follow_cork(&mut self) -> io::Result<()> {
+        let is_wanted = self.cork.load(Ordering::Relaxed);
+        if std::mem::replace(&mut self.is_corked, is_wanted) != is_wanted {
+            rustix::net::sockopt::set_tcp_cork(&self.stream, is_wanted)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn seat_at(&mut self, desk: Desk) {
@@ -149,6 +166,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.follow_cork()?;
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
@@ -157,6 +175,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         pieces: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.follow_cork()?;
         Pin::new(&mut self.stream).poll_write_vectored(context, pieces)
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 use std::{fmt, io};
@@ -16,6 +17,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::timeout;
+
+use crate::annex::Cork;
 
 /// One TLS record.
 const COALESCED_BYTES_MAX: usize = 16 << 10;
@@ -31,7 +34,11 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 }
 
 /// Carries messages over `stream` in a task of `host`, until either side closes it.
-pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static, host: HostRef) -> Link {
+pub(crate) fn link(
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    cork: Cork,
+    host: HostRef,
+) -> Link {
     let ((mut near, far), (reader, writer)) = (Link::pair(), tokio::io::split(stream));
     let sending = Arc::new(SharedSending(Mutex::new(Sending {
         writer: BufWriter::with_capacity(COALESCED_BYTES_MAX, Box::pin(writer)),
@@ -39,6 +46,7 @@ pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static, host: H
         unwritten: VecDeque::new(),
         task: Waker::noop().clone(),
         failure: None,
+        cork,
     })));
     near.outlet = Some(Arc::downgrade(&sending) as _);
     near.host = Some(host.clone());
@@ -68,10 +76,12 @@ struct Sending {
     /// Woken for whatever a caller has left unfinished.
     task: Waker,
     failure: Option<io::ErrorKind>,
+    cork: Cork,
 }
 
 impl Sending {
     fn push(&mut self, message: Bytes) {
+        self.cork.store(false, Ordering::Relaxed);
         match checked(message.len()) {
             Ok(length) => {
                 let length = Bytes::copy_from_slice(&(length as u32).to_be_bytes());
@@ -110,11 +120,24 @@ impl Sending {
 
 impl Outlet for SharedSending {
     fn send_now(&self, message: Bytes) -> bool {
+        self.send(message, false)
+    }
+
+    fn send_grouped(&self, message: Bytes) -> bool {
+        self.send(message, true)
+    }
+}
+
+impl SharedSending {
+    fn send(&self, message: Bytes, is_grouped: bool) -> bool {
         let sending = &mut *self.0.lock();
         while let Ok(earlier) = sending.queue.try_recv() {
             sending.push(earlier);
         }
+        // Other messages must not be kept with it.
+        let is_alone = sending.unwritten.is_empty() && sending.writer.buffer().is_empty();
         sending.push(message);
+        sending.cork.store(is_grouped && is_alone, Ordering::Relaxed);
         let task = sending.task.clone();
         match sending.poll_flush(&mut Context::from_waker(&task)) {
             Poll::Ready(Err(error)) => {

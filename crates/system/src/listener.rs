@@ -82,8 +82,8 @@ async fn admit(
     let index = index.ok_or_else(|| io::Error::other("it named no channel"))?;
     let desk = (CHANNELS[index] == Channel::Control).then(|| annex.next_links_desk());
     desk.iter().for_each(|desk| stream.get_mut().0.seat_at(desk.clone()));
-    let host = SystemHost::at(desk);
+    let (host, cork) = (SystemHost::at(desk), stream.get_ref().0.cork());
     arrivals[index]
-        .send(framing::link(stream, host))
+        .send(framing::link(stream, cork, host))
         .map_err(|_| io::ErrorKind::NotConnected.into())
 }

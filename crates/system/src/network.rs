@@ -14,7 +14,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
 
 use crate::advertisement::Advertisement;
-use crate::annex::Annex;
+use crate::annex::{Annex, Socket};
 use crate::identity::{Identity, protocol, server_name};
 use crate::presence::{self, Presence};
 use crate::{SystemHost, address, framing, listener};
@@ -116,7 +116,9 @@ impl TlsNetwork {
         let socket = open_socket(address).await?;
         framing::tune(&socket)?;
         let connector = connector.with_alpn(vec![protocol(channel).to_vec()]);
-        Ok(framing::link(connector.connect(server_name(), socket).await?, SystemHost::current()))
+        let stream = connector.connect(server_name(), Socket::new(socket)).await?;
+        let cork = stream.get_ref().0.cork();
+        Ok(framing::link(stream, cork, SystemHost::current()))
     }
 }
 

@@ -271,3 +271,17 @@ impl ServerCertVerifier for Gullible {
         vec![SignatureScheme::ED25519]
     }
 }
+
+#[tokio::test]
+async fn grouped_messages_leave_with_the_next_that_is_not_or_else_by_themselves() {
+    let (left, right) = (endpoint(1).await, endpoint(1).await);
+    let (near, mut far) = connect(&left, &right, Channel::Control).await;
+    let outlet = near.outlet.as_ref().unwrap().upgrade().unwrap();
+    assert!(outlet.send_grouped("one".into()) && outlet.send_grouped("two".into()));
+    assert!(outlet.send_now("three".into()));
+    // Nothing follows this one, as when its daemon has been stopped.
+    assert!(outlet.send_grouped("four".into()));
+    for expected in ["one", "two", "three", "four"] {
+        assert_eq!(far.incoming.recv().await.unwrap(), expected);
+    }
+}

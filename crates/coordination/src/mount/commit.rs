@@ -322,9 +322,10 @@ impl Shared {
         }
         let lane_opens_at = self.setup.may_store.then(|| self.fill_lane(state)).flatten();
         self.leave_if_ready(state);
+        let group_ends_at = state.end_group_if_due();
         let outbox = &state.writer.as_ref()?.outbox;
         let due = outbox.closed().map(|pending| pending.due_at).filter(|at| *at > state.now);
-        lane_opens_at.into_iter().chain(outbox.close_at).chain(due).min()
+        lane_opens_at.into_iter().chain(outbox.close_at).chain(group_ends_at).chain(due).min()
     }
 
     fn fill_lane(self: &Arc<Self>, state: &mut State) -> Option<Moment> {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tarn_format::BatchId;
+use tarn_host::Moment;
 
 use super::bursts::{Queue, Subject};
 use super::call_context::Party;
@@ -24,6 +25,8 @@ use crate::timing::{BURST_LEAD, MOMENT};
 pub(super) enum Urge {
     /// No more than has to be. A call that is waiting, or a full window, still gets its answer.
     Routine,
+    /// The same, and they may wait in the socket for those that follow.
+    Group,
     /// The steward must have all of them now, however long they hold up the link.
     Offer,
 }
@@ -56,7 +59,9 @@ impl State {
             self.bursts.count(self.now, subject)
                 || self.bursts.is_crowded(self.now, Queue::of(&leases))
         });
-        if is_burst && is_answered && self.send_copies(Urge::Routine) {
+        // Nobody outside a run has heard of its changes. They count as unanswered from now, so a cut can lose no more.
+        let urge = if Party::current().is_member() { Urge::Group } else { Urge::Routine };
+        if is_burst && is_answered && self.send_copies(urge) {
             return None;
         }
         let writer = self.writer.as_mut()?;
@@ -118,7 +123,8 @@ impl State {
         let is_behind = copies.asked <= copies.kept
             && (copies.lag(self.now) >= BURST_LEAD / 4
                 || copies.unanswered_bytes >= OFFER_BYTES_MAX / 4);
-        let receipt = (is_awaited || is_behind).then_some(copies.sent);
+        let ends_group = copies.group_ends_at.is_some_and(|at| at <= self.now);
+        let receipt = (is_awaited || is_behind || ends_group).then_some(copies.sent);
         if batches.is_empty() && receipt.is_none() {
             return false;
         }
@@ -128,12 +134,32 @@ impl State {
             }
             copies.asked = ticket;
         }
+        let is_grouped = urge == Urge::Group && receipt.is_none();
+        copies.group_ends_at =
+            is_grouped.then(|| copies.group_ends_at.unwrap_or(self.now + BURST_LEAD / 4));
         let keep = Keep { batches, receipt };
-        let is_written = match session.hosts_steward {
-            true => link.send_now(&ToMount::Keep(keep)),
-            false => link.send_now(&ToSteward::Keep(keep)),
+        let is_written = match (session.hosts_steward, is_grouped) {
+            (true, true) => link.send_grouped(&ToMount::Keep(keep)),
+            (true, false) => link.send_now(&ToMount::Keep(keep)),
+            (false, true) => link.send_grouped(&ToSteward::Keep(keep)),
+            (false, false) => link.send_now(&ToSteward::Keep(keep)),
         };
         is_written && copies.sent == last
+    }
+
+    pub(super) fn group_ends_at(&self) -> Option<Moment> {
+        self.session.as_ref()?.copies.group_ends_at
+    }
+
+    /// Has a group of copies leave the socket, if it is time. Otherwise it returns when that will be.
+    pub(super) fn end_group_if_due(&mut self) -> Option<Moment> {
+        if self.group_ends_at()? <= self.now {
+            tracing::debug!("ending a group of copies");
+            self.send_copies(Urge::Routine);
+            // Their keeper may have gone.
+            self.session.as_mut()?.copies.group_ends_at = None;
+        }
+        self.group_ends_at()
     }
 
     pub(super) fn note_kept(&mut self, ticket: u64) {

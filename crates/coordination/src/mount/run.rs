@@ -453,7 +453,8 @@ impl Shared {
         if flight.is_none() {
             writer.note_return(batch.sequence, is_told);
         }
-        if writer.outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
+        let due = [writer.outbox.close_at, state.group_ends_at()];
+        if due.into_iter().flatten().any(|at| at < state.ticker_wakes_at) {
             self.dispatch(state);
         }
         if flight.is_none() {

@@ -23,6 +23,8 @@ pub(super) struct Copies {
     /// The ticket, the time and the size of each copy that was sent after that.
     pub(super) unanswered: VecDeque<(u64, Moment, usize)>,
     pub(super) unanswered_bytes: usize,
+    /// When the copies that may still be in this machine's socket must leave it.
+    pub(super) group_ends_at: Option<Moment>,
 }
 
 impl Copies {

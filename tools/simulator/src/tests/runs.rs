@@ -312,3 +312,23 @@ fn a_barrier_outlasts_an_outage_but_a_lapse_fails_the_run_even_after_a_rejoin() 
         assert_eq!(barrier(&client, begin(&client).await.unwrap()).await, Ok(()));
     });
 }
+
+/// Nothing follows the last copies of a burst, so they must not be left in the socket.
+#[test]
+fn only_a_runs_copies_are_grouped_and_a_group_ends_well_within_what_a_cut_may_lose() {
+    for is_member in [true, false] {
+        let mut has_ended = false;
+        crate::run::simulate(&Plan::calm(), 0, async |world| {
+            let clients = mounts(world, 2).await;
+            let run = begin(&clients[1]).await.unwrap();
+            let program = if is_member { member(&clients[1], run) } else { outsider(&clients[1]) };
+            let places = program.make_places().await.unwrap();
+            for number in 0..12 {
+                program.leave_sign(places, Sign::Directory, number).await.unwrap();
+            }
+            let ended = crate::chronicle::next_mention("ending a group of copies");
+            has_ended = tokio::time::timeout(Duration::from_millis(10), ended).await.is_ok();
+        });
+        assert_eq!(has_ended, is_member);
+    }
+}
