@@ -38,6 +38,8 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Why did the close after an fsync wait for a second PUT?](close-after-fsync.md) | It took any `mkdir` for a change of its path. |
 | [Why did a backlog replace one steward after another?](backlogs.md) | Each sent every mount every batch, compared all requests with each other, and blamed others for its own queue. |
 | [Can a change wait without the kernel's locks?](before-the-locks.md) | In the check of permissions before them: by looking ahead for a lease, and by starting again for a stalled writer. |
+| [What if every mount writes one file?](hot-files.md) | A mount's waiting writers share one turn. The same failed for renames. |
+| [Must each second copy be a packet?](grouped-copies.md) | Not in a run, whose kernel keeps them for 5 ms. |
 | [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
 | [How do inode numbers fit in 32 bits?](inode-numbers.md) | In blocks that follow from the writer's id. |
 | [What may a caller do that the daemon cannot see?](unseen-callers.md) | Read, and nothing else. |

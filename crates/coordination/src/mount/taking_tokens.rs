@@ -1,6 +1,6 @@
 //! Getting a [token](super::tokens), and its lease if need be.
 
-use tarn_format::{Ino, Key};
+use tarn_format::{Ino, Key, Part};
 use tokio::sync::mpsc;
 
 use super::shared::Mount;
@@ -48,6 +48,10 @@ impl Mount {
             // This brings that commit, even to a mount that has no read lease and goes by what it knows.
             let catch_up = |it: &mut Transaction<'_>| {
                 it.need(Key::first_of(ino).alone(), Mode::Shared);
+                // The file's marks change next, and this saves asking for them apart.
+                if token.is_recalled() {
+                    it.need(Key::new(ino, Part::Unsaved).alone(), Mode::Exclusive);
+                }
                 Ok(())
             };
             shared.run::<_, _, Unavailable>(is_ready, catch_up, drop).await?;

@@ -114,6 +114,7 @@ impl Direct {
             if writing == Writing::AppendAndSync {
                 handles.sync(handle).await?;
             }
+            commits.await_fellow_writers(handle).await;
             handles.catch_up(handle).await?;
             commits.commit(handle).await?;
             handles.settle(handle).await

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Handle, OpenMode, Position, RenameMode, Result};
+use tarn_fs::{Filesystem, Handle, OpenMode, Position, RenameMode, Result};
 use tarn_store::Urgency;
 use tokio::time::{sleep, timeout};
 
@@ -247,5 +247,43 @@ fn a_close_after_an_fsync_waits_for_a_directory_that_has_moved_but_not_for_a_new
         assert!(waits(&[rename("new", RenameMode::Replace)]));
         assert!(waits(&[rename("spare", RenameMode::Exchange)]));
         assert!(waits(&[rename("new", RenameMode::Replace), make("old")]));
+    }
+}
+
+/// The kernel sends the second write just after the first writer's close has begun.
+#[test]
+fn a_mounts_waiting_writers_share_one_turn_at_a_file_that_another_wants() {
+    for is_gathered in [true, false] {
+        simulate(&Plan::calm(), 0, async |world| {
+            let (there, here) = (mount(world).await, mount(world).await);
+            let ino = make_file(&here, "hot").await;
+            let Filesystem { handles, writes, commits, .. } = &*here.filesystem;
+            let first = stage(&here, ino, false, Position::At(0)).await.unwrap();
+            let (second, _) =
+                handles.open(ino, OpenMode { write: true, truncate: false }).await.unwrap();
+            let order = parking_lot::Mutex::new(Vec::new());
+            let other = async {
+                stage(&there, ino, false, Position::At(0)).await.unwrap();
+                order.lock().push("other");
+            };
+            let own = async {
+                sleep(Duration::from_millis(8)).await;
+                writes.write(first, Position::At(0), "1st".into()).await.unwrap();
+                let close = async {
+                    if is_gathered {
+                        commits.await_fellow_writers(first).await;
+                    }
+                    commits.commit(first).await.unwrap();
+                };
+                let write = async {
+                    sleep(Duration::from_millis(1)).await;
+                    writes.write(second, Position::At(0), "2nd".into()).await.unwrap();
+                    order.lock().push("second");
+                };
+                join(close, write).await;
+            };
+            join(other, own).await;
+            assert_eq!(order.lock()[0], if is_gathered { "second" } else { "other" });
+        });
     }
 }
