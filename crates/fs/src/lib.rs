@@ -92,7 +92,7 @@ pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest, StagedWrites};
 pub use lost_pages::Discards;
 pub use makings::{Making, Makings};
-pub use names::{Intention, Listed, Made, Names};
+pub use names::{Listed, Made, Names};
 pub use open::Syncer;
 pub use outsiders::Outsiders;
 pub use permissions::{Permissions, Place, Trusted};

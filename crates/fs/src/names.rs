@@ -2,7 +2,6 @@
 
 mod preparing;
 pub(crate) mod rename;
-mod turns;
 
 use std::sync::Arc;
 
@@ -10,9 +9,7 @@ use bytes::Bytes;
 use tarn_coordination::{Life, Stake, Tenure, Transaction};
 use tarn_format::{Attributes, Entry, Ino, Key, KeyRange, Kind, Part, Reason, UnsavedMark, Usage};
 
-pub use self::preparing::Intention;
 use self::preparing::Preparing;
-use self::turns::Turns;
 use crate::commit::{Collected, Commits};
 use crate::context::Context;
 use crate::error::require;
@@ -55,7 +52,6 @@ pub struct Names {
     commits: Arc<Commits>,
     rebuildable: Arc<Rebuildable>,
     preparing: Preparing,
-    turns: Arc<Turns>,
     /// What an heir must know of the latest.
     pub makings: Makings,
 }
@@ -68,15 +64,7 @@ impl Names {
         rebuildable: Arc<Rebuildable>,
     ) -> Self {
         let makings = Makings::new(context.open.estate.clone());
-        Self {
-            context,
-            quotas,
-            commits,
-            rebuildable,
-            preparing: Preparing::default(),
-            turns: Arc::default(),
-            makings,
-        }
+        Self { context, quotas, commits, rebuildable, preparing: Preparing::default(), makings }
     }
 
     /// What `name` refers to in `parent`.

@@ -1,4 +1,4 @@
-//! Keeping an inode or a name for an operation that is about to be made.
+//! Keeping an inode for an operation that is about to be made again.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use super::run::Lack;
 use super::shared::{Mount, Shared};
 use crate::lease::{Lease, Mode};
 
-/// A pin on a lease. Other mounts wait until it is dropped, or expires as any pin does.
+/// A pin on an inode's lease. Other mounts wait until it is dropped, or expires as any pin does.
 pub struct Reservation {
     shared: Arc<Shared>,
     request: u64,
@@ -21,26 +21,9 @@ impl Mount {
     ///
     /// It asks the steward even if it has the lease, so that it comes after the mounts that are waiting.
     pub async fn reserve(&self, ino: Ino, to_change: bool) -> Option<Reservation> {
-        let mode = if to_change { Mode::Exclusive } else { Mode::Shared };
-        self.reserve_lease(Lease { range: Key::first_of(ino).alone(), mode }).await
-    }
-
-    /// The same for a name that this mount is to change.
-    pub async fn reserve_name(&self, name: &Key) -> Option<Reservation> {
-        self.reserve_lease(Lease { range: name.alone(), mode: Mode::Exclusive }).await
-    }
-
-    /// Whether this mount may change `name` now, and no other is waiting for it.
-    pub fn has_to_itself(&self, name: &Key) -> bool {
-        self.shared.state.read().session.as_ref().is_some_and(|session| {
-            let mut recalled = session.recalls.iter().flat_map(|(_, claims)| claims);
-            session.holdings.covers(&name.alone(), Mode::Exclusive)
-                && !recalled.any(|claim| claim.needed.contains(name))
-        })
-    }
-
-    async fn reserve_lease(&self, lease: Lease) -> Option<Reservation> {
         let shared = &self.shared;
+        let mode = if to_change { Mode::Exclusive } else { Mode::Shared };
+        let lease = Lease { range: Key::first_of(ino).alone(), mode };
         let asked = shared.with_state(|state| {
             let may_write =
                 shared.setup.may_store && state.lapse.is_none() && state.has_read_lease();

@@ -89,11 +89,7 @@ impl Names {
                     self.commits.collect_in(transaction, (ino, purpose), &mut collected)?;
                 }
                 let removed = replaced.map(|entry| self.removed_file(transaction, entry));
-                let removed = removed.transpose()?.flatten();
-                if replaces && transaction.confirm().is_ok() {
-                    self.turns.note_rename(&to);
-                }
-                Ok(Attempt::Done(removed))
+                Ok(Attempt::Done(removed.transpose()?.flatten()))
             });
             let attempt = attempt.await;
             if let Some(asking) = self.commits.ask_unasked(&mut collected) {

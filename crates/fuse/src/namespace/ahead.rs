@@ -6,7 +6,6 @@
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tarn_fs::Intention;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::{SystemCall, Thread};
 
@@ -53,12 +52,7 @@ impl Namespace {
             if let Some(name) = names.pop()
                 && names.pop().is_none_or(|parent| Some(parent) == own_name)
             {
-                let intention = match (is_taken, call.replaces()) {
-                    (true, _) => Intention::Take,
-                    (false, true) => Intention::Replace,
-                    (false, false) => Intention::Make,
-                };
-                self.filesystem.names.prepare(self.nodes.ino(directory), &name, intention).await;
+                self.filesystem.names.prepare(self.nodes.ino(directory), &name, is_taken).await;
             }
         }
     }

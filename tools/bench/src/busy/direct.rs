@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tarn_chunks::CacheConfig;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{
-    AttributeChanges, Author, CallContext, CallerId, Error, Filesystem, Handle, Intention, NewNode,
-    OpenMode, Position, RenameMode, Setup, Trusted,
+    AttributeChanges, Author, CallContext, CallerId, Error, Filesystem, Handle, NewNode, OpenMode,
+    Position, RenameMode, Setup, Trusted,
 };
 use tarn_s3::{S3Backend, S3Config};
 use tarn_store::Store;
@@ -88,9 +88,9 @@ impl Direct {
     }
 
     /// Takes a change's leases before the locks, as a daemon does while the kernel walks the path.
-    async fn prepare(&self, name: &Name<'_>, intention: Intention) {
+    async fn prepare(&self, name: &Name<'_>, is_taken: bool) {
         if !self.filesystem.names.is_caught_up(name.directory) {
-            self.filesystem.names.prepare(name.directory, name.name, intention).await;
+            self.filesystem.names.prepare(name.directory, name.name, is_taken).await;
         }
     }
 
@@ -133,7 +133,7 @@ impl Calls for Direct {
     async fn create(&self, path: &str, bytes: &[u8], made: impl Fn() + Send) -> Result<()> {
         let (Filesystem { names, handles, .. }, at) = (&*self.filesystem, self.walk(path).await?);
         self.call(async move {
-            self.prepare(&at, Intention::Make).await;
+            self.prepare(&at, false).await;
             let locked = self.lock(&at).await;
             let file =
                 names.create(&Trusted, at.directory, at.name, &node(Kind::File, 0o644)).await;
@@ -170,8 +170,8 @@ impl Calls for Direct {
     async fn rename(&self, from: &str, to: &str) -> Result<()> {
         let (from, to) = (self.walk(from).await?, self.walk(to).await?);
         self.call(async {
-            self.prepare(&from, Intention::Take).await;
-            self.prepare(&to, Intention::Replace).await;
+            self.prepare(&from, true).await;
+            self.prepare(&to, false).await;
             let mut locks = Vec::new();
             if from.directory != to.directory {
                 locks.extend([self.rename_lock.lock().await, to.lock.lock().await]);
@@ -197,7 +197,7 @@ impl Calls for Direct {
     async fn remove_file(&self, path: &str) -> Result<()> {
         let at = self.walk(path).await?;
         self.call(async {
-            self.prepare(&at, Intention::Take).await;
+            self.prepare(&at, true).await;
             let _locked = self.lock(&at).await;
             self.filesystem.names.unlink(&Trusted, at.directory, at.name).await
         })
@@ -207,7 +207,7 @@ impl Calls for Direct {
     async fn make_directory(&self, path: &str) -> Result<()> {
         let (directory, at) = (node(Kind::Directory, 0o755), self.walk(path).await?);
         self.call(async {
-            self.prepare(&at, Intention::Make).await;
+            self.prepare(&at, false).await;
             let _locked = self.lock(&at).await;
             self.filesystem.names.make(&Trusted, at.directory, at.name, &directory).await.map(drop)
         })
@@ -217,7 +217,7 @@ impl Calls for Direct {
     async fn remove_directory(&self, path: &str) -> Result<()> {
         let at = self.walk(path).await?;
         self.call(async {
-            self.prepare(&at, Intention::Take).await;
+            self.prepare(&at, true).await;
             let _locked = self.lock(&at).await;
             self.filesystem.names.remove_directory(&Trusted, at.directory, at.name).await
         })
