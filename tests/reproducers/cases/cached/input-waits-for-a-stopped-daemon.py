@@ -10,6 +10,7 @@ import questions
 
 def run(rig):
     rig.start(latency="5")
+    rig.is_cached = False
     plain, here = rig.mount("a"), cached.mount(rig, "b")
     on_plain, on_stopped, on_cut = (questions.Run(rig, *it, looks=False) for it in ((plain, 3000), (here, 3010), (here, 3020)))
 
