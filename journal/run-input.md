@@ -23,3 +23,14 @@ The price of `tee` is that two readers at once, one of them outside, can get the
 | A `connect` is answered without asking | `the_outcome_of_a_call_to_the_outside_waits` | Nothing waited. |
 
 The thirteenth channel is a TCP reset, which already waited for a barrier. A first test of bulk held the input halfway through a download, and passed under its sabotage: the keeper leaves its quick way whenever the socket is empty, and then asks.
+
+## What it costs
+
+| Median of three, rough: three cores of a machine whose load was about 400 | Plain mount | Cached mount |
+| --- | --- | --- |
+| A byte through `cat` and back, µs | 252 | 440 |
+| A TCP download, MiB/s | 1,530 | 812 |
+| An inherited pipe, MiB/s | 1,013 | **40** |
+
+The pipe is slow because it moves a page for each wake-up: the kernel wakes a writer only when a pipe stops being full, so only one of a single page tells that it is empty.
+Keeping a larger pipe topped up would mend that. It takes a second pipe, in which to drop the bytes that have been copied already.

@@ -31,7 +31,7 @@ use crate::write_calls::Oversight;
 /// calls on our own mount.
 pub(crate) struct KernelCache {
     pub(crate) filesystem: Arc<Filesystem>,
-    pub(crate) membership: Membership,
+    pub(crate) membership: Arc<Membership>,
     pub(crate) mirror: Arc<Mirror>,
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) oversight: Arc<Oversight>,
@@ -84,7 +84,7 @@ impl KernelCache {
         let (revocations, stopping, withdrawal) = Default::default();
         Self {
             kept_files: Arc::new(KeptFiles::new(&own_calls, &nodes, sentinel.guards_pages())),
-            membership: Membership::new(filesystem.batches.clone()),
+            membership: Arc::new(Membership::new(filesystem.batches.clone())),
             filesystem,
             nodes,
             oversight,

@@ -6,7 +6,7 @@ use std::task::Poll;
 
 use async_trait::async_trait;
 use tarn_format::Ino;
-use tarn_fs::{Batches, Result};
+use tarn_fs::Result;
 use tarn_inotify::{Hook, Replay, Shown};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 
 use crate::driver::Mirror;
 use crate::kernel_cache::KernelCache;
-use crate::membership::batch_of;
+use crate::membership::Membership;
 use crate::namespace::{Entry, Namespace};
 use crate::open_files::OpenFiles;
 
@@ -23,7 +23,7 @@ struct Lookups {
     mirror: Arc<Mirror>,
     namespace: Arc<Namespace>,
     files: Arc<OpenFiles>,
-    batches: Arc<Batches>,
+    membership: Arc<Membership>,
     runtime: Handle,
 }
 
@@ -33,7 +33,7 @@ pub(super) fn new(cache: &KernelCache, namespace: &Arc<Namespace>) -> Replay {
         mirror: cache.mirror.clone(),
         namespace: namespace.clone(),
         files: files.clone(),
-        batches: filesystem.batches.clone(),
+        membership: cache.membership.clone(),
         runtime: Handle::current(),
     });
     Replay::new(filesystem.clone(), nodes.clone(), notifier.clone(), own_calls.clone(), hook)
@@ -87,7 +87,7 @@ impl Hook for Lookups {
     }
 
     fn is_in_run(&self, process: Thread) -> bool {
-        self.batches.run_of(|| batch_of(&self.batches, process)).is_some()
+        self.membership.is_in_run(process)
     }
 
     async fn await_release(&self) {
