@@ -745,3 +745,8 @@ Each was judged by somebody who had not written it.
 ## For quiet volumes
 
 The specimen of `Renewed`, and its line in `golden.txt`, gained a field. That line was already of the unreleased level.
+## For Azure
+
+| Test | Change |
+| --- | --- |
+| `wrong_keys` and `an_unreachable_store`, in `cli.rs` | The hint that each expects now also says what to check for `az://`. |

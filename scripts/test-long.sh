@@ -28,7 +28,7 @@ for part in "${parts[@]}"; do
         ;;
     large) # A file of 30 GB, a thousand crashes, fifty upgrades and kills, and the watchers that come from npm.
         isolate 90m "${tests[@]}" --run-ignored only --success-output final \
-            -E 'package(=tarn) and not binary(=hostile)'
+            -E 'package(=tarn) and not binary(=hostile) and not binary(=azure)'
         ;;
     hostile) # Two at a time, since each can take gigabytes of memory and disk.
         isolate 120m "${tests[@]}" --run-ignored only --success-output final --test hostile --test-threads 4

@@ -33,7 +33,7 @@ impl Calls {
                     "a secret may not set {name}; the way to the store is set in the driver's environment"
                 ),
                 Overreach::NoKeys => {
-                    "the call needs a secret with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".into()
+                    "the call needs a secret with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or with AZURE_STORAGE_KEY or AZURE_STORAGE_SAS_TOKEN".into()
                 }
             })
         })

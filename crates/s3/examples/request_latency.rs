@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::Parser;
 use tarn_host::TokioHost;
-use tarn_s3::{S3Backend, VolumeUrl};
+use tarn_s3::{CloudBackend, VolumeUrl};
 use tarn_store::{Created, Store, Urgency};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -32,7 +32,7 @@ struct Args {
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
-    let store = Store::new(TokioHost::seeded(1), Arc::new(S3Backend::from_env(&args.url)?));
+    let store = Store::new(TokioHost::seeded(1), Arc::new(CloudBackend::from_env(&args.url)?));
     let body = Bytes::from(vec![7; args.bytes]);
     measure("create", &args, &store, |store, key| {
         let body = body.clone();

@@ -33,8 +33,8 @@ pub(crate) enum Question {
 #[derive(Debug, thiserror::Error)]
 #[error("a reply with status {} is not the store's answer: {why}", status.as_u16())]
 pub(crate) struct NoAnswer {
-    status: StatusCode,
-    why: &'static str,
+    pub(crate) status: StatusCode,
+    pub(crate) why: &'static str,
 }
 
 /// One page of a listing, with its keys as the store gave them.
@@ -87,13 +87,35 @@ struct Key {
     key: String,
 }
 
+impl Page {
+    pub(crate) fn new(
+        contents: Vec<Line>,
+        common_prefixes: Vec<Directory>,
+        next: Option<String>,
+    ) -> Self {
+        let (name, prefix, key_count, is_truncated) = (None, None, None, next.is_some());
+        Self {
+            name,
+            prefix,
+            is_truncated,
+            next_continuation_token: next,
+            key_count,
+            contents,
+            common_prefixes,
+        }
+    }
+}
+
+/// The value of a parameter in the request's query.
+pub(crate) fn parameter(request: &HttpRequest, name: &str) -> Option<String> {
+    let mut pairs = form_urlencoded::parse(request.uri().query()?.as_bytes());
+    pairs.find(|(key, _)| key == name).map(|(_, value)| value.into_owned())
+}
+
 impl Question {
     pub(crate) fn of(request: &HttpRequest) -> Self {
         let query = request.uri().query();
-        let parameter = |name| {
-            let mut pairs = form_urlencoded::parse(query?.as_bytes());
-            pairs.find(|(key, _)| key == name).map(|(_, value)| value.into_owned())
-        };
+        let parameter = |name| parameter(request, name);
         match *request.method() {
             Method::GET if query.is_none() => Self::Get,
             Method::GET if parameter("list-type").is_some() => {
@@ -175,7 +197,7 @@ fn keys_in(root: &str, body: &[u8]) -> Option<BTreeSet<String>> {
 }
 
 /// The parser takes no notice of the root element's name.
-fn document<T: DeserializeOwned>(root: &str, body: &[u8]) -> Option<T> {
+pub(crate) fn document<T: DeserializeOwned>(root: &str, body: &[u8]) -> Option<T> {
     let text = str::from_utf8(body).ok()?;
     text.trim_end().strip_suffix('>')?.strip_suffix(root)?;
     quick_xml::de::from_str(text).ok()

@@ -1,4 +1,4 @@
-//! The four requests that Tarn makes, in the terms of S3.
+//! The four requests that Tarn makes, in the terms of S3 and of Azure Blob Storage.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3Builder;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
@@ -28,18 +28,24 @@ use crate::rejection::{Rejection, classify};
 use crate::route::zone_of;
 use crate::transport::Age;
 use crate::upload::{UploadWatch, in_pieces};
-use crate::{ConfigError, S3Config, VolumeUrl, answer, config};
+use crate::{ConfigError, Service, StoreConfig, VolumeUrl, answer, config};
 
 /// The MD5 digest of no bytes.
 const E_TAG_OF_NOTHING: &str = "d41d8cd98f00b204e9800998ecf8427e";
 
-/// One volume's objects in an S3-compatible store.
+trait Client: ObjectStore + PaginatedListStore {}
+impl<T: ObjectStore + PaginatedListStore> Client for T {}
+type ClientRef = Arc<dyn Client>;
+
+/// One volume's objects in an S3-compatible store, or in Azure.
 #[derive(Clone)]
-pub struct S3Backend {
-    client: AmazonS3,
-    builder: Arc<AmazonS3Builder>,
+pub struct CloudBackend {
+    service: Service,
+    client: ClientRef,
+    /// Azure has none, since no write there asks for a cipher.
+    builder: Option<Arc<AmazonS3Builder>>,
     /// The client for writes, if the volume's cipher has been given.
-    writer: Arc<Mutex<Option<(Cipher, AmazonS3)>>>,
+    writer: Arc<Mutex<Option<(Cipher, ClientRef)>>>,
     /// Whether a listing can start after a key. A directory bucket's cannot.
     has_order: Arc<AtomicBool>,
     /// Whether the endpoint is known to lead to the bucket, by its name or by a listing.
@@ -48,26 +54,62 @@ pub struct S3Backend {
     lease: OnceLock<Arc<Lease>>,
     /// None if the keys are in the environment.
     credentials: Option<Arc<Credentials>>,
-    config: Arc<S3Config>,
+    config: Arc<StoreConfig>,
     endpoint: String,
     bucket: String,
     /// Ends in a slash, which is what keeps `ws-1` out of `ws-10`.
     prefix: String,
 }
 
-impl S3Backend {
+impl CloudBackend {
     /// Reaches `url` as the environment says. No request is made yet.
     pub fn from_env(url: &VolumeUrl) -> Result<Self, ConfigError> {
-        Self::new(url, &S3Config::from_env())
+        Self::new(url, &StoreConfig::from_env())
     }
 
     /// Reaches `url` as `config` says. No request is made yet.
-    pub fn new(url: &VolumeUrl, config: &S3Config) -> Result<Self, ConfigError> {
-        Ok(Self { prefix: format!("{}/", url.volume()), ..Self::of_bucket(url.bucket(), config)? })
+    pub fn new(url: &VolumeUrl, config: &StoreConfig) -> Result<Self, ConfigError> {
+        Ok(Self {
+            prefix: format!("{}/", url.volume()),
+            ..Self::of_bucket(url.service(), url.bucket(), config)?
+        })
     }
 
     /// Reaches all of `bucket`, to look for volumes there.
-    pub fn of_bucket(bucket: &str, config: &S3Config) -> Result<Self, ConfigError> {
+    pub fn of_bucket(
+        service: Service,
+        bucket: &str,
+        config: &StoreConfig,
+    ) -> Result<Self, ConfigError> {
+        match service {
+            Service::S3 => Self::in_s3(bucket, config),
+            Service::Azure => Self::in_azure(bucket, config),
+        }
+    }
+
+    fn in_azure(container: &str, config: &StoreConfig) -> Result<Self, ConfigError> {
+        let dates = Dates::default();
+        let (client, endpoint) =
+            config.azure().client(container, dates.clone()).map_err(ConfigError::Azure)?;
+        Ok(Self {
+            service: Service::Azure,
+            client: Arc::new(client),
+            builder: None,
+            writer: Arc::default(),
+            // Only its latest versions can, and it has no delete markers to pass over.
+            has_order: Arc::new(AtomicBool::new(false)),
+            is_bucket_known: Arc::new(AtomicBool::new(true)),
+            dates,
+            lease: OnceLock::new(),
+            credentials: None,
+            endpoint,
+            config: Arc::new(config.clone()),
+            bucket: container.to_owned(),
+            prefix: String::new(),
+        })
+    }
+
+    fn in_s3(bucket: &str, config: &StoreConfig) -> Result<Self, ConfigError> {
         let config = config.with_files_read()?;
         let credentials = config.credentials().map(Arc::new);
         let (dates, route) = (Dates::default(), config.route(bucket));
@@ -76,8 +118,9 @@ impl S3Backend {
         // may be meant for another volume.
         let cipher = config.cipher()?.filter(|cipher| cipher.method == config::BY_CUSTOMER);
         Ok(Self {
-            client: config::client(&builder, cipher.as_deref())?,
-            builder: Arc::new(builder),
+            service: Service::S3,
+            client: Arc::new(config::client(&builder, cipher.as_deref())?),
+            builder: Some(Arc::new(builder)),
             writer: Arc::default(),
             has_order: Arc::new(AtomicBool::new(zone_of(bucket).is_none())),
             is_bucket_known: Arc::new(AtomicBool::new(!route.may_name_another(bucket))),
@@ -93,6 +136,9 @@ impl S3Backend {
 
     /// Reaches another volume at the same endpoint. One in the same bucket shares the connections.
     pub fn relative(&self, url: &VolumeUrl) -> Result<Self, ConfigError> {
+        if url.service() != self.service {
+            return Err(ConfigError::OtherService(url.to_string()));
+        }
         match url.bucket() == self.bucket {
             true => Ok(Self {
                 prefix: format!("{}/", url.volume()),
@@ -231,7 +277,7 @@ fn describe(result: &GetResult) -> Result<(Version, Option<Duration>), RequestEr
 }
 
 #[async_trait]
-impl Backend for S3Backend {
+impl Backend for CloudBackend {
     fn endpoint(&self) -> Option<&str> {
         Some(&self.endpoint)
     }
@@ -331,11 +377,14 @@ impl Backend for S3Backend {
     fn encrypt_with(&self, cipher: &Cipher) -> Result<(), RequestError> {
         let mut writer = self.writer.lock();
         if writer.as_ref().is_none_or(|(current, _)| current != cipher) {
-            let refused = |why| {
+            let refused = |why: String| {
                 RequestError::Refused(format!("the volume is encrypted with {cipher}: {why}"))
             };
-            let client = config::client(&self.builder, Some(cipher)).map_err(refused)?;
-            *writer = Some((cipher.clone(), client));
+            let builder =
+                self.builder.as_ref().ok_or_else(|| refused("only S3 has that".into()))?;
+            let client =
+                config::client(builder, Some(cipher)).map_err(|it| refused(it.to_string()))?;
+            *writer = Some((cipher.clone(), Arc::new(client)));
         }
         Ok(())
     }
@@ -376,16 +425,22 @@ impl Backend for S3Backend {
         let paths: Vec<_> = keys.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
         let delete = || {
             let deleted = self.client.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
-            deleted.map_ok(drop).try_collect()
+            // Azure names each blob that was missing.
+            let outcome = |deleted| match deleted {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(error),
+            };
+            deleted.map(outcome).try_collect()
         };
         self.signed(delete).await.map_err(|error| self.classify(error))
     }
 }
 
 // What becomes of each field under an heir. All are named, so that a new one cannot be forgotten.
-const _: fn(S3Backend) = |it| {
-    let S3Backend {
+const _: fn(CloudBackend) = |it| {
+    let CloudBackend {
         // They are made afresh, from the same URL and environment, and from the profile as it is by then.
+        service: _,
         client: _,
         builder: _,
         credentials: _,

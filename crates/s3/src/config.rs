@@ -1,4 +1,4 @@
-//! From the user's AWS settings to a client.
+//! The user's settings, and from those of AWS to a client.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -14,6 +14,7 @@ use reqsign_aws_core::SharedConfig;
 use reqwest::Certificate;
 use tarn_format::{Cipher, Encryption};
 
+use crate::azure;
 use crate::clock::Dates;
 use crate::credentials::{self, Credentials, KEYS_FROM_PROFILE, are_keys_from_profile};
 use crate::http_client::{Roots, is_yes};
@@ -73,17 +74,23 @@ pub enum ConfigError {
     /// The client library rejected a setting.
     #[error("bad AWS settings: {0}")]
     Invalid(String),
+    /// They do not lead to Azure.
+    #[error("bad Azure settings: {0}")]
+    Azure(String),
+    /// A fork reads its ancestors with its own settings.
+    #[error("a fork and its ancestors must be in one kind of store, and {0} is in another")]
+    OtherService(String),
 }
 
-/// How to reach a store: the usual `AWS_*` variables, and the files in `~/.aws`.
+/// How to reach a store: the usual `AWS_*` and `AZURE_*` variables, and the files in `~/.aws`.
 #[derive(Clone)]
-pub struct S3Config {
+pub struct StoreConfig {
     variables: BTreeMap<String, String>,
     /// The CA bundle, once it and the profile have been [read](Self::with_files_read).
     roots: Option<Roots>,
 }
 
-impl S3Config {
+impl StoreConfig {
     /// The settings in this process's environment. They outlast a change of its working directory.
     pub fn from_env() -> Self {
         Self::from_variables(Self::environment().filter_map(|(name, value)| {
@@ -115,7 +122,9 @@ impl S3Config {
     /// The variables that another process needs to reach the store as these settings do.
     pub fn into_variables(mut self) -> BTreeMap<String, String> {
         self.variables.retain(|name, _| {
-            ["AWS_", "TARN_LOG_", "SSL_CERT_"].iter().any(|start| name.starts_with(start))
+            ["AWS_", azure::PREFIX, "TARN_LOG_", "SSL_CERT_"]
+                .iter()
+                .any(|start| name.starts_with(start))
                 || name.to_ascii_uppercase().ends_with("_PROXY")
                 || ["HOME", "PATH"].contains(&name.as_str())
         });
@@ -147,7 +156,9 @@ impl S3Config {
 
     fn overridden_by(&self, prefix: &str) -> Self {
         let overrides = self.variables.iter().filter_map(|(name, value)| {
-            Some((format!("AWS_{}", name.strip_prefix(prefix)?), value.clone()))
+            let name = name.strip_prefix(prefix)?;
+            let start = if name.starts_with(azure::PREFIX) { "" } else { "AWS_" };
+            Some((format!("{start}{name}"), value.clone()))
         });
         let overrides: BTreeMap<_, _> = overrides.collect();
         let mut variables = self.variables.clone();
@@ -156,6 +167,10 @@ impl S3Config {
             if setting.iter().any(|name| overrides.contains_key(*name)) {
                 variables.retain(|name, _| !setting.contains(&name.as_str()));
             }
+        }
+        // One account's secrets must not be sent to another.
+        if overrides.keys().any(|name| name.starts_with(azure::PREFIX)) {
+            variables.retain(|name, _| !name.starts_with(azure::PREFIX));
         }
         if overrides.get(METHOD).is_some_and(|method| Some(method) != variables.get(METHOD)) {
             let is_inherited = |name: &str| name == CUSTOMER_KEY || name == KMS_KEY;
@@ -229,8 +244,17 @@ impl S3Config {
         Some(Credentials::new(context))
     }
 
+    pub(crate) fn azure(&self) -> azure::Settings {
+        azure::Settings::among(&self.variables)
+    }
+
     /// The files that are read again whenever keys are renewed.
     pub fn files_of_keys(&self) -> Vec<PathBuf> {
+        let of_azure = self.first_of(&[azure::TOKEN_FILE]).map(PathBuf::from);
+        self.files_of_aws_keys().into_iter().chain(of_azure).collect()
+    }
+
+    fn files_of_aws_keys(&self) -> Vec<PathBuf> {
         let home = self.first_of(&["HOME"]).map(PathBuf::from).or_else(std::env::home_dir);
         let file = |(variable, name): (&str, &str)| match self.first_of(&[variable]) {
             Some(path) => Some(path.into()),
@@ -429,7 +453,7 @@ mod tests {
             ("user:secret@host", "host"),
             ("https://host:9000/a@b", "https://host:9000/a@b"),
         ] {
-            let config = S3Config::from_variables([("TARN_LOG_ENDPOINT_URL", given)]);
+            let config = StoreConfig::from_variables([("TARN_LOG_ENDPOINT_URL", given)]);
             assert_eq!(config.for_fast_log().route("b").endpoint, kept);
         }
     }
@@ -440,7 +464,7 @@ mod tests {
             for scheme in ["", "http://", "https://", "HTTP://"] {
                 for password in ["12/secret", "12#secret", "12?secret", "/secret", "secret://x"] {
                     let url = format!("{scheme}user:{password}@host");
-                    let said = match S3Config::from_variables([(name, &url)]).with_files_read() {
+                    let said = match StoreConfig::from_variables([(name, &url)]).with_files_read() {
                         Ok(config) => config.variables[name].clone(),
                         Err(error) => error.to_string(),
                     };
@@ -454,7 +478,7 @@ mod tests {
     fn no_key_for_encryption_is_silently_ignored() {
         let chosen = |variables: &[(&str, &str)]| {
             let Encryption { objects, log } =
-                S3Config::from_variables(variables.iter().copied()).encryption()?;
+                StoreConfig::from_variables(variables.iter().copied()).encryption()?;
             Ok::<_, ConfigError>([objects, log].map(|it| it.map(|it| it.to_string())))
         };
         let kms = |key| Some(format!("aws:kms with the key {key}"));
@@ -478,7 +502,7 @@ mod tests {
         std::fs::write(&path, profiles).unwrap();
         let variables = [("HOME", home.path()), ("AWS_CONFIG_FILE", &path)];
         let config =
-            S3Config::from_variables(variables.map(|(name, it)| (name, it.to_str().unwrap())));
+            StoreConfig::from_variables(variables.map(|(name, it)| (name, it.to_str().unwrap())));
         assert!(config.files_of_keys().contains(&"/token".into()));
     }
 
@@ -491,7 +515,7 @@ mod tests {
             ("AWS_REGION", "here"),
         ];
         let log = [("TARN_LOG_PROFILE", "fast"), ("TARN_LOG_ENDPOINT_URL", "https://fast")];
-        let config = S3Config::from_variables(main.into_iter().chain(log));
+        let config = StoreConfig::from_variables(main.into_iter().chain(log));
         assert_eq!(
             (config.route("b").endpoint.as_str(), config.has_keys()),
             ("https://main", true)

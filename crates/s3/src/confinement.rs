@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::config::S3Config;
+use crate::azure;
+use crate::config::StoreConfig;
 
 /// The settings that they may choose, after `AWS_` or `TARN_LOG_`. None names a file, a program or a host.
 const FREE_SETTINGS: &[&str] = &[
@@ -28,6 +29,10 @@ const ROUTE_SETTINGS: &[&str] = &[
     "VIRTUAL_HOSTED_STYLE_REQUEST",
 ];
 
+/// Without these, a process that has no AWS keys would look for root's, and then for the machine's.
+pub const NO_AWS_KEYS: [(&str, &str); 2] =
+    [("HOME", "/nonexistent"), ("AWS_EC2_METADATA_DISABLED", "true")];
+
 /// A way to the store, to which others may add only their own keys.
 pub struct Confinement {
     route: BTreeMap<String, String>,
@@ -43,10 +48,11 @@ pub enum Overreach {
 
 impl Confinement {
     /// Takes the way from `config`, and none of its keys.
-    pub fn to(config: S3Config) -> Self {
+    pub fn to(config: StoreConfig) -> Self {
         let mut route = config.into_variables();
-        route.retain(|name, _| {
-            setting(name).map_or(name != "HOME", |it| ROUTE_SETTINGS.contains(&it))
+        route.retain(|name, _| match setting(name) {
+            Some(setting) => ROUTE_SETTINGS.contains(&setting) || is_azures_route(setting),
+            None => name != "HOME",
         });
         Self { route }
     }
@@ -60,19 +66,74 @@ impl Confinement {
         for (name, value) in given {
             let Some(setting) = setting(&name) else { continue };
             let is_word = value.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
-            let is_free =
-                FREE_SETTINGS.contains(&setting) || (REGION_SETTINGS.contains(&setting) && is_word);
+            let is_in_host =
+                REGION_SETTINGS.contains(&setting) || azure::ACCOUNT.contains(&setting);
+            let is_free = FREE_SETTINGS.contains(&setting)
+                || azure::SECRETS.concat().contains(&setting)
+                || is_in_host && is_word;
             if !is_free && self.route.get(&name) != Some(&value) {
                 return Err(Overreach::Setting(name));
             }
             variables.insert(name, value);
         }
-        let config = S3Config::from_variables(variables.clone());
-        let has_keys = config.has_keys() && config.for_fast_log().has_keys();
-        if has_keys { Ok(variables) } else { Err(Overreach::NoKeys) }
+        let config = StoreConfig::from_variables(variables.clone());
+        let configs = [config.for_fast_log(), config];
+        let has_keys = configs.iter().all(StoreConfig::has_keys);
+        if !has_keys && !configs.iter().all(|it| it.azure().has_secret()) {
+            return Err(Overreach::NoKeys);
+        }
+        // A volume's head can name a log in either kind of store, and neither may be reached as the machine itself.
+        if !has_keys {
+            variables.extend(NO_AWS_KEYS.map(|(name, value)| (name.to_owned(), value.to_owned())));
+        }
+        if configs.iter().map(StoreConfig::azure).any(|it| it.has_endpoint() && !it.has_secret()) {
+            variables
+                .retain(|name, _| !setting(name).is_some_and(|it| it.starts_with(azure::PREFIX)));
+        }
+        Ok(variables)
     }
 }
 
+fn is_azures_route(setting: &str) -> bool {
+    azure::ENDPOINT.contains(&setting) || setting == azure::ALLOW_HTTP
+}
+
+/// Azure's settings keep their prefix.
 fn setting(variable: &str) -> Option<&str> {
-    variable.strip_prefix("AWS_").or(variable.strip_prefix("TARN_LOG_"))
+    let of_azure = variable.starts_with(azure::PREFIX).then_some(variable);
+    variable.strip_prefix("AWS_").or(variable.strip_prefix("TARN_LOG_")).or(of_azure)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_reaches_azure_as_the_machine_or_with_its_secrets() {
+        let own = [("AZURE_STORAGE_KEY", "roots"), ("AZURE_STORAGE_ENDPOINT", "https://host")];
+        let confinement = Confinement::to(StoreConfig::from_variables(own));
+        let admit = |given: &[(&str, &str)]| {
+            let given = given.iter().map(|(name, value)| (name.to_string(), value.to_string()));
+            confinement.admit(given.collect()).ok()
+        };
+        let (account, token) =
+            (("AZURE_STORAGE_ACCOUNT", "acme"), ("AZURE_STORAGE_SAS_TOKEN", "sig=1"));
+        let admitted = admit(&[account, token]).unwrap();
+        assert!(
+            !admitted.contains_key("AZURE_STORAGE_KEY")
+                && admitted.contains_key("AWS_EC2_METADATA_DISABLED")
+        );
+        assert_eq!(admit(&[account]), None);
+        let with_aws_keys = admit(&[account, ("AWS_ACCESS_KEY_ID", "key")]).unwrap();
+        assert_eq!(Vec::from_iter(with_aws_keys.keys()), ["AWS_ACCESS_KEY_ID"]);
+        for overreach in [
+            ("AZURE_STORAGE_ACCOUNT", "host.example/"),
+            ("AZURE_STORAGE_ENDPOINT", "https://other"),
+            ("AZURE_STORAGE_CONNECTION_STRING", "BlobEndpoint=https://other"),
+            ("AZURE_FEDERATED_TOKEN_FILE", "/etc/shadow"),
+            ("TARN_LOG_AZURE_STORAGE_ACCOUNT", "machines"),
+        ] {
+            assert_eq!(admit(&[token, overreach]), None, "{overreach:?}");
+        }
+    }
 }

@@ -1,6 +1,8 @@
-//! A volume in an S3-compatible store: its name ([`VolumeUrl`]) and its requests ([`S3Backend`]).
+//! A volume in an S3-compatible store, or in Azure Blob Storage: its name ([`VolumeUrl`]) and its requests ([`CloudBackend`]).
 
 mod answer;
+mod azure;
+mod azure_answer;
 mod backend;
 mod clock;
 mod config;
@@ -13,7 +15,7 @@ mod transport;
 mod upload;
 mod url;
 
-pub use backend::S3Backend;
-pub use config::{ConfigError, S3Config};
-pub use confinement::{Confinement, Overreach};
-pub use url::{PrefixUrl, UrlError, VolumeUrl};
+pub use backend::CloudBackend;
+pub use config::{ConfigError, StoreConfig};
+pub use confinement::{Confinement, NO_AWS_KEYS, Overreach};
+pub use url::{PrefixUrl, Service, UrlError, VolumeUrl};

@@ -10,6 +10,14 @@ use tarn_store::RequestError;
 #[error("no AWS credentials: {0}")]
 pub(crate) struct NoCredentials(pub(crate) String);
 
+/// One of Azure's sources of tokens has given none.
+#[derive(Debug, thiserror::Error)]
+#[error("no Azure credentials: {why}")]
+pub(crate) struct NoToken {
+    pub(crate) is_refusal: bool,
+    pub(crate) why: String,
+}
+
 /// What Amazon's services call throttling, with whatever status. S3 passes on those of its key service.
 const THROTTLING: &[&str] = &[
     "BandwidthLimitExceeded",
@@ -54,10 +62,16 @@ impl Rejection {
             Some(rest.split_once('<')?.0.chars().take(200).collect::<String>())
         };
         let reason = || status.canonical_reason().unwrap_or_default().to_owned();
+        let is_late = |detail: &String| detail.starts_with("Request date header");
+        let message = element("AuthenticationErrorDetail")
+            .filter(is_late)
+            .or(element("Message"))
+            .unwrap_or_else(reason);
         Self {
             status,
             code: element("Code").unwrap_or_default(),
-            message: element("Message").unwrap_or_else(reason),
+            // Azure's go on, over several lines, to the request's id and what was signed.
+            message: message.lines().next().unwrap_or_default().to_owned(),
         }
     }
 
@@ -92,12 +106,16 @@ impl Rejection {
     fn meaning(&self, bucket: &str) -> RequestError {
         let refused = |why: &str| RequestError::Refused(format!("{why} ({self})"));
         match (self.status.as_u16(), self.code.as_str()) {
-            (412, _) => RequestError::ConditionFailed,
+            (412, _) | (409, "BlobAlreadyExists") => RequestError::ConditionFailed,
             (409, "ConditionalRequestConflict") => RequestError::Conflict,
-            (404, "NoSuchKey") => RequestError::NotFound,
-            (429, _) => RequestError::Throttled,
+            (404, "NoSuchKey" | "BlobNotFound") => RequestError::NotFound,
+            (429, _) | (503, "ServerBusy") => RequestError::Throttled,
             _ if THROTTLING.contains(&self.kind()) => RequestError::Throttled,
             (_, "NoSuchBucket") => refused(&format!("the bucket {bucket} does not exist")),
+            (_, "ContainerNotFound") => refused(&format!("the container {bucket} does not exist")),
+            (403, _) if self.message.starts_with("Request date header") => {
+                RequestError::Unknown(self.to_string())
+            }
             (_, "InvalidAccessKeyId" | "NotSignedUp") => refused("the access key is not known"),
             (_, "SignatureDoesNotMatch") => refused("the secret key is wrong"),
             (301, _) | (_, "AuthorizationHeaderMalformed") => {
@@ -123,6 +141,11 @@ pub(crate) fn classify(error: &object_store::Error, bucket: &str) -> RequestErro
     }
     if let Some(missing) = causes(error).find(|cause| cause.is::<NoCredentials>()) {
         return RequestError::Refused(missing.to_string());
+    }
+    if let Some(missing) = causes(error).find_map(|cause| cause.downcast_ref::<NoToken>()) {
+        let verdict =
+            if missing.is_refusal { RequestError::Refused } else { RequestError::Unknown };
+        return verdict(missing.to_string());
     }
     let root = root_cause(error);
     // A bulk delete answers 200, and reports each key's failure in its body.
@@ -175,6 +198,15 @@ mod tests {
             assert!(matches!(meaning(400, code), RequestError::Throttled), "{code}");
         }
         assert!(matches!(meaning(400, "KMS.DisabledException"), RequestError::Refused(_)));
+    }
+
+    #[test]
+    fn azures_codes_mean_what_those_of_s3_do() {
+        assert!(matches!(meaning(409, "BlobAlreadyExists"), RequestError::ConditionFailed));
+        assert!(matches!(meaning(404, "BlobNotFound"), RequestError::NotFound));
+        assert!(matches!(meaning(503, "ServerBusy"), RequestError::Throttled));
+        assert!(matches!(meaning(500, "OperationTimedOut"), RequestError::Unknown(_)));
+        assert!(matches!(meaning(404, "ContainerNotFound"), RequestError::Refused(_)));
     }
 
     #[test]

@@ -17,10 +17,12 @@ use object_store::client::{
 use tarn_store::Lease;
 use tokio::time::timeout;
 
-use crate::answer::Question;
+use crate::Service;
+use crate::answer::{NoAnswer, Page, Question};
+use crate::azure_answer as azure;
 use crate::clock::Dates;
 use crate::http_client::{PlainClient, Roots};
-use crate::rejection::Rejection;
+use crate::rejection::{NoToken, Rejection};
 
 /// A server that has run out of descriptors fails every request until its clients hang up. So after
 /// an internal error, this many requests do not keep their connection.
@@ -33,6 +35,9 @@ const SESSION_DOUBLINGS_MAX: u32 = 4;
 /// What the library is shown in place of a page. It would refuse a whole page for one key that is no
 /// path to it, and read `key/` as `key`.
 const EMPTY_PAGE: &str = "<ListBucketResult></ListBucketResult>";
+const EMPTY_AZURE_PAGE: &str = "<EnumerationResults><Blobs></Blobs></EnumerationResults>";
+/// The library holds a lock while it asks for one of Azure's tokens too. Off a cloud, nothing answers at the instance metadata address.
+const TOKEN_DEADLINE: Duration = Duration::from_secs(3);
 
 /// How long before a response its object was written, by the store's clock.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +50,7 @@ struct LeaseOver;
 /// All the clients that are made with it and its clones share their connections.
 #[derive(Clone, Debug)]
 pub(crate) struct Connector {
+    service: Service,
     roots: Roots,
     dates: Dates,
     made: Arc<OnceLock<HttpClient>>,
@@ -52,25 +58,32 @@ pub(crate) struct Connector {
 
 impl Connector {
     pub(crate) fn new(roots: Roots, dates: Dates) -> Self {
-        Self { roots, dates, made: Arc::default() }
+        Self { service: Service::S3, roots, dates, made: Arc::default() }
+    }
+
+    pub(crate) fn for_azure(roots: Roots, dates: Dates) -> Self {
+        Self { service: Service::Azure, ..Self::new(roots, dates) }
     }
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        if let Some(made) = self.made.get() {
+        // Azure's sources of tokens ask for clients with options of their own, which may allow plain HTTP.
+        if let Some(made) = self.made.get().filter(|_| self.service == Service::S3) {
             return Ok(made.clone());
         }
         let client = PlainClient::new(options, self.roots.clone(), None)
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         let (sparing, missed_sessions) = Default::default();
-        let transport = Transport { client, dates: self.dates.clone(), sparing, missed_sessions };
-        Ok(self.made.get_or_init(|| HttpClient::new(transport)).clone())
+        let (service, dates) = (self.service, self.dates.clone());
+        let made = HttpClient::new(Transport { service, client, dates, sparing, missed_sessions });
+        Ok(if service == Service::S3 { self.made.get_or_init(|| made).clone() } else { made })
     }
 }
 
 #[derive(Debug)]
 struct Transport {
+    service: Service,
     client: PlainClient,
     dates: Dates,
     /// How many more requests are to close their connection.
@@ -82,22 +95,54 @@ struct Transport {
 #[async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if self.service == Service::Azure {
+            return match azure::Question::of(&request) {
+                Some(question) => self.ask(request, |it| checked_for_azure(&question, it)).await,
+                None => self.ask_for_token(request).await,
+            };
+        }
         let question = Question::of(&request);
+        let asking = self.ask(request, |response| checked(&question, response));
         if !matches!(question, Question::Session) {
-            return self.ask(question, request).await;
+            return asking.await;
         }
         let missed = self.missed_sessions.load(Relaxed).min(SESSION_DOUBLINGS_MAX);
-        let outcome = timeout(SESSION_DEADLINE * (1 << missed), self.ask(question, request)).await;
+        let outcome = timeout(SESSION_DEADLINE * (1 << missed), asking).await;
         self.missed_sessions.store(if outcome.is_ok() { 0 } else { missed + 1 }, Relaxed);
         outcome.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
     }
 }
 
 impl Transport {
-    async fn ask(
+    async fn ask_for_token(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let source = request.uri().host().unwrap_or_default().to_owned();
+        let ask = async {
+            let (parts, body) = self.client.call(request).await?.into_parts();
+            Ok::<_, HttpError>((parts, body.bytes().await?))
+        };
+        let (is_refusal, why) = match timeout(TOKEN_DEADLINE, ask).await {
+            Ok(Ok((parts, body))) if parts.status.is_success() => {
+                return Ok(HttpResponse::from_parts(parts, body.into()));
+            }
+            Ok(Ok((parts, body))) => {
+                let said = String::from_iter(String::from_utf8_lossy(&body).chars().take(200));
+                (
+                    matches!(parts.status.as_u16(), 400 | 401 | 403),
+                    format!("answered {}: {said:?}", parts.status),
+                )
+            }
+            Ok(Err(_)) | Err(_) => (false, "did not answer".to_owned()),
+        };
+        Err(HttpError::new(
+            HttpErrorKind::Unknown,
+            NoToken { is_refusal, why: format!("{source} {why}") },
+        ))
+    }
+
+    async fn ask<F: Future<Output = Result<HttpResponse, HttpError>>>(
         &self,
-        question: Question,
         mut request: HttpRequest,
+        check: impl FnOnce(HttpResponse) -> F,
     ) -> Result<HttpResponse, HttpError> {
         if self.sparing.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
             request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
@@ -117,7 +162,7 @@ impl Transport {
             let rejection = Rejection::parse(status, &String::from_utf8_lossy(&body));
             return Err(HttpError::new(HttpErrorKind::Unknown, rejection));
         }
-        let mut response = checked(&question, response).await?;
+        let mut response = check(response).await?;
         self.dates.note(sent, response.headers());
         if let Some(age) = age(response.headers()) {
             response.extensions_mut().insert(age);
@@ -128,19 +173,50 @@ impl Transport {
 }
 
 async fn checked(question: &Question, response: HttpResponse) -> Result<HttpResponse, HttpError> {
-    let (mut parts, body) = response.into_parts();
-    let (read, body) = match question.needs_body() {
-        true => body.bytes().await.map(|read| (read.clone(), read.into()))?,
-        false => (Bytes::new(), body),
-    };
-    match question.check(parts.status, &parts.headers, &read) {
-        Ok(None) => Ok(HttpResponse::from_parts(parts, body)),
-        Ok(Some(page)) => {
-            parts.extensions.insert(page);
-            Ok(HttpResponse::from_parts(parts, Bytes::from(EMPTY_PAGE).into()))
-        }
-        Err(why) => Err(HttpError::new(HttpErrorKind::Unknown, why)),
+    let (response, body) = with_body(response, question.needs_body()).await?;
+    let page = question.check(response.status(), response.headers(), &body);
+    with_page(response, page, EMPTY_PAGE)
+}
+
+async fn checked_for_azure(
+    question: &azure::Question,
+    response: HttpResponse,
+) -> Result<HttpResponse, HttpError> {
+    let (response, body) = with_body(response, !matches!(question, azure::Question::Get)).await?;
+    if let (azure::Question::Delete(_), Some((status, part))) =
+        (question, azure::failure_in_batch(&body))
+    {
+        return Err(HttpError::new(HttpErrorKind::Unknown, Rejection::parse(status, part)));
     }
+    let status = response.status();
+    let page =
+        question.check(status, response.headers(), &body).map_err(|why| NoAnswer { status, why });
+    with_page(response, page, EMPTY_AZURE_PAGE)
+}
+
+/// Gives a copy of the reply's body, if that `is_needed`.
+async fn with_body(
+    response: HttpResponse,
+    is_needed: bool,
+) -> Result<(HttpResponse, Bytes), HttpError> {
+    if !is_needed {
+        return Ok((response, Bytes::new()));
+    }
+    let (parts, body) = response.into_parts();
+    let body = body.bytes().await?;
+    Ok((HttpResponse::from_parts(parts, body.clone().into()), body))
+}
+
+fn with_page(
+    mut response: HttpResponse,
+    page: Result<Option<Page>, NoAnswer>,
+    stand_in: &'static str,
+) -> Result<HttpResponse, HttpError> {
+    if let Some(page) = page.map_err(|why| HttpError::new(HttpErrorKind::Unknown, why))? {
+        response.extensions_mut().insert(page);
+        *response.body_mut() = Bytes::from(stand_in).into();
+    }
+    Ok(response)
 }
 
 /// Ceph's gateway gives an ETag in quotes, but some of its versions match it only without them in

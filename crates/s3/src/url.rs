@@ -3,19 +3,44 @@
 use std::fmt;
 use std::str::FromStr;
 
-/// Where a volume lives: `s3://BUCKET/VOLUME`. All its objects are under `VOLUME/`.
+/// A kind of store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// S3, or any store that speaks its protocol.
+    S3,
+    /// Azure Blob Storage, whose containers stand for buckets.
+    Azure,
+}
+
+impl Service {
+    /// How its URLs begin.
+    pub fn scheme(self) -> &'static str {
+        match self {
+            Self::S3 => "s3://",
+            Self::Azure => "az://",
+        }
+    }
+}
+
+/// Where a volume lives: `s3://BUCKET/VOLUME` or `az://CONTAINER/VOLUME`. All its objects are under `VOLUME/`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VolumeUrl {
+    service: Service,
     bucket: String,
     volume: String,
 }
 
 /// Why a string does not name a volume.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}; a volume is named like s3://BUCKET/VOLUME")]
+#[error("{0}; a volume is named like s3://BUCKET/VOLUME or az://CONTAINER/VOLUME")]
 pub struct UrlError(&'static str);
 
 impl VolumeUrl {
+    /// The kind of store.
+    pub fn service(&self) -> Service {
+        self.service
+    }
+
     /// The bucket's name.
     pub fn bucket(&self) -> &str {
         &self.bucket
@@ -31,7 +56,14 @@ impl FromStr for VolumeUrl {
     type Err = UrlError;
 
     fn from_str(url: &str) -> Result<Self, UrlError> {
-        let path = url.strip_prefix("s3://").ok_or(UrlError("it does not start with s3://"))?;
+        if url.starts_with("gs://") {
+            return Err(UrlError("Google Cloud Storage is not supported"));
+        }
+        let split = |service: Service| Some((service, url.strip_prefix(service.scheme())?));
+        let (service, path) = [Service::S3, Service::Azure]
+            .into_iter()
+            .find_map(split)
+            .ok_or(UrlError("it does not start with s3:// or az://"))?;
         let (bucket, volume) = path
             .trim_end_matches('/')
             .split_once('/')
@@ -47,19 +79,21 @@ impl FromStr for VolumeUrl {
         if volume.contains(char::is_control) {
             return Err(UrlError("a volume's name may not hold control characters"));
         }
-        Ok(Self { bucket: bucket.to_owned(), volume: volume.to_owned() })
+        Ok(Self { service, bucket: bucket.to_owned(), volume: volume.to_owned() })
     }
 }
 
 impl fmt::Display for VolumeUrl {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "s3://{}/{}", self.bucket, self.volume)
+        write!(formatter, "{}{}/{}", self.service.scheme(), self.bucket, self.volume)
     }
 }
 
 /// Where to look for volumes: `s3://BUCKET`, or `s3://BUCKET/PREFIX`.
 #[derive(Clone, Debug)]
 pub struct PrefixUrl {
+    /// The kind of store.
+    pub service: Service,
     /// The bucket's name.
     pub bucket: String,
     /// It may be empty, and has no slash at either end.
@@ -71,15 +105,22 @@ impl FromStr for PrefixUrl {
 
     /// It is valid if a volume could be named under it.
     fn from_str(url: &str) -> Result<Self, UrlError> {
-        let VolumeUrl { bucket, volume } =
+        let VolumeUrl { service, bucket, volume } =
             format!("{}/volume", url.trim_end_matches('/')).parse()?;
-        Ok(Self { bucket, prefix: volume.rsplit_once('/').unwrap_or_default().0.to_owned() })
+        Ok(Self {
+            service,
+            bucket,
+            prefix: volume.rsplit_once('/').unwrap_or_default().0.to_owned(),
+        })
     }
 }
 
 impl fmt::Display for PrefixUrl {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(format!("s3://{}/{}", self.bucket, self.prefix).trim_end_matches('/'))
+        formatter.write_str(
+            format!("{}{}/{}", self.service.scheme(), self.bucket, self.prefix)
+                .trim_end_matches('/'),
+        )
     }
 }
 
@@ -92,6 +133,7 @@ mod tests {
         let url: VolumeUrl = "s3://bucket/team/ws-1/".parse().unwrap();
         assert_eq!((url.bucket(), url.volume()), ("bucket", "team/ws-1"));
         assert_eq!(url.to_string(), "s3://bucket/team/ws-1");
+        assert_eq!("az://c/v".parse::<VolumeUrl>().unwrap().to_string(), "az://c/v");
     }
 
     #[test]
@@ -99,6 +141,6 @@ mod tests {
         for path in ["b", "b/", "/v", "../v", "b//v", "b/a/../v", "b/./v", "b?x/v", "b/v\n"] {
             assert!(format!("s3://{path}").parse::<VolumeUrl>().is_err(), "{path}");
         }
-        assert!("gs://b/v".parse::<VolumeUrl>().is_err());
+        assert!("gs://b/v".parse::<VolumeUrl>().unwrap_err().0.contains("not supported"));
     }
 }

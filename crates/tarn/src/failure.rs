@@ -13,9 +13,9 @@ use tarn_volume::VolumeError;
 const CHECK_URL: &str = "Check the URL, or make a volume there with `tarn create`.";
 const CHECK_CONDITIONS: &str =
     "Tarn needs atomic If-None-Match and If-Match. Check that the endpoint supports both.";
-const CHECK_KEYS: &str =
-    "Check the bucket's name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.";
-const CHECK_ENDPOINT: &str = "Check AWS_ENDPOINT_URL, and that this machine can reach it.";
+const CHECK_KEYS: &str = "Check the bucket's name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION, or for az:// the AZURE_ variables.";
+const CHECK_ENDPOINT: &str =
+    "Check AWS_ENDPOINT_URL, or for az:// the account, and that this machine can reach it.";
 const CHECK_LOG: &str = "Check TARN_LOG_ENDPOINT_URL and the other TARN_LOG_* variables.";
 const REPLACE_LOG: &str =
     "If the log is gone for good, or this volume is a copy, `tarn move-log` gives it another.";

@@ -49,6 +49,8 @@ const AFTER_HELP: &str = "\
 Keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_PROFILE, or the machine's role. The
 store is chosen by AWS_REGION and AWS_ENDPOINT_URL, and trusted by AWS_CA_BUNDLE or AWS_ALLOW_HTTP.
 A new volume remembers the encryption that AWS_SSE_KMS_KEY_ID or AWS_SERVER_SIDE_ENCRYPTION gives it.
+For az://CONTAINER/VOLUME, set AZURE_STORAGE_CONNECTION_STRING, or AZURE_STORAGE_ACCOUNT with
+AZURE_STORAGE_KEY, AZURE_STORAGE_SAS_TOKEN, a service principal, or the machine's identity.
 For a volume's fast log, each TARN_LOG_X takes the place of AWS_X, as in TARN_LOG_ENDPOINT_URL.
 For the target of `tarn copy`, each TARN_TARGET_X does.
 TARN_AGENT names the socket of an agent to mount and unmount through. RUST_LOG sets how much is logged.

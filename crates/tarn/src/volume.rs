@@ -12,7 +12,7 @@ use tarn_format::{Encryption, ForkId, Head, PinKey};
 use tarn_fs::{MountError, Setup};
 use tarn_fuse::MountEntry;
 use tarn_host::{HostRef, Network};
-use tarn_s3::{PrefixUrl, S3Backend, S3Config, VolumeUrl};
+use tarn_s3::{CloudBackend, PrefixUrl, Service, StoreConfig, VolumeUrl};
 use tarn_store::{Backend, Object, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
 use tarn_volume::{Hold, current_head};
@@ -123,20 +123,25 @@ impl MountedSnapshot {
 impl Volume {
     /// Makes no request. Must be called inside the runtime.
     pub(crate) fn at(url: &VolumeUrl) -> Result<Self, Failure> {
-        Self::reached_by(url, &S3Config::from_env())
+        Self::reached_by(url, &StoreConfig::from_env())
     }
 
     /// The same with other settings than the environment's.
-    pub(crate) fn reached_by(url: &VolumeUrl, config: &S3Config) -> Result<Self, Failure> {
-        let backend = S3Backend::new(url, config)?;
+    pub(crate) fn reached_by(url: &VolumeUrl, config: &StoreConfig) -> Result<Self, Failure> {
+        let backend = CloudBackend::new(url, config)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
         let volume_url = url.to_string();
         let connect = move |url: &str| connect_to_relative(&backend, url);
         // The log is first reached when the volume is mounted, perhaps over these settings' files.
         let for_log = config.for_fast_log().with_files_read();
         let for_log = for_log.map_err(|error| error.to_string());
+        // Azure encrypts by the account's or the container's own settings.
+        let encryption = match url.service() {
+            Service::S3 => config.encryption()?,
+            Service::Azure => Encryption::default(),
+        };
         let store = Store::among_relatives(host.clone(), &volume_url, Arc::new(connect))?
-            .choosing(config.encryption()?)
+            .choosing(encryption)
             .reaching_logs(Box::new(move |log| {
                 connect_to_log(&log.directory(&volume_url), for_log.as_ref()?)
             }));
@@ -273,8 +278,8 @@ impl Volume {
 
 /// All of the bucket that `url` is in. Makes no request. Must be called inside the runtime.
 pub(crate) fn bucket_of(url: &PrefixUrl) -> Result<Store, Failure> {
-    let backend = S3Backend::of_bucket(&url.bucket, &S3Config::from_env())?;
-    let root = format!("s3://{}", url.bucket);
+    let backend = CloudBackend::of_bucket(url.service, &url.bucket, &StoreConfig::from_env())?;
+    let root = format!("{}{}", url.service.scheme(), url.bucket);
     let own_url = root.clone();
     let connect = move |url: &str| match url == own_url {
         true => Ok(Arc::new(backend.clone()) as Arc<dyn Backend>),
@@ -283,13 +288,13 @@ pub(crate) fn bucket_of(url: &PrefixUrl) -> Result<Store, Failure> {
     Ok(Store::among_relatives(SystemHost::current(), &root, Arc::new(connect))?)
 }
 
-fn connect_to_relative(backend: &S3Backend, url: &str) -> Result<Arc<dyn Backend>, String> {
+fn connect_to_relative(backend: &CloudBackend, url: &str) -> Result<Arc<dyn Backend>, String> {
     let url = url.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
     Ok(Arc::new(backend.relative(&url).map_err(|error| error.to_string())?))
 }
 
-fn connect_to_log(directory: &str, config: &S3Config) -> Result<Arc<dyn Backend>, String> {
+fn connect_to_log(directory: &str, config: &StoreConfig) -> Result<Arc<dyn Backend>, String> {
     let url = directory.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
-    let backend = S3Backend::new(&url, config);
+    let backend = CloudBackend::new(&url, config);
     Ok(Arc::new(backend.map_err(|error| error.to_string())?))
 }

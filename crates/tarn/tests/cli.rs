@@ -8,7 +8,7 @@ use std::process::Command;
 
 use insta::assert_snapshot;
 use tarn_format::Head;
-use tarn_s3::{S3Backend, S3Config};
+use tarn_s3::{CloudBackend, StoreConfig};
 use tarn_store::{Backend, Condition};
 use tarn_testbed::{Signal, Testbed, VOLUME, succeed, wait_until};
 
@@ -91,7 +91,7 @@ fn wrong_keys() {
     let mut mount = mount_command(&testbed, VOLUME, "tree");
     assert_snapshot!(refusal(&testbed, REFUSED, mount.env("AWS_SECRET_ACCESS_KEY", "wrong")), @"
     Error: cannot mount s3://bucket/volume: the store refused: the secret key is wrong (403 SignatureDoesNotMatch: Forbidden)
-    Hint: Check the bucket's name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
+    Hint: Check the bucket's name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION, or for az:// the AZURE_ variables.
     ");
 }
 
@@ -101,7 +101,7 @@ fn an_unreachable_store() {
     let mut mount = mount_command(&testbed, VOLUME, "tree");
     assert_snapshot!(refusal(&testbed, UNREACHABLE, mount.env("AWS_ENDPOINT_URL", "http://127.0.0.1:1")), @"
     Error: cannot mount s3://bucket/volume: the store is not answering: Connection refused (os error 111)
-    Hint: Check AWS_ENDPOINT_URL, and that this machine can reach it.
+    Hint: Check AWS_ENDPOINT_URL, or for az:// the account, and that this machine can reach it.
     ");
 }
 
@@ -134,7 +134,8 @@ async fn a_newer_format() {
     let variables =
         command.get_envs().filter_map(|(name, value)| name.to_str().zip(value?.to_str()));
     let store =
-        S3Backend::new(&VOLUME.parse().unwrap(), &S3Config::from_variables(variables)).unwrap();
+        CloudBackend::new(&VOLUME.parse().unwrap(), &StoreConfig::from_variables(variables))
+            .unwrap();
     let head = store.get(Head::KEY, None).await.unwrap();
     let mut newer = head.bytes.to_vec();
     let version = tarn_format::FORMAT_VERSION.to_le_bytes();

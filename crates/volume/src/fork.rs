@@ -60,6 +60,8 @@ pub async fn fork_into(
     log_url: Option<&str>,
     network: Option<&dyn Network>,
 ) -> Result<Head, VolumeError> {
+    // It will read its parent by its own way to the store.
+    target.relative(source.store.url()?)?;
     let encryption = target.chosen_encryption().or(source.store.encryption());
     target.anticipate_encryption(encryption.clone());
     target.trust_places_of(&source.head);

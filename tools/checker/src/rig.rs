@@ -61,6 +61,11 @@ pub(crate) struct Options {
     /// Makes every mount a cached one, unless it is read-only or best-effort.
     #[arg(long)]
     pub cached: bool,
+    // Puts Azure's protocol under the same faults, which is nothing to measure. It is off because no scenario
+    // can then strike the store. Turn it on after changing `s3`. See `journal/azure.md`.
+    /// Uses Azurite as the store, by way of this script, which is scripts/azurite.sh.
+    #[arg(long, value_name = "SCRIPT")]
+    pub azurite: Option<PathBuf>,
 }
 
 /// Leaves histories and logs in `evidence`.
@@ -79,7 +84,7 @@ pub(crate) fn play(
         network::redirect_lookups()?;
     }
     let mut stores = vec![Store::start(Side::Main, options, scratch, evidence)?];
-    let volume = Volume { tarn: options.tarn.clone(), url: store::volume_url() };
+    let volume = Volume { tarn: options.tarn.clone(), url: store::volume_url(options) };
     let has_quota = matches!(scenario.finale, Some(Finale::Quota));
     let settings: &[&str] = match scenario.finale {
         Some(Finale::Quota) => &quota::AMPLE,
@@ -99,7 +104,8 @@ pub(crate) fn play(
     } else {
         volume.run("create", settings)?;
     }
-    if scenario.skewed_clocks {
+    // Azurite takes a signature of any date.
+    if scenario.skewed_clocks && options.azurite.is_none() {
         stores.iter().try_for_each(|store| store.set("signature_seconds", 86_400))?;
     }
     if let Some(cap) = scenario.request_cap {

@@ -69,6 +69,7 @@ fn run_one(scenario: &Scenario, options: &Options, evidence: &Path) -> Result<(b
     rig.args(["--profile", &options.profile]);
     rig.args(options.fast_log.then_some("--fast-log"));
     rig.args(options.cached.then_some("--cached"));
+    rig.args(options.azurite.iter().flat_map(|script| ["--azurite".as_ref(), script.as_os_str()]));
     rig.args(options.mounts.map(|mounts| format!("--mounts={mounts}")));
     rig.args(options.rounds.map(|rounds| format!("--rounds={rounds}")));
     let status = rig.envs(ENVIRONMENT).stdout(log.try_clone()?).stderr(log).status()?;

@@ -1,6 +1,7 @@
 //! A store and mounts of one volume, each its own process, for tests. Everything here panics on
 //! failure, and cleans up when dropped.
 
+mod azurite;
 mod fast_log;
 mod forked;
 mod handicaps;
@@ -27,7 +28,7 @@ pub use stored::Stored;
 use tempfile::TempDir;
 
 /// The URL of a testbed's volume.
-pub const VOLUME: &str = "s3://bucket/volume";
+pub const VOLUME: &str = if azurite::IS_USED { "az://bucket/volume" } else { "s3://bucket/volume" };
 
 /// A running store.
 pub struct Testbed {
@@ -79,6 +80,7 @@ impl Testbed {
         let mut store = Command::new(tarn);
         store.args(["store", "--no-sync", "--listen", "127.0.0.1:0"]).args(flags);
         store.arg("--dir").arg(scratch.path().join("store")).envs(keys);
+        let mut store = if azurite::IS_USED { azurite::command() } else { store };
         let mut store = store.stdout(Stdio::piped()).spawn().unwrap();
         let mut greeting = String::new();
         BufReader::new(store.stdout.as_mut().unwrap()).read_line(&mut greeting).unwrap();
@@ -121,6 +123,7 @@ impl Testbed {
         let mut command = Command::new(&self.tarn);
         command.current_dir(self.scratch()).envs(KEYS);
         command.env("AWS_ENDPOINT_URL", &self.endpoint).env("AWS_ALLOW_HTTP", "true");
+        command.envs(azurite::variables(&self.endpoint).into_iter().filter(|_| azurite::IS_USED));
         command.envs(self.log.iter().flat_map(|log| log.variables_as_log()));
         command
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tarn_host::TokioHost;
-use tarn_s3::S3Backend;
+use tarn_s3::CloudBackend;
 use tarn_store::RequestError::{ConditionFailed, NotFound, Refused};
 use tarn_store::{Backend, Condition, MemoryBackend, Store};
 
@@ -35,7 +35,7 @@ async fn every_profile_keeps_the_contract() {
 #[ignore = "needs the AWS_* variables, and an unused s3://BUCKET/VOLUME in TARN_TEST_VOLUME"]
 async fn an_outside_store_keeps_the_contract() {
     let url = std::env::var("TARN_TEST_VOLUME").unwrap().parse().unwrap();
-    check(Arc::new(S3Backend::from_env(&url).unwrap())).await;
+    check(Arc::new(CloudBackend::from_env(&url).unwrap())).await;
 }
 
 async fn check(backend: Arc<dyn Backend>) {

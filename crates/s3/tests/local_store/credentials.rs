@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use tarn_s3::{S3Backend, S3Config};
+use tarn_s3::{CloudBackend, StoreConfig};
 use tarn_store::Backend;
 use tarn_store::RequestError::{NotFound, Refused};
 use tempfile::TempDir;
@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::fixture::LocalStore;
 
 /// A client whose home holds `config` as `~/.aws/config`.
-fn client(home: &TempDir, config: &str, variables: &[(&str, &str)]) -> S3Backend {
+fn client(home: &TempDir, config: &str, variables: &[(&str, &str)]) -> CloudBackend {
     fs::create_dir(home.path().join(".aws")).unwrap();
     fs::write(home.path().join(".aws/config"), config).unwrap();
     let common = [
@@ -22,8 +22,8 @@ fn client(home: &TempDir, config: &str, variables: &[(&str, &str)]) -> S3Backend
         ("AWS_ALLOW_HTTP", "true"),
         ("AWS_EC2_METADATA_DISABLED", "true"),
     ];
-    let config = S3Config::from_variables(common.iter().chain(variables).copied());
-    S3Backend::new(&"s3://bucket/volume".parse().unwrap(), &config).unwrap()
+    let config = StoreConfig::from_variables(common.iter().chain(variables).copied());
+    CloudBackend::new(&"s3://bucket/volume".parse().unwrap(), &config).unwrap()
 }
 
 /// Keys in the form that processes and containers give, due for renewal at once.
@@ -35,7 +35,7 @@ fn short_lived(secret: &str) -> String {
 }
 
 /// Only a request with the right keys learns that an object is missing.
-async fn is_let_in(backend: &S3Backend) -> bool {
+async fn is_let_in(backend: &CloudBackend) -> bool {
     matches!(backend.get("missing", None).await, Err(NotFound))
 }
 

@@ -6,7 +6,7 @@ use clap::Parser;
 use serde_json::Value;
 use tarn_host::TokioHost;
 use tarn_localstore::{Args, Keys, Server};
-use tarn_s3::{S3Backend, S3Config};
+use tarn_s3::{CloudBackend, StoreConfig};
 use tarn_store::Store;
 use tempfile::TempDir;
 
@@ -35,13 +35,13 @@ impl LocalStore {
     }
 
     /// A client that knows the endpoint, and `variables`.
-    pub(crate) fn backend_with(&self, volume: &str, variables: &[(&str, &str)]) -> S3Backend {
+    pub(crate) fn backend_with(&self, volume: &str, variables: &[(&str, &str)]) -> CloudBackend {
         let endpoint = [("AWS_ENDPOINT_URL", self.endpoint.as_str()), ("AWS_ALLOW_HTTP", "true")];
-        let config = S3Config::from_variables(endpoint.iter().chain(variables).copied());
-        S3Backend::new(&format!("s3://bucket/{volume}").parse().unwrap(), &config).unwrap()
+        let config = StoreConfig::from_variables(endpoint.iter().chain(variables).copied());
+        CloudBackend::new(&format!("s3://bucket/{volume}").parse().unwrap(), &config).unwrap()
     }
 
-    pub(crate) fn backend(&self, volume: &str) -> S3Backend {
+    pub(crate) fn backend(&self, volume: &str) -> CloudBackend {
         let keys = [("AWS_ACCESS_KEY_ID", "tarn"), ("AWS_SECRET_ACCESS_KEY", "tarn-secret")];
         self.backend_with(volume, &keys)
     }

@@ -1,6 +1,6 @@
 //! A reply that is not positively the store's answer to its request leaves the outcome unknown.
 
-use tarn_s3::{S3Backend, S3Config};
+use tarn_s3::{CloudBackend, StoreConfig};
 use tarn_store::RequestError::{Refused, Unknown};
 use tarn_store::{Backend, Condition};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,11 +17,11 @@ fn reply(status: u16, headers: &str, body: &str) -> String {
 }
 
 /// A client of a server that gives these replies in turn, and the last from then on.
-async fn answered(replies: &[String]) -> S3Backend {
+async fn answered(replies: &[String]) -> CloudBackend {
     answered_for("s3://bucket/v", "false", replies).await
 }
 
-async fn answered_for(url: &str, is_virtual_hosted: &str, replies: &[String]) -> S3Backend {
+async fn answered_for(url: &str, is_virtual_hosted: &str, replies: &[String]) -> CloudBackend {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let replies = replies.to_vec();
@@ -33,14 +33,14 @@ async fn answered_for(url: &str, is_virtual_hosted: &str, replies: &[String]) ->
             let _ = stream.read_to_end(&mut Vec::new()).await;
         }
     });
-    let config = S3Config::from_variables([
+    let config = StoreConfig::from_variables([
         ("AWS_ENDPOINT_URL", endpoint.as_str()),
         ("AWS_ALLOW_HTTP", "true"),
         ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", is_virtual_hosted),
         ("AWS_ACCESS_KEY_ID", "tarn"),
         ("AWS_SECRET_ACCESS_KEY", "tarn-secret"),
     ]);
-    S3Backend::new(&url.parse().unwrap(), &config).unwrap()
+    CloudBackend::new(&url.parse().unwrap(), &config).unwrap()
 }
 
 /// The host `127.0.0.1` could be that of the bucket `127`, or of `127.0`.

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
-use tarn_s3::{ConfigError, S3Backend, S3Config};
+use tarn_s3::{CloudBackend, ConfigError, StoreConfig};
 use tarn_store::RequestError::Unknown;
 use tarn_store::{Backend, Condition};
 use tempfile::TempDir;
@@ -58,14 +58,14 @@ async fn only_the_named_authority_is_trusted_and_only_for_the_right_host() {
         home.path().join(name).to_str().unwrap().to_owned()
     };
     let client = |host: &str, variable: &str, value: &str| {
-        let config = S3Config::from_variables([
+        let config = StoreConfig::from_variables([
             ("AWS_ACCESS_KEY_ID", "tarn"),
             ("AWS_SECRET_ACCESS_KEY", "tarn-secret"),
             ("AWS_ENDPOINT_URL", &format!("https://{host}:{port}")),
             ("HOME", home.path().to_str().unwrap()),
             (variable, value),
         ]);
-        S3Backend::new(&"s3://bucket/volume".parse().unwrap(), &config)
+        CloudBackend::new(&"s3://bucket/volume".parse().unwrap(), &config)
     };
     let bundle = file("ours.pem", &ours.pem());
 

@@ -7,15 +7,12 @@ use std::process::Command;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tarn_api::{Agent, Error, MountRequest, RootOptions, Unmounted};
+use tarn_s3::NO_AWS_KEYS;
 
 use super::policy::Caller;
 use super::records::Claim;
 use crate::failure::Failure;
 use crate::succession;
-
-/// Without these, a daemon that was given no keys would look for root's, and then for the machine's.
-const NO_OTHER_KEYS: [(&str, &str); 2] =
-    [("HOME", "/nonexistent"), ("AWS_EC2_METADATA_DISABLED", "true")];
 
 pub(super) struct Commands {
     pub(super) program: PathBuf,
@@ -41,7 +38,7 @@ impl Commands {
         command.args(std::collections::BTreeMap::from_iter(chosen).into_values());
         command.args(succession::kernel_allows_it().then_some("--restart"));
         command.arg("--").arg(&request.url).arg(&request.directory);
-        command.envs(NO_OTHER_KEYS).envs(&request.variables).env_remove(Agent::VARIABLE);
+        command.envs(NO_AWS_KEYS).envs(&request.variables).env_remove(Agent::VARIABLE);
         run(command, claim).map(drop)
     }
 

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tarn_api::{Kind, MountRequest, RootOptions};
-use tarn_s3::{Confinement, Overreach, S3Config};
+use tarn_s3::{Confinement, Overreach, StoreConfig};
 
 use crate::failure::Failure;
 
@@ -34,7 +34,7 @@ pub(super) struct Policy {
 
 impl Policy {
     pub(super) fn new(group_dir: Option<PathBuf>) -> Self {
-        Self { group_dir, confinement: Confinement::to(S3Config::from_env()) }
+        Self { group_dir, confinement: Confinement::to(StoreConfig::from_env()) }
     }
 
     /// The request as it is to be carried out.
@@ -98,7 +98,7 @@ fn explain(overreach: Overreach) -> Failure {
         Overreach::Setting(name) => refusal(format!("only root may give a daemon that {name}"))
             .hint("Unset it. The group's mounts use the agent's endpoint, with keys of their own."),
         Overreach::NoKeys => refusal("only root may mount without giving keys")
-            .hint("Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."),
+            .hint("Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AZURE_STORAGE_KEY or AZURE_STORAGE_SAS_TOKEN."),
     }
 }
 

@@ -3,7 +3,7 @@
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
 use tarn_format::Head;
-use tarn_s3::{S3Config, VolumeUrl};
+use tarn_s3::{StoreConfig, VolumeUrl};
 use tarn_volume::{Copied, Parent, Stalled, VolumeError};
 
 use super::gc;
@@ -41,7 +41,8 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 
 async fn copy(Args { source, target: url, network, format }: &Args) -> Result<(), Failure> {
     network.check()?;
-    let target = || Volume::reached_by(url, &S3Config::from_env().for_target()).map_err(of_target);
+    let target =
+        || Volume::reached_by(url, &StoreConfig::from_env().for_target()).map_err(of_target);
     let (original, later_encryption) = Volume::with_later_encryption(source).await?;
     // A later error would not say which of the two stores it came from.
     tarn_volume::read_first(&target()?.store, Head::KEY).await.map_err(of_target)?;

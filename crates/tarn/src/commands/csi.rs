@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use clap::builder::NonEmptyStringValueParser;
 use tarn_api::Agent;
 use tarn_csi::Settings;
-use tarn_s3::{Confinement, S3Config};
+use tarn_s3::{Confinement, StoreConfig};
 use tokio::net::UnixListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -49,7 +49,7 @@ fn serve(Args { socket, node, agent, network }: Args) -> Result<(), Failure> {
         node: node.map(|name| (name, Agent::at(agent))),
         program: env::current_exe()?,
         network_flags: listen.into_iter().chain(advertise).collect(),
-        confinement: Confinement::to(S3Config::from_env()),
+        confinement: Confinement::to(StoreConfig::from_env()),
     };
     let (listener, _lock) = agent::socket::listen(&socket, None)?;
     listener.set_nonblocking(true)?;

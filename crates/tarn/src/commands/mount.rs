@@ -26,7 +26,7 @@ use tarn_estate::Estate;
 use tarn_format::{Head, tagged};
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Bequest, Deposit, Lack, Mount, MountOptions};
-use tarn_s3::{S3Config, VolumeUrl};
+use tarn_s3::{Service, StoreConfig, VolumeUrl};
 use tarn_store::{Store, StoreError};
 use tarn_system::TlsNetwork;
 use tarn_volume::{Hold, check_at_rest, first_contact, guarded_path};
@@ -174,7 +174,9 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
         read_only, async_close, frugal, rejoin, id_mapped, best_effort, metrics_listen, ..
     } = *args;
     let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
-    let mut variables = S3Config::from_env().into_variables();
+    let mut variables = StoreConfig::from_env().into_variables();
+    // Those that are set for other programs would be refused.
+    variables.retain(|name, _| args.url.service() == Service::Azure || !name.starts_with("AZURE_"));
     variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));
     Ok(MountRequest {
         url: args.url.to_string(),
@@ -404,7 +406,7 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
     let volume = Volume::or_snapshot_at(&args.url).await?;
     let options = args.mount_options(&volume);
     let (directory, lock) = mount_point::prepare(&args.dir)?;
-    let config = S3Config::from_env();
+    let config = StoreConfig::from_env();
     for file in [config.files_of_keys(), config.for_fast_log().files_of_keys()].concat() {
         outside(&directory, &file)?;
     }
@@ -453,7 +455,7 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
 }
 
 async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure> {
-    let mut bequest = Bequest::new(S3Config::environment_for_heir());
+    let mut bequest = Bequest::new(StoreConfig::environment_for_heir());
     let prepared = match deposit {
         Some(deposit) => heir::prepare(args, deposit).await?,
         None => prepare(args).await?,

@@ -3,18 +3,18 @@
 use std::fs;
 
 use serde_json::json;
-use tarn_s3::{S3Backend, S3Config};
+use tarn_s3::{CloudBackend, Service, StoreConfig};
 use tarn_store::{Backend, Condition};
 use tarn_testbed::{Placement, Testbed, succeed};
 
 use crate::TARN;
 use crate::reports::{assert_fails, assert_is_recent, report};
 
-fn bucket(testbed: &Testbed) -> S3Backend {
+fn bucket(testbed: &Testbed) -> CloudBackend {
     let command = testbed.tarn();
     let variables =
         command.get_envs().filter_map(|(name, value)| name.to_str().zip(value?.to_str()));
-    S3Backend::of_bucket("b", &S3Config::from_variables(variables)).unwrap()
+    CloudBackend::of_bucket(Service::S3, "b", &StoreConfig::from_variables(variables)).unwrap()
 }
 
 #[tokio::test]

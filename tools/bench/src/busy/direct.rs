@@ -16,7 +16,7 @@ use tarn_fs::{
     AttributeChanges, Author, CallContext, CallerId, Error, Filesystem, Handle, NewNode, OpenMode,
     Position, RenameMode, Setup, Trusted,
 };
-use tarn_s3::{S3Backend, S3Config};
+use tarn_s3::{CloudBackend, StoreConfig};
 use tarn_store::Store;
 use tarn_system::{SystemHost, TlsNetwork};
 
@@ -47,7 +47,7 @@ struct Name<'a> {
 impl Direct {
     pub(super) async fn join(url: &str, advertise: Option<String>) -> Result<Self> {
         let (host, backend) =
-            (SystemHost::current(), S3Backend::new(&url.parse()?, &S3Config::from_env())?);
+            (SystemHost::current(), CloudBackend::new(&url.parse()?, &StoreConfig::from_env())?);
         let network = TlsNetwork::bind(url.into(), None, advertise, backend.endpoint()).await?;
         let setup = Setup {
             store: Store::new(host.clone(), Arc::new(backend)),

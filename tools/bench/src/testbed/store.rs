@@ -29,6 +29,9 @@ pub(super) struct Options {
     #[arg(long = "endpoint", id = "endpoint", global = true, value_delimiter = ',')]
     #[arg(conflicts_with_all = ["profile", "heavy_tail", "instant_store", "store_flags"])]
     endpoints: Vec<String>,
+    /// Keep Tarn's volumes in the container --bucket of that endpoint, which is Azure's, with the AZURE_* variables.
+    #[arg(long, global = true, requires = "endpoint")]
+    azure: bool,
     /// An existing bucket. The volumes made in it are named bench-*, and are not deleted.
     #[arg(long, global = true, default_value = "bench")]
     bucket: String,
@@ -52,6 +55,7 @@ pub(super) struct Options {
 pub(crate) struct Store {
     pub(super) endpoint: String,
     pub(super) bucket: String,
+    scheme: &'static str,
     /// How many stores the hosts have between them, of which this is the one for this host.
     pub(crate) one_of: usize,
     /// Those of a `tarn store`; `None` for any other service.
@@ -76,7 +80,8 @@ impl Store {
         };
         let bucket = options.bucket.clone();
         let asker = ureq::Agent::config_builder().proxy(None).build().into();
-        let mut store = Self { endpoint, bucket, one_of, settings: None, daemon, asker };
+        let scheme = if options.azure { "az" } else { "s3" };
+        let mut store = Self { endpoint, bucket, scheme, one_of, settings: None, daemon, asker };
         store.settings = store.ask(&store.endpoint, "settings").ok();
         Ok(store)
     }
@@ -89,17 +94,22 @@ impl Store {
         Self::start(&Options { bucket, profile, ..Options::default() }, 0, Some(tarn), &scratch)
     }
 
+    pub(super) fn url_of(&self, volume: &str) -> String {
+        format!("{}://{}/{volume}", self.scheme, self.bucket)
+    }
+
     pub(crate) fn settings(&self) -> Option<&serde_json::Value> {
         self.settings.as_ref()
     }
 
-    pub(super) fn environment(&self) -> [(&'static str, String); 5] {
+    pub(super) fn environment(&self) -> [(&'static str, String); 6] {
         let inherited = |name, default: &str| (name, env::var(name).unwrap_or(default.into()));
         [
             inherited("AWS_ACCESS_KEY_ID", "tarn"),
             inherited("AWS_SECRET_ACCESS_KEY", "tarn-secret"),
             inherited("AWS_REGION", "us-east-1"),
             ("AWS_ENDPOINT_URL", self.endpoint.clone()),
+            ("AZURE_STORAGE_ENDPOINT", self.endpoint.clone()),
             ("AWS_ALLOW_HTTP", "true".into()),
         ]
     }
@@ -107,7 +117,9 @@ impl Store {
     /// A plain S3 client, for requests that go through no filesystem.
     pub(crate) fn client(&self) -> Result<AmazonS3> {
         let mut builder = AmazonS3Builder::from_env().with_bucket_name(&self.bucket);
-        for (name, value) in self.environment() {
+        for (name, value) in
+            self.environment().into_iter().filter(|(name, _)| name.starts_with("AWS_"))
+        {
             builder = builder.with_config(name.to_lowercase().parse()?, value);
         }
         Ok(builder.with_retry(RetryConfig { max_retries: 30, ..Default::default() }).build()?)

@@ -46,7 +46,7 @@ impl Testbed {
             | Target::Cached
             | Target::FastLog
             | Target::Baseline => {
-                let url = format!("s3://{}/{name}", self.store.bucket);
+                let url = self.store.url_of(&name);
                 let mut create = self.command(target)?;
                 create.args(["create", &url, "--from"]).arg(source);
                 if let Some(log) = self.log_store.as_ref().filter(|_| target == Target::FastLog) {
@@ -94,7 +94,7 @@ impl Testbed {
     pub(crate) fn name_volume(&self, target: Target) -> Result<Volume> {
         ensure!(matches!(target, Target::Tarn | Target::Baseline), "give `tarn` or `baseline`");
         let name = self.fresh_prefix(target.name());
-        let location = format!("s3://{}/{name}", self.store.bucket);
+        let location = self.store.url_of(&name);
         Ok(Volume { target, name, location, endpoint: self.store.endpoint.clone() })
     }
 

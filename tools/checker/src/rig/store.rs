@@ -1,11 +1,12 @@
 //! The local store, its fault controls, and its objects as any S3 client sees them.
 
 use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::Options;
 use super::network::{HUB_ADDRESS, LOG_PORT, STORE_PORT};
@@ -19,7 +20,7 @@ const BUCKET: &str = "checker";
 const VOLUME: &str = "volume";
 
 /// What every process in a rig must inherit.
-pub(crate) const ENVIRONMENT: [(&str, &str); 10] = [
+pub(crate) const ENVIRONMENT: [(&str, &str); 14] = [
     ("TARN_LOG_ENDPOINT_URL", LOG_ENDPOINT),
     ("TARN_LOG_ACCESS_KEY_ID", LOG_KEY),
     ("TARN_LOG_SECRET_ACCESS_KEY", "tarn-secret"),
@@ -28,12 +29,17 @@ pub(crate) const ENVIRONMENT: [(&str, &str); 10] = [
     ("AWS_SECRET_ACCESS_KEY", "tarn-secret"),
     ("AWS_REGION", "us-east-1"),
     ("AWS_ALLOW_HTTP", "true"),
+    ("AZURE_STORAGE_ENDPOINT", "http://192.0.2.1:9000/tarn"),
+    ("AZURE_STORAGE_ACCOUNT", "tarn"),
+    ("AZURE_STORAGE_KEY", "dGFybi1zZWNyZXQ="),
+    ("AZURE_ALLOW_HTTP", "true"),
     ("NO_PROXY", HUB_ADDRESS),
     ("no_proxy", HUB_ADDRESS),
 ];
 
-pub(super) fn volume_url() -> String {
-    format!("s3://{BUCKET}/{VOLUME}")
+pub(super) fn volume_url(options: &Options) -> String {
+    let scheme = if options.azurite.is_some() { "az" } else { "s3" };
+    format!("{scheme}://{BUCKET}/{VOLUME}")
 }
 
 pub(super) fn log_url() -> String {
@@ -63,6 +69,17 @@ impl Store {
             }
         };
         let log = File::create(evidence.join(name).with_extension("log"))?;
+        if let (Side::Main, Some(script)) = (side, &options.azurite) {
+            let mut command = Command::new(script);
+            command
+                .args([HUB_ADDRESS, &port.to_string(), BUCKET])
+                .stdout(Stdio::piped())
+                .stderr(log);
+            let mut process = command.spawn()?;
+            let greeting = process.stdout.take().and_then(|it| BufReader::new(it).lines().next());
+            greeting.context("Azurite has not started")??;
+            return Ok(Self { side, process, endpoint });
+        }
         // No scenario cuts the power of the store's machine.
         command.args(["store", "--no-sync", "--listen", &format!("{HUB_ADDRESS}:{port}")]);
         command.args(["--profile", profile, "--dir"]).arg(scratch.join(name));
