@@ -82,6 +82,8 @@ pub struct Head {
     #[n(23)] pub probed: Option<Vec<u64>>,
     /// Unless this is set, mounts with read-only keys may use it with no steward, and each new steward waits for them.
     #[n(24)] pub no_polling: Option<NoPolling>,
+    /// The last machines and mounts that a control plane has said are gone, oldest first.
+    #[n(26)] pub expulsions: Option<Vec<Expulsion>>,
     /// The last stewards' terms, oldest first. Earlier ones are in [blocks](crate::TermBlock).
     #[n(28)] pub terms: Option<Vec<Term>>,
     /// No PUT of files' bytes that went unanswered was sent later, except by the members.
@@ -139,6 +141,16 @@ pub struct Member {
     /// A digest of its kernel's boot and its network namespace. Only a process with the same can see that it has ended.
     #[serde(skip)]
     #[n(8)] pub namespace: Option<u64>,
+}
+
+/// A control plane's word that some mounts are gone. They may write again only if an operator asks.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Expulsion {
+    /// Where one of them listens, or the machine of them all.
+    #[n(0)] pub address: String,
+    /// It spares the mounts that had no id below this one.
+    #[n(1)] pub before: WriterId,
 }
 
 /// What a steward tells its successor about the suspended writers.
@@ -244,6 +256,7 @@ impl Head {
             origin: None,
             probed: None,
             no_polling: None,
+            expulsions: None,
             terms: None,
             unanswered_at: None,
             old_logs: None,

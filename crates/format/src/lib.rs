@@ -35,7 +35,8 @@ pub use encryption::{Cipher, Encryption};
 pub use fast_log::FastLog;
 pub use frame::{Damaged, Identity};
 pub use head::{
-    FORMAT_VERSION, Garbage, Head, HeadError, LaneEnd, Member, NoPolling, Steward, Testimony,
+    Expulsion, FORMAT_VERSION, Garbage, Head, HeadError, LaneEnd, Member, NoPolling, Steward,
+    Testimony,
 };
 pub use history::{History, Horizon, Millis, Point, Purge, Retained, Timeline};
 pub use ids::{BatchId, ChunkId, Epoch, ForkId, Ino, Level, Seat, VolumeId, WriterId};

@@ -9,6 +9,7 @@ mod csi;
 mod destroy;
 mod detach;
 mod diff;
+mod expel;
 mod export;
 mod fork;
 mod fsck;
@@ -76,6 +77,8 @@ pub(crate) enum Command {
     Csi(csi::Args),
     /// Have a mount that has lapsed write again, without unmounting it
     Rejoin(rejoin::Args),
+    /// Say that a machine is gone, so that its locks end now and its mounts stay lapsed
+    Expel(expel::Args),
     /// Replace a mount's daemon with this build, while its programs go on
     Upgrade(upgrade::Args),
     /// Run a shell or a job whose closes do not wait for the store, and whose output does instead
@@ -135,6 +138,7 @@ impl Command {
             Self::Umount(args) => umount::run(args),
             Self::Agent(args) => agent::run(args),
             Self::Csi(args) => csi::run(args),
+            Self::Expel(args) => expel::run(args),
             Self::Rejoin(args) => rejoin::run(args),
             Self::Upgrade(args) => upgrade::run(args),
             Self::Run(args) => run::run(args),

@@ -7,6 +7,7 @@ mod copies;
 mod deaths;
 mod dormancy;
 mod double_faults;
+mod expulsions;
 mod failed_calls;
 mod fast_log;
 mod first_saves;
@@ -36,6 +37,7 @@ mod standing_aside;
 mod starvation;
 mod tokens;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tarn_format::{Ino, Kind};
@@ -58,6 +60,13 @@ async fn mounts(world: &World, count: usize) -> Vec<Client> {
         clients.push(mount(world).await);
     }
     clients
+}
+
+/// The range in the environment's `variable`, or else `usual`.
+fn seeds(variable: &str, usual: Range<u64>) -> Range<u64> {
+    let Ok(range) = std::env::var(variable) else { return usual };
+    let (first, end) = range.split_once("..").expect("a range, such as 0..1000");
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 fn root(name: &str) -> Name {

@@ -121,16 +121,20 @@ impl World {
         node
     }
 
-    pub(crate) async fn mount(&self, node: &Node) -> Option<Result<Client, MountError>> {
+    pub(crate) fn setup_of(&self, node: &Node) -> Setup {
         let process = &node.process;
-        let setup = Setup {
+        Setup {
             host: process.clone(),
             store: self.store_for(process, node.role),
             may_store: node.role == Role::Writer,
             is_errand: false,
             network: self.switch.plug(process.clone(), node.address.clone()),
             cache: CacheConfig { memory_bytes: self.plan.cache_bytes, disk: None },
-        };
+        }
+    }
+
+    pub(crate) async fn mount(&self, node: &Node) -> Option<Result<Client, MountError>> {
+        let (process, setup) = (&node.process, self.setup_of(node));
         tracing::info!("process {} mounts at {} as a {:?}", process.id, node.address, node.role);
         let (rejoin, read_only) = (self.plan.rejoins, node.role == Role::ReadOnlyMount);
         let options = Options { rejoin, read_only, async_close: self.plan.async_close };

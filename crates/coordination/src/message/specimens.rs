@@ -92,6 +92,7 @@ pub(super) fn greetings() -> Vec<Greeting> {
         levels: LEVELS,
         namespace: 19,
         doubted,
+        first_writer: None,
         probed: Some(vec![7]),
         memoirs: None,
         open: None,
@@ -106,6 +107,7 @@ pub(super) fn greetings() -> Vec<Greeting> {
             ..join(None)
         })),
         Greeting::Join(Box::new(Join { open: Some(vec![Ino(5)]), ..join(None) })),
+        Greeting::Join(Box::new(Join { first_writer: Some(WriterId(2)), ..join(None) })),
         Greeting::Summons { writer: WRITER, steward: whereabouts() },
         Greeting::Died(WRITER),
         Greeting::Status,
@@ -168,6 +170,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         }),
         ToSteward::Save(QUESTION),
         ToSteward::Saved(QUESTION, true),
+        ToSteward::Expulsion(Expulsion { address: "here".into(), before: WRITER }),
     ]
 }
 
@@ -242,6 +245,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::Survived(BATCH),
         ToMount::Save(QUESTION),
         ToMount::Saved(QUESTION, true),
+        ToMount::Expelled,
     ]
 }
 

@@ -110,6 +110,7 @@ impl Shared {
             namespace: self.setup.network.namespace(),
             memoirs: Some(state.memoirs.lock().clone()).filter(|it| !it.is_empty()),
             probed: Some(self.setup.store.probed()).filter(|it| !it.is_empty()),
+            first_writer: state.first_writer,
             doubted: state.doubt.as_ref().map(|doubt| doubt.last_returned),
             read_leases_left: state
                 .read_leases_end
@@ -128,6 +129,7 @@ impl Shared {
     ) {
         tracing::info!(epoch = %welcome.epoch, writer = %welcome.writer, "joined the volume");
         state.epoch = welcome.epoch;
+        state.first_writer.get_or_insert(welcome.writer);
         state.memoirs.lock().retain(|epoch, _| *epoch >= welcome.epoch);
         // A steward that is still in office has had its offers stored. Otherwise no fsync may say that they were.
         let dropped = std::mem::take(&mut state.dropped);

@@ -147,7 +147,7 @@ impl State {
             && !in_use.is_inheriting();
         if is_allowed {
             let is_as_after_a_crash = !self.lost_changes.is_empty() && !self.is_revival_asked;
-            (self.lapse, self.is_revival_asked) = (None, false);
+            (self.lapse, self.is_revival_asked, self.is_expelled) = (None, false, false);
             tracing::warn!("this mount writes again, but not to open files that have lost changes");
             let mut lost = std::mem::take(&mut self.lost);
             lost.retain(|_, loss| *loss > Loss::Lock);
@@ -171,7 +171,7 @@ impl State {
 
     /// Fails the runs of a lapsed mount, unless it is going to revive by itself, and may turn out to have lost nothing.
     pub(super) fn end_spell_unless_spared(&mut self, in_use: &Registry) {
-        let is_spared = self.revives_unasked
+        let is_spared = self.may_revive_unasked()
             && (self.lost_changes.is_empty() || self.doubt.is_some())
             && in_use.lost_locks().is_empty();
         if self.lapse.is_some() && !is_spared {
@@ -183,11 +183,15 @@ impl State {
     pub(super) fn needs_asking(&self) -> bool {
         !self.lost_changes.is_empty()
             && self.doubt.is_none()
-            && (self.is_loss_told || !self.revives_unasked)
+            && (self.is_loss_told || !self.may_revive_unasked())
+    }
+
+    fn may_revive_unasked(&self) -> bool {
+        self.revives_unasked && !self.is_expelled
     }
 
     fn is_lapsed_until_asked(&self) -> bool {
-        !self.is_revival_asked && (self.needs_asking() || !self.revives_unasked)
+        !self.is_revival_asked && (self.needs_asking() || !self.may_revive_unasked())
     }
 
     pub(super) fn revive_if_served(&mut self, in_use: &Registry) {
@@ -201,7 +205,7 @@ impl State {
             None
         } else if self.needs_asking() {
             Some(Hindrance::LostChanges)
-        } else if !self.revives_unasked {
+        } else if !self.may_revive_unasked() {
             Some(Hindrance::NotAllowed)
         } else if let Some(ino) = in_use.lost_locks().pop_first() {
             Some(Hindrance::LostLock(ino))

@@ -108,6 +108,10 @@ pub(super) struct State {
     /// Set until a steward has had the chance to say that those changes have survived.
     pub(super) doubt: Option<Doubt>,
     pub(super) revives_unasked: bool,
+    /// Whether a control plane has said that this mount is gone, so that its lapse ends only if that is asked for.
+    pub(super) is_expelled: bool,
+    /// As in a [`Join`](crate::message::Join).
+    pub(super) first_writer: Option<WriterId>,
     /// Whether the present lapse may end, whatever it has lost.
     pub(super) is_revival_asked: bool,
     pub(super) life: Life,
@@ -211,6 +215,8 @@ impl State {
             lost_commits: Vec::new(),
             doubt: None,
             revives_unasked: false,
+            is_expelled: false,
+            first_writer: None,
             is_revival_asked: false,
             life: Life::default(),
             spells: watch::Sender::default(),

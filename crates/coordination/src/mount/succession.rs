@@ -52,6 +52,8 @@ struct Standing {
     #[n(9)] secret: Secret,
     #[n(11)] lost_changes: Option<Vec<ByteVec>>,
     #[n(12)] is_loss_told: Option<bool>,
+    #[n(13)] is_expelled: Option<bool>,
+    #[n(14)] first_writer: Option<WriterId>,
     #[n(30)] term: Option<Term>,
     #[n(55)] lost_commits: Option<Vec<(Ino, u64)>>,
 }
@@ -173,7 +175,7 @@ impl Shared {
         let Some(standing) = state.estate.take_one::<Standing>(Section::Standing)? else {
             return Ok(());
         };
-        let (spells, revivals, lost_changes, is_loss_told, lost_commits);
+        let (spells, revivals, lost_changes, is_loss_told, is_expelled, lost_commits);
         Standing {
             generation: state.generation,
             lapse: state.lapse,
@@ -188,10 +190,13 @@ impl Shared {
             term: state.term,
             lost_changes,
             is_loss_told,
+            is_expelled,
+            first_writer: state.first_writer,
             lost_commits,
         } = standing;
         state.lost_commits = lost_commits.unwrap_or_default();
         state.is_loss_told = is_loss_told.unwrap_or(true);
+        state.is_expelled = is_expelled.unwrap_or_default();
         state.is_revival_asked = revivals == Revivals::Once;
         state.revives_unasked = revivals == Revivals::Always;
         state.lost_changes = match lost_changes {
@@ -294,6 +299,8 @@ impl State {
             secret: self.secret,
             term: self.term,
             is_loss_told: Some(self.is_loss_told),
+            is_expelled: Some(self.is_expelled),
+            first_writer: self.first_writer,
             lost_commits: Some(self.lost_commits.clone()),
             lost_changes: Some(
                 self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),

@@ -9,7 +9,7 @@ use super::omissions::Needs;
 use super::outgoing::Outgoing;
 use super::peer::{Demand, Peer, PeerLink, Standing};
 use super::receipts::Receipts;
-use super::{End, Steward};
+use super::{End, Steward, expelling};
 use crate::election::enrol;
 use crate::message::{Join, ToMount, Watermark, Welcome};
 use crate::timing;
@@ -33,7 +33,7 @@ impl Steward {
             tracing::debug!("ignoring a stale join");
             return Ok(());
         }
-        if !admits(self.level, &applicant) {
+        if !admits(self.level, &applicant) || !expelling::admits(&self.expulsions, &applicant) {
             return Ok(());
         }
         if let Some(recovery) = &mut self.recovery {
@@ -142,6 +142,7 @@ impl Steward {
             heartbeat: Some((join.heartbeat, now)),
             lapse: join.lapse,
             doubted: join.doubted,
+            first_writer: join.first_writer,
             may_store: join.may_store,
             valid_until: peer.valid_until,
             in_arrears_since,

@@ -65,6 +65,7 @@ impl Steward {
             stranded: self.chores.stranded.clone(),
             history: Some(Box::new(self.chores.thinning.history.clone())),
             testimony: self.testimony(),
+            expulsions: Some(self.expulsions.clone()).filter(|expulsions| !expulsions.is_empty()),
             long_read_lease_ms: self
                 .renewal
                 .long_read_lease_ms(self.now, self.wants_quiet_read_leases()),

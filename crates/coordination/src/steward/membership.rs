@@ -43,6 +43,7 @@ impl Steward {
             }
         }
         self.hear_testimony();
+        self.enforce_expulsions();
     }
 
     /// Ends the recovery once every lane is known.

@@ -17,7 +17,7 @@
 //! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, [`selection`] decides who hears of it, and
 //! [`authority`] and [`retirement`] keep and end its term, and [`rescue`] saves what it can of one that cannot begin.
 //! [`membership`] moves each writer through
-//! [`admission`], [`eviction`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`] and [`memoirs`].
+//! [`admission`], [`eviction`], [`expelling`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`] and [`memoirs`].
 //! The members decide how far the volume's [`level`] can rise.
 
 mod admission;
@@ -26,6 +26,7 @@ mod chores;
 mod contention;
 mod driver;
 mod eviction;
+mod expelling;
 mod fitness;
 mod handover;
 mod holders;
@@ -67,7 +68,7 @@ mod vacated;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tarn_format::{Level, Millis, WriterId};
+use tarn_format::{Expulsion, Level, Millis, WriterId};
 use tarn_host::Moment;
 
 use self::chores::{Chores, Context};
@@ -184,6 +185,8 @@ struct Steward {
     /// What the other mounts have said for [`tarn_format::Head::probed`] and [`tarn_format::Head::unanswered_at`].
     probed: BTreeSet<u64>,
     unanswered_at: Option<Millis>,
+    /// As the next head will have them.
+    expulsions: Vec<Expulsion>,
     links_opened: u64,
     evictions: Evictions,
     holders: Holders,
@@ -237,6 +240,7 @@ impl Steward {
             level: current.head.level,
             probed: BTreeSet::new(),
             unanswered_at: None,
+            expulsions: current.head.expulsions.clone().unwrap_or_default(),
             links_opened: 0,
             evictions: Evictions::default(),
             holders: Holders::default(),

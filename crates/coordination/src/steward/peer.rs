@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{BatchId, Ino, LooseBatch, Member};
+use tarn_format::{BatchId, Ino, LooseBatch, Member, WriterId};
 use tarn_host::Moment;
 
 use super::job::{Applicant, Running};
@@ -85,6 +85,8 @@ pub(super) struct Peer {
     pub(super) lapse: Option<String>,
     /// As in its join.
     pub(super) doubted: Option<BatchId>,
+    /// As in its last [`Join`](crate::message::Join).
+    pub(super) first_writer: Option<WriterId>,
     /// False if it has said that it is a read-only mount.
     pub(super) may_store: bool,
     /// Its request to resume, until its lane can be opened again.
@@ -205,6 +207,7 @@ impl Peer {
             is_unreached: false,
             lapse: None,
             doubted: None,
+            first_writer: None,
             may_store: true,
             resumption: None,
             cutoffs: Vec::new(),

@@ -129,6 +129,7 @@ impl Rig {
             open: None,
             namespace: 0,
             doubted: None,
+            first_writer: None,
             probed: None,
             memoirs: None,
         };

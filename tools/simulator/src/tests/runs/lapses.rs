@@ -4,7 +4,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ use crate::client::Client;
 use crate::fault::Fault;
 use crate::history::ProcessId;
 use crate::machine::store::Outage;
-use crate::tests::{mount, mounts};
+use crate::tests::{mount, mounts, seeds};
 use crate::world::World;
 
 /// What the programs in no run do, besides reading.
@@ -226,16 +225,10 @@ fn episode(seed: u64) -> (u64, usize) {
     counts
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(range) = std::env::var("TARN_LAPSE_SEEDS") else { return 0..100 };
-    let (first, end) = range.split_once("..").expect("a range, such as 0..1000");
-    first.parse().unwrap()..end.parse().unwrap()
-}
-
 #[test]
 fn work_in_runs_needs_no_operator_and_nothing_that_was_told_is_lost() {
     let (mut outlived, mut ended) = (0, 0);
-    for (failed_runs, rejoined) in seeds().map(episode) {
+    for (failed_runs, rejoined) in seeds("TARN_LAPSE_SEEDS", 0..100).map(episode) {
         outlived += usize::from(failed_runs == 0 && rejoined > 0);
         ended += usize::from(failed_runs > 0 && rejoined > 0);
     }
