@@ -73,6 +73,8 @@ pub struct Plan {
     pub network_delay_max_ms: u64,
     /// Whether a mount that has lapsed may write again.
     pub rejoins: bool,
+    /// How many machines the mounts take turns to start on.
+    pub machines: usize,
     /// Whether a close returns without waiting for the store.
     pub async_close: bool,
     /// Whether calls that follow each other closely return before their second copies are answered.
@@ -123,6 +125,7 @@ impl Plan {
             hardware: Hardware::default(),
             network_delay_max_ms: 2,
             rejoins: false,
+            machines: 1,
             async_close: false,
             has_bursts: false,
             cache_bytes: 96 << 20,
@@ -173,6 +176,7 @@ impl Plan {
             },
             network_delay_max_ms: dice.pick(&[0, 1, 2, 10]),
             rejoins: dice.chance(0.3),
+            machines: 1,
             cache_bytes: dice.pick(&[1 << 10, 96 << 20, 96 << 20]),
             async_close: dice.chance(0.1),
             has_bursts: !seed.is_multiple_of(4),

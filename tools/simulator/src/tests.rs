@@ -20,6 +20,7 @@ mod holders;
 mod joins;
 mod late_puts;
 mod limits;
+mod machines;
 mod marks;
 mod neglect;
 mod newcomers;

@@ -96,14 +96,17 @@ impl World {
         Store::new(process.clone(), main).reaching_logs(Box::new(move |_| Ok(log.clone())))
     }
 
-    /// Starts a process, at a new address unless one is given. The new ones differ only in their ports, so
+    /// Starts a process, at a new address unless one is given. On one machine the new ones differ only in their ports, so
     /// that a newcomer replaces a dead steward at once, which is the riskier way to take over.
     pub(crate) fn add_node(&self, role: Role, address: Option<String>) -> Arc<Node> {
         let mut nodes = self.nodes.lock();
         let id = nodes.len() + 1;
         let node = Arc::new(Node {
             process: Process::new(id, &self.dice, self.plan.hardware),
-            address: address.unwrap_or(format!("machine:{id}")),
+            address: address.unwrap_or(match id % self.plan.machines {
+                0 => format!("machine:{id}"),
+                other => format!("machine{other}:{id}"),
+            }),
             role,
             client: Mutex::default(),
             will: Arc::default(),

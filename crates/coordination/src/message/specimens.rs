@@ -171,6 +171,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Save(QUESTION),
         ToSteward::Saved(QUESTION, true),
         ToSteward::Expulsion(Expulsion { address: "here".into(), before: WRITER }),
+        ToSteward::KeptFor { link: 6, ticket: 7 },
     ]
 }
 
@@ -246,6 +247,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::Save(QUESTION),
         ToMount::Saved(QUESTION, true),
         ToMount::Expelled,
+        ToMount::KeepFor { link: 6, keep: Keep { batches: loose(), receipt: Some(7) } },
     ]
 }
 

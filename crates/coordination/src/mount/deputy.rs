@@ -1,4 +1,4 @@
-//! Keeping the second copies of the steward's own mount, as its deputy.
+//! Keeping the second copies of the mounts on the steward's machine, as its deputy.
 //!
 //! A deputy neither applies nor stores them. It brings them to the next steward, which takes them for offers.
 

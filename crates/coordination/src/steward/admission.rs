@@ -137,6 +137,7 @@ impl Steward {
                 number,
                 outgoing: Outgoing::new(sender),
                 receipts,
+                owed_receipt: None,
                 _listener: listener,
             }),
             heartbeat: Some((join.heartbeat, now)),

@@ -15,7 +15,10 @@ use crate::message::{Keep, ToMount, ToSteward};
 use crate::timing;
 
 impl Steward {
-    pub(super) fn handle_keep(&mut self, writer: WriterId, Keep { batches, receipt }: Keep) {
+    pub(super) fn handle_keep(&mut self, writer: WriterId, Keep { batches, mut receipt }: Keep) {
+        if self.peers[writer].link.as_ref().is_some_and(|link| link.receipts.are_forwarded()) {
+            self.forward(writer, Keep { batches: batches.clone(), receipt: receipt.take() });
+        }
         let peer = &mut self.peers[writer];
         peer.kept.extend(batches.into_iter().map(|loose| (self.now, loose)));
         peer.link.iter().for_each(|link| link.receipts.note_taken_in());
@@ -31,7 +34,7 @@ impl Steward {
         }
     }
 
-    fn is_deputy(&self, peer: &Peer) -> bool {
+    pub(super) fn is_deputy(&self, peer: &Peer) -> bool {
         self.copy_links.first().is_some_and(|link| peer.is_on_link(*link))
     }
 
@@ -78,9 +81,11 @@ impl Steward {
         }
     }
 
-    /// The deputy stays unless another is fitter, since a new one must be sent all that is not durable.
-    pub(super) fn appoint_deputy(&mut self) {
-        let Some(host) = self.peers.host.and_then(|host| self.peers.get(host)) else { return };
+    /// The deputy stays unless another is fitter, since a new one must be sent all that is not durable. Returns whether it is new.
+    pub(super) fn appoint_deputy(&mut self) -> bool {
+        let Some(host) = self.peers.host.and_then(|host| self.peers.get(host)) else {
+            return false;
+        };
         let machine = machine_of(&host.record.address);
         let live = || self.peers.others().filter(|peer| peer.is_live());
         let is_lone = !live().any(|peer| peer.may_store);
@@ -107,14 +112,15 @@ impl Steward {
         };
         let links = Vec::from_iter(chosen.iter().map(|(_, link)| link.number));
         let mut deputy = self.deputy.lock();
-        if links != self.copy_links
-            || std::mem::discriminant(&keeper) != std::mem::discriminant(&deputy)
-        {
+        let is_new = links != self.copy_links
+            || std::mem::discriminant(&keeper) != std::mem::discriminant(&deputy);
+        if is_new {
             (*deputy, self.copy_links) = (keeper, links);
             self.appointments += 1;
             drop(deputy);
             self.tell_host(&ToMount::NewKeeper);
         }
+        is_new
     }
 
     fn tell_host(&mut self, message: &ToMount) {
@@ -126,8 +132,8 @@ impl Steward {
 
 impl Event {
     pub(super) fn is_about_copies(&self) -> bool {
-        use ToSteward::{Keep, Kept};
-        matches!(self, Self::Heard { message: Some(Keep(_) | Kept(_)), .. })
+        use ToSteward::{Keep, Kept, KeptFor};
+        matches!(self, Self::Heard { message: Some(Keep(_) | Kept(_) | KeptFor { .. }), .. })
     }
 
     /// Whether it can make nothing urgent but a lease or a round.

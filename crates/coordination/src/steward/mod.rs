@@ -11,7 +11,7 @@
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store or a [`quiet`] volume, the [`quorum_check`], its [`fitness`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, the [`strays`] of earlier terms, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
-//! | The log | the [`ledger`] with its [`omissions`], the [`keeping`] of second copies with their [`receipts`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
+//! | The log | the [`ledger`] with its [`omissions`], the [`keeping`] of second copies with their [`receipts`] and [`forwarding`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
 //!
 //! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, [`selection`] decides who hears of it, and
@@ -28,6 +28,7 @@ mod driver;
 mod eviction;
 mod expelling;
 mod fitness;
+mod forwarding;
 mod handover;
 mod holders;
 mod job;
@@ -80,7 +81,7 @@ use self::job::{Action, Actions};
 pub(crate) use self::job::{Applicant, Event};
 use self::ledger::{Gap, Ledger};
 pub(crate) use self::memoirs::Memoirs;
-use self::offers::Offers;
+use self::offers::{Dependencies, Offers};
 use self::peer::{Demand, Peer, Standing};
 use self::peers::Peers;
 use self::quiet::Quiet;
@@ -199,6 +200,8 @@ struct Steward {
     /// The numbers of the links that its own mount's copies go to, with the deputy's first.
     copy_links: Vec<u64>,
     appointments: u64,
+    /// Which offers the deputy has been sent with other mounts' copies.
+    forwarded_offers: Dependencies,
     rounds: Rounds,
     traffic: Traffic,
     /// Present once a mount has said that the volume's requests are capped.
@@ -251,6 +254,7 @@ impl Steward {
             memoirs,
             copy_links: Vec::new(),
             appointments: 0,
+            forwarded_offers: Dependencies::default(),
             rounds: Rounds::default(),
             traffic: Traffic::new(now, shares_lane),
             debt: None,
@@ -301,7 +305,8 @@ impl Steward {
         } else {
             self.reviewed_at = self.now;
             self.advance()?;
-            self.appoint_deputy();
+            let is_new = self.appoint_deputy();
+            self.advance_forwarding(is_new);
             self.advance_selection();
             self.peers.flush_deferred(self.now);
             self.wakes_at = self.next_check();

@@ -169,6 +169,8 @@ pub(super) struct PeerLink {
     pub(super) number: u64,
     pub(super) outgoing: Outgoing,
     pub(super) receipts: Receipts,
+    /// The last ticket for which the deputy has yet to answer, and since when it has owed any.
+    pub(super) owed_receipt: Option<(u64, Moment)>,
     pub(super) _listener: Running,
 }
 

@@ -15,6 +15,8 @@ pub(super) struct Receipts(Arc<Mutex<Counts>>);
 #[derive(Default)]
 struct Counts {
     are_stopped: bool,
+    /// Whether only the deputy can answer (`forwarding.rs`).
+    are_forwarded: bool,
     /// These count the link's messages of copies.
     queued: u64,
     answered: u64,
@@ -26,10 +28,11 @@ impl Receipts {
     pub(super) fn note_queued(&self) -> bool {
         let counts = &mut *self.0.lock();
         counts.queued += 1;
-        if !counts.are_stopped {
+        let may_answer = !counts.are_stopped && !counts.are_forwarded;
+        if may_answer {
             counts.answered = counts.queued;
         }
-        !counts.are_stopped
+        may_answer
     }
 
     pub(super) fn note_taken_in(&self) {
@@ -41,6 +44,14 @@ impl Receipts {
         let mut counts = self.0.lock();
         counts.are_stopped = true;
         counts.taken_in >= counts.answered
+    }
+
+    pub(super) fn are_forwarded(&self) -> bool {
+        self.0.lock().are_forwarded
+    }
+
+    pub(super) fn set_forwarded(&self, are_forwarded: bool) {
+        self.0.lock().are_forwarded = are_forwarded;
     }
 
     pub(super) fn resume(&self) {
