@@ -386,7 +386,10 @@ impl Election {
                 self.claim(facts, current, seen, Succession::Vacancy)
             }
             Event::Connected => self.watch().into_iter().for_each(|it| it.note_connection(facts)),
-            Event::Knocked => self.watch().into_iter().for_each(Watch::note_knock),
+            Event::Knocked => {
+                let may_wait = self.may_store && !facts.is_errand && !facts.has_woken;
+                self.watch().into_iter().for_each(|it| it.note_knock(may_wait))
+            }
             Event::Counted(epoch, count) => self.majority.note_count(facts.now, epoch, count),
             Event::StewardDied => self.next_read_at = facts.now,
             Event::LinkEnded { was_refused, has_died } => {

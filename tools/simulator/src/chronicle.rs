@@ -246,6 +246,9 @@ impl Chronicle {
             text if text.contains("a silent writer has yet to store") => {
                 self.record(process, Fact::Withheld)
             }
+            text if text.starts_with("the volume's only mount has stalled") => {
+                self.record(process, Fact::FoundLoneStall)
+            }
             text if text.starts_with("this mount has lapsed") => self.record(process, Fact::Lapsed),
             text if text.starts_with("this mount writes again") => {
                 self.record(process, Fact::Revived)

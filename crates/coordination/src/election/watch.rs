@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tarn_format::Epoch;
+use tarn_format::{Epoch, Head};
 use tarn_host::Moment;
 
 use super::{Facts, Succession};
@@ -30,6 +30,10 @@ pub(super) struct Watch {
     connected_in: Epoch,
     /// Whether its machine has taken one.
     has_knocked: bool,
+    /// Whether it has, and this is a new writable mount, whose programs could use a stalled steward's keys.
+    may_wait: bool,
+    /// Whether the log has said why it waits.
+    has_explained: bool,
     /// The last term whose steward has refused one.
     refused_in: Epoch,
     /// How often the present steward has renewed the head since it was first heard of.
@@ -61,6 +65,8 @@ impl Watch {
             connected_at: None,
             connected_in: Epoch::default(),
             has_knocked: false,
+            may_wait: false,
+            has_explained: false,
             refused_in: Epoch::default(),
             renewals: 0,
             revived_at: now,
@@ -87,8 +93,17 @@ impl Watch {
         self.connected_at.get_or_insert(facts.now);
     }
 
-    pub(super) fn note_knock(&mut self) {
-        self.has_knocked = true;
+    pub(super) fn note_knock(&mut self, may_wait: bool) {
+        (self.has_knocked, self.may_wait) = (true, may_wait);
+        self.explain_wait();
+    }
+
+    fn explain_wait(&mut self) {
+        if self.awaits_lone_steward() && !std::mem::replace(&mut self.has_explained, true) {
+            tracing::warn!(
+                "the volume's only mount has stalled, and may get up to 30 s to come back"
+            );
+        }
     }
 
     pub(super) fn note_refusal(&mut self, epoch: Epoch) {
@@ -124,7 +139,7 @@ impl Watch {
                 self.renewals += 1;
             }
             Some(_) => {
-                (self.steward_seen_at, self.renewals) = (now, 0);
+                (self.steward_seen_at, self.renewals, self.may_wait) = (now, 0, false);
                 self.connected_at.take_if(|_| self.connected_in < seen.current.head.epoch);
             }
             None => {}
@@ -134,6 +149,7 @@ impl Watch {
             seen.first_seen = seen.first_seen.min(heard_at);
         }
         self.sighting = Some(seen);
+        self.explain_wait();
     }
 
     /// How much longer than usual the steward may be silent, since whatever holds it up would hold up a successor too.
@@ -209,13 +225,16 @@ impl Watch {
             }
             // A renewal that is overdue is sent as soon as the store is back.
             None => {
-                // A steward whose machine answers, or that has been seen at work, may only have stalled. If it is alone it can then
-                // have changes to lose, and so it gets as long as an idle one.
+                // A steward whose machine answers, or that has been seen at work, may only have stalled, and so it gets as
+                // long as an idle one. If it was at work alone, its last changes have no second copy, and it gets its lease.
                 let has_vanished =
                     steward.is_brisk && !self.has_knocked && !self.steward_is_alive();
-                let interval = match has_vanished && !facts.is_errand {
-                    true => (head.long_read_lease() + reluctance).min(IDLE_RENEWAL),
-                    false => IDLE_RENEWAL,
+                let interval = match facts.is_errand {
+                    false if has_vanished => {
+                        (head.long_read_lease() + reluctance).min(IDLE_RENEWAL)
+                    }
+                    false if self.awaits_lone_steward() => LEASE,
+                    _ => IDLE_RENEWAL,
                 };
                 (now - seen.first_seen).max(age) >= interval + READ_LEASE
                     && now - answering_since >= READ_LEASE
@@ -226,6 +245,10 @@ impl Watch {
             None if facts.is_mounting => Succession::Desertion,
             _ => Succession::Silence(steward.writer),
         })
+    }
+
+    fn awaits_lone_steward(&self) -> bool {
+        self.may_wait && self.current().is_some_and(|it| is_at_work_alone(&it.head))
     }
 
     /// Since when a listed mount has been in use or unserved.
@@ -314,6 +337,12 @@ impl Watch {
     fn steward_is_alive(&self) -> bool {
         self.renewals >= 2
     }
+}
+
+/// Whether the steward of `head` was in use, with no other mount to keep its second copies.
+fn is_at_work_alone(head: &Head) -> bool {
+    let at_work = head.members.iter().filter(|member| member.end.is_none());
+    head.steward.as_ref().is_some_and(|steward| steward.is_brisk) && at_work.count() == 1
 }
 
 impl Sighting {

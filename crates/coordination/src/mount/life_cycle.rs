@@ -299,8 +299,13 @@ async fn give_up_mounting(shared: &Shared) -> MountError {
     let setup = &shared.setup;
     sleep(MOUNT_DEADLINE).await;
     // A steward that has no seat waits out the leases of those who have.
-    // A mount that polls may be waiting one out too.
-    if shared.with_state(|state| state.took_office_unseated || state.polling.is_some()) {
+    // A mount that polls may be waiting one out too, and so may one that has found its steward stalled.
+    let has_lease_to_wait = |state: &mut State| {
+        state.took_office_unseated
+            || state.polling.is_some()
+            || state.has_found_stall && setup.may_store && !setup.is_errand
+    };
+    if shared.with_state(has_lease_to_wait) {
         sleep(LEASE).await;
     }
     if shared.with_state(|state| state.polling.is_some()) {

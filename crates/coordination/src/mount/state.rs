@@ -124,6 +124,8 @@ pub(super) struct State {
     pub(super) mount_failure: Option<MountError>,
     /// Whether this mount last became the steward while every seat was taken.
     pub(super) took_office_unseated: bool,
+    /// Whether, as it was starting, a steward's machine answered and its process did not.
+    pub(super) has_found_stall: bool,
     /// The last commits are being made, which comes before leaving.
     pub(super) is_unmounting: bool,
     /// It is leaving or has left, either for good or to sleep.
@@ -224,6 +226,7 @@ impl State {
             dropped: BTreeSet::new(),
             mount_failure: None,
             took_office_unseated: false,
+            has_found_stall: false,
             is_unmounting: false,
             is_leaving: false,
             dormancy: Dormancy::Awake,

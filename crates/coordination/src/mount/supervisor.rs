@@ -253,6 +253,7 @@ impl Supervisor {
             let knock = async {
                 sleep(KNOCK).await;
                 if is_mounting && shared.setup.network.knock(&address).await.is_ok() {
+                    shared.with_state(|state| state.has_found_stall = true);
                     shared.signal(Signal::Link(link_number, Event::Knocked));
                 }
                 std::future::pending().await

@@ -1,4 +1,4 @@
-"""A lone mount stalls with a change that has returned, and so has no second copy. A second mount arrives.
+"""A lone mount's machine falls silent with a change that has returned, and so has no second copy. A second mount arrives.
 
 If that works elsewhere, the first carries on with its change. If it has seen the directory without the change, the first lapses and says so.
 """
@@ -18,10 +18,12 @@ def run(rig):
         sync(lone)
         log.hold()
         (lone / "own/unsaved").mkdir()
+        rig.cut(lone.name, store=False)
         with log.stall(lone):
             newcomer = rig.mount(f"newcomer{looks}")
             (newcomer / "elsewhere/file").write_text("work")
             assert not looks or not os.listdir(newcomer / "own"), "the change was stored"
+            rig.heal(lone.name)
         if looks:
             expect_loud_lapse(rig, lone)
         else:

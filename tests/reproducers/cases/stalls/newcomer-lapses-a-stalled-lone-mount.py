@@ -1,9 +1,4 @@
-"""The only mount stalls for 20 s just after a rename. A new mount lists that directory meanwhile, and the first lapses.
-
-Kind: hang-or-lapse
-Cause: the rename has no second copy, and a newcomer waits only 8 s for a steward whose port is open (journal/second-copy.md).
-Fix: wait out the write lease, which would hold every such newcomer up for 30 s.
-"""
+"""The only mount stalls for 20 s just after a rename, which has no second copy. A new mount waits for it, so that it does not lapse."""
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor

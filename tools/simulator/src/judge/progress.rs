@@ -66,8 +66,10 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 let is_asking = excuses.unattended.contains(&event.process)
                     && is_asking_writers(&chronicle.history[..returned.began.0], event.process);
                 let mut began_at = Some(returned.began.1).filter(|_| !is_asking);
+                let mut stall_max = STALL_MAX;
                 for it in own {
                     match it.fact {
+                        Fact::FoundLoneStall => stall_max = OWED_STALL_MAX,
                         Fact::Withheld => began_at = None,
                         Fact::Joined(_) => began_at = began_at.or(Some(it.at)),
                         Fact::Glimpsed(_) if is_asking => began_at = began_at.or(Some(it.at)),
@@ -90,7 +92,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                     (Call::Unmount, _) if stall > UNMOUNT_STALL_MAX => {
                         "an unharmed mount could not leave"
                     }
-                    _ if !may_queue && stall > STALL_MAX => "an unharmed mount stalled",
+                    _ if !may_queue && stall > stall_max => "an unharmed mount stalled",
                     _ => continue,
                 };
                 let Claims { may_wait, may_fail } =

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join;
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Error, RenameMode};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{assert_sound, harm, make_file, mount, mounts, root};
 use crate::client::{Client, Finish};
@@ -244,15 +244,36 @@ fn a_lone_mounts_change_comes_back_unless_a_visitor_has_used_its_keys() {
             let victim = mount(world).await;
             let elsewhere = set_scene(&victim).await;
             victim.call(rename("old", "new")).await.unwrap();
-            harm(&victim);
+            world.isolate(&victim);
             victim.process.pause();
             let visitor = mount(world).await;
             let is_used = meddle(&visitor, elsewhere, deed).await;
             if leaves {
                 world.send_away(&visitor).await;
             }
+            world.reconnect(&victim);
             victim.process.resume();
             expect_fate(world, &victim, is_used).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+#[test]
+fn a_newcomer_gives_a_lone_mount_whose_machine_answers_its_lease_and_no_more() {
+    for (stall, is_back) in [(10, true), (28, true), (60, false)] {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let victim = mount(world).await;
+            make_file(&victim, "old").await;
+            victim.call(rename("old", "new")).await.unwrap();
+            let (node, began) = (world.node(victim.process.id).unwrap(), Instant::now());
+            let visit = async {
+                let found = names(&mount(world).await, Ino::ROOT).await;
+                assert_eq!(found, [if is_back { "new" } else { "old" }]);
+                assert!(began.elapsed() < Duration::from_secs(stall.min(33) + 2));
+            };
+            join(world.inflict(&node, Fault::Pause, Duration::from_secs(stall)), visit).await;
+            assert_eq!(workload::sync(&victim).await.is_ok(), is_back);
         });
         assert_sound(&outcome);
     }

@@ -363,6 +363,10 @@ async fn stall_amid_changes(world: &World, dice: &Dice, is_rough: bool) -> Optio
         world.lose_rename(&victim).await;
         victim.process.pause();
         sleep(Duration::from_millis(10)).await;
+        if others.is_empty() {
+            // A newcomer would wait for a lone mount whose machine answers.
+            others.push(join().await);
+        }
         world.reconnect(&victim);
     } else {
         victim.call(rename("old", "new")).await.unwrap();
