@@ -63,6 +63,7 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod trial;
 mod unknown_readers;
 mod vacated;
 
