@@ -155,8 +155,28 @@ pub(crate) struct Fault {
 impl Fault {
     /// The label of a `tarn rejoin`, after which a mount goes on although it may have lost its last changes.
     pub(crate) const REJOIN: &str = "`tarn rejoin`";
+    /// That of the end of a mount that has died or stays lapsed, and is then mounted again.
+    pub(crate) const REMOUNT: &str = "kill of a mount that had failed for good";
+    /// That of the kill that ends every history.
+    pub(crate) const FINAL_KILL: &str = "kill at the end";
+    pub(crate) const INFERRED_KILL: &str = "kill, inferred from a history that stops";
     /// A fault is recorded as ended just before it is undone, and retries take a moment to notice.
     const AFTERMATH: Time = 2 * SECOND;
+
+    /// Whether it is what an operator had to do about an earlier fault.
+    pub(crate) fn is_operators(&self) -> bool {
+        [Self::REJOIN, Self::REMOUNT].contains(&&*self.label)
+    }
+
+    /// Whether the nemesis has chosen it.
+    pub(crate) fn is_injected(&self) -> bool {
+        !self.is_operators() && ![Self::FINAL_KILL, Self::INFERRED_KILL].contains(&&*self.label)
+    }
+
+    /// Whether it takes a mount, a link or the store away from the load.
+    pub(crate) fn is_harm(&self) -> bool {
+        !matches!(self.kind, FaultKind::Fork | FaultKind::Damage | FaultKind::Nuisance)
+    }
 
     pub(crate) fn strikes(&self, operation: &Operation) -> bool {
         matches!(self.kind, FaultKind::Outage | FaultKind::HeadOutage | FaultKind::Fork)

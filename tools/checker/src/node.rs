@@ -10,6 +10,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 
 use crate::client::Load;
+use crate::history::Fault;
 use crate::process::POLL_INTERVAL;
 use crate::session::{Machine, PATIENCE, Session};
 
@@ -112,7 +113,7 @@ impl Node {
             Order::Unmount(_) => session.kill(Some(client), Some("kill of a hung mount")),
             Order::FinishAndKill(_done) => {
                 session.finish_client(&mut client, PATIENCE);
-                session.kill(Some(client), Some("kill at the end"));
+                session.kill(Some(client), Some(Fault::FINAL_KILL));
             }
         }
         Ok(())
@@ -138,7 +139,7 @@ fn await_order(
             Ok(order) => return order,
             Err(RecvTimeoutError::Disconnected) => return Order::Unmount(None),
             Err(RecvTimeoutError::Timeout) if session.has_died() || gave_up.is_finished() => {
-                let label = "kill of a mount that had failed for good".into();
+                let label = Fault::REMOUNT.into();
                 return Order::Kill { label, then: Box::new(|_| Ok(())) };
             }
             Err(RecvTimeoutError::Timeout) => {}

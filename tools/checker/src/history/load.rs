@@ -136,7 +136,7 @@ impl History {
             if !recorded && !spared.contains(session) {
                 self.faults.push(Fault {
                     kind: FaultKind::Kill,
-                    label: "kill, inferred from a history that stops".into(),
+                    label: Fault::INFERRED_KILL.into(),
                     nodes: vec![session.node],
                     began: lifetime.last_seen - SECOND,
                     in_force: lifetime.last_seen,

@@ -81,13 +81,17 @@ impl Story {
         self.seconds -= seconds;
     }
 
-    fn broken(mut self, skew_seconds: i64) -> Vec<Promise> {
+    fn broken(self, skew_seconds: i64) -> Vec<Promise> {
+        self.verdict(skew_seconds).broken()
+    }
+
+    fn verdict(mut self, skew_seconds: i64) -> super::Verdict {
         self.seconds += 100;
         for node in [0, 1, 2, SURVEYOR] {
             // An unmount that succeeded would answer for everything.
             self.add(node, "", Action::Unmount, Outcome::Unfinished);
         }
-        super::judge(&History::from_events(self.events, skew_seconds * SECOND).unwrap()).broken()
+        super::judge(&History::from_events(self.events, skew_seconds * SECOND).unwrap())
     }
 }
 
@@ -116,6 +120,27 @@ fn part(id: OperationId, from: u64, until: u64) -> Stretch {
 
 fn whole(id: OperationId) -> Stretch {
     part(id, 0, SIZE)
+}
+
+#[test]
+fn a_faults_price_counts_operators_and_the_calls_of_the_mounts_that_it_spared() {
+    let mut story = Story::new(Mode::default());
+    for (node, seconds) in [(0, 9), (1, 3)] {
+        story.fault(FaultKind::Pause, 0, 10);
+        story.rewind(10);
+        story.done(node, "f", OVERWRITE);
+        if let Some(Event::Ended { at, .. }) = story.events.last_mut() {
+            *at += (seconds - 1) * SECOND;
+        }
+        story.seconds += 20;
+    }
+    story.fault(FaultKind::Nuisance, 0, 0);
+    if let Some(Event::Fault(fault)) = story.events.last_mut() {
+        fault.label = Fault::REJOIN.into();
+    }
+    let verdict = story.verdict(0);
+    assert_eq!(verdict.operators_actions_per_fault, 0.5);
+    assert_eq!(verdict.longest_healthy_call_seconds, 3.0);
 }
 
 #[test]

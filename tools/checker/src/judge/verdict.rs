@@ -88,6 +88,10 @@ pub(crate) struct Verdict {
     longest_wait_seconds: f64,
     /// Among the calls that no fault would have excused from failing.
     longest_unexcused_wait_seconds: f64,
+    /// Among the calls on mounts that no fault struck meanwhile.
+    pub(super) longest_healthy_call_seconds: f64,
+    /// Rejoins by command and new mounts, for each kill, pause, cut or outage.
+    pub(super) operators_actions_per_fault: f64,
     /// For each kind of stall, the longest operation on the mounts that it did not strike.
     seconds_beside_stalls: BTreeMap<String, f64>,
     faults: BTreeMap<String, usize>,
@@ -105,6 +109,14 @@ impl Verdict {
         let last = load().map(|operation| operation.end).max().unwrap_or(0);
         let calls = operations.iter().filter(|it| !history.is_run(it));
         let longest = calls.map(|operation| operation.end - operation.start).max();
+        let harms = Vec::from_iter(history.faults.iter().filter(|fault| fault.is_harm()));
+        let is_healthy = |it: &&Operation| {
+            let is_struck = |fault: &&Fault| fault.strikes(it) && fault.touches(it.start, it.end);
+            !history.is_run(it) && !harms.iter().any(is_struck)
+        };
+        let longest_healthy = load().filter(is_healthy).map(|it| it.end - it.start).max();
+        let actions = history.faults.iter().filter(|fault| fault.is_operators()).count();
+        let injected = harms.iter().filter(|it| it.is_injected());
         let is_change = |it: &Operation| it.succeeded() && it.action.is_change();
         let is_fsync = |it: &Operation| it.succeeded() && it.action.is_fsync();
         let usual = |test: fn(&Operation) -> bool| {
@@ -130,6 +142,8 @@ impl Verdict {
             seconds: (last - first) / SECOND,
             longest_wait_seconds: longest.unwrap_or(0) as f64 / SECOND as f64,
             longest_unexcused_wait_seconds: 0.0,
+            longest_healthy_call_seconds: longest_healthy.unwrap_or(0) as f64 / SECOND as f64,
+            operators_actions_per_fault: actions as f64 / injected.count().max(1) as f64,
             seconds_beside_stalls: BTreeMap::new(),
             faults,
             channels: BTreeMap::new(),
@@ -192,6 +206,11 @@ impl fmt::Display for Verdict {
             *fsyncs as i64 / seconds.max(&1),
             self.usual_changes,
             self.usual_fsyncs
+        )?;
+        writeln!(
+            out,
+            "operators' actions for each fault: {:.2}; longest call on a healthy mount: {:.1} s",
+            self.operators_actions_per_fault, self.longest_healthy_call_seconds
         )?;
         for (label, count) in &self.faults {
             write!(out, "{count:>6} x {label}")?;
