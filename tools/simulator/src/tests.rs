@@ -37,7 +37,6 @@ mod stalls;
 mod standing_aside;
 mod starvation;
 mod tokens;
-mod trial;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -12,7 +12,6 @@ use tarn_host::Moment;
 use super::job::{Job, Summoned};
 use super::peer::{Demand, Peer, Standing, Survey};
 use super::receipts::Receipts;
-use super::trial::{TRIAL, Trial};
 use super::vacated::Vacated;
 use super::{End, Steward};
 use crate::election::Succession;
@@ -119,13 +118,6 @@ impl Steward {
             _ => timing::GRACE,
         } + self.renewal.slowness();
         let grace = grace.saturating_sub(self.allowance_used_by(peer));
-        let is_silent = |peer: &&Peer| peer.is_live() && peer.link.is_none() && !peer.is_gone;
-        if *TRIAL == Trial::WaitingReaders
-            && self.recovery.as_ref().is_some_and(|it| self.now - it.began < timing::LEASE / 3)
-            && self.peers.others().filter(is_silent).count() >= 2
-        {
-            return None;
-        }
         let waited = |since| self.renewal.waited(self.now, since);
         // A mount that has been silent for a whole grace already, though nothing was asked of it, does not get another.
         let has_had_grace =

@@ -9,7 +9,6 @@ use tarn_host::{Moment, machine_of};
 use super::Steward;
 use super::offers::Dependencies;
 use super::peer::Demand;
-use super::trial::{TRIAL, Trial};
 use crate::message::{Keep, ToMount};
 use crate::timing;
 
@@ -26,9 +25,7 @@ impl Steward {
         let (mut changes, mut is_late) = (Vec::new(), false);
         for peer in self.peers.others() {
             let Some(link) = &peer.link else { continue };
-            let is_exposed = exposed == Some(machine_of(&peer.record.address))
-                || matches!(*TRIAL, Trial::AwaitedCopy | Trial::TrailingCopy)
-                    && deputy.is_some_and(|deputy| deputy != peer.record.writer);
+            let is_exposed = exposed == Some(machine_of(&peer.record.address));
             if is_exposed != link.receipts.are_forwarded() || is_exposed && is_new {
                 changes.push((peer.record.writer, is_exposed));
             } else if let Some((_, since)) = link.owed_receipt {

@@ -10,7 +10,6 @@ use super::Steward;
 use super::job::Event;
 use super::offers::Dependencies;
 use super::peer::{Demand, Peer, Standing};
-use super::trial::{TRIAL, Trial};
 use crate::keeper::Keeper;
 use crate::message::{Keep, ToMount, ToSteward};
 use crate::timing;
@@ -18,13 +17,7 @@ use crate::timing;
 impl Steward {
     pub(super) fn handle_keep(&mut self, writer: WriterId, Keep { batches, mut receipt }: Keep) {
         if self.peers[writer].link.as_ref().is_some_and(|link| link.receipts.are_forwarded()) {
-            self.forward(
-                writer,
-                Keep {
-                    batches: batches.clone(),
-                    receipt: receipt.take_if(|_| *TRIAL != Trial::TrailingCopy),
-                },
-            );
+            self.forward(writer, Keep { batches: batches.clone(), receipt: receipt.take() });
         }
         let peer = &mut self.peers[writer];
         peer.kept.extend(batches.into_iter().map(|loose| (self.now, loose)));

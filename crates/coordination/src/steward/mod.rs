@@ -63,7 +63,6 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 mod traffic;
-mod trial;
 mod unknown_readers;
 mod vacated;
 
