@@ -19,7 +19,7 @@ cargo fmt --all --check
 written_in sh bash | xargs shellcheck --external-sources
 written_in py python3 | xargs ruff check --quiet --no-cache
 written_in py python3 | sed -E '/(^|\/)tests\//d' | xargs --no-run-if-empty mypy --strict --cache-dir target/mypy
-if git grep -nw libc::EIO -- crates/{fs,fuse,mirror,inotify}/src ':!crates/fs/src/error.rs'; then
+if git grep -nE 'Errno\([^)]*libc::EIO\b' -- crates/{fs,fuse,mirror,inotify}/src; then
     echo "An EIO has a cause: make it as Io(Cause::...), and match it as Io(_)." >&2
     exit 1
 fi
