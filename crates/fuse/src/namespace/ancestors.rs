@@ -28,6 +28,9 @@ impl Namespace {
         caller: Thread,
         directory: NodeId,
     ) -> Result<()> {
+        if self.cache.is_cached() {
+            self.second_tries.note_check(caller);
+        }
         if self.is_surely_rooted(directory) || !Box::pin(self.may_be_renaming(caller)).await? {
             return Ok(());
         }
@@ -59,9 +62,10 @@ impl Namespace {
 
     /// Whether the kernel has a moved directory above a rename's `target`, or in it.
     async fn may_see_loop(&self, caller: Thread, target: &Dentry) -> bool {
-        let is_due =
-            |call: &SystemCall| call.renames() && !self.followed_ancestors.has(caller, *call);
-        let Some(call) = caller.waiting_call().await.filter(is_due) else { return false };
+        let call = caller.waiting_call().await.filter(SystemCall::renames);
+        let Some(call) = call.filter(|_| !self.second_tries.has_begun(caller)) else {
+            return false;
+        };
         let mut suspects = Vec::from_iter(
             self.nodes.lineage(target.directory).skip(1).take_while(|it| !is_limbo(*it)),
         );
@@ -89,11 +93,7 @@ impl Namespace {
 
     async fn may_be_renaming(&self, caller: Thread) -> Result<bool> {
         Ok(match caller.waiting_call().await {
-            Some(call) if call.renames() => {
-                self.followed_ancestors.note(caller, call);
-                true
-            }
-            Some(_) => false,
+            Some(call) => call.renames(),
             // Neither an unseen caller nor a mount that polls the store can rename, and for that each step would be slow.
             None => !caller.is_unseen() && self.filesystem.names.tenure().await?.is_some(),
         })

@@ -29,6 +29,8 @@ pub(crate) struct SecondTries {
 
 struct SecondTry {
     since: Instant,
+    /// A GETATTR has come since. Until then the kernel may only be repeating a lookup.
+    has_begun: bool,
     /// With the directory whose GETATTR is sure to come.
     wait: Option<(NodeId, JoinHandle<Result<()>>)>,
 }
@@ -62,8 +64,19 @@ impl SecondTries {
                 |_: &_, it: &mut SecondTry| since - it.since > 2 * Timing::OPERATION_DEADLINE;
             threads.extract_if(is_over).for_each(|(thread, it)| self.forget(thread, it));
         }
-        threads.entry(thread).or_insert(SecondTry { since, wait: None }).since = since;
+        threads.entry(thread).or_insert(SecondTry { since, has_begun: false, wait: None }).since =
+            since;
         self.record(thread);
+    }
+
+    /// Notes the GETATTR of a directory.
+    pub(super) fn note_check(&self, thread: Thread) {
+        self.threads.lock().entry(thread).and_modify(|it| it.has_begun = true);
+    }
+
+    /// Whether `thread`'s call may have started again.
+    pub(super) fn has_begun(&self, thread: Thread) -> bool {
+        self.threads.lock().get(&thread).is_some_and(|it| it.has_begun)
     }
 
     /// Call this once for each RENAME. Returns whether it may be its call's second.
@@ -110,7 +123,7 @@ impl Namespace {
         }
         let wait = Some((directory, tokio::spawn(CallContext::current().run(wait))));
         self.second_tries.waits.fetch_add(1, Relaxed);
-        let second_try = SecondTry { since: Instant::now(), wait };
+        let second_try = SecondTry { since: Instant::now(), has_begun: false, wait };
         self.second_tries.threads.lock().insert(thread, second_try);
         self.notifier.void_replies(directory);
         Err(Errno(libc::ESTALE))

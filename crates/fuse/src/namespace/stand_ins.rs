@@ -17,11 +17,11 @@ use super::Namespace;
 use super::moves::Route;
 use crate::timing::{LOOKUP_PATIENCE, RESTART_TIME};
 
-/// The calls that have lately been through something that each may undergo only once, such as being turned back.
+/// The calls that have lately been turned back. The kernel starts one again only once.
 #[derive(Default)]
-pub(super) struct RecentCalls(Mutex<HashMap<Thread, (SystemCall, Instant)>>);
+pub(super) struct TurnedBack(Mutex<HashMap<Thread, (SystemCall, Instant)>>);
 
-impl RecentCalls {
+impl TurnedBack {
     pub(super) fn note(&self, thread: Thread, call: SystemCall) {
         let mut calls = self.0.lock();
         calls.retain(|_, (_, at)| at.elapsed() < RESTART_TIME);
