@@ -97,6 +97,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | --- | --- |
 | [What may the kernel cache?](kernel-caching.md) | Nothing that it could repeat unasked, in the end. |
 | [How are races with the kernel's caches tested?](mirror.md) | By seed, against a model of the kernel, which found five. |
+| [How does a new kind of request reach every feature?](typed-request.md) | By one row of a table. |
 | [How is `fuse` divided, and who owns its state?](split-of-fuse.md) | Into four crates with no circles. A request borrows the state, unless it has to wait. |
 | [Where do the twins of a large mapping go?](twins-on-disk.md) | Whole into a local file, and no longer into hashes. |
 | [What do the others do while a mount that maps a file is stalled?](stalled-mappers.md) | Their changes to that file wait, as for a lock. |
@@ -112,6 +113,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How cheap can a request be?](followers.md) | About 8 µs, if it is answered on its caller's processor. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon polls after each reply. **Replaced** by [followers](followers.md). |
 | [And when twenty threads ask at once?](couriers.md) | Other threads send the replies. **Replaced** by [followers](followers.md). |
+| [What if the kernel does not send a request that the daemon takes as a signal?](signals.md) | Its attributes get no life, or the record of lasting names stands in. |
 | [When does `O_TRUNC` empty a file?](truncating-opens.md) | Only once the kernel has granted the open. |
 | [Where does the daemon guess about a program?](guesses-about-programs.md) | In eight places that can cost more than time. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
