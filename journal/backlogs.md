@@ -16,7 +16,8 @@ With 128 mounts at half the design load and the steward paused, there were **31 
 | An answer that was still in the steward's own queue counted against its sender, and a late heartbeat against the steward's links. | The steward knows how far behind it is, and takes that off every wait. |
 
 Those four together left three new stewards, no error, and a longest call of 15 s. We did not run each alone. Two of the three came from "its own mount is stuck": that mount stores every batch, so it is the first to fall behind, and its successor is no better off.
-While the lane is shared, it now counts as stuck only if it has stopped answering.
+While the lane is shared, it now counts as stuck only if it has stopped taking messages in.
+Our first rule was that it had stopped answering recalls. But it is asked few, and each waits behind its whole backlog, so that still left two new stewards.
 
 Under overload the steward also kept changing its deputy, since any keeper is then 100 ms late now and then. Each new one had to catch up with every batch, which was 0.5 MB a second among 25 mounts. A suspected deputy now gets 300 ms.
 

@@ -172,7 +172,7 @@ impl Steward {
             // too.
             Standing::Absent => waited(host.heard_at) > timing::HOST_GRACE,
             // It stores every mount's batches, so under load it is the first to fall behind, as its successor would be.
-            _ if self.is_busy() && waited(host.released_at) <= timing::GRACE => {
+            _ if self.is_busy() && !host.is_stuck && waited(host.heard_at) <= timing::GRACE => {
                 host.demands.values().any(|since| waited(*since) > timing::ALLOWANCE_MAX)
             }
             _ => host.demands.values().any(|since| waited(*since) > timing::HOST_GRACE),

@@ -50,8 +50,6 @@ pub(super) struct Peer {
     pub(super) valid_until: Moment,
     /// What the steward has asked of the writer and is still waiting for, and since when.
     pub(super) demands: BTreeMap<Demand, Moment>,
-    /// When it last answered a recall.
-    pub(super) released_at: Moment,
     /// When the writer first joined again with a recall unanswered, if it has answered none since. Each
     /// join restarts its grace, so a mount that can dial but not answer would otherwise never run
     /// out of time.
@@ -193,7 +191,6 @@ impl Peer {
             open: None,
             valid_until: Moment::default(),
             demands: BTreeMap::new(),
-            released_at: Moment::default(),
             in_arrears_since: None,
             is_long_in_arrears: false,
             is_yielding: false,

@@ -293,22 +293,21 @@ fn nobody_is_sealed_while_its_answer_may_be_in_the_stewards_own_queue() {
 }
 
 #[test]
-fn a_busy_steward_stays_while_its_own_mount_is_behind_but_still_answers() {
-    for answers in [true, false] {
+fn a_busy_steward_stays_while_its_own_mount_is_behind_but_still_takes_its_messages_in() {
+    for is_stuck in [false, true] {
         let mut rig = Rig::taking_over();
         rig.join(PREDECESSOR);
         rig.join(LATE);
         rig.ask_for_everything(HOST);
         rig.run(READ_LEASE);
         rig.ask_for_everything(PROMPT);
+        rig.silent.extend(is_stuck.then_some(HOST));
         for _ in 0..8 {
             rig.steward.traffic = super::traffic::Traffic::new(rig.now, true);
-            let earlier =
-                ToSteward::Release { recall: Some(0), ranges: Vec::new(), grants_seen: 0 };
-            rig.handle(Vec::from_iter(answers.then(|| rig.said(HOST, earlier))));
+            rig.handle(Vec::from_iter(is_stuck.then(|| rig.said(HOST, ToSteward::Stuck))));
             rig.run(HICCUP);
         }
-        assert_eq!(rig.steward.holds_others_up(), !answers);
+        assert_eq!(rig.steward.holds_others_up(), is_stuck);
     }
 }
 
