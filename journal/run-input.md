@@ -9,7 +9,7 @@ A member could then be told "the file is ready", look, and find it as it was. So
 | --- | --- | --- |
 | Who asks for keys and signals? | The front asks the keeper, and stays free meanwhile. | If it made the call itself, a stopped daemon would keep it from hearing `SIGTERM`. |
 | Are `SIGTERM`, `SIGINT` and `SIGQUIT` held? | No. | `timeout` could then not end a run whose daemon is stopped. A signal straight to a member is not held anyway. |
-| How is an inherited pipe passed on? | `tee` copies a page inside, and it is removed outside once a member has read it. | Reading ahead, as `ssh` does, takes the rest of the list in `while read name; do tarn run ...; done`. |
+| How is an inherited pipe passed on? | `tee` copies bytes inside, and they are removed outside once a member has read them. | Reading ahead, as `ssh` does, takes the rest of the list in `while read name; do tarn run ...; done`. |
 
 The price of `tee` is that two readers at once, one of them outside, can get the same bytes. Reading ahead would have lost bytes there instead.
 
@@ -30,7 +30,8 @@ The thirteenth channel is a TCP reset, which already waited for a barrier. A fir
 | --- | --- | --- |
 | A byte through `cat` and back, µs | 252 | 440 |
 | A TCP download, MiB/s | 1,530 | 812 |
-| An inherited pipe, MiB/s | 1,013 | **40** |
+| An inherited pipe, MiB/s, a page at a time | 1,013 | 40 |
+| With a pipe inside that is kept topped up | 1,319 | 75 |
+| **And with the caller's pipe enlarged once it is found full** | 1,690 | 352 |
 
-The pipe is slow because it moves a page for each wake-up: the kernel wakes a writer only when a pipe stops being full, so only one of a single page tells that it is empty.
-Keeping a larger pipe topped up would mend that. It takes a second pipe, in which to drop the bytes that have been copied already.
+The kernel wakes a writer only when a pipe stops being full, so the first design used a pipe of one page. Topping up a larger one gained less than we had guessed: the writer then filled its own pipe, and waited for each admission.

@@ -70,8 +70,8 @@ impl Relays {
             Kind::Terminal => TERMINAL_AHEAD_BYTES,
             Kind::Output(_) => sockets::AHEAD_BYTES,
             Kind::Input => {
-                let input = Input::new(inside, outside)?;
-                self.tasks.spawn(async move { input.carry(&gate, flushes).await });
+                let (input, inside) = Input::new(inside, outside)?;
+                self.tasks.spawn(async move { input.carry(&gate, inside, flushes).await });
                 return Ok(());
             }
             Kind::Socket => {

@@ -310,7 +310,7 @@ pub(crate) fn is_deserted(end: impl AsFd) -> bool {
     is_flagged(end, PollFlags::empty())
 }
 
-pub(super) fn is_flagged(end: impl AsFd, flags: PollFlags) -> bool {
+fn is_flagged(end: impl AsFd, flags: PollFlags) -> bool {
     poll(&mut [PollFd::new(&end, flags)], Some(&Timespec::default())) == Ok(1)
 }
 

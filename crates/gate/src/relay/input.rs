@@ -1,97 +1,133 @@
 //! Passing on a pipe that the command reads, without taking more from it than members do.
 //!
-//! The caller may want the rest, as in `while read name; do tarn run ...; done`. So bytes are only copied inside, a page at a time,
-//! and are removed outside once they have been read there.
+//! The caller may want the rest, as in `while read name; do tarn run ...; done`. So bytes are only copied inside, and are removed
+//! outside once they have been read there. The kernel tells of a read only if the pipe was full. But the one inside is no larger,
+//! so it is full whenever the one outside is, and otherwise nobody waits for that news.
 
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
-use rustix::event::PollFlags;
+use rustix::fs::OFlags;
 use rustix::io::{Errno, ioctl_fionread};
-use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
+use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, splice, tee};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::copy::Flushes;
-use super::end::{deserted, is_deserted, is_flagged, register};
+use super::end::{is_deserted, register};
 use crate::gate::Gate;
 
+const USUAL_PIPE_BYTES: usize = 64 << 10;
+const BULK_PIPE_BYTES: usize = 1 << 20;
+
 pub(super) struct Input {
-    inside: AsyncFd<OwnedFd>,
     outside: AsyncFd<OwnedFd>,
+    /// `tee` begins at the start, so what has been copied already is dropped from this pipe.
+    stage: (io::PipeReader, io::PipeWriter),
     null: File,
+    /// Both count from the start of what is outside.
+    admitted: usize,
+    copied: usize,
 }
 
 impl Input {
-    pub(super) fn new(inside: OwnedFd, outside: OwnedFd) -> io::Result<Self> {
-        // A pipe of one page is writable just when it is empty.
-        fcntl_setpipe_size(&inside, 1)?;
+    /// Also returns the keeper's end of the command's pipe.
+    pub(super) fn new(inside: OwnedFd, outside: OwnedFd) -> io::Result<(Self, AsyncFd<OwnedFd>)> {
+        let stage = io::pipe()?;
+        let size = fcntl_getpipe_size(&outside)?.min(fcntl_getpipe_size(&stage.1)?);
+        fcntl_setpipe_size(&inside, size.min(fcntl_getpipe_size(&inside)?))?;
         let null = File::options().write(true).open("/dev/null")?;
-        Ok(Self { inside: register(inside)?, outside: register(outside)?, null })
+        Ok((
+            Self { outside: register(outside)?, stage, null, admitted: 0, copied: 0 },
+            register(inside)?,
+        ))
     }
 
-    /// Returns at the end of the input, or once no member has it open. A flush removes what has been read so far.
-    pub(super) async fn carry(self, gate: &Gate, mut flushes: Flushes) -> io::Result<()> {
-        // Both count from the start of what is outside.
-        let (mut admitted, mut copied) = (0, 0);
-        loop {
-            let is_over = tokio::select! {
+    /// The one flush, at the command's end, removes what has been read so far. This returns once no member has the pipe open, or after
+    /// both that flush and the end of the input.
+    pub(super) async fn carry(
+        mut self,
+        gate: &Gate,
+        inside: AsyncFd<OwnedFd>,
+        mut flushes: Flushes,
+    ) -> io::Result<()> {
+        let (mut has_ended, mut is_flushed) = (false, false);
+        while !has_ended || self.copied < self.admitted {
+            tokio::select! {
                 Some(flush) = flushes.recv() => {
-                    self.remove_read(&mut admitted, &mut copied)?;
+                    self.remove_read(&inside)?;
+                    is_flushed = true;
                     _ = flush.send(());
-                    false
                 }
-                more = self.admit(gate), if admitted == 0 => {
-                    admitted = more?;
-                    admitted == 0
+                news = self.await_news(), if !has_ended => {
+                    (self.admitted, has_ended) = news?;
+                    // A writer that fills the pipe would otherwise wait for each admission.
+                    if self.admitted == USUAL_PIPE_BYTES && fcntl_getpipe_size(&self.outside)? == USUAL_PIPE_BYTES {
+                        _ = fcntl_setpipe_size(&self.outside, BULK_PIPE_BYTES);
+                    }
+                    if gate.admit().await.is_err() {
+                        // Members must not take that for the end of their input.
+                        return std::future::pending().await;
+                    }
                 }
-                () = deserted(&self.inside), if admitted == 0 => true,
-                emptied = self.await_empty(), if admitted > 0 => {
-                    emptied?;
-                    self.remove_read(&mut admitted, &mut copied)?;
-                    is_deserted(&self.inside)
-                }
-            };
-            if is_over {
-                return Ok(());
-            } else if copied == 0 && admitted > 0 {
-                match tee(&self.outside, &self.inside, admitted, SpliceFlags::NONBLOCK) {
-                    Ok(length @ 1..) => copied = length,
-                    // Another reader has taken them.
-                    Ok(0) | Err(Errno::AGAIN) => admitted = 0,
-                    Err(error) => return Err(error.into()),
-                }
+                event = inside.ready(Interest::WRITABLE | Interest::ERROR) => event?.clear_ready(),
             }
+            if is_deserted(&inside) {
+                return self.remove_read(&inside).map(drop);
+            }
+            while self.remove_read(&inside)? | self.top_up(&inside)? {}
         }
-    }
-
-    /// How many bytes have come, and may enter. There are none at the end.
-    async fn admit(&self, gate: &Gate) -> io::Result<usize> {
-        let look = |outside: &OwnedFd| match (is_deserted(outside), ioctl_fionread(outside)?) {
-            (false, 0) => Err(Errno::AGAIN.into()),
-            (_, count) => Ok(count as usize),
-        };
-        let count = self.outside.async_io(Interest::READABLE, look).await?;
-        match gate.admit().await {
-            Ok(()) => Ok(count),
-            // Members must not take that for the end of their input.
-            Err(_) => std::future::pending().await,
+        let path = format!("/proc/self/fd/{}", inside.as_raw_fd());
+        let reader =
+            rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, 0.into());
+        drop(inside);
+        if self.copied > 0
+            && !is_flushed
+            && let Some(flush) = flushes.recv().await
+        {
+            self.remove_read(reader?)?;
+            _ = flush.send(());
         }
-    }
-
-    async fn await_empty(&self) -> io::Result<()> {
-        let look = |inside: &OwnedFd| match is_flagged(inside, PollFlags::OUT) {
-            true => Ok(()),
-            false => Err(Errno::AGAIN.into()),
-        };
-        self.inside.async_io(Interest::WRITABLE | Interest::ERROR, look).await
-    }
-
-    fn remove_read(&self, admitted: &mut usize, copied: &mut usize) -> io::Result<()> {
-        let read = copied.saturating_sub(ioctl_fionread(&self.inside)? as usize);
-        _ = splice(&self.outside, None, &self.null, None, read, SpliceFlags::NONBLOCK);
-        (*admitted, *copied) = (*admitted - read, *copied - read);
         Ok(())
+    }
+
+    /// How many bytes are outside, and whether they are the last.
+    async fn await_news(&self) -> io::Result<(usize, bool)> {
+        let look =
+            |outside: &OwnedFd| match (is_deserted(outside), ioctl_fionread(outside)? as usize) {
+                (false, count) if count <= self.admitted => Err(Errno::AGAIN.into()),
+                (has_ended, count) => Ok((count.max(self.copied), has_ended)),
+            };
+        self.outside.async_io(Interest::READABLE, look).await
+    }
+
+    /// Copies inside as much as there is room for, and says whether that was anything.
+    fn top_up(&mut self, inside: impl AsFd) -> io::Result<bool> {
+        // Another reader may have taken some.
+        self.admitted = self.admitted.min(ioctl_fionread(&self.outside)? as usize).max(self.copied);
+        if self.admitted == self.copied {
+            return Ok(false);
+        }
+        let staged =
+            tee(&self.outside, &self.stage.1, self.admitted, SpliceFlags::NONBLOCK).unwrap_or(0);
+        self.discard(&self.stage.0, self.copied);
+        let given =
+            splice(&self.stage.0, None, inside, None, staged, SpliceFlags::NONBLOCK).unwrap_or(0);
+        self.discard(&self.stage.0, staged);
+        self.copied += given;
+        Ok(given > 0)
+    }
+
+    /// Says whether members have read anything.
+    fn remove_read(&mut self, inside: impl AsFd) -> io::Result<bool> {
+        let read = self.copied.saturating_sub(ioctl_fionread(inside)? as usize);
+        self.discard(&self.outside, read);
+        (self.admitted, self.copied) = (self.admitted - read, self.copied - read);
+        Ok(read > 0)
+    }
+
+    fn discard(&self, pipe: impl AsFd, most: usize) {
+        _ = splice(pipe, None, &self.null, None, most, SpliceFlags::NONBLOCK);
     }
 }
