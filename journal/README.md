@@ -178,6 +178,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What does a lapse do to runs?](runs-and-lapses.md) | With `--rejoin` they outlive one that lost nothing, and their own losses need no operator. |
 | [How can a control plane say that a worker is gone?](expulsions.md) | By a record in the head, which ends its write lease and not its read lease. |
 | [Which changes had no second copy on another machine?](lone-mounts-and-shared-machines.md) | A lone mount's, which a newcomer now waits for, and those beside the steward, which it forwards. |
+| [Should a cut of two machines cost only time?](two-machines-at-once.md) | Not by a further copy, nor by making the readers wait. |
 | [When may a mount rejoin by itself?](rejoining-only-without-loss.md) | Only if it has lost no change that had returned, and no lost lock is still held. |
 
 ## How we know

@@ -34,3 +34,8 @@ Every lapse ended every run, and [any lost change](rejoining-only-without-loss.m
 We first ended the runs as soon as the steward refused to resume the mount, so that they were dead by the time it had joined again, and no outsider's call failed.
 But the keeper gives up on a killed process after a second. If the network failed again just then, that process's last request could be carried out after the rejoin. So runs end when the mount has its next lease, under which such a request fails at once.
 The cost is that an outsider's change in those few milliseconds gives `EIO`.
+
+## What it gains
+
+The same trial on real mounts, a cut of 4 s during `tar` beside `git status`, needed an operator in 0 of 20, where it was 16. Twelve of those runs ended with 125, and eight finished.
+In the checker's `run-lapses`, every promise held. So it did in 1,500 fresh seeds of the simulator's stalls of runs, where runs outlived a rejoin in 306, and were ended before one in 208.
