@@ -20,4 +20,6 @@ A head without the field allows polling, so raising a volume needs no step.
 **A bug that the new test found.** The simulator kills the steward at each step of turning the setting off. At the very first step, before the setting had changed at all, a save overtook a poller's pages. A mount that had joined the steward,
 and was told of its death, took over at once. It inherited the steward's unfinished wait only after a handover. It now always does.
 
+**What we missed.** A `--read-only` mount also polls if its keys could write but the store ignores conditions, or the fast log is lost. The setting cannot be turned on then, so the refusal names `URL@now`, which needs none.
+
 The model does not have the kernel's pages, or this wait, so only the simulator checks it.
