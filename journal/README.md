@@ -41,6 +41,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Can a change wait without the kernel's locks?](before-the-locks.md) | In the check of permissions before them: by looking ahead for a lease, and by starting again for a stalled writer. |
 | [What if every mount writes one file?](hot-files.md) | A mount's waiting writers share one turn. The same failed for renames. |
 | [Must each second copy be a packet?](grouped-copies.md) | Not in a run, whose kernel keeps them for 5 ms. |
+| [What did those come to?](busy-workspace-on-32-cores.md) | Three times the load on one machine, a hot mount, and one change of steward among 256. |
 | [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
 | [How do inode numbers fit in 32 bits?](inode-numbers.md) | In blocks that follow from the writer's id. |
 | [What may a caller do that the daemon cannot see?](unseen-callers.md) | Read, and nothing else. |

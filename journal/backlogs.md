@@ -26,6 +26,8 @@ Starting from the index costs each mount its own share of the tail, and needs no
 
 **A slice is a limit on requests in service, and not on those that wait.** Requests for a silent mount's keys would otherwise fill it. So one that has waited for 100 ms no longer counts, and nor does a postponed reader.
 
+On 32 idle cores, [256 mounts then needed one new steward](busy-workspace-on-32-cores.md).
+
 ## A store that throttles
 
 With 64 mounts at 0.4 times the load, and 10 writes and 20 reads a second allowed for 10 s, the store refused 17,282 requests. Every mount read the head twenty times a second, and after a second turned to its own lane.
