@@ -41,3 +41,16 @@ What came out is first linked, since a link has every mount commit its writes to
 ## Times
 
 Keeping the fork's times, as a restore does, gives wrong builds: a source that the fork edited at noon is older than what the target built at one. The present time in any order could make a stale output look fresh. So copies get the present time, in the fork's order.
+
+## Speed
+
+[The figures](../docs/benchmarks.md#comparing-and-merging) are from an idle machine, with a store at 20 to 80 ms. The nine merges took 1.57, 1.76, 1.76, 1.78, 1.86 and 1.97 s, and 1.67, 1.88 and 1.92 s after a compaction of the fork.
+The rest here is rough: single runs on three cores of a busy machine.
+
+| Step | Before | After |
+| --- | --- | --- |
+| A command joins the batch that it has begun. The daemon had remembered it as no member, so each close waited for a PUT, in a restore too. Both runs were traced, with 100 files of 60,000. | 5.7 s | 2.8 s |
+| The check that the mount is of that volume runs as a task, before the copies fill the lanes, and two heads are read at once. These were not timed by themselves. | | |
+
+**What is left.** The 100 files are spread so evenly that the index's 31 MB are fetched whole, once by the command and once by the mount. A large merge is bound by its calls through the mount, since the copies are made on one thread:
+15,792 paths, from a `node_modules` and a moved directory of Django, took 16 s as an ordinary user, and removing 5,817 took 10 s.
