@@ -15,7 +15,7 @@ pub(crate) const SUCCESSION: Duration = Duration::from_millis(500);
 pub(crate) const SLOW_PATH: Duration = Duration::from_secs(2);
 /// How long before the first request that failed another call may have joined the queue for its lock.
 pub(crate) const HEAD_START: Duration = Duration::from_secs(5);
-/// How long a thread may wait for its second try at a page. One that has been killed never makes it.
+/// How long a thread may wait for its second try at a page or a rename. One that has been killed never makes it.
 pub(crate) const SECOND_TRY_MAX: Duration = Duration::from_secs(5);
 /// The longest that a thread gives way to others that get no processor.
 pub(crate) const GIVING_WAY_MAX: Duration = Duration::from_secs(2);

@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::Namespace;
-use crate::timing::WAIT_UNDER_LOCKS_MAX;
+use crate::timing::{SECOND_TRY_MAX, WAIT_UNDER_LOCKS_MAX};
 
 pub(crate) struct SecondTries {
     estate: Estate,
@@ -33,6 +33,17 @@ struct SecondTry {
     has_begun: bool,
     /// With the directory whose GETATTR is sure to come.
     wait: Option<(NodeId, JoinHandle<Result<()>>)>,
+}
+
+impl SecondTry {
+    fn is_fresh(&self) -> bool {
+        self.since.elapsed() < SECOND_TRY_MAX
+    }
+}
+
+/// The kernel starts only some calls again, and these are among them.
+async fn is_renaming(thread: Thread) -> bool {
+    thread.waiting_call().await.is_some_and(|call| call.is_known() && call.renames())
 }
 
 impl SecondTries {
@@ -91,18 +102,27 @@ impl SecondTries {
 
     /// Whether a wait needs the kernel to ask about `directory`.
     pub(super) fn expect_check_of(&self, directory: NodeId) -> bool {
-        let is_there = |it: &SecondTry| it.wait.as_ref().is_some_and(|it| it.0 == directory);
+        let is_there =
+            |it: &SecondTry| it.is_fresh() && it.wait.as_ref().is_some_and(|it| it.0 == directory);
         self.waits.load(Relaxed) > 0 && self.threads.lock().values().any(is_there)
     }
 
     /// Call this for each GETATTR of a directory. If the wait fails, so does the call, as its rename would have.
     pub(crate) async fn go_on_waiting(&self, thread: Thread) -> Result<()> {
-        let take = || self.threads.lock().get_mut(&thread)?.wait.take();
-        let Some((_, wait)) = (self.waits.load(Relaxed) > 0).then(take).flatten() else {
+        let take = || {
+            let mut threads = self.threads.lock();
+            let second_try = threads.get_mut(&thread)?;
+            Some((second_try.is_fresh(), second_try.wait.take()?.1))
+        };
+        let Some((is_fresh, wait)) = (self.waits.load(Relaxed) > 0).then(take).flatten() else {
             return Ok(());
         };
         self.waits.fetch_sub(1, Relaxed);
-        wait.await.unwrap_or(Ok(()))
+        // The second try may have ended without a GETATTR, and the wait is nothing to a later call.
+        match is_fresh && Box::pin(is_renaming(thread)).await {
+            true => wait.await.unwrap_or(Ok(())),
+            false => Ok(()),
+        }
     }
 }
 
@@ -117,8 +137,7 @@ impl Namespace {
         if let Ok(outcome) = timeout(WAIT_UNDER_LOCKS_MAX, &mut wait).await {
             return outcome;
         }
-        // The kernel starts only some calls again.
-        if !thread.waiting_call().await.is_some_and(|call| call.is_known() && call.renames()) {
+        if !is_renaming(thread).await {
             return wait.await;
         }
         let wait = Some((directory, tokio::spawn(CallContext::current().run(wait))));
