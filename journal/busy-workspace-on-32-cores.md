@@ -20,7 +20,8 @@ What [the close after an fsync](close-after-fsync.md), [the backlog](backlogs.md
 
 **Runs no longer fall behind.** With a prototype of the same change they had, in three runs of four. The daemon then read `/proc` at every request to decide membership, and no longer does. We did not put that back to show that it was the cause.
 
-**Cached mounts do**, at about 1,200 operations a second, with the machine 12% busy.
+**Cached mounts do**, at about 1,200 operations a second, with the machine 12% busy. In a trace on three cores, 36 of that mount's renames took over 20 ms in 6 s, where under 10 of any other change did.
+The likely cause is that a run's rename waits for the store, with the kernel's locks, if its source's name is still kept at its second try (`fuse/src/names/restarts.rs`). We have not shown that.
 
 **Five times the load falls behind with the machine only 62% busy.** We did not find where it waits.
 
