@@ -27,7 +27,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | --- | --- |
 | [Must every daemon read every process to find watches?](one-census.md) | No: they share one census. |
 | [Must a workspace that is only open cost 1.6 PUTs a second?](quiet-volumes.md) | No: after a quiet minute its read leases last 7 s. |
-| [Which allocator should a daemon have?](allocators.md) | jemalloc measures best, and one arena is too slow. It is still glibc's. |
+| [Which allocator should a daemon have?](allocators.md) | Still glibc's: jemalloc is better under load, but too large in a dormant mount. |
 | [Must a first save wait for readers that nobody knows of?](first-save.md) | Only on a volume that says that it has them. |
 | [How do mounts hear of each other's changes?](star-topology.md) | Through the steward, down the same link as their leases. **Partly replaced:** under load each is sent [only what it needs](fan-out.md). |
 | [How much does a lease cover?](lease-sizes.md) | Whatever its holder is not using. |

@@ -15,6 +15,8 @@ so a successor waits them out by the old rule. Any change, join, silence or slow
 | A mount is told that its lease is a quiet one. | It otherwise takes a head that stands for 1.1 s for a dead steward. |
 
 **Results.** In the simulator, one or three mounts that read every 0.25, 4, 7, 13 or 40 s make at most 0.2 requests a second between them. `mapped-file-costs-a-put-every-second` counts the same on real mounts.
+Twenty volumes that each got two calls of `stat` a second made 3.33 requests a second in all, or a tenth as many as before (`tarn-bench idle --size small --mounts 20 --seconds 70 --in-use --births 100`, one run).
 Under six kinds of fault, on the steward or another mount and at 14 moments of the cycle, the first writer waited less than 8 s. `tools/model/tests/long_read_leases.rs` checks how heads pass the wait on.
 
 **The price.** A newcomer does not trust the head's age with freshness. So if a quiet machine vanishes, the first writer waits 7 s from its own first read, even hours later, where it waited 2 s.
+A quiet steward also looks idle to a newcomer until its first change has been stored, which takes up to 0.6 s if nobody syncs it. If a lone one stalls just then, it is replaced after 8 s, and not after its whole lease. That is from the code, and was not run.
