@@ -67,6 +67,8 @@ impl Testbed {
         let home = self.fresh_path("mount");
         let [root, upper, work] = ["root", "upper", "work"].map(|name| home.join(name));
         [&root, &upper, &work].into_iter().try_for_each(fs::create_dir_all)?;
+        // The overlay's root has this directory's owner.
+        std::os::unix::fs::chown(&upper, Some(self.user.id()), None)?;
         let (lower, upper, work) = (&volume.location, upper.display(), work.display());
         // Without `volatile`, every unmount would sync the whole disk.
         let layers = format!("lowerdir={lower},upperdir={upper},workdir={work},volatile");
