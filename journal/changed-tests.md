@@ -752,3 +752,10 @@ The specimen of `Renewed`, and its line in `golden.txt`, gained a field. That li
 | `wrong_keys` and `an_unreachable_store`, in `cli.rs` | The hint that each expects now also says what to check for `az://`. |
 | `lone-mount-meets-a-newcomer`, and the simulator's `a_lone_mounts_change_comes_back_unless_a_visitor_has_used_its_keys` and `stall_amid_changes` | A lone mount's machine is now cut off too until the newcomer has started, since [one that answers is waited for](lone-mounts-and-shared-machines.md). No assertion has changed. |
 | The simulator's judge of progress | A new mount that has found a lone steward stalled may take 40 s to start, and no longer 15. |
+
+## For waiting before the kernel's locks
+
+| Test | Change |
+| --- | --- |
+| `waiting-rename-holds-up-a-mounts-other-renames` | It holds, and is no longer expected to fail. |
+| `waiting-rename-stops-reads-of-a-cold-tree` | Its `mv` now replaces a file, since a rename to a free name no longer waits for a stalled writer. |
