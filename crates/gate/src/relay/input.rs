@@ -62,8 +62,13 @@ impl Input {
                 }
                 news = self.await_news(), if !has_ended => {
                     (self.admitted, has_ended) = news?;
+                    // A writer may have shrunk its pipe.
+                    let size = fcntl_getpipe_size(&self.outside)?;
+                    if size < fcntl_getpipe_size(&inside)? {
+                        _ = fcntl_setpipe_size(&inside, size);
+                    }
                     // A writer that fills the pipe would otherwise wait for each admission.
-                    if self.admitted == USUAL_PIPE_BYTES && fcntl_getpipe_size(&self.outside)? == USUAL_PIPE_BYTES {
+                    if self.admitted == USUAL_PIPE_BYTES && size == USUAL_PIPE_BYTES {
                         _ = fcntl_setpipe_size(&self.outside, BULK_PIPE_BYTES);
                     }
                     if gate.admit().await.is_err() {

@@ -22,6 +22,7 @@ def run(rig):
         ("RUN sh -c 'read one; read two <&3; echo $one $two' 3<&0; cat", b"1\n2\n3\n", b"1 2\n3\n"),
         ("dd bs=777 status=none | RUN dd bs=1000 status=none", data, data),
         ("python3 -c 'import fcntl, shutil, sys; fcntl.fcntl(1, 1031, 4096); shutil.copyfileobj(sys.stdin.buffer, sys.stdout.buffer)' | (sleep 0.5; RUN cat)", data, data),
+        (f"mkfifo {rig.home}/begun; (cat {rig.home}/begun; python3 -c 'import fcntl, shutil; fcntl.fcntl(1, 1031, 4096); shutil.copyfileobj(open(0, \"rb\"), open(1, \"wb\", 0))') | RUN sh -c ': > {rig.home}/begun; cat'", data, data),
         ("python3 -c 'import fcntl, shutil, sys; fcntl.fcntl(1, 1031, 1 << 20); shutil.copyfileobj(sys.stdin.buffer, sys.stdout.buffer)' | RUN cat", data, data),
         ("(sleep 0.5; echo late) | RUN sh -c '(sleep 1; cat <&3) &' 3<&0", b"", b"late\n"),
         ("yes | RUN head -1", b"", b"y\n"),
