@@ -29,6 +29,18 @@ A nested deadline, or a count of flights, swaps only its own field. A copy of th
 
 **No decision goes by the cause yet.** Those that asked "is it `EIO`, and is there an outage?" ask the same as before. To narrow them to `Cause::Unreachable` changes which writes are kept, and needs tests of its own.
 
+## The cost
+
+None showed, but the figures are rough. One thread called in a loop three directories down, on three cores of a busy machine. Both were release builds, which took three turns each.
+
+| Microseconds | b7901267 | With these changes alone |
+| --- | --- | --- |
+| `stat` | 97, 65, 69 | 63, 62, 62 |
+| `open`, `read` and `close` | 1,426, 471, 193 | 190, 202, 137 |
+| `mkdir` and `rmdir` | 250, 246, 252 | 224, 276, 226 |
+
+Other work disturbed the first runs, so this shows no gain either.
+
 ## `O_TMPFILE` was left out
 
 It was to show that an opcode is one row and one handler, and in `fuse` it would be. But its `linkat` gives an orphan a name, which [the format](../docs/format.md) forbids.
