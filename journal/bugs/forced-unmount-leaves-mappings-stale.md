@@ -54,6 +54,8 @@ The first is complete, and withdraws leases that no other mount's open ever brok
 The descriptors are in the table of one thread, which ends with the last of them. They die with the daemon, and an heir opens its own.
 At first the open's GETATTR showed the kernel a written file's new time, which dropped its pages and failed `msync-spoils-a-direct-read-into-its-mapping`. The kernel is now made to discard that reply.
 
+Watchers at first heard that open and its close, [which a tester found](../attacks/pins-and-kept-files.md). The descriptor now comes from fanotify (`linux/src/own_calls/unheard.rs`).
+
 **Cost.** An open for each file that has had pages for that long, and at most one look at `/proc/locks` a second. Neither was timed. One look through all processes' descriptors when a connection ends while files have pages.
 
 **Tests.** `forced-unmount-leaves-mappings-stale` and `forced-unmount-leaves-a-long-closed-files-mapping-stale`. `forced-unmount-leaves-a-closed-files-mapping-stale`, which unmounts at once, is expected to fail.

@@ -14,6 +14,7 @@ mod directory_lock;
 mod keeper;
 mod shelf;
 mod target;
+mod unheard;
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::Path;

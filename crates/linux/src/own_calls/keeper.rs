@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use rustix::fs::{Mode, OFlags, open};
 use tokio::sync::oneshot;
 
-use super::{Call, OwnCalls, open_by_number};
+use super::{Call, OwnCalls, node_of, open_by_number, unheard};
 use crate::aborted::map_briefly;
 use crate::dentry::NodeId;
 use crate::device::{Copies, Errand};
@@ -26,7 +26,7 @@ enum Order {
 }
 
 impl Keeper {
-    /// It keeps nothing unless the daemon may make a second mount, and open files by their numbers.
+    /// It keeps nothing unless the daemon may make a second mount, open files by their numbers, and use fanotify.
     pub fn start(calls: &Arc<OwnCalls>) -> Self {
         let (calls, (sender, orders)) = (calls.clone(), mpsc::channel());
         tokio::spawn(async move {
@@ -35,10 +35,8 @@ impl Keeper {
                 let root = copies.mount_again(&own.mount);
                 drop(copies);
                 let root = without_other_descriptors(root?)?;
-                let call = Call { is_keeper: true, ..Call::on(NodeId::ROOT, None) };
-                own.running.insert(Thread::current(), call);
-                obey(&own, &root, orders);
-                own.running.remove(&Thread::current()).map(drop)
+                as_keeper(&own, || obey(&own, &root, orders));
+                Some(())
             };
             drop(calls.errands.start(Errand::ManyCalls, work).await);
         });
@@ -63,16 +61,26 @@ impl Keeper {
     }
 }
 
+fn as_keeper(calls: &OwnCalls, work: impl FnOnce()) {
+    calls
+        .running
+        .insert(Thread::current(), Call { is_keeper: true, ..Call::on(NodeId::ROOT, None) });
+    work();
+    calls.running.remove(&Thread::current());
+}
+
 fn obey(calls: &OwnCalls, root: &OwnedFd, orders: mpsc::Receiver<Order>) {
     let mut files = BTreeMap::new();
     for order in orders {
         match order {
-            Order::Open(nodes) => {
+            Order::Open(mut nodes) => {
                 let Ok(locks) = fs::read_to_string("/proc/locks") else { continue };
                 let leased = write_leases(&locks, &calls.mount.device);
-                for node in nodes.into_iter().filter(|node| !leased.contains(&node.0)) {
-                    files.extend(open_to_read(root, node).map(|file| (node, file)));
-                }
+                nodes.retain(|node| !leased.contains(&node.0));
+                let open_all = || nodes.iter().for_each(|node| drop(open_to_read(root, *node)));
+                let opened = unheard::files(root, || as_keeper(calls, open_all));
+                let opened = opened.into_iter().flatten();
+                files.extend(opened.filter_map(|file| Some((node_of(&file)?, file))));
             }
             Order::Close(node) => drop(files.remove(&node)),
             Order::DropPages(_end) => files.values().for_each(|file| _ = map_briefly(file)),
