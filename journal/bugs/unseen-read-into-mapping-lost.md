@@ -114,6 +114,7 @@ The coarse rule, that any process with `O_DIRECT` makes its pages suspect, was r
 | Now, `pread` of smaller parts | 23 | 1 | 25 | 0 |
 
 So most refusals in that race are needless. We take it that the reader is then waiting for the `mmap`'s lock, with some pages filled already, and nothing shows which.
+It also refused programs whose reads went elsewhere, and [the look now waits for such reads](../attacks/pins-and-kept-files.md).
 
 **Cost.** A write-back looks at each mapper's threads and descriptors, for at most a twentieth of the time unless a look takes over 5 ms. With a ring or such a descriptor it looks at every WRITE, and takes the pages twice. Roughly, on a busy machine and with a less optimised build than the control's, the daemon's processor time for 500 calls of `msync` went from 0.53 to 0.57 s, and for three drops of 32 MiB from 6.3 to 6.6 s.
 For one `msync` each of 1,500 files of one process it went from 1.9 to 3.0 s. A ring was not timed.

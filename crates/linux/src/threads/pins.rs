@@ -6,15 +6,21 @@ use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::queues::Description;
 use super::{Buffers, Mapping, SystemCall, Thread, field, numbered_entries};
 use crate::mount_table::device_and_kind;
 
 /// A thread that has pinned a buffer has gone to sleep within this time, or has counted some bytes as read.
 const RUNNING_PATIENCE: Duration = Duration::from_micros(300);
+/// How long a look waits for a process's reads to end, if it cannot see their buffers.
+const READ_PATIENCE: Duration = Duration::from_millis(200);
+/// A thread that has had a processor for this long meanwhile may be polling, and is not waited for.
+const POLLING_TIME: Duration = Duration::from_millis(10);
 /// A table of descriptors that is larger than this is not searched for each of its process's files.
 const SMALL_TABLE: u64 = 256;
 /// A search stands for this many times as long as it took.
@@ -79,8 +85,9 @@ impl Thread {
     /// `process` is one of its threads that lives.
     fn signs(self, process: Self, means: &Means) -> Option<Vec<(Self, Sign)>> {
         let threads = numbered_entries(&format!("/proc/{}/task", self.0))?.into_iter();
+        let end = Instant::now() + READ_PATIENCE;
         let mut signs = Vec::from_iter(
-            threads.filter_map(|(id, _)| Some((Self(id), Self(id).own_sign(means)?))),
+            threads.filter_map(|(id, _)| Some((Self(id), Self(id).own_sign(means, end)?))),
         );
         signs.extend(means.has_direct.then_some((process, Sign::DirectDescriptor)));
         let has_busy_ring = means.rings.iter().any(|ring| process.is_ring_busy(*ring));
@@ -94,6 +101,12 @@ impl Thread {
         mappings.retain(|it| it.device == device && it.ino == ino && it.is_writable);
         let bytes_of = |buffers| Some(bytes_in(&mappings, &self.addresses(buffers)?));
         let is_in_file = |buffers| bytes_of(buffers).is_some_and(|bytes| !bytes.is_empty());
+        let sources = LazyCell::new(|| self.means(|_| false).files);
+        let is_plain =
+            |number| !sources.contains(&number) && matches!(self.link_of(number), Some(Ok(_)));
+        let fills = |it: &Description| {
+            it.read().is_some_and(is_in_file) && !it.descriptor.is_some_and(is_plain)
+        };
         let could_fill_any = match sign {
             _ if mappings.is_empty() => false,
             Sign::Call(call) => match call.read_buffers() {
@@ -103,14 +116,12 @@ impl Thread {
                     None => true,
                     bytes => return bytes,
                 },
-                None => {
-                    self.being_submitted(call)?.iter().filter_map(|it| it.read()).any(is_in_file)
-                }
+                None => self.being_submitted(call)?.iter().any(fills),
             },
             Sign::Running => true,
             Sign::DirectDescriptor => self.mappings()?.any(|line| line.contains(" /[aio]")),
             // The entry of the read itself may have been used again, but then probably for another like it.
-            Sign::BusyRing => self.in_rings()?.iter().filter_map(|it| it.read()).any(is_in_file),
+            Sign::BusyRing => self.in_rings()?.iter().any(fills),
         };
         Some(Vec::from_iter(could_fill_any.then_some(WHOLE_FILE)))
     }
@@ -143,31 +154,66 @@ impl Thread {
         means
     }
 
-    fn own_sign(self, means: &Means) -> Option<Sign> {
-        let bytes_read = || Some(field(&self.read("io")?, "read_bytes:")?.to_owned());
-        let (began, mut read_before) = (Instant::now(), None);
+    /// Only a read that had begun before the write-back can have pinned its pages, and one that has ended has left its bytes
+    /// in them. So this waits until `end` for a read whose buffer it cannot see, rather than suspect every page.
+    fn own_sign(self, means: &Means, end: Instant) -> Option<Sign> {
+        let count = |name| Some(field(&self.read("io")?, name)?.to_owned());
+        let (began, mut is_reading) = (Instant::now(), false);
+        let (mut before, mut first_time) = (None, None);
         loop {
             let line = self.read("syscall")?;
-            if !line.starts_with("running") {
-                let call = SystemCall::parse(&line)?;
-                let reads = call.read_buffers().is_some()
-                    && means.files.contains(&(call.arguments[0] as u32));
-                let submits = call.is_made && call.number == libc::SYS_io_submit;
-                return (reads || submits).then_some(Sign::Call(call));
-            }
-            if means.files.is_empty() {
+            let sign = match line.starts_with("running") {
+                true if means.files.is_empty() => return None,
+                true => Sign::Running,
+                false => {
+                    let call = SystemCall::parse(&line)?;
+                    let is_source = means.files.contains(&(call.arguments[0] as u32));
+                    match call.read_buffers().filter(|_| is_source) {
+                        Some(Buffers::Vector { .. }) if self.may_wait_for_disk() => {
+                            Sign::Call(call)
+                        }
+                        Some(_) => return Some(Sign::Call(call)),
+                        None => {
+                            let submits = call.is_made && call.number == libc::SYS_io_submit;
+                            return submits.then_some(Sign::Call(call));
+                        }
+                    }
+                }
+            };
+            let Some((reads, bytes)) = &before else {
+                before = Some((count("syscr:"), count("read_bytes:")));
+                continue;
+            };
+            if *reads != count("syscr:") {
                 return None;
             }
-            let read_before = read_before.get_or_insert_with(bytes_read);
+            is_reading |= sign != Sign::Running;
             if began.elapsed() > RUNNING_PATIENCE {
-                // Only a thread that is waiting for a processor shows its stack.
-                let stack = self.read("stack").unwrap_or_default();
-                let is_reading = stack.contains("read")
-                    && ["_dio_", "_direct_"].iter().any(|part| stack.contains(part));
-                let has_read = means.has_direct && *read_before != bytes_read();
-                return (is_reading || has_read).then_some(Sign::Running);
+                let has_read = || means.has_direct && *bytes != count("read_bytes:");
+                is_reading = is_reading || self.is_queued_in_read() || has_read();
+                if !is_reading {
+                    return None;
+                }
+                let time = self.time_if_runnable();
+                let used = time.map(|time| time.saturating_sub(*first_time.get_or_insert(time)));
+                if Instant::now() > end || used > Some(POLLING_TIME) {
+                    return Some(sign);
+                }
+                sleep(RUNNING_PATIENCE);
             }
         }
+    }
+
+    /// Otherwise it may be waiting for the write-back itself. One that has just woken shows `0`.
+    fn may_wait_for_disk(self) -> bool {
+        let places = ["_dio_", "blk_", "rq_qos_"];
+        self.read("wchan").is_some_and(|at| at == "0" || places.iter().any(|it| at.contains(it)))
+    }
+
+    /// Only a thread that is waiting for a processor shows its stack.
+    fn is_queued_in_read(self) -> bool {
+        let stack = self.read("stack").unwrap_or_default();
+        stack.contains("read") && ["_dio_", "_direct_"].iter().any(|part| stack.contains(part))
     }
 
     fn call(self) -> Option<SystemCall> {
