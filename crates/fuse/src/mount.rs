@@ -18,6 +18,7 @@ use tarn_fs::Filesystem;
 use tarn_linux::bequest::Deposit;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::id_maps::Mappable;
+use tarn_linux::mappers::Mappers;
 use tarn_linux::mount::{Attachment, MountOptions, Place};
 use tarn_linux::mount_table::MountEntry;
 use tarn_linux::own_calls::{OwnCalls, Shelf};
@@ -227,6 +228,7 @@ impl Serving {
         }
         self.testator().disinherit();
         let entry = self.attachment.entry.clone();
+        Mappers(self.dispatcher.adapter.cache.notifier.device()).stop_serving(&entry.device);
         drop(self.attachment);
         self.dispatcher.adapter.tables.remove_all();
         self.dispatcher.adapter.cache.withdraw_if_aborted(entry).await;

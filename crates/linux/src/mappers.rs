@@ -46,6 +46,13 @@ impl Mappers<'_> {
         }
     }
 
+    /// Takes that back. A daemon outlives its mount, whose device another filesystem can have by then.
+    pub fn stop_serving(self, device: &str) {
+        if let Some(byte) = byte_of_device(device) {
+            self.control(libc::F_OFD_SETLK, libc::F_UNLCK, byte);
+        }
+    }
+
     /// Whether another daemon has said that of `device`.
     pub fn are_served_by(self, device: &str) -> bool {
         byte_of_device(device).is_some_and(|byte| self.is_locked(byte))
