@@ -190,7 +190,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - The bugs, by what found them: [simulation](bugs-found-by-simulation.md),
   [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
 - [One file for each bug](bugs) that a hunt round the protocol found, or [an attack on its fix](hunt-through-the-fixes.md), and [what the fixes cost](cost-of-the-fixes.md).
-- [An attack on purges, probes and restored prefixes](attacks/purges-and-probes.md).
+- [An attack on purges, probes and restored prefixes](attacks/purges-and-probes.md), and [one on the refusal of direct reads and the daemon's own descriptors](attacks/pins-and-kept-files.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
 - [The figures of 53cccdcd](figures-of-53cccdcd.md): every run behind the benchmarks, and what got worse.
 - [Where the main job's time goes](where-the-time-goes.md), phase by phase, beside its limit.

@@ -759,3 +759,22 @@ The specimen of `Renewed`, and its line in `golden.txt`, gained a field. That li
 | --- | --- |
 | `waiting-rename-holds-up-a-mounts-other-renames` | It holds, and is no longer expected to fail. |
 | `waiting-rename-stops-reads-of-a-cold-tree` | Its `mv` now replaces a file, since a rename to a free name no longer waits for a stalled writer. |
+## A second reading of the changes from b7901267 to 2e8d64fb
+
+Somebody who had written none of them read the changes to `tests`, to the crates' tests, to the checker, the simulator, the model and the testbed, and the assertions that the crates' sources lost. Of the benchmarks, only the audit and its test were read. No sabotage was run.
+
+| Test | Verdict |
+| --- | --- |
+| The checker's `may_outlive` | **Weaker than the new promise.** It demands 125 only if the run's own close is lost, though every run must end if any change or lock was. Only the simulator checks the rest (`runs/lapses.rs`). |
+| The checker's `may_go_on_without` | **A little weaker than the new promise.** It counts a fork as a stall, for the closes of a run that ended with 125. An `fsync` before the stall still answers for them. |
+| The simulator's judge of progress | **Weaker as the new wait requires, and a little more.** It takes the daemon's word that it has found a lone steward, so a newcomer that said so wrongly would get 40 s too. |
+| `lone-mount-meets-a-newcomer`, `a_lone_mounts_change_comes_back_unless_a_visitor_has_used_its_keys` and `stall_amid_changes` | **As strict, with another fault.** The old fault is now that of `newcomer-lapses-a-stalled-lone-mount` and of a new test in `copies.rs`, which demand more. |
+| `unseen-read-into-mapping-lost` and `many-stores-of-a-long-paused-mount-hide-a-write` | **Stricter in CI**, where both were expected to fail. Each accepts a refusal, and never wrong bytes. The second does not check that the mount comes back. |
+| `restart-ends-a-sendfile-after-a-lookup-as-if-complete`, and the refusal of `gs://` in `url.rs` | **Stricter.** |
+| All that turn `read-only-keys` on | **As strict.** Only the volume's setting has changed, to what it was. Scripted plans keep it, and so do the random ones that have such a mount. |
+| `the_first_sweep_of_a_crowded_machine_is_put_off` | **Rightly deleted**, with its delay. |
+| `a_child_gets_the_keyboard_though_the_command_ignores_the_signal_that_asks_for_it` | **As strict** about the keyboard. It no longer forbids other bytes between the line and the prompt. |
+| `another-user-fails-a-run`, the hints in `cli.rs`, the simulator's clients and errors, the gate's host, the mirror's seeds and the busy workspace's audit | **As strict.** |
+| The line of `Renewed` in `golden.txt` | **As strict.** 8ceece68 did not have that line. |
+| The sabotages `4-fenced` and `run-signals` | They take the same rules away, by reading. |
+| The other changes | They only add tests, rename types, or list new cases. Two new cases are expected to fail: `rerun-in-place-leaves-a-vanished-workers-file-barred` and `short-cut-of-two-machines-needs-an-operator`. |
