@@ -718,7 +718,7 @@ Each was judged by somebody who had not written it.
 | --- | --- |
 | The cases and tests whose mounts cannot write to the store and may lack a steward, `posix/read_only_mounts.rs`, the checker's scenarios with such mounts, and three scripts in `tests/promises` | **The same assertions.** Their volumes turn [the setting](first-save.md) on, which every volume used to be like. |
 | The simulator's random plans | Those with no read-only mount now have it off, as a new volume does. Scripted plans keep it on. |
-| The checker's judges of runs and of saved changes | With `--rejoin`, a 40 s pause must end a run only if one of its closes is lost, and a later fsync does not answer for the closes of a run that a stall has ended with 125. [That is the new promise](runs-and-lapses.md). Without the flag they are as strict as before. |
+| The checker's judges of runs and of saved changes | With `--rejoin`, a 40 s pause must end a run only if a close of any run on its mount is lost, and a later fsync does not answer for the closes of a run that a stall has ended with 125. [That is the new promise](runs-and-lapses.md). Without the flag they are as strict as before. |
 | The simulator's clients | Their calls are now those of a program in no run, as on a real mount, and no longer the mount's own. No judge has changed. |
 
 ## For the shared census

@@ -81,8 +81,13 @@ impl History {
     fn may_go_on_without(&self, operation: &Operation, until: Time) -> bool {
         let run = operation.id.batch().and_then(|run| self.hearings.get(&run));
         let is_in_failed_run = run.is_some_and(|run| run.status == Some(Hearing::FAILED));
+        let may_lapse = |fault: &Fault| {
+            matches!(fault.kind, FaultKind::Pause | FaultKind::Cut | FaultKind::Stall)
+                && fault.strikes(operation)
+                && fault.touches(operation.start, until)
+        };
         self.may_rejoin(operation, until)
-            || self.mode(operation).rejoin && is_in_failed_run && self.stalls(operation, until)
+            || self.mode(operation).rejoin && is_in_failed_run && self.faults.iter().any(may_lapse)
     }
 
     fn may_rejoin(&self, operation: &Operation, until: Time) -> bool {

@@ -21,15 +21,20 @@ struct Run<'a> {
 }
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
-    for hearing in case.history.hearings.values() {
-        let id = hearing.errand.run;
-        let calls = (1..).map_while(|number| case.by_id.get(&OperationId(id.0 + number)).copied());
-        let closes = calls.take_while(|close| close.succeeded()).collect();
-        let run = Run { case, hearing, command: case.by_id[&id], closes };
+    for run in runs(case) {
         run.check_what_left(verdict);
         run.check_ending(verdict);
         run.check_arrival(verdict);
     }
+}
+
+fn runs<'a>(case: &'a Case<'a>) -> impl Iterator<Item = Run<'a>> {
+    case.history.hearings.values().map(move |hearing| {
+        let id = hearing.errand.run;
+        let calls = (1..).map_while(|number| case.by_id.get(&OperationId(id.0 + number)).copied());
+        let closes = calls.take_while(|close| close.succeeded()).collect();
+        Run { case, hearing, command: case.by_id[&id], closes }
+    })
 }
 
 impl Run<'_> {
@@ -75,10 +80,14 @@ impl Run<'_> {
         !reads.any(|read| read.node() == SURVEYOR && read.outcome == whole)
     }
 
-    /// With `--rejoin`, a run may outlive a lapse that has lost none of its closes.
+    /// With `--rejoin`, a run may outlive a lapse that has lost no close of any run on its mount.
     fn may_outlive(&self, pause: &Fault) -> bool {
-        let mut earlier = self.closes.iter().filter(|close| close.end < pause.ended);
-        self.case.history.mode(self.command).rejoin && !earlier.any(|close| self.is_lost(close))
+        let has_lost = |run: Run<'_>| {
+            run.command.id.session() == self.command.id.session()
+                && run.command.end > pause.began
+                && run.closes.iter().any(|close| close.end < pause.ended && self.is_lost(close))
+        };
+        self.case.history.mode(self.command).rejoin && !runs(self.case).any(has_lost)
     }
 
     /// The first kill or lapse of its mount that came after its first close, and that must end it.
