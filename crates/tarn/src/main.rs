@@ -1,6 +1,7 @@
 //! The `tarn` command.
 
 mod agent;
+mod allocator;
 mod commands;
 mod consent;
 mod control;
