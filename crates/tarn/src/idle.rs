@@ -9,7 +9,6 @@ use tarn_fuse::Held;
 use tarn_host::blocking::Thread;
 use tokio::time::sleep;
 
-use crate::allocator::return_freed_pages;
 use crate::observer::{Observer, Sample};
 use crate::runtime;
 
@@ -28,9 +27,9 @@ pub(crate) async fn give_back_memory(
     observer: Observer,
     shed_inodes: impl Fn() -> BoxFuture<'static, Held>,
 ) {
+    map_large_buffers_apart();
     let shed_caches = |inodes: usize| {
-        filesystem.shed_caches();
-        return_freed_pages();
+        return_freed_pages(|| filesystem.shed_caches());
         tracing::info!(inodes, "idle, so it has given back its caches");
     };
     let (mut seen, mut quiet_checks, mut checks_to_skip) = (0, 0_u32, 0_u32);
@@ -43,9 +42,9 @@ pub(crate) async fn give_back_memory(
         match quiet_checks {
             0 if busy_checks == CHECKS_TO_BUSY_TRIM => {
                 // A large heap takes milliseconds, which a worker would take from the mount's calls.
-                Thread::wait_for_one().await.run(return_freed_pages).await;
+                Thread::wait_for_one().await.run(|| return_freed_pages(|| {})).await;
             }
-            1 | CHECKS_TO_LAST_TRIM => return_freed_pages(),
+            1 | CHECKS_TO_LAST_TRIM => return_freed_pages(|| {}),
             CHECKS_TO_SHED if !filesystem.vitals().is_dormant => {
                 shed_caches(shed_inodes().await.inodes)
             }
@@ -61,7 +60,7 @@ pub(crate) async fn give_back_memory(
             if filesystem.sleep.begin(UNUSED_TO_SLEEP).await {
                 shed_caches(inodes);
                 runtime::relieve_workers().await;
-                return_freed_pages();
+                return_freed_pages(|| {});
             }
         }
     }
@@ -71,4 +70,42 @@ pub(crate) async fn give_back_memory(
 fn work_done(Sample { vitals, timings, .. }: &Sample) -> u64 {
     let requests: u64 = timings.iter().map(|timings| timings.count()).sum();
     requests + vitals.reads.bytes_used + vitals.reads.bytes_served + vitals.reads.bytes_from_store
+}
+
+/// Calls `free`, and gives every free page back to the kernel.
+///
+/// Glibc returns those in the middle of a heap when it is asked to, but those at the end of a
+/// thread's heap only as something there is freed, and only beyond a threshold.
+#[cfg(target_env = "gnu")]
+pub(crate) fn return_freed_pages(free: impl FnOnce()) {
+    // SAFETY: these take no pointer, and lock what they change.
+    unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, 0) };
+    free();
+    // SAFETY: as above.
+    unsafe { libc::malloc_trim(0) };
+    map_large_buffers_apart();
+}
+
+/// Keeps the buffers of checkpoints and compactions out of the threads' heaps.
+///
+/// Left to itself, glibc comes to serve up to 32 MiB from the heap of whichever thread asks, and keeps
+/// it there once it is freed. A busy steward then holds a checkpoint's worth for each of its
+/// threads.
+#[cfg(target_env = "gnu")]
+fn map_large_buffers_apart() {
+    /// Well above a chunk, so that reads and writes reuse their memory.
+    const MAPPED_BYTES_MIN: libc::c_int = 4 << 20;
+    // SAFETY: these take no pointer, and lock what they change.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES_MIN);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * MAPPED_BYTES_MIN);
+    }
+}
+
+#[cfg(not(target_env = "gnu"))]
+fn map_large_buffers_apart() {}
+
+#[cfg(not(target_env = "gnu"))]
+pub(crate) fn return_freed_pages(free: impl FnOnce()) {
+    free();
 }

@@ -1,7 +1,6 @@
 //! The `tarn` command.
 
 mod agent;
-mod allocator;
 mod commands;
 mod consent;
 mod control;

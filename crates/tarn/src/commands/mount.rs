@@ -42,7 +42,7 @@ use crate::output::Format;
 use crate::pid_file::PidFile;
 use crate::succession::{self, Particulars, Succession, trial};
 use crate::volume::{MountedSnapshot, NetworkArgs, Volume};
-use crate::{allocator, idle, metrics, runtime};
+use crate::{idle, metrics, runtime};
 
 pub(super) const ROOT_CACHE_DIR: &str = "/var/cache/tarn";
 const CACHE_SIZE: ByteSize = ByteSize::gib(2);
@@ -272,7 +272,7 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
         let observer = Observer::new(filesystem.clone(), store.clone(), serving.gauges());
         control.open_to(observer.clone());
         // Each thread's heap would otherwise keep as much as it has ever held.
-        tokio::spawn(serving.bound_inodes(allocator::return_freed_pages));
+        tokio::spawn(serving.bound_inodes(|| idle::return_freed_pages(|| {})));
         tokio::spawn(idle::give_back_memory(
             filesystem.clone(),
             observer.clone(),
