@@ -21,5 +21,5 @@ We ran one build under five allocators, which were preloaded into the daemon alo
 
 **Where it stands.** jemalloc is no slower than glibc in any row, and a mount that has been this busy sleeps in a third as much. So we linked it in, with its default settings, and purged it wherever glibc is trimmed.
 But most mounts do one small task. After that, a dormant mount and its sentinel held 6.9 to 7.2 MB of their own, against 4.6 to 5.4 with glibc (`tarn-bench idle --size small --mounts 6 --seconds 110`, one run each).
-The limit is 6 MB, so glibc stays. Fewer arenas and smaller threads' caches in jemalloc are yet to be tried, as is a linked mimalloc.
+The limit is 6 MB, so glibc stays: 925603c0 has jemalloc, on which no tests were run, and 69c715dd removes it. Fewer arenas and smaller threads' caches in jemalloc are yet to be tried, as is a linked mimalloc.
 No allocator brings the busy mount down to 6 MB, and we have not found what the rest is.

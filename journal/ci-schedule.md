@@ -42,6 +42,7 @@ The other 13 also held when they ran two at a time, so crowding hid nothing in t
 | --- | --- |
 | `like-ext4-untraced`, in the first refusal | [A real deadlock](bugs/crossed-renames-deadlock-in-the-root.md). But one pause of 2.5 s does fail `like-ext4` too: 4, 5 and 6 of 200 histories in three runs. Each time the runner's new note named the suspended mount. |
 | The checker's `replacements`, in the second | An heir's loss barred a `link` on another mount. That this run had such a kill is inferred. [The marks](marks-of-unsaved-writes.md) end it, and `restart-fails-other-mounts-links` shows it. |
+| `contested-files-outlast-faults`, in the third refusal | Two real bugs of the marks: [a false `EIO`](bugs/fsync-beside-a-stalled-mapper-fails.md), which CI had met, and [a needless lapse](bugs/short-cut-during-a-write-back-lapses-a-mount.md), which repeating the case brought out. After both fixes it held in 33 crowded runs of 33. |
 | Seed 246 of the sleepy plans | A real bug: a mark was taken for a loss on the guess that its writer had crashed. Only the head's dropping of the writer counts now. |
 | `umount-cannot-reread-the-head` | [Its scene had a race](bugs/umount-cannot-reread-the-head.md). |
 | `watched-tree-shows-a-name-that-never-was` | [An honest error](limbo.md#what-is-left), which is open. |

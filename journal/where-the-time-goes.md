@@ -4,10 +4,63 @@ This is the table to read before choosing what to speed up. Make it again after 
 
     tarn-bench resume --cold-only --mounts 25 --target run --resumes 3 --breakdown    # and tarn, and disk
 
+## With membership remembered, and cached mounts
+
+This is of fd042022: a cold round on 25 workers, whose tools ran as an ordinary user, with no fault and with the sampler. The machine, the limit and the columns are [as before](#before-those). Every answer was right, and each cell is the median of three rounds.
+
+| Seconds | The three rounds | The limit | Over it | Processor time, and the daemons' part |
+| --- | --- | --- | --- | --- |
+| A local disk | 0.69, 0.72, 0.69 | | | 15.4 |
+| In runs | 3.94, 3.88, 3.83 | 1.9 | **2.0 times** | 33.0, 11.9 |
+| In runs, cached | 3.99, 3.89, 3.96 | 1.9 | 2.1 times | 34.7, 13.5 |
+
+| In runs | Half | 90% | Last | Disk's last | Computing | In a close or sync | In a read or fault | In other calls | MB fetched | Processor, s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Mount | 0.33 | 0.35 | 0.35 | 0.00 |  |  |  |  | 3 | 2.1 |
+| `git status` |  |  | 0.40 | 0.03 | 7% | 0% | 0% | 92% | 12 | 0.8 |
+| Save |  |  | 0.71 | 0.02 | 6% | 85% | 0% | 9% | 34 | 1.2 |
+| Unpack |  |  | 0.57 | 0.03 | 36% | 5% | 0% | 59% | 88 | 1.3 |
+| Compile | 0.79 | 0.84 | 0.86 | 0.50 | 80% | 1% | 5% | 13% | 0 | 21.1 |
+| Link | 0.23 | 0.28 | 0.30 | 0.04 | 46% | 3% | 17% | 33% | 0 | 1.9 |
+| Test | 0.26 | 0.30 | 0.30 | 0.04 | 24% | 5% | 54% | 18% | 22 | 3.7 |
+| Commit |  |  | 0.32 | 0.03 | 15% | 1% | 3% | 82% | 0 | 0.7 |
+
+| In runs, cached | Half | 90% | Last | Disk's last | Computing | In a close or sync | In a read or fault | In other calls | MB fetched | Processor, s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Mount | 0.32 | 0.33 | 0.33 | 0.00 |  |  |  |  | 3 | 2.1 |
+| `git status` |  |  | 0.43 | 0.03 | 26% | 0% | 0% | 74% | 12 | 2.2 |
+| Save |  |  | 0.73 | 0.02 | 4% | 88% | 0% | 7% | 40 | 1.2 |
+| Unpack |  |  | 0.72 | 0.03 | 30% | 2% | 0% | 70% | 86 | 1.6 |
+| Compile | 0.72 | 0.76 | 0.79 | 0.50 | 90% | 2% | 1% | 8% | 0 | 19.6 |
+| Link | 0.23 | 0.27 | 0.29 | 0.04 | 48% | 1% | 13% | 38% | 0 | 2.0 |
+| Test | 0.25 | 0.29 | 0.29 | 0.04 | 27% | 12% | 6% | 54% | 20 | 4.2 |
+| Commit |  |  | 0.33 | 0.03 | 33% | 0% | 0% | 65% | 0 | 1.2 |
+
+From the 90% to the last is 0.05 s over a whole round, and 0.06 s when cached. Worker 24 was last to mount in all three plain rounds, and that was not traced. Single requests were not timed again.
+
+On five mounts, 5db1282f and 8ceece68 took turns, without the sampler. The older benchmark runs its tools only as root, which favours it.
+
+| Seconds | 8ceece68 | 5db1282f | Its processor time | Editor ready |
+| --- | --- | --- | --- | --- |
+| By default | 23.24, 23.37, 23.64 | 23.82, 23.68, 23.59 | 40.0 | 1.05 |
+| In runs | 5.62, 5.64, 5.60 | 4.84, 4.77, 4.71 | 26.2 | 0.71 |
+| In runs, cached | | 4.94, 4.65, 4.69 | 25.1 | 0.72 |
+| A local disk | | 1.12, 1.09, 1.06 | 14.5 | 0.02 |
+
+Those gains are of many changes together. Most is in the unpacking, which fell from 1.03 s to 0.53.
+
+**What that says to do.**
+
+1. **Caching gains nothing on a cold round yet.** It takes 0.15 to 0.2 s off the compile and off the tests on five mounts, and adds about 0.15 s to the unpacking. On 25 it more than doubles the processor time of `git status`.
+2. **The editor's three steps still take 1.3 s against the disk's 0.09**, mostly in calls that are neither closes nor reads. Caching does not shorten them, so each request must get cheaper.
+3. **The compile on five mounts takes 1.5 to 1.7 s against the disk's 0.93.**
+
+## Before those
+
 It is of e7c3a9d1: a cold round on 25 workers, as root, with no fault. They were processes on one idle virtual machine of 32 cores (AMD EPYC, Linux 6.18), which also ran the store.
 So nothing crossed a wire, and no worker was a slower machine. Every answer was right. Each cell is the median of three rounds.
 
-## The whole, and its limit
+### The whole, and its limit
 
 | Seconds | The three rounds | The limit | Over it | Processor time, and the daemons' part |
 | --- | --- | --- | --- | --- |
@@ -22,7 +75,7 @@ By default they are about 550, of which 500 are `tar`'s closes, with the same 0.
 
 The sampler slowed a round in runs by 16%, though those rounds also had more time stolen by the host. So trust the shares below more than the seconds.
 
-## The phases
+### The phases
 
 *Half*, *90%* and *last* are the seconds until so many of the workers that had work were done. The shares are of the tools' threads, sampled every 5 ms until the 90%.
 A thread that only waits for another is left out, and so is the gate's wait at a phase's end. No thread was ever seen waiting for a local disk.
@@ -51,7 +104,7 @@ A thread that only waits for another is left out, and so is the gate's wait at a
 
 "Computing" includes threads that were ready and had no core. Sending has no share of its own, since it is the daemons that send. What is fetched during the saves is prefetch.
 
-## Single requests
+### Single requests
 
 These are the editor's, from `tarn top` over one further round each, as its daemon timed them. It rounds up to a power of two.
 
@@ -65,14 +118,14 @@ These are the editor's, from `tarn top` over one further round each, as its daem
 | Close | 685; 0.13, 1.0 | 685; 33, 66 |
 | `fsync` | 20; 33, 66 | 20; 33, 66 |
 
-## Why the last were last
+### Why the last were last
 
 **There is hardly a tail.** From the 90% to the last is 0.14 s over a whole round in runs, and 0.2 s by default. The last to mount and to compile was another worker each time.
 In runs, worker 21 was last to link and worker 24 last to test, in all three rounds. They have no more work than others, and their lag of 20 to 40 ms was not traced.
 
 **The long wait is for one worker.** For 3.5 of a round's 6 s in runs, 24 workers wait for the editor, whose one thread waits for one request after another.
 
-## What that says to do
+### What that says to do
 
 1. **Fewer requests, and cheaper ones.** Status, unpack and commit take 2.7 s against the disk's 0.08, and spend 71 to 85% of it in calls that are neither closes nor reads. A run's lookup also takes four times as long as another's.
 2. **Less to compute.** The compile is short of cores: it takes 25 s of processor time against the disk's 15.
