@@ -35,8 +35,20 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let disturbances = chronicle.history.iter().filter(|it| matches!(it.fact, Fact::Disturbed));
     let disturbances = Vec::from_iter(disturbances.map(|event| event.at));
     let (mut made, mut owners) = (BTreeSet::new(), BTreeMap::new());
+    let (mut sealed, mut found_alone) = (BTreeSet::new(), BTreeSet::new());
     for (position, event) in chronicle.history.iter().enumerate() {
         excuses.note(event);
+        match &event.fact {
+            Fact::Joined(writer) => _ = sealed.remove(writer),
+            Fact::Sealing(writer) => _ = sealed.insert(writer),
+            Fact::FoundLoneStall => {
+                let at_work = owners.iter().filter(|(writer, process)| {
+                    !sealed.contains(*writer) && !excuses.may_be_unlisted(**process)
+                });
+                found_alone.extend((at_work.count() <= 1).then_some(event.process));
+            }
+            _ => {}
+        }
         match &event.fact {
             Fact::Joined(writer) => _ = owners.insert(writer, event.process),
             // A mount runs on without its id if it falls asleep, or is read-only and the volume closes. If the steward
@@ -69,7 +81,9 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 let mut stall_max = STALL_MAX;
                 for it in own {
                     match it.fact {
-                        Fact::FoundLoneStall => stall_max = OWED_STALL_MAX,
+                        Fact::FoundLoneStall if found_alone.contains(&event.process) => {
+                            stall_max = OWED_STALL_MAX
+                        }
                         Fact::Withheld => began_at = None,
                         Fact::Joined(_) => began_at = began_at.or(Some(it.at)),
                         Fact::Glimpsed(_) if is_asking => began_at = began_at.or(Some(it.at)),
@@ -128,6 +142,10 @@ impl Excuses {
             Fact::Unattended => _ = self.unattended.insert(process),
             _ => {}
         }
+    }
+
+    fn may_be_unlisted(&self, process: ProcessId) -> bool {
+        self.leaving.contains(&process) || self.unattended.contains(&process)
     }
 
     fn is_away(&self, process: ProcessId) -> bool {
