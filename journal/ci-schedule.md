@@ -23,6 +23,7 @@ Starts are spaced, since even a case that sleeps computes as it sets its scene. 
 
 That is one run, with a few other cases running beside it, and one case failed. At b2ad5117 all passed in **996 s**, on an idle machine. Its builds took 215 s, but its busy pool 277 and its checker 171.
 The cases' times had been recorded again on idle cores, where they are shorter and so ask for larger shares. That is the likely cause for the pool. The aim of 15 minutes is missed.
+With the tests of cached mounts, merges and the rest, all passed in 1,066 s at 2e8d64fb and in 1,095 s at fd042022.
 
 | Not taken | Why |
 | --- | --- |
