@@ -1,11 +1,24 @@
 # The journal
 
 Each entry is one decision: the problem, the options with their numbers, and what we guessed wrong.
-Entries say what was true when they were written; [the docs](../docs/architecture.md) say what is
-true now. With time for only three, read [carrying batches](carrying-batches.md),
-[racing commits](racing-commits.md) and [kernel caching](kernel-caching.md).
+Entries say what was true when they were written, and [the manual](../docs/architecture.md) says what is true now. In the tables below, **Replaced** or **Partly replaced** marks a design that the code no longer follows.
 
-Before any code, we read [what other systems did](prior-art.md). In the tables below, **Replaced** or **Partly replaced** marks a design that the code no longer follows.
+## Read these ten first
+
+| | Entry | Why |
+| --- | --- | --- |
+| 1 | [Carrying batches](carrying-batches.md) | How a lease moves without waiting for the store, on which the rest of the protocol stands. |
+| 2 | [Racing commits](racing-commits.md) | How a durable close gets below the mean time of a PUT. |
+| 3 | [Kernel caching](kernel-caching.md) | Why a plain mount's kernel may keep almost nothing, and each attempt that failed. |
+| 4 | [The write token](write-token.md) | Why mounts take turns at a file, after merging their writes had bred bugs. |
+| 5 | [The second copy](second-copy.md) | How the others go on without a stalled mount, and not without its changes. |
+| 6 | [`tarn run`](run.md) | How the wait for the store moves from each close to a command's output. |
+| 7 | [Cached mounts](cached-mounts.md) | How the kernel keeps its answers after all, and what that gives up. |
+| 8 | [Marks of unsaved writes](marks-of-unsaved-writes.md) | How every mount learns of another's lost writes, at the second attempt. |
+| 9 | [Bugs found by simulation](bugs-found-by-simulation.md) | What the protocol got wrong, and how each fault showed. |
+| 10 | [Where the time goes](where-the-time-goes.md) | The main job, phase by phase, beside its limit. |
+
+The rest of this page lists every entry by subject. Before any code, we read [what other systems did](prior-art.md).
 
 ## The decisions since a8b8603e
 
@@ -42,10 +55,12 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What if every mount writes one file?](hot-files.md) | A mount's waiting writers share one turn. The same failed for renames. |
 | [Must each second copy be a packet?](grouped-copies.md) | Not in a run, whose kernel keeps them for 5 ms. |
 | [What did those come to?](busy-workspace-on-32-cores.md) | Three times the load on one machine, a hot mount, and one change of steward among 256. |
+| [What does a busy workspace run out of?](what-a-busy-workspace-runs-out-of.md) | One machine's cores, and then the steward's thread, which also kept its own mount from being heard. |
 | [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
 | [How do inode numbers fit in 32 bits?](inode-numbers.md) | In blocks that follow from the writer's id. |
 | [What may a caller do that the daemon cannot see?](unseen-callers.md) | Read, and nothing else. |
 | [What happens when two mounts write one file?](write-token.md) | They take turns by a token, and nothing is merged. |
+| [How does a mount learn of another's unsaved writes?](marks-of-unsaved-writes.md) | From a key in the index. That **replaced** [a register in the steward's memory](register-of-unsaved-writes.md). |
 | [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
 | [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. **Partly replaced:** the waits are [shorter](going-on-in-time.md), and a sentinel's word [ends them](deaths.md). |
 | [How does a takeover fit into four seconds?](quicker-takeovers.md) | The waits stay, and the work around them shrinks. **Partly replaced** by [shorter waits](going-on-in-time.md). |
@@ -87,10 +102,12 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How is the index laid out?](index-layout.md) | Small blocks, in columns. |
 | [How much is fetched at a miss?](read-ahead.md) | More, the more of its neighbours have been read. |
 | [What can one resume tell the next?](resume-hint.md) | Copies of what it read, in order. |
-| [And what about reads that no hint foretold?](cold-reads.md) | All small files are fetched, once the waits outweigh their bytes. |
+| [And what about reads that no hint foretold?](cold-reads.md) | All small files are fetched, once the waits outweigh their bytes. **Partly replaced:** they are fetched [by subtree](aging.md). |
 | [Must 25 mounts fetch the same bytes?](fetching-through-peers.md) | No: each stripe has an owner. |
 | [How do mounts share a disk cache?](disk-cache.md) | In one file, with no index and no locks. |
 | [How are large files made quicker?](large-files.md) | A small read takes one span, and compression has threads of its own. |
+| [What holds a large file below the store's rate?](fast-streams.md) | The window, then the looks at a caller whose buffer is not aligned, then the disk cache. |
+| [How does an old volume stay quick and small?](aging.md) | Prefetch and packs follow the tree, and one command collects a fleet's paused volumes. |
 | [How does space come back?](sweeping.md) | By working out what is live, not by counting references. |
 
 ## The kernel
@@ -113,6 +130,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [And attributes, all names, listings and pages?](cached-mounts.md) | As an option, behind attributes that live for a second. |
 | [Should a `chmod` ever wait for the store?](chmod-after-close.md) | Only the one with which a linker finishes a program. |
 | [How cheap can a request be?](followers.md) | About 8 µs, if it is answered on its caller's processor. |
+| [And in a cold round?](cheaper-requests.md) | Several times that, since its processor has just woken. Smaller frames helped, and eager followers did not. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon polls after each reply. **Replaced** by [followers](followers.md). |
 | [And when twenty threads ask at once?](couriers.md) | Other threads send the replies. **Replaced** by [followers](followers.md). |
 | [What if the kernel does not send a request that the daemon takes as a signal?](signals.md) | Its attributes get no life, or the record of lasting names stands in. |
@@ -123,6 +141,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Where does a directory wait for its name?](limbo.md) | In a limbo inside its parent, and never where a watch or `getcwd` could see. |
 | [What becomes of a node that cannot follow?](ends-of-moved-directories.md) | It keeps its true name, and its watches are told by the replay. |
 | [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. **Partly replaced:** [the write token](write-token.md) now orders truncations. |
+| [How does SQLite's WAL mode cross machines?](sqlite-wal.md) | One mount at a time edits the index, and publishes it when another takes a lock. |
 | [Can `syncfs` be made to save?](syncfs.md) | Yes, by posing as a disk, where a loop device can be had. |
 | [What if a daemon cannot inspect its callers, or hear of `syncfs`?](best-effort-mounts.md) | It does not mount for writing, unless it is told to. |
 | [Should large writes through a queue be refused?](what-a-queue-hides.md) | Only AIO appends that cannot be told apart. The rest would break Node. |
@@ -151,6 +170,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
 | [How do they become inotify events?](inotify-by-replay.md) | A thread of the daemon repeats each change, with calls that do nothing. |
+| [How soon does a watcher hear another machine?](prompt-events.md) | After a trip between mounts, from a preview of the batch. |
 | [What does a worker's agent own?](agent.md) | Only records. It runs the same commands as a person would. |
 | [How does a pod get a volume?](kubernetes.md) | From the agent, as a mount of its own. Nothing is staged. |
 | [Who is the caller behind an id map?](id-mapped-mounts.md) | The kernel is asked, on mounts that opt in. |
@@ -159,8 +179,13 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |
 | [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
 | [Who says how a volume is encrypted?](remembered-encryption.md) | Its head, and not each mount's settings. |
+| [How are files kept from the store itself?](client-side-encryption.md) | Only a head's keys can make frames, and the store's lowest layer encrypts the head whole. |
+| [How does a running mount get new keys for the store?](new-store-keys.md) | Over its socket. It tries them first, and tells its heirs. |
 | [What do three million files cost?](large-volumes.md) | The kernel forgets inodes, a crash is weighed and not compacted for, and commands keep their notes in a file. |
 | [What do 30,000 forks a minute cost?](many-forks.md) | Six round trips each, and 8 to 13 reads under the template's prefix. |
+| [How does a fork start in two round trips?](forks-that-mount.md) | Its mount starts on a head in memory, and its writes wait for the other four. |
+| [What does one full machine do?](full-workers.md) | 6,000 starts a minute in 0.3 s each. Packed rounds still miss, for want of processor time. |
+| [How do the forks on a worker share their template?](shared-templates.md) | In the disk cache, under names that no tenant can forge, and by taking turns. |
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
 | [How is a volume moved, or a fork cut loose?](copy-and-detach.md) | A copy compares the two indexes and writes under new names. A detached fork adopts its objects unchanged. |
 | [How does cleanup avoid deleting what is needed?](safe-deletion.md) | An audit reads the indexes first, and all pins follow one rule. |
@@ -173,9 +198,11 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How are a volume's requests capped without failing a call?](request-cap.md) | Calls wait before they begin, for a debt that the steward adds up. |
 | [How are a hostile user's trees copied in and out?](export-and-import.md) | Through descriptors, and a file gets its name only once it is whole. |
 | [What stops one user from ruining a volume?](limits.md) | Limits at the call, work in pages, and reading back whatever is written. |
+| [Can one user take all of a limit?](shares.md) | No: each has a share, which shrinks as a reserve fills. |
 | [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. **Partly replaced:** with [a second copy](second-copy.md), no change is made again. |
 | [How can the others go on without a stalled mount, and not without its changes?](second-copy.md) | A second mount has each change before it returns, and locks outlast a stall. This replaced the redo. |
 | [How soon can the others go on, and what else made them wait?](going-on-in-time.md) | A read lease of 1.6 s, and one wait for all who fall silent with the steward. |
+| [What of programs that outlive their writes?](programs-that-outlive-their-writes.md) | They get errors, and are not shown the file without them. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and through an old descriptor only if that has lost nothing. |
 | [What does a lapse do to runs?](runs-and-lapses.md) | With `--rejoin` they outlive one that lost nothing, and their own losses need no operator. |
 | [How can a control plane say that a worker is gone?](expulsions.md) | By a record in the head, which ends its write lease and not its read lease. |
@@ -185,23 +212,30 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 
 ## How we know
 
-- The instruments: [the model](protocol-model.md), [the history checker](history-checker.md) and [the checks made with it](independent-checks.md), [the checks of the promises](promise-checks.md), [the last of all](last-checks.md),
-  [the judges of the marks](judging-the-marks.md), [an attack on them](attacks/marks-and-losses.md), [an attack on mappings](attacks/mappings.md), [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
+- The instruments: [the model](protocol-model.md), [the history checker](history-checker.md) and [the checks made with it](independent-checks.md), [the checks of the promises](promise-checks.md), [the checks at d7dd18ac](last-checks.md),
+  [the judges of the marks](judging-the-marks.md), [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
 - The bugs, by what found them: [simulation](bugs-found-by-simulation.md),
   [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
 - [One file for each bug](bugs) that a hunt round the protocol found, or [an attack on its fix](hunt-through-the-fixes.md), and [what the fixes cost](cost-of-the-fixes.md).
-- [An attack on purges, probes and restored prefixes](attacks/purges-and-probes.md), and [one on the refusal of direct reads and the daemon's own descriptors](attacks/pins-and-kept-files.md).
+- [The last check of release 0.2.0](last-check-of-0.2.0.md), and [its seeds and scenarios](last-seeds-and-scenarios.md).
+- [A busy workspace on separate machines](busy-on-separate-machines.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
-- [The figures of 53cccdcd](figures-of-53cccdcd.md): every run behind the benchmarks, and what got worse.
+- [The figures of 0.2.0](figures-of-0.2.0.md): every run behind the benchmarks, and each target as met or missed.
+- [The benchmarks before 0.2.0](figures-before-0.2.0.md): busy workspaces, packed workers and scale, with their commits and targets.
+- [The figures of 53cccdcd](figures-of-53cccdcd.md): every run behind that page's main job, and what got worse.
 - [Where the main job's time goes](where-the-time-goes.md), phase by phase, beside its limit.
 - [CI's schedule](ci-schedule.md), and the failures that were traced.
-- [Attacks](attacks) on recent changes, by testers who did not write them.
+- Attacks on recent changes, by testers who did not write them: [marks and losses](attacks/marks-and-losses.md), [mappings](attacks/mappings.md), [direct reads and the daemon's own descriptors](attacks/pins-and-kept-files.md), [true names, inspected callers and signals](attacks/names-callers-and-signals.md),
+  [cached mounts and runs](attacks/cached-mounts-and-runs.md), [level 2 and read-only keys](attacks/level-and-readers.md), [purges, probes and restored prefixes](attacks/purges-and-probes.md), [rejoining, expulsions, quiet volumes and merges](attacks/rejoins-and-merges.md),
+  [repacking, large files, encryption and new keys](crossing-large-files-and-keys.md), [WAL mode, encryption, forks that mount and previews](attacks/wal-keys-forks-and-previews.md), and [the last fixes](attacks/last-fixes.md).
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
-- [An attack on true names, inspected callers and signals](attacks/names-callers-and-signals.md).
+- [Git's own tests](git-suite.md) in a run.
+- [The known issues that have no case](issues-without-a-case.md), and how we know of them.
 - [The verdicts](verdicts.md) on the cases that no daemon can mend.
 - [Where the documents disagreed](where-the-documents-disagreed.md), and which stands.
 - [A second look](changed-tests.md) at every test that was changed after it failed.
+- [The last outside checks](last-outside-checks.md) of 0.2.0: earlier volumes, other people's suites, a kubelet and installed builds.
 - [The outside suites](outside-suites.md) after the split of `fuse` and `tarn run`, and reproducers on Linux 6.18.
 - [The renaming](renaming.md) of private words to the field's terms, with a table that translates the older entries.
 - [Splitting the large types](structure.md), and four crates that were not adopted. **Partly replaced** by [the split of `fuse`](split-of-fuse.md).

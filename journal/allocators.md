@@ -23,3 +23,22 @@ We ran one build under five allocators, which were preloaded into the daemon alo
 But most mounts do one small task. After that, a dormant mount and its sentinel held 6.9 to 7.2 MB of their own, against 4.6 to 5.4 with glibc (`tarn-bench idle --size small --mounts 6 --seconds 110`, one run each).
 The limit is 6 MB, so glibc stays: 925603c0 has jemalloc, on which no tests were run, and 69c715dd removes it. Fewer arenas and smaller threads' caches in jemalloc are yet to be tried, as is a linked mimalloc.
 No allocator brings the busy mount down to 6 MB, and we have not found what the rest is.
+
+## A second attempt
+
+One mount replaces and checks 40 files a second, of 190 MB in all, for six minutes. Beside it another does a small task and falls asleep. These are single runs on three busy cores, and glibc ran twice.
+The preloaded allocators were set to give memory back at once, since the daemon cannot ask them to.
+
+| | Its own memory in the last three minutes, MB | Processor, s | Dormant afterwards, MB | The other mount, dormant, MB |
+| --- | --- | --- | --- | --- |
+| glibc | 221 to 239; 196 to 229 | 78; 83 | 24; 15 | 4.9; 4.9 |
+| glibc with no threads' caches or fast bins | 193 to 218 | 78 | 14 | 4.7 |
+| mimalloc, preloaded | 142 to 165 | 96 | 8.7 | 5.5 |
+| jemalloc, preloaded, in two arenas | 127 to 146 | 118 | 7.4 | 5.2 |
+| jemalloc, linked, in four arenas, with caches of blocks up to 1 KiB | 171 to 206 | 92 | 15 | 5.7 |
+
+After the task of `tarn-bench idle --size small --mounts 6 --seconds 110`, a dormant mount and its sentinel held 5.7 MB with glibc. With the linked jemalloc they held 6.4 in four arenas, 5.9 in two and 5.8 in one, and some mounts were over 6 in each, as one was with glibc.
+
+**glibc stays.** Memory is bought with processor time, which is what a packed worker lacks: the two that stay low take 20 and 45% more. The settings of glibc gain no more than its two runs differ by.
+The linked jemalloc is in the commit "tarn: allocate with jemalloc, in four arenas and with small caches for threads", and the next one removes it. It was not tried on 32 cores, and nor was a linked mimalloc.
+Under glibc the memory rose by some 20 MB over those last three minutes, so these runs do not show that it levels off. The first attempt's 15 minutes did.

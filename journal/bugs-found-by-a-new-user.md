@@ -1,7 +1,7 @@
 # Bugs found by a new user
 
 The commands had tests, on the machine where it was written. So we went through
-[the operator's guide](../docs/operations.md) line by line as a stranger would, and read the commands'
+the operator's guide line by line as a stranger would, and read the commands'
 source for ways to lose data. `scripts/test-boot.sh` and `scripts/test-policy.sh` repeat the part that
 needs a virtual machine or another store.
 

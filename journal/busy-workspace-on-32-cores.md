@@ -1,6 +1,6 @@
 # The busy workspace on 32 cores
 
-What [the close after an fsync](close-after-fsync.md), [the backlog](backlogs.md), [waiting before the locks](before-the-locks.md) and [the hot file](hot-files.md) came to, at a97a9e78. The machine was an idle virtual one, and every answer was right.
+What [the close after an fsync](close-after-fsync.md), [the backlog](backlogs.md), [waiting before the locks](before-the-locks.md) and [the hot file](hot-files.md) came to, at a97a9e78. The machine was an idle virtual one, and every answer was right. [A later entry](what-a-busy-workspace-runs-out-of.md) follows up its misses.
 *Before* is fab8f5fd, which has only the first of those, and took turns with it. Each command is `tarn-bench busy --size small --hashed-names --drop-backlog --warm-up 2` with the options shown. A cell lists every run, and each lasted 6 to 15 s.
 
 | Load | Options | Before | Now | Target |
@@ -21,7 +21,7 @@ What [the close after an fsync](close-after-fsync.md), [the backlog](backlogs.md
 **Runs no longer fall behind.** With a prototype of the same change they had, in three runs of four. The daemon then read `/proc` at every request to decide membership, and no longer does. We did not put that back to show that it was the cause.
 
 **Cached mounts do**, at about 1,200 operations a second, with the machine 12% busy. In a trace on three cores, 36 of that mount's renames took over 20 ms in 6 s, where under 10 of any other change did.
-The likely cause is that a run's rename waits for the store, with the kernel's locks, if its source's name is still kept at its second try (`fuse/src/names/restarts.rs`). We have not shown that.
+The likely cause is that a run's rename waits for the store, with the kernel's locks, if its source's name is still kept at its second try (`fuse/src/names/restarts.rs`). We have not shown that, and [it proved wrong](cached-mounts.md#finishing-it).
 
 **Five times the load falls behind with the machine only 62% busy.** We did not find where it waits.
 

@@ -778,3 +778,133 @@ Somebody who had written none of them read the changes to `tests`, to the crates
 | The line of `Renewed` in `golden.txt` | **As strict.** 8ceece68 did not have that line. |
 | The sabotages `4-fenced` and `run-signals` | They take the same rules away, by reading. |
 | The other changes | They only add tests, rename types, or list new cases. Two new cases are expected to fail: `rerun-in-place-leaves-a-vanished-workers-file-barred` and `short-cut-of-two-machines-needs-an-operator`. |
+
+## SQLite in WAL mode from several mounts
+
+| Test | Change |
+| --- | --- |
+| `a_write_ahead_log_that_several_mounts_use_at_once_keeps_every_confirmed_commit` | **Stricter.** No connection may be refused, so all 300 commits must be confirmed, where 101 were enough. |
+| `a_write_ahead_log_works_on_one_mount_at_a_time` | Only renamed, to `a_write_ahead_log_passes_from_one_mount_to_the_next`. |
+| `reading-a-wal-database-waits-for-the-store` | **Stricter** than as it was reported. It holds every PUT in place of timing the reader, and adds an idle connection on another mount. It drops the scene in a run, which held before. |
+
+## With the shared template
+
+| Test | Why it has changed |
+| --- | --- |
+| `each_pod_has_a_cache_of_its_own_which_goes_with_it` | Pods now [share the agent's cache](shared-templates.md). Its successor expects that, and still that a pod's own cache is removed. What kept tenants apart is now tested in `chunks/tests/reader/forks.rs`. |
+| `no_command_costs_any_volume_an_object_or_an_undo` | Its loop also serves a second test, of `--fork-of`. Its own seeds, commands and limits are the same. |
+| `reading-a-wal-database-waits-for-the-store` | **Stricter** than as it was reported. It holds every PUT in place of timing the reader, and adds an idle connection on another mount. Its first form failed on a crowded machine, for a real wait that is mended. It now holds both mounts' PUTs, which fails every time without that fix, and gives the reader 30 s in place of 10 to show that it is not waiting. It drops the scene in a run, which held before. |
+
+## A second reading of the changes from e47d27c6 to b88d36cd
+
+By somebody who wrote none of them, and by reading.
+
+| Test | Verdict |
+| --- | --- |
+| The two of `a_write_ahead_log_*` | **Stricter, and only renamed**, as is said above. |
+| `reading-a-wal-database-waits-for-the-store` | **Stricter about waits, but it had stopped checking the row.** That check is back, with another value in each scene. The longer limit excuses no wait for a PUT, since those are held throughout. |
+| `each_pod_has_a_cache_of_its_own_which_goes_with_it` | **As strict, but for the sharing that was asked for.** It no longer shows that one pod's end leaves another's cache alone, which no pod now has. |
+| `no_command_costs_any_volume_an_object_or_an_undo` | **The same.** Its menu, its draws and its count of rollbacks are unchanged. |
+| `a_peek_fetches_nothing_ahead_and_streams_share_one_allowance`, which was not listed | **As strict.** The allowance is now given to it, and it tries two. |
+| The golden `record-of-merges`, which was not listed | It has two more fields. No release has stored the earlier form. |
+| The other edits to tests under `crates/*/tests`, `tests/` and the simulator's `commands` | Those that I read follow a new signature, move a helper, or add a scene or a check. I did not read those of `format`, `index` and `upkeep`. |
+
+## The merges' URLs, and the build server's case
+
+| Test | Verdict of a reader who did not change it |
+| --- | --- |
+| All of `merging`, whose volumes [have other names](ci-schedule.md#idle-mounts-that-never-slept) | **The same** assertions, limits, workloads and seeds. The first version could no longer run with a fast log or an outside store. That was put back after the reading. |
+| `build-server-hears-a-save-after-catching-up`, in place of `build-server-misses-a-save-that-it-can-read` | **A fair replacement.** It lacked the renames over old files, the reading back and the pauses, which were put back after the reading. No case times an event. |
+
+## A slow rewrite across an upgrade
+
+The checker's judge let no upgrade split a rewrite, although the manual and `unsaved_writes_carry_on` require that of one which does not end. [The daemon now gives each a second](bugs/upgrade-publishes-half-a-quick-save.md), and the judge allows only what is left.
+A read may find a rewrite as one of its calls has left it if it overlaps that rewrite, and if an upgrade of the writer's mount was under way once the rewrite had taken a second. A refused upgrade is now recorded, since it can commit too.
+No workload, limit or seed has changed. The daemon from before the fix still fails the new judge, 9 times in 105 upgrades.
+A reader who did not write it found it justified, and as narrow as the contract. A refused upgrade excuses no error.
+## A second reading of the judges and cases from 8ceece68 to 9bae2432
+
+By somebody who wrote none of them, and by reading. It covers the judges of the checker, the simulator and the promise check, and every case that was deleted or changed. No sabotage was run.
+The numbers are those of the issues, and "withdrawn" means that the changelog says so.
+
+| Judge | Verdict |
+| --- | --- |
+| The simulator's `arrears.rs`, deleted | **Replaced, and stricter overall** (61, ruling 1). It only excused waits and errors. `debts.rs` and `claims.rs` do that now, and no longer excuse a directory's rename, a link or a rename to a free name for a loss. The new `publishing.rs` also demands the refusals. |
+| Its new excuses | **Justified.** A call may fail after 5 s, and not 30, beside a writer that is out of reach (withdrawn). A dead mount's loss lasts until a commit or a failed `fsync`, and not 30 s (ruling 1). |
+| `claims.rs`, beyond that | **A little weaker than the promise.** The 5 s excuse takes any call that uses the file, even a link or a rename to a free name beside a *suspended* writer, which should not wait at all. If such a call succeeds late it is still caught. It also no longer asks that the debtor was harmed, so a loss that a healthy mount has refused excuses an `EIO`, as the contract does. |
+| The simulator's `FoundLoneStall` | **Justified** (65, item 5, and withdrawn). The earlier reading's objection is met: the history must also show at most one writer at work. |
+| The simulator's `looked_at` | **A little wider.** A write that has marked its file counts as having looked when it began, so more of its conflicts are excused. That follows from ruling 1, under which a first write can wait. |
+| The checker's `unsaved.rs` | **One rule more, and two excuses** (ruling 1, both withdrawn). It is **a little weaker than the promise**: a failed replacing rename is excused until an `fsync` on that mount has failed, even if a later commit has ended the loss. The simulator checks that end. |
+| The checker's `contents.rs` | **As strict.** A draft's bytes may be read under the names that its workload gives them, and no others. |
+| The checker's `may_outlive` and `may_go_on_without` | **Justified** (65, items 1 and 2). The first is still weaker than the promise, as was found before. The second now takes only pauses, cuts and stalls. |
+| The promise check's `holds_unsaved` and `has_left_a_loss`, which were not listed | **Justified** by four withdrawn promises. They are **wider than those**: any `chmod` is excused, and not only a grant over overwritten bytes, and a write may wait for a stalled mount's `grow`, whether or not that had the file mapped yet. No rule about data has changed. |
+
+| Deleted case | Verdict |
+| --- | --- |
+| `directorys-rename-publishes-a-file-that-a-kill-has-emptied`, `directorys-rename-publishes-a-linked-file-that-lost-writes`, `directorys-rename-after-a-rejoin-publishes-an-empty-file`, `roots-directory-swap-publishes-a-users-emptied-file` | **Justified** (ruling 1, and withdrawn). All four held at 8ceece68. What they describe now happens by design, and `lost-write-holds-back-no-directory` demands it. |
+| `git-am-with-the-hook-overwrites-a-confirmed-save`, `git-with-the-hook-misses-a-save-between-its-steps`, `bulk-stat-sees-under-mounts`, `bulk-stat-sees-under-a-moving-mount` | **Justified** (61): the hook and its `ioctl` are gone. |
+| `busy-mount-cannot-be-upgraded-under-the-last-releases-steward`, `last-releases-rewrite-leaves-a-saved-file-barred`, `last-releases-steward-lets-a-rename-publish-a-lost-file` | **Justified** (ruling 4): no volume is shared with an older daemon. The last two were expected to fail. |
+| `killed-batch-of-unequal-aio-appends-is-torn`, `killed-first-of-unequal-aio-appends-is-torn` | **Justified** (withdrawn): such appends give `EINVAL`, which `aio-append-killed-at-anothers-length-is-torn` demands. Kills of equal ones are still tried. |
+| `lmdb-on-a-read-only-mount-mixes-in-a-later-writer` | **Justified** (withdrawn): its reader is refused, which `lmdb-reader-on-a-read-only-mount-dies-between-transactions` demands. |
+
+| Changed cases, most of which this page did not list | Verdict |
+| --- | --- |
+| Those of cleanup that give the store `--signature-seconds` | **The same assertions.** A purge now waits until a signature has expired, and they shorten that. |
+| Those that read by `saved_bytes`, `cat` or `O_NONBLOCK`, and `restart-shows-a-sharer-of-memory-its-file-without-its-writes` | **Justified** (withdrawn): a program that has outlived a loss is refused. Each still checks the bytes, or demands the refusal. |
+| `lost-writes-fail-every-call-that-publishes-or-confirms`, `stalled-writers-file-is-never-published-empty`, `vanished-machine-bars-a-harmless-chmod`, `waiting-rename-holds-up-a-mounts-other-renames` | **Justified** (ruling 1). Each demands success where it demanded a refusal, and keeps the refusal of a replacing rename. |
+| The cases of mappings that resume their mount by a timer, or write before the pause, and `scattered-changes-over-deleted-fragments-stall-a-mount` | **Justified** (withdrawn): a change waits for a stalled mapper. Two are stricter, since `msync` may no longer fail. |
+| `waiting-write-hides-new-size` | **The same assertions, with a narrower scene.** Its writer's descriptor is now write-only, [for the same withdrawal](attacks/mappings.md). Nobody has shown that it still fails without its fix. |
+| The three of dormancy that expect `ESTALE` | **Justified** (withdrawn). |
+| The cases of polling that now cut their writers from the store, and the three that expect a reader's refusal | **Justified** (withdrawn): a reader no longer polls beside a silent writer. `read-only-mount-misses-a-lone-writers-change` no longer checks that other directories are answered meanwhile. |
+| The rest | They change a description, turn `read-only-keys` on, drop the hook, or add a scene. |
+
+`PROMISES.md` was read too. Its rows 20, 65, 106, 109, 117, 133, 134, 144 and 195 were weakened or removed, each as the changelog says. Row 342 has two more kinds of rewritten object, which no program sees. Two rows were weakened with no plain word among the withdrawn promises:
+
+- **56.** A WAL commit that is not synced used to be durable, through its unlock, and a crash can now take it.
+- **103.** An inotify event used to follow only a durable change, and can now tell of one that a crash takes back.
+
+## The seeded test of repacking
+
+Before it first landed, `repacking-under-faults-keeps-every-byte` failed three times through its own mistakes, and [was changed for each](crossing-large-files-and-keys.md#wrong-guesses): its bound on stored bytes leaves one hint out,
+it collects before it mounts `URL@now`, and it no longer destroys its volume. A second reader finds all three **fair**. Every byte is still compared. The one hint's size has no bound, a point may lack the last seconds by its contract, and nothing now destroys a volume that has aged so.
+
+## The last day's changes
+
+Each was read by somebody who had not written it.
+
+| Test | Verdict |
+| --- | --- |
+| The checker's `is_shown_by_upgrade` | **Justified, and as narrow as the contract.** It excuses only a read that overlaps the rewrite, after a second, beside an upgrade of the writer's own mount. Its test has each opposite. |
+| The checker's `STOPPING`, by which a call that returns within 2 s of a pause's start is no zombie's | **As strict.** No lease has lapsed by then, so such a success cannot be false. |
+| The checker's second `tarn destroy`, after the documented minute | **Stricter.** It allows only that one refusal, must then succeed, and goes on to read the forks. |
+| `wal-reader-misses-a-synced-commit` | **The same.** Its C source has only moved. |
+| `guest-binds-a-port-that-its-landlock-forbids` and `pause-beside-dirty-pages-needs-an-operator` | **Stricter.** Only their descriptions changed, and they must now hold. |
+
+The promise check's judge no longer takes a later close to confirm an `munmap` that a lapse has caught. [That call cannot fail](last-check-of-0.2.0.md), and row 31 already excepts it. A second reader finds it **as strict as the promise**, from the code alone: the operation's own `msync`, `fsync` or close still confirms it.
+
+## Seven more cases that `run --upgrades` leaves out
+
+Of the 166 cases of under 8 s that `scripts/test-long.sh upgrades` runs, 161 held at 67d5cd30. Only about ten of its slower ones were run. CI does not use this list, and each case still runs without upgrades. A second reader found all seven **justified**, and noted that no test now has a slow store's stalled rename beside an upgrade.
+
+| Case | Why it failed with upgrades |
+| --- | --- |
+| `lock-is-freed-before-writes-kept-from-an-outage` | The upgrade commits the staged write. The next is then a first write after a commit, which waits out the outage and gives `EIO`, so the scene never forms. |
+| `readers-unlock-publishes-half-a-rewrite`, `copying-readers-unlock-publishes-half-a-rewrite`, `only-a-shared-lock-leaves-a-busy-rewrite-alone` and `unfinished-rewrite-strips-the-old-files-capabilities` | Each keeps a rewrite open across steps, and the upgrade between those commits it, as the contract says. |
+| `stalled-rename-leaves-a-lock-behind` | Its store takes 4 s for each request, and the upgrades used up its 180 s. |
+| `woken-shell-climbs-to-its-removed-directorys-old-parent` | The upgrade wakes the mount. It then gave the new mode and parent, as the case demands of a mount that is awake. |
+
+`rootless-left-behind-watch-goes-deaf` fails with upgrades too, at 8ceece68 as well. That is a real bug, so it stays in, and is among the known issues.
+
+## A case's own race, and the terms that stay
+
+A second reader found the first **as strict**. The second is **weaker, as the format requires**, and the changelog lists that. Its first bound went by the number of mounts, which that reader found four times too loose, so it now goes by the volume's epoch.
+
+| Test | Change |
+| --- | --- |
+| `run-tells-of-kept-work-whose-file-is-still-open` | It [could begin its outage before the job's write had ended](attacks/last-fixes.md), and then never formed its scene. Now the outage begins between that write and the job's exit. 8ceece68 fails it 3 times of 3, and it held 12 of 12 on three cores. |
+| `history_costs_nothing` | The long run left 19 objects besides seals, against 3 at first. Level 2 keeps [one object for each 32 epochs](../docs/format.md#restored-and-copied-prefixes) on purpose, and the long test had not been run since. It now counts those apart, and bounds them. The bound on all others is unchanged. |
+
+## A case that filled its own queue
+
+`moving_trees.py` slept for 2 s after an upgrade, while its three programs raised 10,000 events a second by their own opens. On a quick machine that overflowed the kernel's queue. It now reads events for those 2 s.
+A second reader found that the same programs overflow it on a local disk, 3 times of 3, and that the new test is **as strict**. An upgrade that took over 1.6 s could still overflow it.

@@ -59,3 +59,31 @@ Those waits are now compiled once. That change was not timed by itself. Drop glu
 
 The first script waited for its background steps with a bare `wait`, so one that was killed passed. It now waits for each by its id.
 The same reader holds that `watched-tree-shows-a-name-that-never-was` is weaker for its split, since CI no longer requires that no call fails there. That is so, until the open case is fixed.
+
+## Idle mounts that never slept
+
+`an_idle_mount_keeps_only_the_inodes_that_are_in_use` and `detaching_waits_for_forks_readers_and_mounts_but_not_for_a_dormant_one` each gave up once after 180 s, and otherwise took two or three times as long as before.
+The first guess was a `sync` from elsewhere on the machine. But a mount of another URL, beside the same tests, got no request at all.
+
+`tarn merge` syncs every local mount that has its source's URL, and all tests used the same URLs in stores of their own. A new test merges for two minutes, and so kept the others' mounts awake. The merges' volumes now have other names.
+
+## The last runs for 0.2.0
+
+| Commit | Seconds | Result |
+| --- | --- | --- |
+| b0ad2196 | 1,042 | Failed twice: [an heir's first survey](bugs/inherited-run-waits-for-the-store.md), and [half a save at an upgrade](bugs/upgrade-publishes-half-a-quick-save.md). Both are fixed. |
+| 67d5cd30 | 1,219 | Passed. |
+| 7edda0e4 | 1,104 | Failed three times, as below. |
+
+- **`open-through-two-moved-directories-leaves-getcwd-behind`** met [a real race](bugs/open-through-two-moved-directories-leaves-getcwd-behind.md#again-beside-prompt-events), which is fixed.
+- **`watched-tree-shows-a-name-that-never-was`** overflowed its own queue of events, and [is mended](changed-tests.md#a-case-that-filled-its-own-queue). It then failed 2 runs of 48 for real: a `stat` gave `ESTALE`, and a watch heard a made-up name.
+  With the fix above it held in 160 of 160. We did not show that those two had the same cause.
+- **The checker's `replacements`** got an `EIO` from an `msync`, 2.4 s after every daemon had been killed. That mount had lost writes to the file, and an `fsync` had failed for them 0.3 s before. Both calls' bytes were saved.
+  We take it that the kernel gave the first error by itself and sent no request, so that the daemon still had its own to give. That is not proved, and **it is not fixed**. The judge is unchanged, so CI can fail on it again.
+
+So three runs in a row have not passed within 18 minutes.
+
+## Unmounts that slow down
+
+The long test of 1,000 crashes took 516 and 999 s, and its unmounts grew from under a second to 5 s. They were sending bulk deletes, which the local store throttles by the key.
+By the code, a closed head goes on listing its garbage, and a steward that lives for less than a read lease lists that again with its own. The same code is in 8ceece68. It is a known issue.

@@ -120,7 +120,7 @@ These came after 9335c3d8, and change no format or message.
 The protocol goes from version 11 at ae38934, through 12 at d77f543, 13 at 71999aae and 14 at 0c457dc2, to 15. Mounts of different versions refuse each other, so a volume must be unmounted for the upgrade. Volumes that earlier builds wrote need no
 conversion, whether they were unmounted or crashed (`tests/reproducers/upgrade.py`).
 
-[Formats 4 to 8](../docs/operations.md#upgrades) are new, and earlier builds refuse them. A volume has 4 or 5 only for a while, and 7 only
+[Formats 4 to 8](../docs/upgrades.md#levels) are new, and earlier builds refuse them. A volume has 4 or 5 only for a while, and 7 only
 [from being closed with a suspended writer](bugs/steward-change-lapses-without-conflict.md) until it is next mounted. It has 8 only [while its store is slow](bugs/slow-store-serves-nothing.md). It has 6 for good, once [a truncation or a hole has removed over 262,144 fragments](bugs/fragmented-file-cannot-be-emptied.md).
 
 Some changes need no new format. [A quota's reservations](bugs/rewrite-finds-its-room-taken.md) and [what a volume held when its limit was set](bugs/close-fails-at-twice-the-quota.md) have new keys, which earlier builds ignore. They read [a lock's traces](bugs/shared-lock-lapses-stalled-mount.md) as void locks,

@@ -12,6 +12,8 @@ workspaces will be.
 - *A set-associative table in one sparse file.* A span's name picks a set of eight slots, and a read
   of 256 bytes says what they hold. Opening is one `open`. The file cannot outgrow its slots.
 
+[Forks have since come to share it](shared-templates.md) across tenants, and take turns to fetch.
+
 **Why it needs no locks.** Each tag has a checksum over the span's name and bytes, so a slot that a
 crash or another process has torn is a miss. Above that, every frame is checked again as it is read.
 Checksums do not stop forgery, so the file is used only if it is a plain file with one link, owned by

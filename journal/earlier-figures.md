@@ -16,7 +16,7 @@ The store is [our own S3 service](../docs/local-store.md), which takes 20 to 80 
 which imitates [the latencies](../docs/local-store.md#profiles) and prices of S3 Express.
 **Nothing was run on S3 itself.** The filesystems take turns on one machine, and every mount is a new process with an empty cache. They are:
 
-- **Tarn**, with default settings unless a row names [a batch](../docs/semantics.md#closes-that-do-not-wait) or [a fast log](../docs/operations.md#a-fast-log). Its daemons run as root.
+- **Tarn**, with default settings unless a row names [a batch](../docs/semantics.md#closes-that-do-not-wait) or [a fast log](../docs/settings.md#a-fast-log). Its daemons run as root.
 - **4370cc6**, the earlier commit against which the project set [its targets](#the-targets-of-0858e43), and **790fec7**, the first that ran the main job (the journal's `baseline`).
 - **JuiceFS** 1.4.2 with its kernel caches off and no write-back, so that it is as fresh as Tarn and uploads at every close. Its metadata is in a local Redis that never syncs, which favours it.
 - **A local disk**: one directory that all workers share. It is never cold and does not sync at close, so it shows what the tools themselves cost.

@@ -13,7 +13,18 @@ The second was built (`gate/src/joining.rs`). Both sides must ask for it with `-
 - **Two runs in the daemon, one nested in the other.** The first gate holds the guest's packets, so it must know of the guest's losses. With a single shared run, one write that a quota had refused would have failed every later command for good.
 - **Who is at the door.** In an ordinary user's namespace, every other user shows as `nobody`, which may be that user. So the keeper also asks whether it could signal the peer. The daemon checks the two makers again.
 
-**What is left.** A user cannot join the run that root began for it with `--user`, and root joins a user's own run only by becoming that user. A guest's status does not wait for its uploads.
+## A user in root's run
+
+At first a user could not join the run that root had begun for it with `--user`, and silently got another.
+
+| Design | Why not, or why |
+| --- | --- |
+| Root makes the network in a user namespace that the user owns | Every process of that user would have all capabilities over that network. It could forge packets for root's keeper to carry, and a pod's command is promised none. |
+| **The guest stays in the host's network, and the keeper makes its sockets** | A socket belongs to the namespace in which it was made, so all the rest is unchanged. A filter needs only `no_new_privs`, so it also works where users may make no namespace. |
+
+It costs such a guest one more trip to the keeper for each socket. The keeper takes only a seccomp listener, and only from that user's process. The daemon is told which user may nest a run in this one, since anybody can read a tag.
+
+**What is left.** Root joins a user's own run only by becoming that user. A guest's status does not wait for its uploads.
 
 ## ssh's connection sharing
 

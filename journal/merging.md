@@ -28,6 +28,19 @@ These were weighed, and only the last was built.
 
 That weaker kind of entry also serves a kill: each version is *offered* in the record before it is put in place.
 
+## Both directions
+
+Each direction first had a base of its own, on the guess that a file which had come the other way could at worst be a conflict. But it counted as the receiver's own work. After a fork had been brought up to date,
+merging it back deleted a file that the parent had restored, brought back one that the parent had removed, and undid a reversal, all with status 0. The random histories had gone only one way.
+
+| Option | Outcome |
+| --- | --- |
+| A merge also writes the other direction's record | Not built. A kill can come between the two writes, and a rollback of the receiver would then undo the giver's work. |
+| Only skip what the source has received and left alone | Not built. A received file that is then edited stays a false conflict, and one that is removed is missed. |
+| **Read both records, and number the merges** | Chosen. The later of the two versions is the base. Its rule for kills and rollbacks is the mirror of the first: an offered version is the base if the *source* has it. |
+
+The source must be no older than the records, or it would seem to have taken back what they say. So every merge but a pair's first reads the source's head and lanes twice. That was not timed.
+
 ## Saves that are made meanwhile
 
 | Way | Why not |
@@ -44,7 +57,7 @@ Keeping the fork's times, as a restore does, gives wrong builds: a source that t
 
 ## Speed
 
-[The figures](../docs/benchmarks.md#comparing-and-merging) are from an idle machine, with a store at 20 to 80 ms. The nine merges took 1.57, 1.76, 1.76, 1.78, 1.86 and 1.97 s, and 1.67, 1.88 and 1.92 s after a compaction of the fork.
+[The figures](figures-before-0.2.0.md#comparing-and-merging) are from an idle machine, with a store at 20 to 80 ms. The nine merges took 1.57, 1.76, 1.76, 1.78, 1.86 and 1.97 s, and 1.67, 1.88 and 1.92 s after a compaction of the fork.
 The rest here is rough: single runs on three cores of a busy machine.
 
 | Step | Before | After |

@@ -12,6 +12,9 @@ A member could then be told "the file is ready", look, and find it as it was. So
 | How is an inherited pipe passed on? | `tee` copies bytes inside, and they are removed outside once a member has read them. | Reading ahead, as `ssh` does, takes the rest of the list in `while read name; do tarn run ...; done`. |
 
 The price of `tee` is that two readers at once, one of them outside, can get the same bytes. Reading ahead would have lost bytes there instead.
+At first that was silent, and the keeper then removed other bytes, which nobody had read. No relay can avoid both, since it would have to know the size of a `read` before that is made, and seccomp cannot follow a descriptor through `dup`.
+So the keeper compares what it removes with what members have got, and ends the run if they differ. The jobserver of `make` is the one common pipe with several readers. The command has both its ends, and it is passed on as it is.
+The comparison copies each byte twice, and came after the figures below.
 
 ## What the tests notice
 

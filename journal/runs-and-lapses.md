@@ -25,6 +25,8 @@ Every lapse ended every run, and [any lost change](rejoining-only-without-loss.m
   The same answer keeps the files whose commits survived from failing their next `fsync`.
 - **A commit that no program called for is not told.** The mount commits a log's appends by itself, and `tarn run . -- make > build.log` opens that log outside the run. Such a commit says no more than the writes did, which any lapse may lose.
   It becomes told when an outsider's close returns without waiting for it, as with `--async-close`.
+  On a mount that carried it, it still counted as told, so [3 cuts in 20 needed an operator](attacks/rejoins-and-merges.md) with all work in runs. It is now a run's change, with that mark, if only members have the file open.
+  We did not simply stop counting it there, since a program outside could have read it and built on it.
 - **The mount waits for its failed runs to end.** A member's changes fail as soon as its run has. But a child that the daemon takes for an outsider could have written a stamp between the rejoin and its death.
 - **A barrier waits while the loss is in doubt**, and the estate counts the runs as failed meanwhile, since an heir has no doubt to resolve.
 - **A carried batch must be durable, and not only on offer.** The old rule took the same steward's welcome as proof. That was harmless while every lapse ended the runs. Now the welcome must list the batch.

@@ -45,7 +45,7 @@ Two of these were found by reading the list, and the last by running every repro
 ## One restart, and several who want it
 
 The checker's `watched`, on cached mounts, once showed a rename that failed with `ESTALE` beside a stalled mount. The first version of the rule about loops could turn back a rename that [a wait](before-the-locks.md) had turned back already.
-That was found by reading, since the logs did not show which two rules had met. The rule now leaves a second try alone. The mirror's own refusals do not ask `namespace/second_tries.rs`, and should.
+That was found by reading, since the logs did not show which two rules had met. The rule now leaves a second try alone. [Other causes](cached-mounts.md#finishing-it) were found later.
 
 ## Left
 

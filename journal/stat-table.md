@@ -1,7 +1,7 @@
 # `stat` without a request
 
 The kernel may cache no attribute, so a `stat` six names deep made 8 requests, and took 66 times a disk's time. In the main job, most requests were for the attributes of directories on paths.
-We now have programs read a table in shared memory, through [a preloaded library](../docs/run.md#the-preloaded-library).
+We now have programs read a table in shared memory, through [a preloaded library](../docs/settings.md#the-preloaded-library).
 **That makes `stat` 20 times quicker and a link twice as quick, but the main job only 5%. It meets none of the targets as the benchmark measures them.**
 
 ## Why not the kernel

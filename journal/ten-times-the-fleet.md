@@ -7,7 +7,7 @@ One machine of 32 cores left these questions open.
 3. **Do the promises hold with 256 real mounts of a million files, which die in bursts?** So many have only been simulated. The same dozen will do.
 4. **Can forks start at 30,000 a minute?** That was [extrapolated](many-forks.md#starts) to 45 cores without the stores. The same dozen will do.
 
-All figures are of d99948a6, on Linux 7.3, and [the benchmarks](../docs/benchmarks.md#one-busy-workspace) have the tables. Round trips took about 2 ms, and the stores did not sync.
+All figures are of d99948a6, on Linux 7.3, and [the benchmarks](figures-before-0.2.0.md#one-busy-workspace) have the tables. Round trips took about 2 ms, and the stores did not sync.
 **Nothing here was mended, and no design was tried against these misses.** Each command also had `--hosts`, `--worker`, `--rendezvous` and `--endpoint`.
 
 ## The busy workspace

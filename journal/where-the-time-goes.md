@@ -4,6 +4,29 @@ This is the table to read before choosing what to speed up. Make it again after 
 
     tarn-bench resume --cold-only --mounts 25 --target run --resumes 3 --breakdown    # and tarn, and disk
 
+[Cheaper requests](cheaper-requests.md) have since changed the round on five mounts, and that entry says what is left of it.
+
+## With cheaper requests
+
+This is of 1ebe74d0, in turn with 8ceece68, on the machine and with the limit that are described [below](#before-those). The rounds were cold, with no fault, and every answer was right. The older benchmark runs its tools as root, and the newer as an ordinary user.
+
+| Seconds | Medians of the three runs | The worst round | Processor time, and the daemons' part | Editor ready |
+| --- | --- | --- | --- | --- |
+| 8ceece68 in runs, 5 mounts, a round each | 5.70, 5.93, 6.05 | 6.05 | | |
+| In runs, 5 mounts, three rounds each | 4.54, 4.83, 4.65 | 4.86 | | |
+| The same, cached | 4.28, 4.60, 4.57 | 4.76 | 24.5, 8.1 | 0.67 |
+| A local disk | 1.07, 1.13, 1.09 | 1.15 | | |
+| In runs, cached, 25 mounts, a round each | 4.32, 4.15, 4.02 | 4.32 | 35.5, 15.5 | 0.81 |
+| A local disk | 0.86, 0.74, 0.70 | 0.86 | | |
+
+| Cached, medians | Mount | `git status` | Save | Unpack | Compile | Link | Test | Commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 mounts | 0.28 | 0.39 | 0.73 | 0.53 | 1.47 | 0.37 | 0.40 | 0.33 |
+| 25 mounts | 0.37 | 0.43 | 0.70 | 0.68 | 0.89 | 0.28 | 0.32 | 0.44 |
+
+On 25 mounts that is 2.2 times the limit. The machine was slower than for the next table, where 8ceece68 took 5.62 s. Against that build, a cached round on five mounts went from 0.83 to 0.77. On 25 no gain is shown.
+The default round on 25 mounts ended within the time given to it once, in 21.8 s. The sampler was off, so the shares and the tails are those of the next table. [Cheaper requests](cheaper-requests.md) says what stands in the way.
+
 ## With membership remembered, and cached mounts
 
 This is of fd042022: a cold round on 25 workers, whose tools ran as an ordinary user, with no fault and with the sampler. The machine, the limit and the columns are [as before](#before-those). Every answer was right, and each cell is the median of three rounds.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs other people's test suites on real mounts, having installed them. Needs root, or sudo.
 #
-#     scripts/conformance.sh [SUITE...]
+#     scripts/conformance.sh [--cached] [SUITE...]
 #
 # A suite is a file in scripts/conformance/. Each gets a new volume with two mounts, in $HERE and
 # $THERE, which `tarn fsck --data` must find sound afterwards. Logs go to target/conformance/.
@@ -10,6 +10,11 @@ cd "$(dirname "$0")/.."
 source scripts/require.sh
 source scripts/isolate.sh
 
+export CACHED=
+if [[ ${1:-} == --cached ]]; then
+    CACHED=$1
+    shift
+fi
 suites=("$@")
 ((${#suites[@]})) || suites=(pjdfstest fsx fio dbench stress-ng cpython)
 
@@ -17,7 +22,22 @@ require cc:build-essential fusermount3:fuse3 /usr/include/sys/acl.h:libacl1-dev 
     dbench:dbench stress-ng:stress-ng /usr/lib/python3.11/test/test_os.py:libpython3.11-testsuite
 require_crate pjdfstest@0.2.2
 require_crate fsx@0.3.2
-cargo build --locked --workspace --all-targets
+cargo build --locked
+
+# stress-ng would drop the machine's caches, and its `sync` would wait for everybody's mounts.
+confine() {
+    for settings in /proc/sys /sys; do
+        mount --bind -o ro "$settings" "$settings"
+    done
+    cc -shared -fPIC -o "$TMPDIR/sync.so" -x c - <<'END'
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdlib.h>
+#include <unistd.h>
+void sync(void) { int mount = open(getenv("HERE"), O_RDONLY); syncfs(mount); close(mount); }
+END
+    LD_PRELOAD=$TMPDIR/sync.so "$@"
+}
 
 # Runs in a temporary directory and namespaces of its own.
 run_suite() {
@@ -32,20 +52,20 @@ run_suite() {
     tarn create $volume
     for mount in "$HERE" "$THERE"; do
         mkdir "$mount"
-        tarn mount $volume "$mount" --listen 127.0.0.1:0 --cache-size 0 --log-file log
+        tarn mount $volume "$mount" --listen 127.0.0.1:0 --cache-size 0 --log-file log ${CACHED:+"$CACHED"}
     done
     trap 'cat log' EXIT
-    bash -euo pipefail "$suite"
+    unshare --mount bash -euc 'confine "$@"' - bash -euo pipefail "$suite"
     tarn umount "$HERE"
     tarn umount "$THERE"
     tarn fsck $volume --data
 }
-export -f run_suite
+export -f confine run_suite
 
 mkdir -p target/conformance
 status=0
 for suite in "${suites[@]}"; do
-    log=target/conformance/$suite.log started=$SECONDS
+    log=target/conformance/$suite${CACHED#-}.log started=$SECONDS
     if isolate 30m bash -euo pipefail -c "run_suite $suite" >"$log" 2>&1; then
         echo "$suite passed in $((SECONDS - started)) s"
     else

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures the main job and real tools at length on one machine. docs/benchmarks.md gives a shorter
-# series, whose commands are in journal/figures-of-53cccdcd.md.
+# series, whose commands are in journal/figures-of-0.2.0.md.
 #
 #     scripts/figures.sh                 # everything: seven hours on an idle machine of 8 cores
 #     scripts/figures.sh --small         # a rehearsal on a small workspace, which rewrites nothing

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs Tarn as docs/operations.md says, in a virtual machine with a minimal Debian, and tries the
+# Installs Tarn as docs/installing.md says, in a virtual machine with a minimal Debian, and tries the
 # systemd unit, fstab, an automount, an ordinary user's mount and a reboot. Needs root, but no KVM.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -17,7 +17,7 @@ install -D --strip target/debug/tarn "$root/tarn/target/release/tarn"
 package=$(packaging/deb.sh target/debug/tarn)
 mv "$package" "$root/tarn/target"
 cp scripts/boot/guest.sh "$root/tarn"
-sed -n '/^## Installing/,/^```$/p' docs/operations.md | sed '1,/^```sh/d;$d' >"$root/tarn/install.sh"
+sed -n '/^## Installing/,/^```$/p' docs/installing.md | sed '1,/^```sh/d;$d' >"$root/tarn/install.sh"
 cp scripts/boot/*.service "$root/etc/systemd/system"
 systemctl --quiet --root "$root" enable store.service guest.service
 systemctl --quiet --root "$root" mask serial-getty@ttyS0.service

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the recipe in docs/operations.md that gives a container a workspace.
+# Runs the recipe in docs/platforms.md that gives a container a workspace.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/require.sh
@@ -10,7 +10,7 @@ cargo build --locked
 
 try_recipe() {
     local recipe
-    recipe=$(sed -n '/^## A workspace for a container/,/^```$/p' docs/operations.md | sed '1,/^```sh/d;$d')
+    recipe=$(sed -n '/^## A workspace for a container/,/^```$/p' docs/platforms.md | sed '1,/^```sh/d;$d')
     PATH=$PWD/target/debug:$PATH
     cd "$TMPDIR"
     # Keep the default cache and log off the machine's own.

@@ -17,7 +17,7 @@ for part in "${parts[@]}"; do
     case $part in
     open) # The reproducers that are expected to fail, of which none may break, and the long ones.
         cargo build --locked --release
-        require /usr/lib/postgresql:postgresql
+        require /usr/lib/postgresql:postgresql runc:runc jq:jq
         require_releases
         isolate 90m tests/reproducers/run --only listed target/release/tarn
         ;;
@@ -26,9 +26,10 @@ for part in "${parts[@]}"; do
         isolate 60m tests/reproducers/run --upgrades --only unlisted target/release/tarn \
             tests/reproducers/cases/{databases,git,locks,moved-directories,names,permissions,preload,watches}/*.py
         ;;
-    cached) # The reproducers and the checker's short set, on cached mounts.
+    cached) # The reproducers, the tests of `tarn` and the checker's short set, on cached mounts.
         cargo build --locked --release -p tarn -p tarn-checker
         isolate 60m tests/reproducers/run --cached --only unlisted target/release/tarn
+        TARN_TEST_CACHED=1 isolate 45m cargo nextest run --locked --workspace --profile cached
         isolate 20m target/release/tarn-checker run --cached
         ;;
     large) # A file of 30 GB, a thousand crashes, fifty upgrades and kills, and the watchers that come from npm.
@@ -61,6 +62,7 @@ for part in "${parts[@]}"; do
         ;;
     conformance)
         scripts/conformance.sh
+        scripts/conformance.sh --cached
         ;;
     *)
         echo "There is no part called $part." >&2

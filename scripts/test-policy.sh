@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tries the bucket policy in docs/operations.md on SeaweedFS, over HTTPS with a private CA.
+# Tries the bucket policy in docs/security.md on SeaweedFS, over HTTPS with a private CA.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/require.sh
@@ -44,7 +44,7 @@ try_policy() {
     local volume=s3://workspaces/ws-42 name
     PATH=$PWD/target/debug:$PWD/.tools/bin:$PATH
     # SeaweedFS has users where AWS has roles.
-    sed -n '/^```json/,/^```$/{/^```/d;s|111122223333:role|000000000000:user|;p}' docs/operations.md |
+    sed -n '/^```json/,/^```$/{/^```/d;s|111122223333:role|000000000000:user|;p}' docs/security.md |
         jq --slurp '.[1] as $for_forks | .[0] | .Statement += [$for_forks]' >"$TMPDIR/policy.json"
     cd "$TMPDIR"
     export AWS_ENDPOINT_URL=https://localhost:8333 AWS_REGION=us-east-1

@@ -13,3 +13,10 @@ which holds it. Only a living process can abort it otherwise, and whatever kills
 would also end a mount whose daemon is merely frozen, or on which a program waits for a lock.
 
 **Test.** `kernel_cache/killed_dropping.rs` holds the thread with a tracer, so that every kernel is in that state, and checks that `tarn umount` ends it.
+
+**Seen again, on 7.3, with `--restart`.** [The workspace check](../last-check-of-0.2.0.md) met it in a crash of four machines. Two threads were waiting for a `chown` of their own mount, and held the table of descriptors that has the bequest.
+`restart-hangs-if-killed-with-its-sentinel` showed it in 3 runs of 3, within four kills. Its control, without `--restart`, held through 30.
+Once `--rejoin` left a bequest too, it had that hang as well: at the third kill, where the build before held through 30.
+
+**Fix for that.** Such a thread has a table of its own, and had closed the connection in it, but not the socket in which the bequest keeps another descriptor of that. It now closes both.
+The case then held through 30 kills with either flag. By the code, the sentinel's own threads still share that socket, which matters only on a kernel where their wait for a page cannot be killed.

@@ -20,6 +20,6 @@ the outcome is unknown and the request is sent again (`s3/src/answer.rs`):
 A store that gives neither such ETags nor request ids cannot be used, but we know of none. The library's undocumented variables for timeouts, HTTP/2
 and the pool of connections are no longer heeded. Those for proxies and certificates are.
 
-**Test.** The two cases, and `crates/s3/tests/local_store/gateway.rs`.
+**Test.** The two cases, and `crates/cloud/tests/local_store/gateway.rs`.
 
 **Attacked.** The POSIX tests were run on SeaweedFS and moto, and a volume's whole life through a proxy that imitates S3 Express and KMS (random ETags, delete markers, padded replies). None of their replies was refused. Ceph and Amazon itself were not tried.

@@ -12,6 +12,6 @@ And only endpoints were looked at.
 
 **Cost.** An @ in the path of an endpoint must be written as `%40`, and the error says so.
 
-**Test.** `odd-password-is-quoted`, and `no_part_of_a_password_gets_as_far_as_a_client` in `crates/s3`.
+**Test.** `odd-password-is-quoted`, and `no_part_of_a_password_gets_as_far_as_a_client` in `crates/cloud`.
 
 **Attacked.** `tarn status` with six more forms of URL, among them another scheme and a leading space, quoted no password.

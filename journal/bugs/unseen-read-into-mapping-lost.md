@@ -129,4 +129,6 @@ For one `msync` each of 1,500 files of one process it went from 1.9 to 3.0 s. A 
 
 Only passthrough would end those, and save the bytes.
 
+We considered looking at each mapper's children that have not yet called `exec`, and did not build it. Telling those from the rest means reading their `stat`, which blocks during an `exec`, and an `exec` closes the file and so causes the very write-back. Any program that maps a file and starts commands would then often make the look time out, which misses the parent's own reads too. That is reasoned, not measured.
+
 **Test.** `unseen-read-into-mapping-lost` has eleven scenes. It failed seven before. Three must not be refused.

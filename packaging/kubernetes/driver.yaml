@@ -12,4 +12,6 @@ spec:
   attachRequired: false
   # Otherwise the kubelet may change the group of every file before a pod starts.
   fsGroupPolicy: None
+  # A running pod's mount then gets the secret's new keys.
+  requiresRepublish: true
   volumeLifecycleModes: [Persistent]

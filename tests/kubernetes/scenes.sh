@@ -43,6 +43,15 @@ two_pods_share_a_volume() {
     expect "its group" 1000 "$(within neighbour 'stat -c %g part/file')"
 }
 
+a_later_command_joins_the_run() {
+    local found
+    # shellcheck disable=SC2016
+    found=$(kubectl exec workspace -- tarn run /workspace --user=1000:1000 --join -- sh -ec '
+        echo joined >by-exec; test "$(readlink /proc/self/ns/net)" = "$(readlink "/proc/$(pidof sleep)/ns/net")"; id -u')
+    expect "its user" 1000 "$found"
+    expect "what it has closed" joined "$(within neighbour 'cat by-exec')"
+}
+
 has_usage() {
     kubectl get --raw /api/v1/nodes/worker/proxy/stats/summary | jq --exit-status \
         'any(.pods[].volume[]?; .pvcRef.name == "workspace" and .capacityBytes == 1073741824 and .usedBytes >= 3000000)'
@@ -111,8 +120,8 @@ play_scenes() {
     echo old >project/part/file
     chown --recursive "$1:$1" project
     tarn create s3://workspaces/ws-42 --from project --quota 1GiB
-    for scene in install_driver two_pods_share_a_volume the_kubelet_reports_usage the_driver_is_restarted_beneath_them \
-        the_pods_resume_after_their_daemons_are_killed a_new_pod_replaces_one_whose_mount_has_died nothing_is_left; do
+    for scene in install_driver two_pods_share_a_volume a_later_command_joins_the_run the_kubelet_reports_usage \
+        the_driver_is_restarted_beneath_them the_pods_resume_after_their_daemons_are_killed a_new_pod_replaces_one_whose_mount_has_died nothing_is_left; do
         printf '\n== %s (at %d s)\n' "${scene//_/ }" "$SECONDS"
         "$scene"
     done

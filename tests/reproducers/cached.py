@@ -1,13 +1,16 @@
 """Mounts whose kernels keep attributes, names and pages."""
 import collections
+import ctypes
 import os
 import re
 import stat
+import struct
 import time
 import urllib.request
 from pathlib import Path
 
 METRICS_PORT = 9100
+libc = ctypes.CDLL(None, use_errno=True)
 
 
 def mount(rig, name, *flags):
@@ -58,6 +61,31 @@ def await_request(thread):
     """Returns once `thread` waits for a daemon's answer."""
     while "request_wait_answer" not in Path(f"/proc/{thread}/stack").read_text():
         time.sleep(0.001)
+
+
+def read_some(directory):
+    buffer, names = ctypes.create_string_buffer(1024), []
+    length, at = libc.getdents64(directory, buffer, len(buffer)), 0
+    assert length >= 0, ctypes.get_errno()
+    while at < length:
+        names.append(ctypes.string_at(ctypes.addressof(buffer) + at + 19).decode())
+        at += struct.unpack_from("H", buffer, at + 16)[0]
+    return names
+
+
+def read_rest(directory):
+    return [name for names in iter(lambda: read_some(directory), []) for name in names]
+
+
+def open_kept(rig, name, path):
+    """A descriptor whose listing the kernel has. Only one at a time gets that, and a release comes in the background."""
+    for _ in range(200):
+        directory, before = os.open(path, os.O_RDONLY), requests(rig, name)["list"]
+        read_rest(directory), os.lseek(directory, 0, os.SEEK_SET)
+        if requests(rig, name)["list"] == before:
+            return directory
+        os.close(directory)
+    raise AssertionError("the listing is never kept")
 
 
 SAMPLE = "changed", "removed", "made", "moved", "moved/file", "arrived", "arrived/file", "."

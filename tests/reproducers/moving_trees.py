@@ -77,7 +77,8 @@ def move_watched_directories(rig, excused):
         if step == STEPS // 3:
             rig.tarn("upgrade", b, check=True)
             rig.pids["b"] = int((rig.home / "b.pid").read_text())
-            time.sleep(2)
+            # The sitters' own opens would fill the kernel's queue in that time, as on a disk.
+            heard |= {name for _, _, name in watches.events(2)}
         if step == 2 * STEPS // 3:
             os.kill(rig.pids["b"], signal.SIGSTOP)
             time.sleep(0.5)

@@ -121,7 +121,7 @@ without "silence counts only while the store answers" cut_off_while_mounts_are_j
 without "an fsync needs a read lease" a_sealed_mounts_fsync \
     coordination 's/self.transact(|_| Ok::<_, Unavailable>(())).await?;//'
 without "unlocking commits" unlocking_commits \
-    fs 's/Commit => self.commits.commit_inode(ino).await,/Commit => Ok(()),/'
+    fs 's/CommitOnly => self.commits.commit_inode(ino).await,/CommitOnly => Ok(()),/'
 without "an exclusive lock ends only once its work is stored" an_unlock_stores \
     fs 's/self.context.mount.store_changes().await?;//g'
 without "an fsync receives the changes of other mounts" random_plans \
@@ -260,4 +260,10 @@ without "a selective welcome brings a mount's own changes" mounts_stay_selective
     coordination 's/durable.batch.id.writer == writer);/durable.batch.id.writer == writer \&\& false);/'
 without "mounts leave a throttling store to their steward" leave_a_throttling_store \
     coordination 's/store.health() == Health::Throttling/store.health() == Health::Throttling \&\& false/'
+without "no preview while anything is withheld" no_preview_tells \
+    coordination 's/if writer.outbox.pending_mark().is_some() {/if writer.outbox.pending_mark().is_some() \&\& false {/'
+without "a preview passes no earlier batch" a_follower_ends_with_the_true_names \
+    coordination 's/sequence > \*last + 1 ||/false \&\& sequence > *last + 1 ||/'
+without "a steward that stands aside still renews its write lease" the_only_writer_outlasts \
+    coordination 's/&& self.now < self.renewal.renewed_at() + timing::LEASE//'
 exit $missed

@@ -1,5 +1,6 @@
 //! A caller's end of the agent's socket.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -39,6 +40,17 @@ impl Agent {
     /// Returns once everything is saved. It fails with [`Kind::Absent`] if there is no mount.
     pub fn unmount(&self, directory: impl Into<PathBuf>) -> Result<Unmounted, Error> {
         self.receive(&mut self.send(&Request::Unmount(directory.into()))?)
+    }
+
+    /// Gives a mount the keys for the store that are among `variables`, if they will do. Returns whether they were new.
+    pub fn give_keys(
+        &self,
+        directory: impl Into<PathBuf>,
+        variables: BTreeMap<String, String>,
+    ) -> Result<bool, Error> {
+        self.receive(
+            &mut self.send(&Request::Credentials { directory: directory.into(), variables })?,
+        )
     }
 
     /// The caller's mounts, or everybody's for root.

@@ -17,6 +17,13 @@ pub enum Request {
     Mount(Box<MountRequest>),
     /// Answered with [`Unmounted`] once everything is saved.
     Unmount(PathBuf),
+    /// Answered with whether the keys were new, once the mount uses them.
+    Credentials {
+        /// Where it is.
+        directory: PathBuf,
+        /// Those that hold its new keys for the store. Any others are passed over.
+        variables: BTreeMap<String, String>,
+    },
     /// Answered with a list of [`Mounted`].
     List,
     /// Answered with one [`Event`] after another.
@@ -61,6 +68,8 @@ pub struct Options {
     pub best_effort: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub cached: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fork_of: Option<String>,
 }
 
 /// Those that name the machine's files and addresses, or spend its resources.

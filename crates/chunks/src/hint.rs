@@ -21,9 +21,7 @@ mod recorder;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tarn_format::{
-    CHUNK_BYTES_MAX, ChunkId, Identity, ObjectId, PackBuilder, Place, VolumeId, frame,
-};
+use tarn_format::{CHUNK_BYTES_MAX, ChunkId, Framing, Identity, ObjectId, PackBuilder, Place};
 
 pub(crate) use collector::Collector;
 pub(crate) use guide::{Forecast, Guidance, Guide};
@@ -74,7 +72,7 @@ struct Reference {
 
 /// The body of `object`, and the place of its table. An entry that is not copied has no frame.
 pub(crate) fn encode(
-    volume: VolumeId,
+    framing: &Framing,
     object: ObjectId,
     chunks: &[(Entry, Option<Bytes>)],
 ) -> (Bytes, Place) {
@@ -86,7 +84,7 @@ pub(crate) fn encode(
         }
     }
     let table = postcard::to_stdvec(&(lines, references)).expect("lines serialise");
-    let place = pack.push(&frame::encode(Identity::Block(volume, object, pack.size()), &table));
+    let place = pack.push(&framing.encode(Identity::Block(object, pack.size()), &table));
     (pack.finish().1, place)
 }
 

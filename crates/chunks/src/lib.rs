@@ -4,11 +4,15 @@
 //! the disk, the peer responsible for it, the store. None of the first three is trusted: every
 //! frame is checked as it is read, and one that fails is fetched again from the store itself.
 //!
+//! The forks on a machine fetch what they have inherited once (`turns`), and leave it to the disk (`scopes`).
+//!
 //! A cold read costs the same wait for a megabyte as for a byte, so the work here is guessing
 //! what comes next: from where reads fall (`read_ahead`), and from the last resume (`hint`). When
-//! neither helps, it fetches all the small files (`reader::small_files`).
+//! neither helps, it fetches the small files of whole subtrees (`reader::small_files`).
 
+mod catalog;
 mod counters;
+mod decoded;
 mod disk;
 mod fetcher;
 mod hint;
@@ -17,20 +21,30 @@ mod memory;
 mod peeks;
 mod peer_server;
 mod peers;
+mod private_file;
 mod read_ahead;
 mod reader;
+mod scopes;
 mod slots;
 mod sources;
 mod span;
 mod tasks;
+mod tree;
+mod turns;
+mod window;
 
 use std::path::PathBuf;
 
 use tarn_format::{Damaged, ObjectId, WriterId};
 use tarn_store::StoreError;
 
+pub use catalog::{Listed, is_small_and_settled};
 pub use counters::Counters;
+pub use private_file::open_private;
 pub use reader::Reader;
+pub use slots::default_disk_bytes;
+pub use tree::Tree;
+pub use window::WINDOW_BYTES_MIN;
 
 /// How much to cache, and where.
 #[derive(Clone, Debug)]

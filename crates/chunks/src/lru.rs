@@ -29,6 +29,15 @@ impl<K: Hash + Eq> Lru<K> {
         *self = Self::new(self.bytes_max);
     }
 
+    pub(crate) fn remove(&mut self, key: &K) {
+        self.bytes -= self.entries.remove(key).as_ref().map_or(0, weight);
+    }
+
+    /// It takes effect at the next insertion.
+    pub(crate) fn set_bytes_max(&mut self, bytes_max: u64) {
+        self.bytes_max = bytes_max;
+    }
+
     /// Makes it the next to go.
     pub(crate) fn demote(&mut self, key: &K) {
         self.entries.to_front(key);
@@ -43,7 +52,12 @@ impl<K: Hash + Eq> Lru<K> {
     pub(crate) fn insert(&mut self, key: K, value: Bytes) {
         self.bytes += weight(&value);
         self.bytes -= self.entries.insert(key, value).as_ref().map_or(0, weight);
-        while self.bytes > self.bytes_max
+        self.make_room(0);
+    }
+
+    /// Drops the oldest until there is room for so many `bytes`.
+    pub(crate) fn make_room(&mut self, bytes: u64) {
+        while self.bytes + bytes > self.bytes_max
             && let Some((_, oldest)) = self.entries.pop_front()
         {
             self.bytes -= weight(&oldest);

@@ -33,6 +33,10 @@ impl Memory {
         self.spans.demote(&span);
     }
 
+    pub(crate) fn remove(&mut self, span: Span) {
+        self.spans.remove(&span);
+    }
+
     /// Looks without counting it as a use.
     pub(crate) fn has(&self, span: Span) -> bool {
         self.spans.peek(&span).is_some() || self.is_past_end(span)

@@ -50,6 +50,11 @@ impl Peers {
         self.roster.lock().epoch = Some(epoch);
     }
 
+    pub(crate) fn is_alone(&self) -> bool {
+        let roster = self.roster.lock();
+        roster.addresses.keys().all(|writer| *writer == roster.me)
+    }
+
     /// The connection to the mount responsible for `stretch`, unless that is this one.
     pub(crate) fn responsible_for(&self, stretch: Stretch) -> Option<Arc<Connection>> {
         let mut roster = self.roster.lock();

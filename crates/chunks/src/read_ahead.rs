@@ -50,11 +50,22 @@ impl Advice {
 pub(crate) struct ReadAhead {
     /// The spans in which the frames that were read begin.
     used: BTreeSet<Span>,
+    /// The spans that were fetched for a subtree. What lies beyond those is of other subtrees.
+    bought: BTreeSet<Span>,
     /// A bit for each recent read of a chunk, set if it had no neighbours.
     lone_reads: u32,
 }
 
 impl ReadAhead {
+    /// Says that `stretches` have all of a subtree's small files, so that a read which finds one there fetches nothing.
+    pub(crate) fn note_subtree(&mut self, stretches: &[Stretch]) {
+        if self.bought.len() >= REMEMBERED_MAX {
+            self.bought.clear();
+        }
+        self.bought
+            .extend(stretches.iter().flat_map(|stretch| stretch.spans()).take(REMEMBERED_MAX));
+    }
+
     /// Notes a read of the frame at `place`.
     pub(crate) fn advise(&mut self, place: Place) -> Advice {
         let frame = Stretch::covering(place);
@@ -80,7 +91,8 @@ impl ReadAhead {
         let (start, end) = (frame.start.saturating_sub(ahead / 4), frame.end + ahead);
         Advice {
             window: Stretch { start, end, ..frame }.aligned(block),
-            trigger: (is_new && ahead > 0).then(|| frame.span(frame.end + ahead / 2)),
+            trigger: (is_new && ahead > 0 && !self.bought.contains(&first))
+                .then(|| frame.span(frame.end + ahead / 2)),
         }
     }
 

@@ -3,15 +3,16 @@
 mod resume;
 mod small_files;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::Either;
+use futures::future::{Either, OptionFuture};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tarn_format::{ChunkId, Damaged, Epoch, Identity, ObjectId, Place, VolumeId, WriterId, frame};
+use tarn_format::{ChunkId, Damaged, Epoch, Framing, Identity, ObjectId, Place, WriterId};
 use tarn_host::{HostRef, Network};
 use tarn_store::{Store, Urgency};
 use tokio::sync::Semaphore;
@@ -19,13 +20,14 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::small_files::Waits;
+use crate::decoded::Decoded;
 use crate::disk::Disk;
-use crate::fetcher::{Fetcher, Route};
+use crate::fetcher::{Fetcher, Origin, Route};
 use crate::hint::{Collector, Guide, Recorder};
-use crate::lru::Lru;
-use crate::peeks::Peeks;
+use crate::peeks::{self, Peeks};
 use crate::peers::Peers;
 use crate::read_ahead::{Advice, ReadAhead, is_large};
+use crate::scopes::Scopes;
 use crate::sources::Sources;
 use crate::span::{SPAN_BYTES, Stretch};
 use crate::tasks::Tasks;
@@ -48,11 +50,9 @@ pub struct Reader {
 /// What background tasks may hold without keeping themselves running.
 struct Shared {
     host: HostRef,
-    volume: VolumeId,
+    framing: Framing,
     fetcher: Arc<Fetcher>,
-    /// The kernel reads a chunk in pieces. This is by id and stored length, so it outlives a move
-    /// by upkeep, yet never gives a hollowed chunk, whose length differs, to a reader of the whole one.
-    decoded: Mutex<Lru<(ChunkId, u32)>>,
+    decoded: Mutex<Decoded>,
     decodes_ahead: Arc<Semaphore>,
     peeks: Peeks,
     read_ahead: Mutex<ReadAhead>,
@@ -66,19 +66,25 @@ struct Shared {
 }
 
 impl Reader {
-    /// A reader for `volume`. Given a network, it also serves its peers until it is dropped.
+    /// A reader for the volume of `framing`. Given a network, it also serves its peers until it is dropped.
     pub fn new(
         host: HostRef,
         store: Store,
         network: Option<Arc<dyn Network>>,
-        volume: VolumeId,
+        framing: Framing,
         cache: CacheConfig,
     ) -> Self {
         let (tasks, running) = Tasks::new(host.clone());
         let decoded_bytes = cache.memory_bytes / 4;
         let span_bytes = cache.memory_bytes - decoded_bytes;
         let disk = cache.disk.map(|(directory, bytes)| {
-            Disk::new(host.clone(), &tasks, directory, bytes, Arc::new(store.cache_scopes(volume)))
+            Disk::new(
+                host.clone(),
+                &tasks,
+                directory,
+                bytes,
+                Scopes::new(store.clone(), framing.volume()),
+            )
         });
         let peers = network.clone().map(|network| Peers::new(host.clone(), network));
         let sources = Sources { store, peers, counters: Arc::default() };
@@ -87,26 +93,26 @@ impl Reader {
             tasks.spawn(peer_server::serve(tasks.clone(), network, fetcher.clone()));
         }
         let shared = Shared {
-            volume,
             fetcher,
-            decoded: Mutex::new(Lru::new(decoded_bytes)),
+            decoded: Mutex::new(Decoded::new(decoded_bytes)),
             decodes_ahead: Arc::new(Semaphore::new(DECODES_AHEAD_MAX)),
-            peeks: Peeks::default(),
+            peeks: Peeks::new(framing.clone()),
             read_ahead: Mutex::default(),
             recorder: Mutex::new(Recorder::new(host.random() as u8)),
             collector: Mutex::default(),
             guide: Mutex::default(),
             hint_on_its_way: Mutex::default(),
             waits: Waits::new(),
+            framing,
             tasks,
             host,
         };
         Self { shared: Arc::new(shared), _running: Arc::new(running) }
     }
 
-    /// The volume that it reads.
-    pub fn volume(&self) -> VolumeId {
-        self.shared.volume
+    /// That of the volume that it reads.
+    pub fn framing(&self) -> &Framing {
+        &self.shared.framing
     }
 
     /// What it has done so far.
@@ -151,21 +157,38 @@ impl Reader {
         let Shared { fetcher, peeks, .. } = &*self.shared;
         let disk = fetcher.disk.as_ref().filter(|_| !self.shared.has_decoded(id, place));
         if let Some(disk) = disk
-            && let Some(bytes) = peeks.read(disk, id, place, wanted.clone()).await
+            && let Some(bytes) = match peeks.read(disk, id, place, wanted.clone()).await {
+                None => {
+                    peeks::read_common(disk, &self.shared.framing, id, place, wanted.clone()).await
+                }
+                found => found,
+            }
         {
             let mut counters = fetcher.counters.lock();
             counters.note_read(Place { length: bytes.len() as u32, ..place }, false);
             counters.bytes_from_disk += bytes.len() as u64;
             return Ok(Some(bytes));
         }
-        let content = self.fragment(id, place).await?;
-        disk.inspect(|disk| peeks.unpack(disk, id, place, &content));
+        let unpacking =
+            disk.map(|disk| peeks::unpack_common(disk, &self.shared.framing, id, place));
+        let content = match OptionFuture::from(unpacking).await.flatten() {
+            Some(content) => {
+                self.shared.recorder.lock().record(id, place, &self.shared.host);
+                self.shared.keep_decoded(id, place, content.clone());
+                content
+            }
+            None => {
+                let content = self.fragment(id, place).await?;
+                disk.inspect(|disk| peeks.unpack(disk, id, place, &content));
+                content
+            }
+        };
         Ok(content.get(wanted.start as usize..wanted.end as usize).map(|it| content.slice_ref(it)))
     }
 
     async fn content(&self, id: ChunkId, place: Place, has_kin: bool) -> Result<Bytes, ReadError> {
         self.shared.recorder.lock().record(id, place, &self.shared.tasks.host);
-        if let Some(content) = self.shared.decoded.lock().get(&(id, place.length)) {
+        if let Some(content) = self.shared.decoded.lock().get(id, place) {
             return Ok(content);
         }
         let read = async || match self.read_copy(id, place).await? {
@@ -188,31 +211,49 @@ impl Reader {
         Ok(content)
     }
 
-    /// Starts fetching a chunk that is likely to be read soon.
-    pub fn prefetch(&self, id: ChunkId, place: Place) {
-        if !self.shared.has_decoded(id, place) {
-            self.shared.fetcher.prefetch(Stretch::covering(place));
-        }
+    /// Starts fetching the chunks that a stream is likely to read soon.
+    pub fn prefetch(&self, chunks: impl IntoIterator<Item = (ChunkId, Place)>) {
+        let lacking =
+            chunks.into_iter().filter(|(id, place)| !self.shared.has_decoded(*id, *place));
+        let places = BTreeSet::from_iter(lacking.map(|(_, place)| place));
+        self.shared.fetcher.stream(places.into_iter().collect());
+    }
+
+    /// How many bytes all streams together should fetch ahead.
+    pub fn window_bytes(&self) -> u64 {
+        self.shared.fetcher.window_bytes()
     }
 
     /// Starts decoding a chunk that has been prefetched and is about to be read, so that its reader need not.
     /// It does nothing while enough others are being decoded so.
     pub fn decode_ahead(&self, id: ChunkId, place: Place) {
         let (shared, stretch) = (self.shared.clone(), Stretch::covering(place));
+        let streamed = shared.fetcher.streamed(place);
         if u64::from(place.length) < SPAN_BYTES
             || shared.has_decoded(id, place)
-            || shared.fetcher.lacks(stretch)
+            || streamed.is_none()
+                && shared.fetcher.lacks(stretch)
+                && !shared.fetcher.is_common(place.object)
         {
             return;
         }
         let Ok(permit) = shared.decodes_ahead.clone().try_acquire_owned() else { return };
-        let claim =
-            shared.fetcher.claim(stretch, &Advice::only(stretch), Urgency::Guess, Route::Shared);
+        let claim = |()| {
+            shared.fetcher.claim(stretch, &Advice::only(stretch), Urgency::Guess, Route::Shared)
+        };
+        let frame = streamed.ok_or(()).map_err(claim);
         // A failure is left for the read that meets it.
         self.shared.tasks.spawn(async move {
-            let Ok(spans) = claim.arrival().await else { return };
-            let identity = Identity::Chunk(shared.volume, id);
-            let decode = move || frame::decode(identity, &stretch.extract(&spans, place));
+            let frame = match frame {
+                Ok(frame) => frame,
+                Err(claim) => match claim.arrival().await {
+                    Ok(spans) => shared.frame_in(&spans, place),
+                    Err(_) => return,
+                },
+            };
+            let identity = Identity::Chunk(id);
+            let framing = shared.framing.clone();
+            let decode = move || framing.decode(identity, &frame);
             if let Ok(content) = shared.host.compute(decode).await
                 && !shared.has_decoded(id, place)
             {
@@ -245,21 +286,26 @@ impl Reader {
     /// The checked content of the metadata frame (`Identity::Block`) at `place`.
     pub async fn block(&self, place: Place, urgency: Urgency) -> Result<Bytes, ReadError> {
         let advice = self.shared.read_ahead.lock().advise(place);
-        let identity = Identity::Block(self.shared.volume, place.object, place.offset);
+        let identity = Identity::Block(place.object, place.offset);
         self.shared.decode(identity, place, advice, urgency, Route::Shared).await
     }
 
     /// Caches the whole body of an object that this mount has just stored or fetched.
     pub fn remember(&self, object: ObjectId, body: Bytes) {
-        self.shared.fetcher.keep(Stretch::whole(object, &body), &body);
+        self.shared.fetcher.keep(Stretch::whole(object, &body), &body, Origin::Mount);
     }
 
     /// The same, without pushing anything out of memory.
     pub fn remember_on_disk(&self, object: ObjectId, body: Bytes) {
         if let Some(disk) = &self.shared.fetcher.disk {
             let stretch = Stretch::whole(object, &body);
-            disk.write(stretch, &stretch.split(&body));
+            disk.write(disk.own(), stretch, &stretch.slice(&body));
         }
+    }
+
+    /// Lets go of the decoded chunks that the disk cache keeps for every fork.
+    pub fn shed_inherited(&self) {
+        self.shared.decoded.lock().clear_inherited();
     }
 
     /// Empties the caches in memory. The one on disk stays.
@@ -281,23 +327,23 @@ impl Reader {
 
     async fn read_chunk(&self, id: ChunkId, place: Place) -> Result<Bytes, ReadError> {
         let advice = self.shared.read_ahead.lock().advise(place);
-        let identity = Identity::Chunk(self.shared.volume, id);
+        let identity = Identity::Chunk(id);
         self.shared.decode(identity, place, advice, Urgency::Foreground, Route::Shared).await
     }
 
     /// A small chunk without its neighbours, if its author is there to ask. Guessing pays where a
     /// miss costs a trip to the store, but here it would only load the author's network.
     async fn read_alone(&self, id: ChunkId, place: Place) -> Result<Bytes, ReadError> {
-        let Shared { fetcher, volume, .. } = &*self.shared;
+        let Shared { fetcher, framing, .. } = &*self.shared;
         let stretch = Stretch::covering(place);
         let is_worth_asking = u64::from(place.length) < SPAN_BYTES && fetcher.lacks(stretch);
         let peers = fetcher.sources.peers.as_ref().filter(|_| is_worth_asking);
         let Some(author) = peers.and_then(|peers| peers.author_of(place.object)) else {
             return self.read_chunk(id, place).await;
         };
-        let identity = Identity::Chunk(*volume, id);
+        let identity = Identity::Chunk(id);
         let frame = fetcher.sources.read_excerpt(&author, place).await;
-        if let Some(content) = frame.and_then(|frame| frame::decode(identity, &frame).ok()) {
+        if let Some(content) = frame.and_then(|frame| framing.decode(identity, &frame).ok()) {
             fetcher.counters.lock().note_read(place, false);
             return Ok(content);
         }
@@ -327,16 +373,15 @@ impl Reader {
         chunks: &'a [(ChunkId, Place)],
         urgency: Urgency,
     ) -> impl Stream<Item = Result<Vec<(usize, Bytes)>, ReadError>> + 'a {
-        let Shared { fetcher, volume, .. } = &*self.shared;
+        let Shared { fetcher, framing, .. } = &*self.shared;
         let read = move |(stretch, held): (Stretch, Vec<usize>)| async move {
             let claim = fetcher.claim(stretch, &Advice::only(stretch), urgency, Route::Shared);
             let spans = fetcher.wait(claim).await?;
             let mut frames = Vec::with_capacity(held.len());
             for position in held {
                 let (id, place) = chunks[position];
-                let check = |frame: Bytes| {
-                    frame::verify(Identity::Chunk(*volume, id), &frame).map(|()| frame)
-                };
+                let check =
+                    |frame: Bytes| framing.verify(Identity::Chunk(id), &frame).map(|()| frame);
                 let frame = stretch.extract(&spans, place);
                 frames.push((position, self.shared.check(frame, place, urgency, check).await?));
             }
@@ -350,7 +395,7 @@ impl Reader {
 
 impl Shared {
     fn has_decoded(&self, id: ChunkId, place: Place) -> bool {
-        self.decoded.lock().peek(&(id, place.length)).is_some()
+        self.decoded.lock().has(id, place)
     }
 
     fn keep_decoded(&self, id: ChunkId, place: Place, content: Bytes) {
@@ -361,7 +406,16 @@ impl Shared {
             self.fetcher.demote(Stretch { end: stretch.end - 1, ..stretch });
         }
         self.peeks.note(id, place, &content);
-        self.decoded.lock().insert((id, place.length), content);
+        let is_inherited = self.fetcher.is_common(place.object);
+        self.decoded.lock().insert(id, place, content, is_inherited);
+        self.fetcher.release(place);
+    }
+
+    /// The frame at `place`, given the spans that cover it.
+    fn frame_in(&self, spans: &[Bytes], place: Place) -> Bytes {
+        self.fetcher
+            .streamed(place)
+            .unwrap_or_else(|| Stretch::covering(place).extract(spans, place))
     }
 
     async fn decode(
@@ -373,15 +427,22 @@ impl Shared {
         route: Route,
     ) -> Result<Bytes, ReadError> {
         let (fetcher, stretch) = (&self.fetcher, Stretch::covering(place));
+        let decode = |frame| self.framing.decode(identity, &frame);
+        let common = || Some(stretch.extract(&fetcher.read_common(stretch)?, place));
+        if let Some(frame) = fetcher.streamed(place).or_else(common) {
+            fetcher.counters.lock().note_read(place, true);
+            return self.check(frame, place, urgency, decode).await;
+        }
         let claim = fetcher.claim(stretch, &advice, urgency, route);
         fetcher.counters.lock().note_read(place, claim.is_ready());
         let asked_at = claim.has_asked().then(Instant::now);
-        let frame = stretch.extract(&fetcher.wait(claim).await?, place);
-        if let Some(waited) = asked_at.map(|at| at.elapsed()) {
+        let frame = self.frame_in(&fetcher.wait(claim).await?, place);
+        let waited = asked_at.map(|at| at.elapsed());
+        if let Some(waited) = waited {
             tracing::trace!(?waited, object = %place.object, place.offset, place.length, "a read missed");
-            self.waits.note(place, waited);
         }
-        self.check(frame, place, urgency, |frame| frame::decode(identity, &frame)).await
+        self.waits.note(place, waited);
+        self.check(frame, place, urgency, decode).await
     }
 
     /// Applies `check` to `frame`, and if that fails, to the store's own copy.
@@ -407,7 +468,7 @@ const _: fn(Shared) = |it| {
     let Shared {
         // They are made afresh.
         host: _,
-        volume: _,
+        framing: _,
         decodes_ahead: _,
         fetcher: _,
         waits: _,

@@ -67,6 +67,16 @@ impl Sources {
         }
     }
 
+    /// Whether another mount is responsible for `stretch`.
+    pub(crate) fn has_peer_for(&self, stretch: Stretch) -> bool {
+        self.peers.as_ref().is_some_and(|peers| peers.responsible_for(stretch).is_some())
+    }
+
+    /// Whether there is no other mount to share the fetching with.
+    pub(crate) fn is_alone(&self) -> bool {
+        self.peers.as_ref().is_none_or(Peers::is_alone)
+    }
+
     /// Asks the mount responsible for `stretch` to fetch it, and to send none of it. `None` if that is
     /// this mount.
     pub(crate) async fn have_peer_fetch(&self, stretch: Stretch) -> Option<Result<(), ReadError>> {

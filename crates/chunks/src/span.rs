@@ -115,6 +115,12 @@ impl Stretch {
         self.spans().map(|_| pieces.next().unwrap_or_default()).collect()
     }
 
+    /// The same without copying, for spans that will not be kept.
+    pub(crate) fn slice(self, body: &Bytes) -> Vec<Bytes> {
+        let mut pieces = body.chunks(SPAN_BYTES as usize).map(|piece| body.slice_ref(piece));
+        self.spans().map(|_| pieces.next().unwrap_or_default()).collect()
+    }
+
     /// The frame at `place`, out of this stretch's spans. It is cut short if they are.
     pub(crate) fn extract(self, spans: &[Bytes], place: Place) -> Bytes {
         let mut frame = Vec::with_capacity(place.length as usize);
@@ -142,8 +148,16 @@ pub(crate) fn is_last(span: &[u8]) -> bool {
 }
 
 /// A hash of a short name that every mount agrees on.
+pub(crate) fn hash(name: impl Serialize) -> [u8; 32] {
+    let mut buffer = [0; 128];
+    blake3::hash(postcard::to_slice(&name, &mut buffer).expect("a name is short")).into()
+}
+
+/// The beginning of that.
 pub(crate) fn digest(name: impl Serialize) -> u64 {
-    let mut buffer = [0; 64];
-    let hash = blake3::hash(postcard::to_slice(&name, &mut buffer).expect("a name is short"));
-    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
+    beginning(&hash(name))
+}
+
+pub(crate) fn beginning(hash: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash is 32 bytes"))
 }

@@ -179,7 +179,7 @@ impl Lane {
             if body.is_empty() {
                 return Ok((slot, None));
             }
-            let segment = segment::decode(self.reader.volume(), object, &body)
+            let segment = segment::decode(self.reader.framing(), object, &body)
                 .map_err(|damage| ReadError::Damaged(object, damage))?;
             self.reader.remember(object, body);
             Ok((slot, Some(segment)))

@@ -39,6 +39,9 @@ pub struct VolumeStatus {
     pub fast_log: Option<String>,
     /// The server-side encryption that its head names.
     pub encryption: Encryption,
+    /// Whether it has client-side encryption.
+    #[serde(default)]
+    pub has_key: bool,
 }
 
 /// One mount.
@@ -142,6 +145,7 @@ impl VolumeStatus {
             totals: head.manifest.totals,
             fast_log: head.log.as_ref().map(|log| log.url.clone()),
             encryption: head.encryption.clone(),
+            has_key: head.keys.is_some(),
         })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tarn_api::{Error, Kind};
-use tarn_s3::{Confinement, Overreach};
+use tarn_cloud::{Confinement, KEY_VARIABLE, Overreach};
 use tonic::{Code, Response, Status};
 
 pub(crate) type Variables = BTreeMap<String, String>;
@@ -29,6 +29,9 @@ impl Calls {
             secrets.into_iter().map(|(name, value)| (name, value.trim().to_owned())).collect();
         self.confinement.admit(secrets).map_err(|overreach| {
             Status::invalid_argument(match overreach {
+                Overreach::Setting(name) if name.starts_with(KEY_VARIABLE) => {
+                    format!("a secret may not set {name}; put the key itself in {KEY_VARIABLE}")
+                }
                 Overreach::Setting(name) => format!(
                     "a secret may not set {name}; the way to the store is set in the driver's environment"
                 ),

@@ -35,7 +35,7 @@ pub(crate) fn options(capability: &VolumeCapability) -> Result<Options, Status> 
                 // The specification counts an option's value as a secret.
                 let name = flag.split('=').next().unwrap_or_default();
                 return Err(Status::invalid_argument(format!(
-                    "the mount option {name:?} is not one of ro, async-close, frugal, rejoin, id-mapped and best-effort"
+                    "the mount option {name:?} is not one of ro, async-close, frugal, rejoin, id-mapped, best-effort and cached"
                 )));
             }
         }

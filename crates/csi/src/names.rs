@@ -1,6 +1,6 @@
 //! From the interface's names and ids to Tarn's.
 
-use tarn_s3::VolumeUrl;
+use tarn_cloud::VolumeUrl;
 use tonic::Status;
 
 use crate::calls::required;

@@ -85,17 +85,20 @@ fn publish(agent: &Agent, calls: &Calls, asked: NodePublishVolumeRequest) -> Res
     let made = DirBuilder::new().mode(0o750).recursive(true).create(directory);
     // What is in the way may be a dead mount, which the agent clears away.
     unless(Code::AlreadyExists, made.map_err(|error| at(directory, error)))?;
-    let mut request = MountRequest {
+    let request = MountRequest {
         url: url.clone(),
         directory: directory.into(),
-        variables,
+        variables: variables.clone(),
         options,
         ..MountRequest::default()
     };
-    // Pods share no cache, since a tenant who holds a volume's keys can forge the id that a cache goes by.
-    request.root_options.cache_dir = Some(MountRequest::own_cache(directory));
     if unless(Code::AlreadyExists, agent.mount(request).map_err(status))?.is_some() {
         return Ok(());
+    }
+    // The kubelet repeats this call about once a minute, with the secret as it is by then. A daemon that is paused
+    // fails this in seconds, and one whose keys have been revoked could not answer what follows.
+    if mount_at(directory)?.is_some_and(|entry| entry.may_be_of(&url)) {
+        agent.give_keys(directory, variables).map_err(status)?;
     }
     let is_read_only = is_read_only || url.contains('@');
     match unless(Code::NotFound, inspect(&url, directory))? {
@@ -120,7 +123,7 @@ fn unpublish(agent: &Agent, asked: &NodeUnpublishVolumeRequest) -> Result<(), St
     unless(Code::NotFound, fs::remove_dir(directory).map_err(|it| at(directory, it))).map(drop)
 }
 
-/// The agent removes it, unless the machine has restarted since the mount was made.
+/// An earlier driver gave each pod a cache of its own. The agent removes that, unless the machine has restarted since the mount was made.
 fn remove_cache(directory: &Path) -> Result<(), Status> {
     let cache = MountRequest::own_cache(directory);
     unless(Code::NotFound, fs::remove_dir_all(&cache).map_err(|it| at(&cache, it))).map(drop)

@@ -1,7 +1,7 @@
 //! Making and growing volumes. Each step finds what an earlier call has done, so any call can be repeated.
 
 use serde::Deserialize;
-use tarn_s3::PrefixUrl;
+use tarn_cloud::PrefixUrl;
 use tonic::{Code, Status};
 
 use crate::calls::{Variables, missing, unless};

@@ -11,13 +11,15 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Damaged, Encryption, Epoch, FastLog, ForkId, History, Identity, KeyRange, Kinship,
-    Level, Levels, Manifest, Millis, ObjectId, Origin, Phase, Seat, StandIn, Term, VolumeId,
-    WriterId, frame, tagged,
+    BatchId, Damaged, Encryption, Epoch, FastLog, ForkId, Framing, History, Identity, KeyError,
+    KeyRange, Keys, Kinship, Level, Levels, Manifest, Millis, ObjectId, Origin, Phase, Seat,
+    StandIn, Term, VolumeId, WriterId, tagged,
 };
 
 /// The format of the heads that this build writes. It reads every earlier one too.
 pub const FORMAT_VERSION: u32 = 9;
+/// That of a head which a [keychain](crate::Keychain) has encrypted.
+pub(crate) const ENCRYPTED_FORMAT: u32 = 10;
 
 /// To forget a place only costs another probe.
 const PROBED_MAX: usize = 16;
@@ -82,6 +84,8 @@ pub struct Head {
     #[n(23)] pub probed: Option<Vec<u64>>,
     /// Unless this is set, mounts with read-only keys may use it with no steward, and each new steward waits for them.
     #[n(24)] pub no_polling: Option<NoPolling>,
+    /// Set if it is encrypted. They are in the clear here and in [`Self::encode`], and a store encrypts that whole.
+    #[n(25)] pub keys: Option<Box<Keys>>,
     /// The last machines and mounts that a control plane has said are gone, oldest first.
     #[n(26)] pub expulsions: Option<Vec<Expulsion>>,
     /// The last stewards' terms, oldest first. Earlier ones are in [blocks](crate::TermBlock).
@@ -201,6 +205,9 @@ pub enum HeadError {
     /// Whoever wrote it has broken the rule of [`Level`], and this build would drop something by rewriting it.
     #[error("its head holds something that this build does not know at level {0}")]
     BeyondLevel(Level),
+    /// It does not go with this process's keys.
+    #[error(transparent)]
+    Key(KeyError),
     /// It only stands in for one.
     #[error(transparent)]
     StandIn(StandIn),
@@ -218,9 +225,10 @@ pub enum HeadError {
 }
 
 impl HeadError {
-    /// Whether the head may be sound, and only this build is unable to tell.
-    pub fn needs_another_build(&self) -> bool {
-        matches!(self, Self::NewerFormat(_) | Self::UnspokenLevel(_) | Self::BeyondLevel(_))
+    /// Whether the head may be sound, and only this build, or a process with these keys, is unable to tell.
+    pub fn may_be_sound(&self) -> bool {
+        use HeadError::*;
+        matches!(self, NewerFormat(_) | UnspokenLevel(_) | BeyondLevel(_) | Key(_))
     }
 }
 
@@ -256,11 +264,17 @@ impl Head {
             origin: None,
             probed: None,
             no_polling: None,
+            keys: None,
             expulsions: None,
             terms: None,
             unanswered_at: None,
             old_logs: None,
         }
+    }
+
+    /// What makes and reads its volume's frames.
+    pub fn framing(&self) -> Framing {
+        Framing::new(self.volume, self.keys.as_deref())
     }
 
     /// The last of its [terms](Self::terms).
@@ -353,8 +367,7 @@ impl Head {
         if self.level == Level::POSITIONAL {
             return Self { level: Level::FIRST, ..self.clone() }.encode();
         }
-        let body = frame::encode(Identity::Head, &tagged::encode(self));
-        [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &body].concat().into()
+        join(FORMAT_VERSION, &tagged::encode(self))
     }
 
     /// The head with this stored form, if its volume can be used.
@@ -373,11 +386,16 @@ impl Head {
             return Err(HeadError::StandIn(stand_in));
         }
         let (version, body) = split(bytes).ok_or(Damaged("it does not start as a head does"))?;
-        let content = || frame::decode(Identity::Head, &bytes.slice_ref(body));
+        let content = || Framing::PUBLIC.decode(Identity::Head, &bytes.slice_ref(body));
         match version {
             0 => Err(Damaged("its format never existed").into()),
             1..FORMAT_VERSION => Ok(positional::decode(version, &content()?).ok_or(UNDECODABLE)?),
             FORMAT_VERSION => Self::decode_tagged(&content()?),
+            ENCRYPTED_FORMAT => {
+                let content = content()?;
+                let verdict = tagged::decode(&content).filter(|_| content.len() == 1);
+                Err(HeadError::Key(verdict.unwrap_or(KeyError::Missing)))
+            }
             _ => Err(HeadError::NewerFormat(version)),
         }
     }
@@ -397,8 +415,14 @@ impl Head {
     }
 }
 
+/// The stored head with this format version and content.
+pub(crate) fn join(version: u32, content: &[u8]) -> Bytes {
+    let frame = Framing::PUBLIC.encode(Identity::Head, content);
+    [&MAGIC[..], &version.to_le_bytes(), &frame].concat().into()
+}
+
 /// A stored head's format version and frame.
-fn split(bytes: &[u8]) -> Option<(u32, &[u8])> {
+pub(crate) fn split(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let (version, body) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
     Some((u32::from_le_bytes(*version), body))
 }

@@ -6,9 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::{
-    Damaged, Epoch, Identity, InodeRanges, Manifest, ObjectId, VolumeId, WriterId, frame, tagged,
-};
+use crate::{Damaged, Epoch, Framing, Identity, InodeRanges, Manifest, ObjectId, WriterId, tagged};
 
 /// Milliseconds since 1970, by the store's clock. Before level 2 it was by the clock of whoever wrote them.
 pub type Millis = u64;
@@ -156,13 +154,13 @@ impl History {
 
 impl Timeline {
     /// The stored form of the archive `object`.
-    pub fn encode(&self, volume: VolumeId, object: ObjectId) -> Bytes {
-        frame::encode(Identity::Block(volume, object, 0), &tagged::encode(self))
+    pub fn encode(&self, framing: &Framing, object: ObjectId) -> Bytes {
+        framing.encode(Identity::Block(object, 0), &tagged::encode(self))
     }
 
     /// The archive with this stored form.
-    pub fn decode(volume: VolumeId, object: ObjectId, bytes: &Bytes) -> Result<Self, Damaged> {
-        let content = frame::decode(Identity::Block(volume, object, 0), bytes)?;
+    pub fn decode(framing: &Framing, object: ObjectId, bytes: &Bytes) -> Result<Self, Damaged> {
+        let content = framing.decode(Identity::Block(object, 0), bytes)?;
         tagged::decode(&content).ok_or(Damaged("it does not decode"))
     }
 

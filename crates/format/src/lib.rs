@@ -2,8 +2,8 @@
 //!
 //! Nothing here does I/O. `docs/format.md` describes the same things in prose.
 
+mod aead;
 mod batch;
-mod checksum;
 mod encryption;
 mod fast_log;
 pub mod frame;
@@ -12,6 +12,8 @@ mod history;
 mod ids;
 mod inode_ranges;
 mod key;
+mod keychain;
+mod keys;
 mod kinship;
 mod level;
 mod manifest;
@@ -21,7 +23,9 @@ mod numbering;
 mod object;
 mod origin;
 mod pack;
+mod pin;
 mod quota;
+mod receipt;
 pub mod segment;
 mod stand_in;
 pub mod tagged;
@@ -29,11 +33,11 @@ mod term;
 mod unsaved;
 mod value;
 
+pub use aead::Keystream;
 pub use batch::{Batch, Change, DurableBatch, InlineChunk, LooseBatch, size_of_changes};
-pub use checksum::Checksum;
 pub use encryption::{Cipher, Encryption};
 pub use fast_log::FastLog;
-pub use frame::{Damaged, Identity};
+pub use frame::{Damaged, Framing, Identity};
 pub use head::{
     Expulsion, FORMAT_VERSION, Garbage, Head, HeadError, LaneEnd, Member, NoPolling, Steward,
     Testimony,
@@ -42,7 +46,9 @@ pub use history::{History, Horizon, Millis, Point, Purge, Retained, Timeline};
 pub use ids::{BatchId, ChunkId, Epoch, ForkId, Ino, Level, Seat, VolumeId, WriterId};
 pub use inode_ranges::InodeRanges;
 pub use key::{Key, KeyRange, Part};
-pub use kinship::{Ancestor, Base, Fence, Kinship, Phase, Pin, PinKey};
+pub use keychain::Keychain;
+pub use keys::{KeyError, Keys, SecretKey};
+pub use kinship::{Ancestor, Kinship, Phase};
 pub use level::Levels;
 pub use manifest::{Manifest, Run, Totals};
 pub use mark::RebuildableMark;
@@ -50,7 +56,9 @@ pub use merging::{Digest, InodeSummary, MergeKey, MergeRecord, MergedPath};
 pub use object::{ObjectId, Place};
 pub use origin::Origin;
 pub use pack::{CHUNK_BYTES_MAX, PackBuilder};
+pub use pin::{Base, Fence, Pin, PinKey, Pinned};
 pub use quota::{Accounts, Quota, QuotaKey, RequestCap, Reservation, Usage};
+pub use receipt::{Receipt, secret_checksum};
 pub use stand_in::{Stage, StandIn};
 pub use term::{Term, TermBlock};
 pub use unsaved::{Reason, UnsavedMark};

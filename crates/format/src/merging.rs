@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::CONTENT_BYTES_MAX;
-use crate::{Damaged, Epoch, ForkId, Identity, Ino, Kind, frame};
+use crate::{Damaged, Epoch, ForkId, Framing, Identity, Ino, Kind};
 
 /// A BLAKE3 hash.
 pub type Digest = [u8; 32];
@@ -31,10 +31,14 @@ pub struct MergeRecord {
 /// What the source had at one path. Each version is `None` if it had nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MergedPath {
-    /// The version that was last merged, if that is not the one that the fork began with.
+    /// The version that was last merged. The one that the fork began with may be left out.
     pub merged: Option<Option<InodeSummary>>,
     /// Later versions, which may or may not have reached the target.
     pub offered: Vec<Option<InodeSummary>>,
+    /// The number of the merge that set `merged`. Two volumes count their merges together, whichever is the source.
+    pub merged_in: u64,
+    /// That of the last which added to `offered`.
+    pub offered_in: u64,
 }
 
 /// Enough of one of the source's inodes to recognise it, or a copy of it, when its bytes have gone.
@@ -50,7 +54,7 @@ pub struct InodeSummary {
     pub shape_of_copy: Option<Digest>,
     /// Of its extents.
     pub extents: Digest,
-    /// Of its bytes, unless it has those that the fork began with.
+    /// Of its bytes, unless it has had those since before the two volumes parted.
     pub bytes: Option<Digest>,
 }
 
@@ -74,20 +78,24 @@ impl MergeKey {
     }
 
     /// The stored form of the object with this name: a list of frames, since it may be too large for one.
-    pub fn encode(self, value: &impl Serialize) -> Bytes {
+    pub fn encode(self, framing: &Framing, value: &impl Serialize) -> Bytes {
         let content = postcard::to_stdvec(value).expect("it serialises");
         let pieces = content.chunks(CONTENT_BYTES_MAX).enumerate();
-        let frames = pieces.map(|(number, it)| frame::encode(self.identity(number), it));
+        let frames = pieces.map(|(number, it)| framing.encode(self.identity(number), it));
         postcard::to_stdvec(&Vec::from_iter(frames)).expect("frames serialise").into()
     }
 
     /// The value with this stored form.
-    pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Damaged> {
+    pub fn decode<T: DeserializeOwned>(
+        self,
+        framing: &Framing,
+        bytes: &[u8],
+    ) -> Result<T, Damaged> {
         let undecodable = |_| Damaged("it does not decode");
         let frames: Vec<Bytes> = postcard::from_bytes(bytes).map_err(undecodable)?;
         let mut content = Vec::new();
         for (number, stored) in frames.iter().enumerate() {
-            content.extend_from_slice(&frame::decode(self.identity(number), stored)?);
+            content.extend_from_slice(&framing.decode(self.identity(number), stored)?);
         }
         postcard::from_bytes(&content).map_err(undecodable)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Batch, Damaged, DurableBatch, Identity, LooseBatch, ObjectId, VolumeId, frame};
+use crate::{Batch, Damaged, DurableBatch, Framing, Identity, LooseBatch, ObjectId};
 
 const LENGTH_BYTES: usize = 4;
 
@@ -22,14 +22,14 @@ pub struct Segment {
 
 /// The body of `object`, and what each batch becomes once that body is stored.
 pub fn encode(
-    volume: VolumeId,
+    framing: &Framing,
     object: ObjectId,
     settled_slot: u64,
     loose: &[LooseBatch],
 ) -> (Bytes, Vec<DurableBatch>) {
     let batches: Vec<_> = loose.iter().map(|loose| loose.batch.clone()).collect();
     let encoded = postcard::to_stdvec(&(settled_slot, &batches)).expect("batches serialise");
-    let metadata = frame::encode(Identity::Block(volume, object, 0), &encoded);
+    let metadata = framing.encode(Identity::Block(object, 0), &encoded);
     let length = (metadata.len() as u32).to_le_bytes();
     let mut parts = vec![&length[..], &metadata];
     parts.extend(loose.iter().flat_map(|loose| &loose.frames).map(|frame| &frame[..]));
@@ -37,11 +37,11 @@ pub fn encode(
 }
 
 /// Reads the body of `object`. Its chunks are checked only when they are read.
-pub fn decode(volume: VolumeId, object: ObjectId, body: &Bytes) -> Result<Segment, Damaged> {
+pub fn decode(framing: &Framing, object: ObjectId, body: &Bytes) -> Result<Segment, Damaged> {
     const SHORT: Damaged = Damaged("it is cut short");
     let length = u32::from_le_bytes(*body.first_chunk().ok_or(SHORT)?) as usize;
     let metadata = body.slice_ref(body[LENGTH_BYTES..].get(..length).ok_or(SHORT)?);
-    let encoded = frame::decode(Identity::Block(volume, object, 0), &metadata)?;
+    let encoded = framing.decode(Identity::Block(object, 0), &metadata)?;
     let (settled_slot, batches) =
         postcard::from_bytes(&encoded).map_err(|_| Damaged("its batches do not decode"))?;
     Ok(Segment { settled_slot, batches: locate(object, length, batches) })

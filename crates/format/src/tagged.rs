@@ -85,14 +85,20 @@ pub mod shared {
         }
     }
 
-    impl Field for Vec<Bytes> {
+    /// What a list of shared fields may hold.
+    pub trait Item: Field {}
+
+    impl Item for Bytes {}
+    impl Item for Arc<Batch> {}
+
+    impl<T: Item> Field for Vec<T> {
         fn write<W: Write>(&self, to: &mut Encoder<W>) -> Written<W> {
             to.array(self.len() as u64)?;
             self.iter().try_for_each(|item| item.write(to))
         }
 
         fn read(from: &mut Decoder) -> Result<Self, Error> {
-            (0..from.array()?.ok_or_else(no_length)?).map(|_| Bytes::read(from)).collect()
+            (0..from.array()?.ok_or_else(no_length)?).map(|_| T::read(from)).collect()
         }
     }
 

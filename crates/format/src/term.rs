@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::{Epoch, tagged};
+use crate::{Epoch, Framing, Identity, tagged};
 
 const EPOCHS_PER_BLOCK: u64 = 32;
 
@@ -49,13 +49,20 @@ impl TermBlock {
         (block.key() == key).then_some(block)
     }
 
-    /// The stored form.
-    pub fn encode(terms: &[Term]) -> Bytes {
-        tagged::encode(&terms).into()
+    /// The stored form, which is a frame only in an encrypted volume.
+    pub fn encode(self, framing: &Framing, terms: &[Term]) -> Bytes {
+        let content = tagged::encode(&terms);
+        match framing.is_encrypted() {
+            true => framing.encode(Identity::Terms(self.0), &content),
+            false => content.into(),
+        }
     }
 
     /// The terms with this stored form.
-    pub fn decode(bytes: &[u8]) -> Option<Vec<Term>> {
-        tagged::decode(bytes)
+    pub fn decode(self, framing: &Framing, bytes: &Bytes) -> Option<Vec<Term>> {
+        match framing.is_encrypted() {
+            true => tagged::decode(&framing.decode(Identity::Terms(self.0), bytes).ok()?),
+            false => tagged::decode(bytes),
+        }
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
+use crate::boxed::boxed;
 use crate::commit::{Collected, Commits};
 use crate::context::Context;
 use crate::handles::Handles;
@@ -71,14 +72,15 @@ impl Inodes {
             self.context.open.check_closes(ino)?;
         }
         if changes.mode.is_some_and(|mode| mode & SET_ID != 0) || self.commits.is_unsaved(ino) {
-            Box::pin(self.collect_early(ino, &mut changes)).await?;
+            boxed(|| self.collect_early(ino, &mut changes)).await?;
         }
         let mut truncated = None;
         if let Some(size) = changes.size {
             match handle {
                 Some(handle) => self.writes.truncate(handle, size).await?,
                 None => {
-                    truncated = Some(self.truncate_by_name(ino, size, changes.cleared_mode).await?)
+                    let truncate = boxed(|| self.truncate_by_name(ino, size, changes.cleared_mode));
+                    truncated = Some(truncate.await?)
                 }
             }
             // The truncation brings its own time, which must not be published ahead of it.
@@ -113,7 +115,7 @@ impl Inodes {
             if self.must_commit(&file, author, &changes).await? {
                 let step =
                     |transaction: &mut Transaction<'_>, now| store(transaction, now).map(drop);
-                Box::pin(self.commits.commit_with(&file, &step)).await?;
+                boxed(|| self.commits.commit_with(&file, &step)).await?;
                 return self.stat(ino).await;
             }
         }

@@ -74,6 +74,8 @@ struct Batch {
     /// The batch that its maker is in, which answers for its losses too.
     outer: Option<BatchTag>,
     defers_syncs: bool,
+    /// A user besides its maker whose runs may be nested in it.
+    shared_with: Option<u32>,
     /// The handles, open for writing, that members have closed and the kernel has not yet released.
     /// They can still hold writes: stores through a mapping, or those of a commit that failed.
     unreleased: BTreeSet<Handle>,

@@ -84,7 +84,8 @@ impl Handles {
         if stat.attributes.links == 0 {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
-        let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
+        let now = self.context.host.now();
+        let handle = self.context.open.insert(slot, &stat, life, stake, in_use, now)?;
         if writes {
             self.context.mount.void_replica_of(ino);
         }
@@ -118,7 +119,8 @@ impl Handles {
         // Another mount may have written to it already, and alerts are heeded only for open files.
         let latest = self.context.inspect(|transaction| self.context.stat_in(transaction, ino));
         let stat = latest.await.unwrap_or(stat);
-        let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
+        let now = self.context.host.now();
+        let handle = self.context.open.insert(slot, &stat, life, stake, in_use, now)?;
         self.context.mount.void_replica_of(ino);
         if !mode.write {
             // Nothing will be written, as to the file that `flock` makes.
@@ -239,6 +241,19 @@ impl Handles {
         open.losses.lock().check_close()?;
         // Last, since a revival at any moment before now may have hidden a loss.
         Ok(self.context.mount.check_life(open.life())?)
+    }
+
+    /// Waits until the committed bytes of `ino` are durable, even in a run or where closes are deferred. Free if they are.
+    pub async fn await_durable(&self, ino: Ino) -> Result<()> {
+        match self.are_bytes_durable(ino) {
+            true => Ok(()),
+            false => Ok(self.context.mount.settle(ino).await?),
+        }
+    }
+
+    /// Whether they are already.
+    pub fn are_bytes_durable(&self, ino: Ino) -> bool {
+        self.context.mount.are_bytes_durable(ino)
     }
 
     /// Waits for the last change to `ino`, as a close would.

@@ -18,6 +18,7 @@ mod account;
 mod attributes;
 mod baseline;
 mod batches;
+mod boxed;
 mod commit;
 mod context;
 mod error;
@@ -82,6 +83,7 @@ use tarn_host::Task;
 pub use attributes::Inodes;
 pub use attributes::at_hand::AtHand;
 pub use batches::{BatchKind, BatchMaker, BatchTag, Batches};
+pub use boxed::boxed;
 pub use commit::Commits;
 pub use context::Options;
 pub use error::{Cause, Errno, Error, Io, Result};
@@ -89,7 +91,7 @@ pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
 pub use handover::{BetweenCalls, WriteBack};
 pub use inode::Stat;
-pub use locks::{FileLocks, LockRequest, StagedWrites};
+pub use locks::{Editing, Editor, FileLocks, LockRequest, Sequel, StagedWrites};
 pub use lost_pages::Discards;
 pub use makings::{Making, Makings};
 pub use names::{Listed, Made, Names};
@@ -248,6 +250,16 @@ impl Filesystem {
     pub async fn unmount(&self) -> Result<()> {
         // As one call, so that in an outage the files do not each wait for a deadline of their own.
         self.begin_waiting().run(self.commit_all_and_leave()).await
+    }
+
+    /// Drops from memory what the disk cache keeps for every fork on the machine.
+    pub fn shed_inherited(&self) {
+        self.context.mount.reader().shed_inherited();
+    }
+
+    /// Gives up the right to write.
+    pub fn lapse(&self, reason: &str) {
+        self.context.mount.lapse(reason);
     }
 
     /// Gives all the waits between now and the end of the unmount one deadline.

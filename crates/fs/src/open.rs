@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tarn_coordination::{CallerId, Generation, InUse, Life, Party, Spell, Stake};
 use tarn_estate::{Entry, Estate, Section};
 use tarn_format::{Attributes, Ino, Kind, Time};
+use tarn_host::Moment;
 
 pub use self::reporting::Syncer;
 pub(crate) use self::succession::Inherited;
@@ -76,6 +77,8 @@ pub(crate) struct OpenHandle {
     pub(crate) file: Arc<OpenFile>,
     /// The mount's life when it was opened.
     pub(crate) opened_in: Life,
+    /// When it was opened or inherited.
+    pub(crate) opened_at: Moment,
     /// The life in which it was last resumed, and its file's stake in that (`rejoining.rs`).
     resumed: Mutex<Option<(Life, Option<Arc<Stake>>)>>,
     pub(crate) is_directory: bool,
@@ -117,6 +120,7 @@ struct Opening {
     seen: Seen,
     opener: Party,
     life: Life,
+    opened_at: Moment,
     stake: Option<Stake>,
     in_use: InUse,
 }
@@ -298,6 +302,7 @@ impl OpenFiles {
         life: Life,
         stake: Option<Stake>,
         in_use: InUse,
+        opened_at: Moment,
     ) -> Result<Handle> {
         let (ino, mut tables) = (stat.ino, self.tables.lock());
         if stake.is_some() {
@@ -307,14 +312,22 @@ impl OpenFiles {
         let (handle, opener) = (Handle(tables.handles_issued), Party::current());
         let inode = (ino, stat.attributes.kind == Kind::Directory);
         let seen = Seen::of(&stat.attributes);
-        let opening = Opening { slot, inode, seen, opener, life, stake, in_use };
+        let opening = Opening { slot, inode, seen, opener, life, opened_at, stake, in_use };
         self.add(&mut tables, handle, opening).record();
         Ok(handle)
     }
 
     fn add(&self, tables: &mut Tables, handle: Handle, opening: Opening) -> Arc<OpenHandle> {
-        let Opening { slot, inode: (ino, is_directory), seen, opener, life, stake, in_use } =
-            opening;
+        let Opening {
+            slot,
+            inode: (ino, is_directory),
+            seen,
+            opener,
+            life,
+            opened_at,
+            stake,
+            in_use,
+        } = opening;
         let new_file = || {
             Arc::new(OpenFile {
                 ino,
@@ -347,6 +360,7 @@ impl OpenFiles {
             is_finished: AtomicBool::new(false),
             is_tentative: AtomicBool::new(false),
             opened_in: life,
+            opened_at,
             opened_by: CallerId::current(),
             resumed: Mutex::default(),
             failed_up_to: Mutex::default(),

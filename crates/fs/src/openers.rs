@@ -22,16 +22,18 @@ pub(crate) struct Openers {
     of_runs: BTreeSet<Handle>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default)]
 struct Counts {
     members: isize,
     outsiders: isize,
+    last_spell: Option<Spell>,
 }
 
 impl Openers {
     pub(crate) fn add(&mut self, handle: Handle, inode: (Ino, bool), opener: Party) {
         if let Party::Member(spell) = opener {
             self.of_members.insert(handle, spell);
+            self.counts.entry(inode.0).or_default().last_spell = Some(spell);
         }
         self.count(inode, opener.is_member(), 1);
     }
@@ -60,7 +62,7 @@ impl Openers {
         if is_directory && !is_member {
             self.outsiders_directories += change;
         }
-        if *counts == Counts::default() {
+        if (counts.members, counts.outsiders) == (0, 0) {
             self.counts.remove(&ino);
         }
     }
@@ -68,6 +70,11 @@ impl Openers {
     /// `None` unless a member has opened `handle`.
     pub(crate) fn spell_of(&self, handle: Handle) -> Option<Spell> {
         self.of_members.get(&handle).copied()
+    }
+
+    /// That of the member that opened `ino` last, unless it is open in no run, or outside one too.
+    pub(crate) fn spell_of_all(&self, ino: Ino) -> Option<Spell> {
+        self.counts.get(&ino).filter(|counts| counts.outsiders == 0)?.last_spell
     }
 
     pub(crate) fn inodes_of_outsiders(&self) -> impl Iterator<Item = Ino> {

@@ -1,29 +1,26 @@
 //! What the programs that are in no run are told of those that are (journal/run-volume.md).
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+mod passages;
 
-use tarn_coordination::{Mark, Party};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tarn_coordination::{Mark, Party, Spell};
 use tarn_format::{Attributes, Ino, Key, Part};
 
+use self::passages::Passages;
 use crate::context::Context;
 use crate::{Handle, Result};
-
-/// How long an outsider that has been let through a directory may take to reach the next name.
-const PASSAGE: Duration = Duration::from_secs(5);
-const PASSAGE_SLOTS: u64 = 509;
 
 /// Keeps the closes of runs from outsiders until they are durable.
 pub struct Outsiders {
     context: Arc<Context>,
-    /// Until which second an outsider may be in each directory. Those that share a slot count as one.
-    passages: Box<[AtomicU64]>,
+    passages: Passages,
 }
 
 impl Outsiders {
     pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self { context, passages: (0..PASSAGE_SLOTS).map(|_| AtomicU64::new(0)).collect() }
+        Self { context, passages: Passages::default() }
     }
 
     /// Waits until everything before `mark` is durable. It may be dropped.
@@ -58,10 +55,7 @@ impl Outsiders {
     /// For whom the kernel releases `handle`, or writes its pages back. It names nobody, so that is a
     /// member only if no outsider has the file open, and the run has not failed.
     pub fn party_behind(&self, handle: Handle) -> Party {
-        let Context { open, mount, .. } = &*self.context;
-        let Ok(ino) = open.handle(handle).map(|it| it.file.ino) else { return Party::Mount };
-        let spell = open.openers(|it| it.spell_of(handle).filter(|_| !it.has_outsider(ino)));
-        spell.filter(|spell| mount.spell() == Ok(*spell)).map_or(Party::Mount, Party::Member)
+        self.context.party_behind(handle)
     }
 
     /// Whether a handle that no member has opened is open on `ino`.
@@ -103,18 +97,18 @@ impl Outsiders {
 
     /// Notes that the kernel is about to let any call through `directory`, for a moment.
     pub fn note_open_passage(&self, directory: Ino) {
-        let end = self.context.host.now().0 + PASSAGE;
-        self.passage(directory).store(end.as_secs(), Ordering::SeqCst);
+        self.passages.note(directory, self.context.host.now());
     }
 
-    fn passage(&self, directory: Ino) -> &AtomicU64 {
-        &self.passages[(directory.0 % PASSAGE_SLOTS) as usize]
+    /// Whether an outsider may have just been let through `directory`.
+    pub fn may_be_in(&self, directory: Ino) -> bool {
+        self.passages.may_be_in(directory, self.context.host.now())
     }
 
     /// Whether the caller is a member, `name` is withheld, and an outsider may have just been let through to it.
     pub fn may_meet_withheld(&self, directory: Ino, name: &[u8]) -> bool {
         Party::current().is_member()
-            && self.context.host.now().0.as_secs() < self.passage(directory).load(Ordering::SeqCst)
+            && self.may_be_in(directory)
             && self
                 .context
                 .mount
@@ -141,5 +135,26 @@ impl Outsiders {
     /// The same for showing that no member holds the kernel's lock on `directory` any more.
     pub fn show_lock(&self, directory: Ino) {
         self.context.mount.learnt_from(&Key::new(directory, Part::Locks)).note();
+    }
+}
+
+impl Context {
+    fn party_behind(&self, handle: Handle) -> Party {
+        let Ok(open) = self.open.handle(handle) else { return Party::Mount };
+        let ino = open.file.ino;
+        self.party_in(self.open.openers(|it| it.spell_of(handle).filter(|_| !it.has_outsider(ino))))
+    }
+
+    /// For whom `ino` is committed. The mount's own commit is a run's change if only members have the file open, so that
+    /// no outsider on any mount sees it before it is durable, and its loss needs no operator.
+    pub(crate) fn committer_of(&self, ino: Ino) -> Party {
+        match Party::current() {
+            Party::Mount => self.party_in(self.open.openers(|it| it.spell_of_all(ino))),
+            caller => caller,
+        }
+    }
+
+    fn party_in(&self, spell: Option<Spell>) -> Party {
+        spell.filter(|spell| self.mount.spell() == Ok(*spell)).map_or(Party::Mount, Party::Member)
     }
 }

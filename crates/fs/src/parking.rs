@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tarn_format::Checksum;
+use tarn_format::Receipt;
 
 use crate::{Cause, Io, Result};
 
@@ -25,7 +25,7 @@ pub(crate) struct Parked {
     parking: Arc<Parking>,
     offset: u64,
     length: usize,
-    checksum: Checksum,
+    receipt: Receipt,
 }
 
 impl Parking {
@@ -42,9 +42,9 @@ impl Parking {
             taken.insert(start..start + size);
             start
         };
-        let (length, checksum) = (content.len(), Checksum::of(content));
-        let parked = Parked { parking: self.clone(), offset, length, checksum };
-        self.file.write_all_at(content, offset).ok().map(|()| parked)
+        let (length, (receipt, content)) = (content.len(), Receipt::encrypt(content.into()));
+        let parked = Parked { parking: self.clone(), offset, length, receipt };
+        self.file.write_all_at(&content, offset).ok().map(|()| parked)
     }
 }
 
@@ -52,7 +52,7 @@ impl Parked {
     pub(crate) fn read(&self) -> Result<Bytes> {
         let mut content = vec![0; self.length];
         let read = self.parking.file.read_exact_at(&mut content, self.offset);
-        read.and_then(|()| self.checksum.verify(&content)).map_err(|error| {
+        let content = read.and_then(|()| self.receipt.decrypt(content)).map_err(|error| {
             tracing::error!(%error, "the cache's disk has lost unsaved bytes");
             Io(Cause::Machine)
         })?;

@@ -97,6 +97,10 @@ impl Pieces {
             let (now, later) = data.split_at(data.len().min(CHUNK_BYTES_MAX - at));
             let (overwriting, extending) = now.split_at(now.len().min(bytes.len() - at));
             bytes[at..at + overwriting.len()].copy_from_slice(overwriting);
+            // Doubling would copy a chunk that lacks only a few bytes, into twice the room that it can need.
+            if bytes.len() + extending.len() > CHUNK_BYTES_MAX / 2 {
+                bytes.reserve_exact(CHUNK_BYTES_MAX - bytes.len());
+            }
             bytes.extend_from_slice(extending);
             self.insert(start, Piece::Memory(bytes));
             (offset, data) = (offset + now.len() as u64, later);

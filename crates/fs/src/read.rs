@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tarn_chunks::ReadError;
 use tarn_coordination::{ChunkSource, Generation, Transaction, Unavailable};
-use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
+use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place};
 use tokio::sync::Semaphore;
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
@@ -107,7 +107,8 @@ impl Reads {
     pub async fn read(&self, handle: Handle, offset: u64, length: u32) -> Result<Excerpt> {
         let open = self.context.open.handle(handle)?;
         let range = offset..offset.saturating_add(length.into());
-        let ahead = self.streams.advance(handle, &mut open.stream.lock(), &range);
+        let windows = || self.context.mount.reader().window_bytes();
+        let ahead = self.streams.advance(handle, &mut open.stream.lock(), &range, windows);
         self.read_range(&open, range, ahead).await
     }
 
@@ -194,7 +195,12 @@ impl Reads {
                 })
             });
             let ((plan, far, near), reader) = (planned.await?, self.context.mount.reader());
-            far.into_iter().for_each(|(_, chunk, place)| reader.prefetch(chunk, place));
+            if let Some((last, ..)) = far.get(READ_AHEAD_EXTENTS_MAX - 1) {
+                open.stream.lock().stop_at(*last);
+            }
+            if !far.is_empty() {
+                reader.prefetch(far.into_iter().map(|(_, chunk, place)| (chunk, place)));
+            }
             // One that begins earlier was in the last step too.
             let near = near
                 .into_iter()
@@ -432,10 +438,10 @@ impl Reads {
             (None, ChunkSource::Stored(place)) => {
                 reader.chunk(chunk, place).await.map_err(Failure::Read)?
             }
-            (None, ChunkSource::Frame(frame)) => {
-                frame::decode(Identity::Chunk(reader.volume(), chunk), &frame)
-                    .map_err(|damage| Failure::Chunk(chunk, damage))?
-            }
+            (None, ChunkSource::Frame(frame)) => reader
+                .framing()
+                .decode(Identity::Chunk(chunk), &frame)
+                .map_err(|damage| Failure::Chunk(chunk, damage))?,
         };
         let content = decoded.insert(content);
         let wanted = content.get(skip as usize..skip as usize + length as usize);

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_coordination::{Began, ChunkSource, Timing};
-use tarn_format::{Identity, Key, ObjectId, PackBuilder, Place, VolumeId, frame};
+use tarn_format::{Framing, Key, ObjectId, PackBuilder, Place};
 use tarn_host::Moment;
 use tarn_store::{Created, Store, Urgency};
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -288,8 +288,8 @@ impl Spiller {
             if done.is_closed() {
                 return discard();
             }
-            let (volume, content) = (reader.volume(), chunks.clone());
-            let encoded = host.compute(move || encode(volume, pack, &content));
+            let (framing, content) = (reader.framing().clone(), chunks.clone());
+            let encoded = host.compute(move || encode(&framing, pack, &content));
             let Ok((body, places)) = encoded.await else { return };
             let name = pack.to_string();
             let send = || store.create(&name, body.clone(), Urgency::Foreground);
@@ -347,16 +347,13 @@ impl Spiller {
 
 /// Builds the pack, and has its chunks share its memory instead of keeping their own.
 fn encode(
-    volume: VolumeId,
+    framing: &Framing,
     pack: ObjectId,
     chunks: &[Arc<Spilled>],
 ) -> Result<(Bytes, Vec<Place>)> {
-    let mut builder = PackBuilder::new(pack);
-    let push = |chunk: &Arc<Spilled>| {
-        Ok(builder.push(&frame::encode(Identity::Chunk(volume, chunk.id), &chunk.raw()?)))
-    };
-    let places = chunks.iter().map(push).collect::<Result<Vec<_>>>()?;
-    let (_, body) = builder.finish();
+    let contents =
+        chunks.iter().map(|chunk| Ok((chunk.id, chunk.raw()?))).collect::<Result<Vec<_>>>()?;
+    let (body, places) = PackBuilder::encode(framing, pack, &contents);
     for (chunk, place) in chunks.iter().zip(&places) {
         let frame = body.slice(place.offset as usize..place.range().end as usize);
         *chunk.bytes.lock() = SpilledBytes::Encoded(ChunkSource::Frame(frame));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tarn_coordination::MountError;
 use tarn_estate::{Estate, Section};
@@ -81,8 +82,8 @@ impl Succession {
     }
 
     pub(crate) async fn inherit(&self, left: Inheritance) -> Result<(), MountError> {
-        let Context { mount, open, .. } = &*self.context;
-        open.inherit(mount, left.handles)?;
+        let Context { mount, open, host, .. } = &*self.context;
+        open.inherit(mount, left.handles, host.now())?;
         self.quotas.inherit()?;
         self.batches.inherit()?;
         let unread = |_| MountError::Stuck("the locks that programs hold cannot be read".into());
@@ -127,6 +128,12 @@ impl Succession {
     /// The same, for one file.
     pub fn unsaved_of(&self, ino: Ino) -> Option<Unsaved> {
         self.unsaved_in(&*self.context.open.file(ino)?)
+    }
+
+    /// Whether `ino` has staged writes from a handle that has been open for less than `age`.
+    pub fn has_writer_younger_than(&self, ino: Ino, age: Duration) -> bool {
+        let (handles, now) = (self.context.open.handles_of(ino), self.context.host.now());
+        handles.iter().any(|open| now - open.opened_at < age && open.has_staged())
     }
 
     fn unsaved_in(&self, file: &OpenFile) -> Option<Unsaved> {

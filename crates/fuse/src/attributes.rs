@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_format::Kind;
-use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat};
+use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat, boxed};
 use tarn_inotify::Replay;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
@@ -105,6 +105,7 @@ impl InodeAttributes {
             self.catch_up_with_names(thread, node, prelude.is_none()).await?;
         } else {
             self.files.end_opening(self.nodes.ino(node), thread);
+            self.cache.is_cached().then(|| self.nodes.note_asked(self.nodes.ino(node)));
         }
         let (mirror, ino) = (&self.cache.mirror, self.nodes.ino(node));
         let has_lock = seeks
@@ -303,10 +304,10 @@ impl InodeAttributes {
             || unattended.is_some() && changes.size.is_some();
         let mut made = None;
         if let Some(handle) = opened {
-            made = Some(Box::pin(self.empty(check.caller, handle, drops_privileges)).await?);
+            made = Some(boxed(|| self.empty(check.caller, handle, drops_privileges)).await?);
         } else if is_announced {
             let (holding, mark) = (self.notifier.holding(node), self.nodes.mark());
-            made = Some((Box::pin(set()).await?, mark));
+            made = Some((boxed(set).await?, mark));
             drop(holding);
             if let Some(handle) = unattended {
                 Box::pin(self.filesystem.commits.commit(handle)).await?;

@@ -28,6 +28,7 @@ use tokio::time::sleep;
 use crate::detours::{lock, reach};
 use crate::lost_writes::LostWrites;
 use crate::open_files::OpenFiles;
+use crate::second_tries::SecondTries;
 
 pub(crate) type Mirror = tarn_mirror::Mirror<Linux>;
 
@@ -39,6 +40,7 @@ pub(crate) struct Linux {
     own_calls: Arc<OwnCalls>,
     files: Arc<OpenFiles>,
     lost_writes: Arc<LostWrites>,
+    pub(crate) second_tries: Arc<SecondTries>,
     /// The threads that wait for the lock of a directory in which a file was made.
     directory_waiters: Shares,
 }
@@ -79,9 +81,19 @@ impl Linux {
         lost_writes: Arc<LostWrites>,
     ) -> Arc<Mirror> {
         let directory_waiters = Shares::of(64);
+        let second_tries = Arc::new(SecondTries::new(filesystem.succession.estate().clone()));
         Mirror::new(
             nodes.clone(),
-            Self { filesystem, nodes, notifier, own_calls, files, lost_writes, directory_waiters },
+            Self {
+                filesystem,
+                nodes,
+                notifier,
+                own_calls,
+                files,
+                lost_writes,
+                second_tries,
+                directory_waiters,
+            },
         )
     }
 
@@ -207,7 +219,12 @@ impl Driver for Linux {
     }
 
     async fn has_walked_path(&self, thread: Thread) -> bool {
-        thread.has_walked_path() || thread.waiting_call().await.is_some_and(|call| call.lists())
+        // In this order, since a thread shows no stack until it has gone to sleep.
+        thread.waiting_call().await.is_some_and(|call| call.lists()) || thread.has_walked_path()
+    }
+
+    async fn has_started_again(&self, thread: Thread) -> bool {
+        self.second_tries.is_renaming_again(thread).await
     }
 
     fn time_if_runnable(&self, thread: Thread) -> Option<Duration> {
@@ -296,6 +313,10 @@ impl Observer for Proc {
 
     fn has_run(&self, thread: Thread) -> bool {
         thread.has_run()
+    }
+
+    fn is_blocked_elsewhere(&self, thread: Thread) -> bool {
+        thread.is_blocked_elsewhere()
     }
 
     fn is_gone(&self, thread: Thread) -> bool {

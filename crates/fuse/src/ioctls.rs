@@ -20,11 +20,13 @@ pub(crate) const END_BATCH: u32 = opcode::write::<u64>(GROUP, 0x11) as _;
 // 0x12 and 0x13 have been released, and must not be used again.
 pub(crate) const COUNT_LOSSES: u32 = opcode::read::<u64>(GROUP, 0x14) as _;
 pub(crate) const BEGIN_RUN: u32 = opcode::read::<u64>(GROUP, 0x15) as _;
+pub(crate) const SHARE_RUN: u32 = opcode::write::<u64>(GROUP, 0x1b) as _;
 pub(crate) const SETTLE_RUN: u32 = opcode::none(GROUP, 0x16) as _;
 pub(crate) const BARRIER: u32 = opcode::none(GROUP, 0x17) as _;
 pub(crate) const AWAIT_FAILURE: u32 = opcode::none(GROUP, 0x18) as _;
 pub(crate) const NEST_RUN: u32 = opcode::write::<u64>(GROUP, 0x19) as _;
 pub(crate) const DEFER_SYNCS: u32 = opcode::none(GROUP, 0x1a) as _;
+pub(crate) const CATCH_UP: u32 = opcode::none(GROUP, 0x28) as _;
 pub(crate) const REFRESH: u32 = opcode::none(GROUP, 0x20) as _;
 
 /// The resource limit that carries a process's [`BatchTag`].
@@ -99,9 +101,14 @@ impl Run {
         self.0.tag.0
     }
 
-    /// Has the run with the tag `outer` answer for this one's losses too. The same user must have begun both.
+    /// Has the run with the tag `outer` answer for this one's losses too. The same user must have begun both, unless that one is shared.
     pub fn nest_in(&self, mut outer: u64) -> io::Result<()> {
         request(&self.0.directory, NEST_RUN, &mut outer)
+    }
+
+    /// Lets `user` nest runs in this one.
+    pub fn share_with(&self, user: u32) -> io::Result<()> {
+        request(&self.0.directory, SHARE_RUN, &mut u64::from(user))
     }
 
     /// Has members' `fsync` return without waiting for the store, as their closes do.
@@ -161,6 +168,17 @@ impl Run {
 pub fn count_losses(directory: &File) -> io::Result<u64> {
     let mut count = 0u64;
     request(directory, COUNT_LOSSES, &mut count).map(|()| count)
+}
+
+/// Blocks until the inotify watches on the mount that `directory` is in have been told of every change that has returned
+/// on any mount. It fails with EROFS on a mount that raises no such events.
+pub fn catch_up(directory: &File) -> io::Result<()> {
+    loop {
+        match request(directory, CATCH_UP, &mut ()) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 fn request<T>(directory: &File, number: u32, argument: &mut T) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod given_up;
 mod waits;
+mod wal;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +11,9 @@ use std::sync::atomic::Ordering;
 use futures::future::join_all;
 use tarn_estate::Unreadable;
 use tarn_format::{FileLock, Ino, LockFamily};
-use tarn_fs::{Cause, Errno, FileLocks, Filesystem, Handle, Io, LockRequest, Result, StagedWrites};
+use tarn_fs::{
+    Cause, Errno, FileLocks, Filesystem, Handle, Io, LockRequest, Result, StagedWrites, boxed,
+};
 use tarn_linux::threads::Thread;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -22,7 +25,7 @@ use crate::open_files::lock_owners::{
     EVERYTHING, LockOwners, Owner, OwnerName, name_of, stretch_of,
 };
 use crate::open_files::{OpenFile, OpenFiles, Whose};
-use crate::programs::{Lmdb, Sqlite};
+use crate::programs::{Lmdb, Sqlite, Wal};
 use crate::write_calls::Proof;
 
 /// What a lock request wants done.
@@ -40,6 +43,7 @@ pub(crate) struct Locks {
     filesystem: Arc<Filesystem>,
     files: Arc<OpenFiles>,
     sqlite: Sqlite,
+    pub(crate) wal: Wal,
     lmdb: Lmdb,
     lock_owners: LockOwners,
     lock_waits: LockWaits,
@@ -53,6 +57,7 @@ impl Locks {
             filesystem: cache.filesystem.clone(),
             files: cache.files.clone(),
             sqlite: Sqlite::new(cache),
+            wal: Wal::new(cache),
             lmdb: Lmdb::new(cache),
             lock_owners: LockOwners::default(),
             lock_waits: LockWaits::default(),
@@ -72,9 +77,15 @@ impl Locks {
         // The descriptor may have been sent to the rewriter.
         file.looks_on_at.lock().take_if(|rewrite| !rewrite.is_foreign_to(thread));
         if let Locking::Unlock = locking {
+            let shows_commits = !self.wal.only_ends_reading(file.ino, request);
             self.unlock_without_deadline(&file, request, thread).await?;
-            self.cache.show_commits(file.ino, thread).await;
+            if shows_commits {
+                self.cache.show_commits(file.ino, thread).await;
+            }
             return Ok(());
+        }
+        if let Some(index) = self.wal.recognise(file.ino, request).await {
+            return self.lock_index((handle, &file), &index, request, locking, thread).await;
         }
         // Programs open a lock file with `O_TRUNC`. Left staged, that would count as lost writes after a fault.
         if self.filesystem.commits.has_only_emptied(handle) {
@@ -82,13 +93,15 @@ impl Locks {
             let _ = Box::pin(file.committing(proof, self.filesystem.commits.commit(handle))).await;
         }
         Sqlite::note_lock(&file, request);
-        let request = self.sqlite.confine_to_one_mount(file.ino, request);
         let may_be_joining = Lmdb::may_be_joining(request);
         if may_be_joining {
             Box::pin(self.lmdb.prepare_to_share(handle, file.ino, request)).await?;
         }
         let had_lock = self.filesystem.locks.holds_lock(file.ino, request.owner);
         self.lock((handle, &file), request, locking, thread).await?;
+        if request.exclusive && file.is_database() {
+            Box::pin(self.wal.note_database_lock(&file, request, thread)).await?;
+        }
         if may_be_joining && let Err(refusal) = Box::pin(self.lmdb.admit(handle, file.ino)).await {
             return Box::pin(self.unlock(&file, request, proof)).await.and(Err(refusal));
         }
@@ -139,10 +152,7 @@ impl Locks {
         ino: Ino,
         request: LockRequest,
     ) -> Result<Option<FileLock>> {
-        self.filesystem
-            .locks
-            .lasting_conflict(ino, self.sqlite.confine_to_one_mount(ino, request))
-            .await
+        self.filesystem.locks.lasting_conflict(ino, request).await
     }
 
     /// Waits for the releases of `ino`'s locks that have begun.
@@ -251,17 +261,18 @@ impl Locks {
         let had_lock = holds_lock();
         loop {
             let outcome = match locking {
-                Locking::Wait(id) => self.wait_for_lock(id, file, request, proof).await,
+                Locking::Wait(id) => boxed(|| self.wait_for_lock(id, file, request, proof)).await,
                 _ => match self.try_lock(file, request, proof).await {
                     // The conflicting lock may belong to a file that its program has already closed,
                     // and whose release is still under way.
                     Err(Errno(libc::EAGAIN))
-                        if self
-                            .filesystem
-                            .locks
-                            .lasting_conflict(file.ino, request)
-                            .await?
-                            .is_none() =>
+                        if self.files.wal_index(file.ino).is_none()
+                            && self
+                                .filesystem
+                                .locks
+                                .lasting_conflict(file.ino, request)
+                                .await?
+                                .is_none() =>
                     {
                         self.try_lock(file, request, proof).await
                     }
@@ -277,7 +288,9 @@ impl Locks {
             outcome?;
             // Unless the wait can be inspected, the close of a duplicate looks just like that of its own descriptor.
             let may_be_closed = || is_closed.as_ref().is_some_and(|it| it.load(Ordering::SeqCst));
+            // SQLite never closes an index that it is locking, and would pay for the look at each query.
             if request.family == LockFamily::Range
+                && self.files.wal_index(file.ino).is_none()
                 && has_lost_descriptor(thread, file.ino).await.unwrap_or_else(may_be_closed)
             {
                 // The kernel is about to fail the call, and will not ask us to undo it.
@@ -318,7 +331,11 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
-        let attempt = self.filesystem.locks.try_lock(file.ino, request);
+        let staged = match self.files.wal_index(file.ino) {
+            Some(_) => StagedWrites::CommitOnly,
+            None => StagedWrites::Commit,
+        };
+        let attempt = self.filesystem.locks.try_lock_with(file.ino, request, staged);
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
         let looks_on = || self.only_looks_on(file, request, proof);
@@ -355,7 +372,7 @@ impl Locks {
                 outcome => return outcome,
             }
         }
-        let wait = async {
+        let wait = boxed(|| async {
             if self.filesystem.locks.holds_lock(file.ino, request.owner) {
                 match self.try_lock(file, request, proof).await {
                     Err(Errno(libc::EAGAIN)) => {}
@@ -363,7 +380,7 @@ impl Locks {
                 }
             }
             self.filesystem.locks.lock(file.ino, request).await
-        };
+        });
         let (began, ino) = (Instant::now(), file.ino);
         let outcome = self.lock_waits.interruptibly(id, wait).await;
         if outcome.is_err() && began.elapsed() >= FileLocks::QUEUE_AFTER {
@@ -385,7 +402,7 @@ impl Locks {
         if !self.filesystem.locks.holds_lock(file.ino, owner) {
             return Ok(());
         }
-        self.unlock(file, unlocking(owner, family, stretch), proof).await
+        boxed(|| self.unlock(file, unlocking(owner, family, stretch), proof)).await
     }
 
     /// An unlock that a program has asked for must not fail for an outage. Some programs would go on as
@@ -470,7 +487,14 @@ impl Locks {
             let unlock = self.filesystem.locks.unlock_with(file.ino, request, StagedWrites::Leave);
             return Some(handed_over.and(Box::pin(unlock).await?));
         }
-        let unlock = self.filesystem.locks.unlock(file.ino, request);
+        if let Some(index) = self.files.wal_index(file.ino) {
+            return Some(handed_over.and(self.unlock_index(file, &index, request, proof).await?));
+        }
+        let staged = match self.wal.has_left_unchanged(file, request).await {
+            true => StagedWrites::CommitOnly,
+            false => StagedWrites::Commit,
+        };
+        let unlock = self.filesystem.locks.unlock_with(file.ino, request, staged);
         Some(handed_over.and(file.committing(proof, unlock).await?))
     }
 
@@ -550,15 +574,7 @@ fn family_of((_, is_whole): OwnerName) -> LockFamily {
 
 fn unlocking(owner: u64, family: LockFamily, stretch: Range<u64>) -> LockRequest {
     let (first, last) = (stretch.start, stretch.end - 1);
-    LockRequest {
-        owner,
-        pid: 0,
-        family,
-        exclusive: false,
-        excludes_other_mounts: false,
-        first,
-        last,
-    }
+    LockRequest { owner, pid: 0, family, exclusive: false, first, last }
 }
 
 /// Whether `thread` is locking `ino` for its process through a descriptor that has been closed, if it can be

@@ -137,6 +137,11 @@ impl Mount {
         cache.spare_clean_mappings().await;
         let mappable = options.allows_id_maps.then(|| Mappable::of(entry));
         let adapter = Adapter::new(Arc::new(cache), mappable);
+        tokio::spawn(adapter.replay.clone().survey_outsiders());
+        // An inherited run's members would otherwise wait for the store, as if outsiders watched everything.
+        if adapter.cache.filesystem.batches.has_run() {
+            adapter.replay.eavesdroppers.note_run().await;
+        }
         let mut inherited = adapter.inherit()?;
         let abandoned = std::mem::take(&mut inherited.abandoned);
         let dispatcher = Arc::new(Dispatcher::new(

@@ -118,9 +118,10 @@ impl Names {
         let thread = check.caller.thread;
         self.namespace.sightings.note_removal(thread);
         let changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
-        let sources = &[from, to][..if mode == RenameMode::Exchange { 2 } else { 1 }];
-        let is_second_try = self.namespace.second_tries.take(thread);
-        let must_be_durable = self.end_lives_of(sources, is_second_try)?;
+        let moves = &[(from, to), (to, from)][..if mode == RenameMode::Exchange { 2 } else { 1 }];
+        let second_tries = &self.namespace.second_tries;
+        let is_second_try = second_tries.take(thread);
+        let carried_into = self.end_lives_of(moves, is_second_try)?;
         let _moving =
             (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
@@ -156,18 +157,20 @@ impl Names {
             RenameMode::Replace => self.begin_unlinking(to).await,
             _ => None,
         };
-        let names = &self.filesystem.names;
+        let (names, notifier) = (&self.filesystem.names, &self.cache.notifier);
         let wait = |wait: BoxFuture<'static, _>| async move {
             match is_second_try {
                 true => wait.await,
-                false => self.namespace.wait_without_locks(thread, from.directory, wait).await,
+                false => {
+                    second_tries.wait_without_locks(notifier, thread, from.directory, wait).await
+                }
             }
         };
         while !names.rename_if(check, source, target, mode, is_locked, may_move, wait).await? {
             let dirty = dirty.lock().take();
             match dirty {
                 Some(ino) => self.cache.write_back(ino).await?,
-                None => self.cache.mirror.await_receipts([from, to]).await?,
+                None => self.cache.mirror.await_receipts([from, to], is_second_try).await?,
             }
             written_back.lock().extend(dirty);
         }
@@ -181,11 +184,11 @@ impl Names {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
         self.store_change_of(lock_file).await?;
-        if must_be_durable {
-            Box::pin(self.filesystem.outsiders.await_name(target)).await?;
-        }
         let back = (mode == RenameMode::Exchange).then_some(from);
         let unsent = self.cache.mirror.note_moves(thread, &[(from, Some(to)), (to, back)]).await;
+        if self.may_meet_outsider(&carried_into) {
+            Box::pin(self.filesystem.outsiders.await_name(target)).await?;
+        }
         changing.into_iter().for_each(Changing::succeed);
         Ok(unsent)
     }

@@ -52,6 +52,10 @@ pub(crate) const CLOSE_PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) const MOVE_PATIENCE: Duration = Duration::from_secs(15);
 /// How long a call that has been turned back is expected to take to come again.
 pub(crate) const RESTART_TIME: Duration = Duration::from_secs(2);
+/// For how much of that the replay for inotify leaves the directories on its path in place.
+pub(crate) const SECOND_TRY_TIME: Duration = Duration::from_millis(50);
+/// How long such a call and the replay wait for each other.
+pub(crate) const PATH_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a call of our own may take before another way to its file is tried.
 pub(crate) const DETOUR_DELAY: Duration = Duration::from_millis(20);
 
@@ -93,6 +97,19 @@ pub(crate) const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.
 pub(crate) const WATCH_PATIENCE: Duration = Duration::from_secs(2);
 
+// The index of a SQLite log.
+
+/// How long a free index is kept for the next in its queue. SQLite sleeps for up to 100 ms between its attempts.
+pub(crate) const EDITOR_DEFERENCE: Duration = Duration::from_millis(150);
+/// An editor that has changed nothing for this long makes way, if another mount has the database open.
+pub(crate) const EDITOR_IDLENESS: Duration = Duration::from_secs(1);
+/// How often a mount with a transaction open looks whether the editor has been lost.
+pub(crate) const EDITOR_LOOKOUT: Duration = Duration::from_millis(250);
+/// How long a lock waits for the editor. That outlasts the locks of a mount that has stalled.
+pub(crate) const EDITOR_PATIENCE: Duration = Timing::OPERATION_DEADLINE;
+/// The same for a checkpoint behind another mount's writer. It follows a commit, and may just as well be left to the next.
+pub(crate) const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(1);
+
 // Runs.
 
 /// How long a run rests before it tries again to commit what an outage has held up.
@@ -107,14 +124,17 @@ pub(crate) const TABLE_LIFE: Duration = Duration::from_secs(60);
 
 /// How long a daemon that is to be replaced tries to find a moment at which nothing is under way.
 pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(15);
+/// For how much of that a long `read` makes it try again. The heir then gets that call's layout instead.
+pub(crate) const READ_CALL_PATIENCE: Duration = Duration::from_secs(5);
 /// How long it may hold changes back for each try. Its heir's start takes the rest of a second.
 pub(crate) const HOLD_MAX: Duration = Duration::from_millis(450);
 /// With a fast log, how much longer it may hold them while the last are checkpointed.
 pub(crate) const CHECKPOINT_HOLD_MAX: Duration = Duration::from_millis(1500);
-/// How much of that it waits for the rewrites that have only just begun.
+/// How much of that it waits for the saves that have only just begun, before it tries again or prolongs the pause.
 pub(crate) const QUIETING_MAX: Duration = Duration::from_millis(150);
-/// How long it waits beforehand for the others, while it holds nothing back.
-pub(crate) const REWRITE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it waits beforehand for the others, while it holds nothing back. It never commits the writes of a descriptor that
+/// has been open for less than this.
+pub(crate) const SAVE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long programs go on between two tries.
 pub(crate) const DRAIN_REST: Duration = Duration::from_millis(300);
 /// A daemon that has served for this long was not killed by the requests that it was sent again.

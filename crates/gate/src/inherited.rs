@@ -57,6 +57,16 @@ impl Inherited {
                 ));
             }
         }
+        // With both ends it is a semaphore, as for `make -j`, from which programs outside take too.
+        let written = Vec::from_iter(treatments.iter().filter_map(|it| match it.1 {
+            Treatment::Output(file) => Some(file),
+            _ => None,
+        }));
+        for (number, treatment) in &mut treatments {
+            if matches!(treatment, Treatment::Input(file) if written.contains(file)) {
+                *treatment = self::treatment(*number, plan, terminal)?;
+            }
+        }
         // A socket that is read under any of its numbers stays a socket under all.
         treatments.sort_by_key(|(_, treatment)| !matches!(treatment, Treatment::Socket(_)));
         Ok(Self(treatments))
@@ -81,7 +91,7 @@ impl Inherited {
                         fcntl_setfl(&stand_in, flags & OFlags::NONBLOCK)?;
                         let outside = borrow(number).try_clone_to_owned()?;
                         channels.push(Channel {
-                            kind: Kind::Input,
+                            kind: Kind::Input(number),
                             inside: inside.into(),
                             outside,
                         });

@@ -3,6 +3,8 @@
 //! The first command's keeper listens at a *door*. A *guest* has a front and a keeper of its own, for its terminal, its descriptors and
 //! its signals. But its command enters the first keeper's network, and its output waits at that keeper's gate, in order with the network's.
 //! The guest starts the command itself, so that has no right or view that its caller lacks.
+//!
+//! The user that root's first command runs as may join too. It has no right to enter that network, so the keeper makes its sockets there.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -21,7 +23,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, SockAddr, Socket, Type};
+use socket2::{Domain, SockAddr, SockRef, Socket, Type};
 use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 
@@ -32,6 +34,7 @@ use crate::net::{Entrance, Network};
 /// A door is busy only while it opens or closes.
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(2);
+const ROOT: u32 = 0;
 
 /// A command's place in a run that others may join.
 pub enum Place {
@@ -51,7 +54,8 @@ pub struct Door {
 pub struct Guest {
     /// What the first command gave to [`Place::take`].
     pub token: u64,
-    pub(crate) user_namespace: OwnedFd,
+    /// `None` if the keeper is another user's.
+    pub(crate) user_namespace: Option<OwnedFd>,
     pub(crate) entrance: Arc<Entrance>,
     line: Link,
     /// One request is made at a time.
@@ -67,21 +71,28 @@ enum Request {
 
 impl Place {
     /// Joins the run that has `name`, or else takes that name. Names are apart for each user and group, and for each of
-    /// their namespaces of users, processes and networks. The run may use the `exempt_sockets` for as long as a guest stays.
+    /// their namespaces of users, processes and networks. A user who has no such run joins root's, if that is for this user.
+    /// The run may use the `exempt_sockets` for as long as a guest stays.
     pub fn take(name: &str, token: u64, exempt_sockets: &[PathBuf]) -> io::Result<Self> {
         let namespace = |kind| fs::metadata(format!("/proc/self/ns/{kind}")).map(|it| it.ino());
-        let (user, group, users, processes) =
-            (geteuid(), getegid(), namespace("user")?, namespace("pid")?);
-        let address =
-            SockAddr::unix(format!("\0tarn-run-{name}-{user}-{group}-{users}-{processes}"))?;
-        let began = Instant::now();
+        let (users, processes) = (namespace("user")?, namespace("pid")?);
+        let door_of = |user: u32, group: u32| {
+            SockAddr::unix(format!("\0tarn-run-{name}-{user}-{group}-{users}-{processes}"))
+        };
+        let (user, began) = (geteuid().as_raw(), Instant::now());
+        let (address, roots) = (door_of(user, getegid().as_raw())?, door_of(ROOT, ROOT)?);
         loop {
             let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None)?;
             if socket.bind(&address).is_ok() {
+                if user != ROOT
+                    && let Ok(guest) = Guest::arrive(&roots, ROOT, exempt_sockets)
+                {
+                    return Ok(Self::Later(guest));
+                }
                 socket.listen(i32::MAX)?;
                 return Ok(Self::First(Door { listener: socket, token }));
             }
-            match Guest::arrive(socket, &address, exempt_sockets) {
+            match Guest::arrive(&address, user, exempt_sockets) {
                 Err(error)
                     if error.kind() != ErrorKind::PermissionDenied
                         && began.elapsed() < PATIENCE =>
@@ -95,10 +106,14 @@ impl Place {
 }
 
 impl Guest {
-    fn arrive(socket: Socket, door: &SockAddr, exempt_sockets: &[PathBuf]) -> io::Result<Self> {
+    fn arrive(door: &SockAddr, owner: u32, exempt_sockets: &[PathBuf]) -> io::Result<Self> {
+        let (socket, is_own) =
+            (Socket::new(Domain::UNIX, Type::SEQPACKET, None)?, owner == geteuid().as_raw());
         socket.set_write_timeout(Some(PATIENCE))?;
+        // A keeper that is stopped must not hold up the users who may not join it anyway.
+        socket.set_read_timeout((!is_own).then_some(PATIENCE))?;
         socket.connect(door)?;
-        if getsockopt(&socket, PeerCredentials)?.uid() != geteuid().as_raw() {
+        if getsockopt(&socket, PeerCredentials)?.uid() != owner {
             return Err(io::Error::new(
                 ErrorKind::PermissionDenied,
                 "another user has taken its name",
@@ -108,7 +123,9 @@ impl Guest {
         line.send(&Vec::from_iter(exempt_sockets.iter().map(|it| it.as_os_str())));
         let (token, [user_namespace, network, keeper]) =
             line.receive_with_descriptors().ok_or_else(ended)?;
-        let entrance = Arc::new(Entrance::from_parts([network, keeper]));
+        SockRef::from(&line).set_read_timeout(None)?;
+        let entrance = Arc::new(Entrance::from_parts([network, keeper], is_own));
+        let user_namespace = is_own.then_some(user_namespace);
         Ok(Self { token, user_namespace, entrance, line, asking: Mutex::default() })
     }
 
@@ -151,9 +168,10 @@ pub(crate) struct Guests {
 }
 
 impl Guests {
-    /// Lets guests in, and calls `on_arrival` once each is counted.
+    /// Lets in the guests of this keeper's user and of the command's `user`, and calls `on_arrival` once each is counted.
     pub(crate) fn receive(
         door: Door,
+        user: Option<u32>,
         gate: Gate,
         network: Arc<Network>,
         on_arrival: impl Fn() + Send + 'static,
@@ -169,13 +187,18 @@ impl Guests {
                 let (accepted, listener) = (door.accept(), this.listener.lock());
                 match accepted {
                     _ if listener.is_none() => return,
-                    Ok((socket, _)) if is_own_user(&socket) => {
+                    Ok((socket, _)) => {
+                        let Some(guest) = user_at(&socket) else { continue };
+                        let another_user = Some(guest).filter(|it| *it != geteuid().as_raw());
+                        if another_user.is_some() && another_user != user {
+                            continue;
+                        }
+                        let line = OwnedFd::from(socket).into();
                         let (this, stay) = (this.clone(), this.present.token());
                         on_arrival();
                         _ = thread::Builder::new()
-                            .spawn(move || drop((this.serve(OwnedFd::from(socket).into()), stay)));
+                            .spawn(move || drop((this.serve(line, another_user), stay)));
                     }
-                    Ok(_) => {}
                     // No descriptor is free.
                     Err(_) => thread::sleep(RETRY),
                 }
@@ -199,13 +222,16 @@ impl Guests {
         }
     }
 
-    fn serve(&self, line: Link) -> Option<()> {
+    fn serve(&self, line: Link, another_user: Option<u32>) -> Option<()> {
         let _runtime = self.runtime.enter();
         let exempt_sockets: Vec<OsString> = line.receive()?;
         let _exemption =
             self.network.exempt(exempt_sockets.into_iter().map(PathBuf::from).collect());
-        let (user_namespace, [network, keeper]) =
-            (File::open("/proc/self/ns/user").ok()?, self.network.guest_entrance().ok()?);
+        let guest = getsockopt(&line, PeerCredentials).ok()?.pid();
+        let (user_namespace, [network, keeper]) = (
+            File::open("/proc/self/ns/user").ok()?,
+            self.network.guest_entrance(guest, another_user).ok()?,
+        );
         line.send_with_descriptors(
             &self.token,
             &[user_namespace.as_fd(), network.as_fd(), keeper.as_fd()],
@@ -222,10 +248,9 @@ impl Guests {
 }
 
 /// In a keeper's user namespace every other user has one id, which may be its own. Only its own user's processes take its signals.
-fn is_own_user(socket: &Socket) -> bool {
-    getsockopt(socket, PeerCredentials).is_ok_and(|peer| {
-        peer.uid() == geteuid().as_raw()
-            && peer.pid() > 0
-            && nix::sys::signal::kill(Pid::from_raw(peer.pid()), None).is_ok()
-    })
+fn user_at(socket: &Socket) -> Option<u32> {
+    let peer = getsockopt(socket, PeerCredentials).ok().filter(|peer| peer.pid() > 0)?;
+    let is_true =
+        geteuid().is_root() || nix::sys::signal::kill(Pid::from_raw(peer.pid()), None).is_ok();
+    is_true.then(|| peer.uid())
 }

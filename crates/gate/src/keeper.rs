@@ -1,5 +1,6 @@
 //! The process that holds the gate. It is every member's ancestor, and lives as long as the last of them.
 
+use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +44,7 @@ enum Event {
     GuestArrived,
     FrontGone,
     Shut(io::Error),
+    SharedInput(RawFd),
 }
 
 pub(crate) fn keep(launch: Launch, place: Option<Place>, barrier: impl Barrier, link: Link) -> ! {
@@ -84,6 +86,7 @@ async fn serve(
     let (front, device, barrier) = (getppid(), launch.plan.gated_device, Detachable::new(barrier));
     let (events, mut arrivals) = unbounded_channel();
     let gate = open_gate(barrier.clone(), guest.clone(), launch.holds_input, &events);
+    let user = launch.plan.account.as_ref().map(|it| it.user.uid);
     let on_refusal = refusal_reporter(gate.clone(), link.clone());
     let Launched { command, session, relays, network } =
         launch.start(&gate, guest.as_deref(), on_refusal).await?;
@@ -92,7 +95,7 @@ async fn serve(
     let watcher = barrier.clone().watch(move |error| _ = failures.send(Event::Shut(error)));
     let (network, newcomers) = (network.map(Arc::new), events.clone());
     let guests = door.zip(network.clone()).map(|(door, network)| {
-        Guests::receive(door, gate.clone(), network, move || {
+        Guests::receive(door, user, gate.clone(), network, move || {
             _ = newcomers.send(Event::GuestArrived)
         })
     });
@@ -149,6 +152,7 @@ async fn serve(
             Event::FrontGone if is_told => {}
             Event::FrontGone => return keeper.fail(Failure::Abandoned),
             Event::Shut(error) => return keeper.fail(Failure::Shut(error.to_string())),
+            Event::SharedInput(number) => return keeper.fail(Failure::SharedInput(number)),
         }
         // If nobody is left behind, the run's ports are free by the time that the caller has its status.
         if let Some(status) = settled.take_if(|_| is_drained || is_flushed && keeper.has_members())
@@ -240,6 +244,10 @@ impl Keeper {
                 keeper.tell(Event::Order(order));
             }
             keeper.tell(Event::FrontGone);
+        });
+        let keeper = self.clone();
+        tokio::spawn(async move {
+            keeper.tell(Event::SharedInput(keeper.relays.await_sharing().await))
         });
         if let Some(guest) = self.guest.clone() {
             let keeper = self.clone();

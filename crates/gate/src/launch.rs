@@ -59,7 +59,8 @@ pub(crate) fn gain_privilege(guest: Option<&Guest>) -> Result<(), Failure> {
     let (user, group) = (geteuid(), getegid());
     let enter = || {
         if let Some(guest) = guest {
-            return Ok(setns(&guest.user_namespace, CloneFlags::CLONE_NEWUSER)?);
+            let enter = |it| setns(it, CloneFlags::CLONE_NEWUSER);
+            return Ok(guest.user_namespace.iter().try_for_each(enter)?);
         }
         unshare(CloneFlags::CLONE_NEWUSER)?;
         fs::write("/proc/self/setgroups", "deny")?;

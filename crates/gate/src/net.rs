@@ -35,6 +35,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::gate::Gate;
 pub use crate::user::User;
+use call::Origin;
 pub(crate) use calls::Entrance;
 use calls::Supervisor;
 use census::Closings;
@@ -98,7 +99,10 @@ impl Network {
         for tap in &supervisor.sides.packets.taps {
             tokio::spawn(carry_packets(supervisor.clone(), tap.clone()));
         }
-        Ok(Network { entrance: Arc::new(Entrance::new(supervisor.clone())?), supervisor })
+        Ok(Network {
+            entrance: Arc::new(Entrance::new(supervisor.clone(), None, Origin::First)?),
+            supervisor,
+        })
     }
 
     /// A step for `pre_exec` that makes the child a member. It must come before the child gives up
@@ -108,9 +112,14 @@ impl Network {
         move || entrance.enter()
     }
 
-    /// The parts of an [`Entrance`] for another process, which is a keeper of members until it closes them.
-    pub(crate) fn guest_entrance(&self) -> io::Result<[OwnedFd; 2]> {
-        Entrance::new(self.supervisor.clone()).map(Entrance::into_parts)
+    /// The parts of an [`Entrance`] for another `process`, which is a keeper of members until it closes them.
+    pub(crate) fn guest_entrance(
+        &self,
+        process: i32,
+        another_user: Option<u32>,
+    ) -> io::Result<[OwnedFd; 2]> {
+        let origin = calls::origin_of_guest(process);
+        Entrance::new(self.supervisor.clone(), another_user, origin).map(Entrance::into_parts)
     }
 
     /// Makes these sockets exempt too, until the result is dropped.

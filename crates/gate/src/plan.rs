@@ -75,6 +75,8 @@ pub enum Failure {
     Exec(i32),
     /// A barrier has failed. Every member has been killed.
     Shut(String),
+    /// Members have read bytes from this descriptor that a program outside has taken too. Every member has been killed.
+    SharedInput(RawFd),
     /// The keeper has died. Every member has been killed.
     KeeperDied,
     /// The caller would not wait for the last barrier. Every member has been killed.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::fs::{FileType, fstat};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{SetOnce, mpsc, oneshot};
 use tokio_util::task::TaskTracker;
 
 use crate::gate::Gate;
@@ -38,8 +38,8 @@ pub(crate) struct Channel {
 pub(crate) enum Kind {
     Terminal,
     Socket,
-    /// A pipe that the command reads.
-    Input,
+    /// A pipe that the command reads, under this number.
+    Input(RawFd),
     /// A pipe or a file, which the command has under this number.
     Output(RawFd),
 }
@@ -50,6 +50,7 @@ pub(crate) struct Relays {
     tasks: TaskTracker,
     flushes: Vec<(Kind, mpsc::UnboundedSender<oneshot::Sender<()>>)>,
     unwritten: Arc<Mutex<Option<(RawFd, io::Error)>>>,
+    shared: Arc<SetOnce<RawFd>>,
 }
 
 impl Relays {
@@ -69,9 +70,12 @@ impl Relays {
         let ahead_bytes = match kind {
             Kind::Terminal => TERMINAL_AHEAD_BYTES,
             Kind::Output(_) => sockets::AHEAD_BYTES,
-            Kind::Input => {
+            Kind::Input(number) => {
                 let (input, inside) = Input::new(inside, outside)?;
-                self.tasks.spawn(async move { input.carry(&gate, inside, flushes).await });
+                let shared = self.shared.clone();
+                self.tasks.spawn(async move {
+                    input.carry(&gate, inside, &mut flushes, || _ = shared.set(number)).await
+                });
                 return Ok(());
             }
             Kind::Socket => {
@@ -131,6 +135,11 @@ impl Relays {
     /// Waits until every copy of the descriptors has been closed inside, and all has left.
     pub(crate) async fn finish(&self) {
         self.tasks.wait().await;
+    }
+
+    /// Waits until members have read bytes from a pipe that a program outside has taken too, and gives its descriptor.
+    pub(crate) async fn await_sharing(&self) -> RawFd {
+        *self.shared.wait().await
     }
 
     /// A descriptor whose file refused bytes that a member believes it has written, as a full disk does.

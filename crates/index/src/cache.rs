@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{KeyRange, Run};
 use tarn_store::Urgency;
@@ -43,7 +43,7 @@ pub(crate) struct OpenRun {
 /// A table of contents, with a slot for each block.
 pub(crate) struct Table {
     pub(crate) contents: Contents,
-    slots: Vec<Mutex<Weak<Resident>>>,
+    slots: Vec<RwLock<Weak<Resident>>>,
 }
 
 impl Cache {
@@ -56,7 +56,7 @@ impl Cache {
             return Ok(table);
         }
         let contents = Contents::read(&self.reader, &open.run, Urgency::Foreground).await?;
-        let slots = (0..contents.len()).map(|_| Mutex::default()).collect();
+        let slots = (0..contents.len()).map(|_| RwLock::default()).collect();
         Ok(open.table.get_or_init(|| Table { contents, slots }))
     }
 
@@ -69,7 +69,7 @@ impl Cache {
             return Ok(resident);
         }
         let block = table.contents.block(&self.reader, number, Urgency::Foreground).await?;
-        let mut slot = table.slots[number].lock();
+        let mut slot = table.slots[number].write();
         // Another lookup may have loaded it meanwhile, and be counting on its copy.
         Ok(slot.upgrade().unwrap_or_else(|| {
             let resident = Arc::new(Resident { block, used: AtomicBool::new(false) });
@@ -123,8 +123,11 @@ impl OpenRun {
 impl Table {
     /// A block, if it is in memory.
     pub(crate) fn block(&self, number: usize) -> Option<Arc<Resident>> {
-        let resident = self.slots[number].lock().upgrade()?;
-        resident.used.store(true, Ordering::Relaxed);
+        let resident = self.slots[number].read().upgrade()?;
+        // Every lookup meets the blocks of the newest runs, and a store would take them from other processors' caches.
+        if !resident.used.load(Ordering::Relaxed) {
+            resident.used.store(true, Ordering::Relaxed);
+        }
         Some(resident)
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Ino, Key, KeyRange, Part, Place, Run, Value};
+use tarn_chunks::{Listed, ReadError, Reader};
+use tarn_format::{Attributes, Ino, Key, KeyRange, Kind, Part, Place, Run, Value};
 
 use crate::cache::{Cache, OpenRun, Resident};
 use crate::scan::{Deserts, Miss, scan};
@@ -99,19 +99,33 @@ impl Index {
         join_all(self.runs.iter().take(WARMED_RUNS_MAX).map(warm_run)).await;
     }
 
-    /// Its stored size, and the place of every chunk in it. Nothing is read until the first place is
+    /// Its stored size, and every directory and chunk in it. Nothing is read until the first is
     /// asked for, and the list ends early at anything that cannot be read.
-    pub fn catalog(&self) -> (u64, impl Stream<Item = Place> + Send + use<>) {
+    pub fn catalog(&self) -> (u64, impl Stream<Item = Listed> + Send + use<>) {
         let (reader, runs) = (self.cache.reader.clone(), self.runs());
         let bytes = runs.iter().map(stored_bytes).sum();
-        let next_place = async |mut merge: Merge| loop {
+        // An inode's attributes come before its chunks.
+        let next = async |(mut merge, mut directory): (Merge, Ino)| loop {
             let (key, value) = merge.next_live().await.ok()??;
-            if let Some(Part::Chunk(_)) = key.part() {
-                return Some((Place::decode(&value).ok()?, merge));
-            }
+            let listed = match key.part() {
+                Some(Part::Chunk(_)) => Listed::Chunk(directory, Place::decode(&value).ok()?),
+                Some(Part::Attributes) => {
+                    let Attributes { kind, parent, .. } = Attributes::decode(&value).ok()?;
+                    directory = parent;
+                    if kind != Kind::Directory {
+                        continue;
+                    }
+                    Listed::Directory(parent, key.ino())
+                }
+                _ => continue,
+            };
+            return Some((listed, (merge, directory)));
         };
         let open = async move { stream::iter(Merge::open(&reader, &runs, BTreeMap::new()).await) };
-        (bytes, open.flatten_stream().flat_map(move |merge| stream::unfold(merge, next_place)))
+        (
+            bytes,
+            open.flatten_stream().flat_map(move |merge| stream::unfold((merge, Ino::ROOT), next)),
+        )
     }
 
     /// The value of `key`.

@@ -5,9 +5,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use tarn_format::{
-    Damaged, Identity, Key, ObjectId, PackBuilder, Place, Run, Value, VolumeId, frame,
-};
+use tarn_format::{Damaged, Framing, Identity, Key, ObjectId, PackBuilder, Place, Run, Value};
 
 use crate::block::{Block, BlockBuilder};
 use crate::run::Contents;
@@ -20,7 +18,7 @@ const RUN_BYTES: usize = 32 << 20;
 
 /// A run being written. It is held in memory, compressed, until it is finished.
 pub struct RunWriter {
-    volume: VolumeId,
+    framing: Framing,
     object: ObjectId,
     body: PackBuilder,
     block: BlockBuilder,
@@ -34,10 +32,10 @@ pub struct RunWriter {
 
 impl RunWriter {
     /// Starts the run that will be stored as `object`.
-    pub fn new(volume: VolumeId, object: ObjectId) -> Self {
+    pub fn new(framing: &Framing, object: ObjectId) -> Self {
         let (block, contents, bounds, entries, raw_bytes) = Default::default();
         let body = PackBuilder::new(object);
-        Self { volume, object, body, block, contents, bounds, entries, raw_bytes }
+        Self { framing: framing.clone(), object, body, block, contents, bounds, entries, raw_bytes }
     }
 
     /// Adds a value, or a tombstone for `None`. Keys must come in rising order, or `finish` fails.
@@ -67,7 +65,7 @@ impl RunWriter {
         self.close_block();
         let contents = self.append(&self.contents.finish());
         let (run, (_, body)) = (Run { contents, first, last }, self.body.finish());
-        match count_entries(self.volume, &run, &body)? == self.entries {
+        match count_entries(&self.framing, &run, &body)? == self.entries {
             true => Ok(Some((run, body))),
             false => Err(Damaged("it has lost entries")),
         }
@@ -81,16 +79,16 @@ impl RunWriter {
     }
 
     fn append(&mut self, content: &[u8]) -> Place {
-        let identity = Identity::Block(self.volume, self.object, self.body.size());
-        self.body.push(&frame::encode(identity, content))
+        let identity = Identity::Block(self.object, self.body.size());
+        self.body.push(&self.framing.encode(identity, content))
     }
 }
 
 /// Decodes and checks every block of `run`, whose object is `body`.
-fn count_entries(volume: VolumeId, run: &Run, body: &Bytes) -> Result<usize, Damaged> {
+fn count_entries(framing: &Framing, run: &Run, body: &Bytes) -> Result<usize, Damaged> {
     let read = |place: Place| {
         let frame = body.slice(place.offset as usize..place.range().end as usize);
-        Block::decode(&frame::decode(Identity::Block(volume, place.object, place.offset), &frame)?)
+        Block::decode(&framing.decode(Identity::Block(place.object, place.offset), &frame)?)
     };
     let contents = Contents::new(run, read(run.contents)?)?;
     let count = |number| Ok(contents.check(number, read(contents.place(number))?)?.len());

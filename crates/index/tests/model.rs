@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proptest::prelude::*;
 use tarn_chunks::{CacheConfig, Reader};
-use tarn_format::{Epoch, Ino, Key, ObjectId, Part, Run, VolumeId};
+use tarn_format::{Epoch, Framing, Ino, Key, ObjectId, Part, Run, VolumeId};
 use tarn_host::TokioHost;
 use tarn_index::{Index, Merge, Miss, RunWriter};
 use tarn_store::{MemoryBackend, Store};
@@ -40,7 +40,7 @@ fn store(layers: &[Layer]) -> (Reader, Vec<Run>) {
     let (host, backend) = (TokioHost::seeded(1), Arc::new(MemoryBackend::new()));
     let write = |(number, layer): (u64, &Layer)| {
         let object = ObjectId::Run { epoch: Epoch(1), number };
-        let mut writer = RunWriter::new(VOLUME, object);
+        let mut writer = RunWriter::new(&Framing::plain(VOLUME), object);
         layer.iter().for_each(|(key, value)| writer.push(key, value.as_deref()));
         let (run, body) = writer.finish().unwrap().unwrap();
         backend.overwrite(&object.to_string(), body);
@@ -48,7 +48,10 @@ fn store(layers: &[Layer]) -> (Reader, Vec<Run>) {
     };
     let runs = (0..).zip(layers).map(write).collect();
     let cache = CacheConfig { memory_bytes: 16 << 20, disk: None };
-    (Reader::new(host.clone(), Store::new(host, backend), None, VOLUME, cache), runs)
+    (
+        Reader::new(host.clone(), Store::new(host, backend), None, Framing::plain(VOLUME), cache),
+        runs,
+    )
 }
 
 /// The answer to a lookup, and how many loads it took.

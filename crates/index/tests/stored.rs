@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{env, fs};
+use tarn_format::Framing;
 
 use bytes::Bytes;
 use proptest::collection::vec;
@@ -26,7 +27,8 @@ async fn read(body: Bytes, contents_offset: u64) -> Option<Vec<Change>> {
     let (host, backend) = (TokioHost::seeded(1), Arc::new(MemoryBackend::new()));
     backend.overwrite(&OBJECT.to_string(), body);
     let cache = CacheConfig { memory_bytes: 16 << 20, disk: None };
-    let reader = Reader::new(host.clone(), Store::new(host, backend), None, VOLUME, cache);
+    let reader =
+        Reader::new(host.clone(), Store::new(host, backend), None, Framing::plain(VOLUME), cache);
 
     let index = Index::new(reader.clone(), &runs);
     let _ = index.load(index.scan(&everything, usize::MAX).unwrap_err()).await;
@@ -52,7 +54,7 @@ fn the_golden_run_reads_as_it_always_has() {
     let changes: Vec<Change> = (0..=u8::MAX).map(change).collect();
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/run");
     if env::var_os("TARN_BLESS").is_some() {
-        let mut writer = RunWriter::new(VOLUME, OBJECT);
+        let mut writer = RunWriter::new(&Framing::plain(VOLUME), OBJECT);
         changes.iter().for_each(|(key, value)| writer.push(key, value.as_deref()));
         let (run, body) = writer.finish().unwrap().unwrap();
         fs::write(path, [&run.contents.offset.to_le_bytes()[..], &body].concat()).unwrap();
@@ -81,8 +83,8 @@ fn forged_runs_are_refused_or_read_consistently() {
     proptest!(ProptestConfig::with_cases(5000), |(blocks in blocks)| {
         let (mut body, mut table) = (PackBuilder::new(OBJECT), Columns::default());
         let mut append = |columns: &Columns| {
-            let identity = Identity::Block(VOLUME, OBJECT, body.size());
-            body.push(&frame::encode(identity, &postcard::to_stdvec(columns).unwrap()))
+            let identity = Identity::Block(OBJECT, body.size());
+            body.push(&Framing::plain(VOLUME).encode(identity, &postcard::to_stdvec(columns).unwrap()))
         };
         for (columns, last_key, length_error) in blocks {
             let length = (u64::from(append(&columns).length) ^ length_error).encode();

@@ -26,9 +26,10 @@ use tarn_linux::own_calls::{NAME_BYTES, node_of, open_by_number};
 use tarn_linux::threads::Thread;
 
 use crate::lookout::Watches;
-use crate::replay::{Replay, Role};
+use crate::replay::{POLL_INTERVAL, Replay, Role};
 
 const ASIDE_TRIES_MAX: usize = 4;
+const MOVE_TRIES_MAX: usize = 8;
 
 /// While this exists, its thread is the replaying thread.
 pub(crate) struct Calls<'a> {
@@ -175,26 +176,46 @@ impl<'a> Calls<'a> {
 
     /// A directory that the kernel holds is really moved, so the watches on it and under it follow.
     fn rename(&mut self, origin: &Link, link: &Link, entry: Entry) -> Option<()> {
-        let nodes = &self.replay.nodes;
+        let nodes = &*self.replay.nodes;
         let [from, to] = [origin, link].map(|link| match self.watches.of(link.directory) {
             [] => self.spot(link.directory.into(), link),
             [node] => self.spot(*node, link),
             _ => None,
         });
         let (from, to) = (from?, to?);
-        if let Some(node) = nodes.directory_at(&to.dentry).filter(|it| nodes.ino(*it) == entry.ino)
-        {
-            return self.rename_again(node, &from, &to).ok();
+        if entry.kind != Kind::Directory {
+            return self.move_between(&from, Role::Phantom(self.replay.phantom(false)), &to).ok();
         }
-        let role = match nodes.directory_at(&from.dentry) {
-            Some(node) if nodes.ino(node) == entry.ino => Role::Former(node),
-            _ => Role::Phantom(self.replay.phantom(entry.kind == Kind::Directory)),
-        };
-        self.move_between(&from, role, &to).ok()?;
-        if let Role::Former(node) = role {
-            self.note_told(node);
+        // A program may be entering it by its new name just now, and the kernel then follows the move.
+        let arrived = || nodes.directory_at(&to.dentry).filter(|it| nodes.ino(*it) == entry.ino);
+        for tries_left in (0..MOVE_TRIES_MAX).rev() {
+            let (mut found, mut outcome) = (None, Err(Errno::BUSY));
+            let attempt = || {
+                found = arrived();
+                if found.is_none() {
+                    outcome = self.move_directory(&from, entry.ino, &to);
+                }
+            };
+            self.replay.hook.while_unmoved(entry.ino, &to.dentry, Box::new(attempt));
+            match found {
+                Some(node) if tries_left == 0 || !nodes.is_stand_in(node) => {
+                    return self.rename_again(node, &from, &to).ok();
+                }
+                None if outcome.is_ok() || arrived().is_none() => return outcome.ok(),
+                _ => std::thread::sleep(POLL_INTERVAL),
+            }
         }
-        Some(())
+        None
+    }
+
+    fn move_directory(&self, from: &Spot, ino: Ino, to: &Spot) -> Result<()> {
+        let nodes = &self.replay.nodes;
+        match nodes.directory_at(&from.dentry).filter(|node| nodes.ino(*node) == ino) {
+            Some(node) => {
+                self.move_between(from, Role::Former(node), to).map(|()| self.note_told(node))
+            }
+            None => self.move_between(from, Role::Phantom(self.replay.phantom(true)), to),
+        }
     }
 
     fn note_told(&self, moved: NodeId) {
@@ -338,7 +359,9 @@ impl<'a> Calls<'a> {
         let scene = &self.replay.scene;
         scene.lock().roles = cast.iter().map(|(spot, role)| (spot.dentry.clone(), *role)).collect();
         // A cached name would show the real directory, and the kernel would remove or move that.
-        let pretended = cast.iter().filter(|(_, role)| !matches!(role, Role::Present(_)));
+        // An open for writing needs its lookup too, which keeps it clear of an `exec`.
+        let writes = scene.lock().opens_for_writing;
+        let pretended = cast.iter().filter(|(_, role)| writes || !matches!(role, Role::Present(_)));
         let pretended = Vec::from_iter(pretended.map(|(spot, _)| spot.dentry.clone()));
         let mut outcome = Err(Errno::BUSY);
         self.replay.hook.while_uncached(&pretended, Box::new(|| outcome = call()));

@@ -4,7 +4,7 @@
 //! that have used the mount, and while it lasts each new watch is noted before it is added. Working directories are
 //! found in the same way, since `getcwd` tells of a move as a watch would.
 //!
-//! On a cached mount neither need send a request. There the later surveys take in every process, and go on for as long as there is a run.
+//! On a cached mount neither need send a request. There the surveys take in every process, and go on for as long as there is a run.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -71,17 +71,12 @@ impl Eavesdroppers {
         self.known.read().places.keys().copied().take(limit).collect()
     }
 
-    /// Call this once a run has begun, and before it has members.
+    /// Call this once a run has begun or been inherited, and before any member is answered.
     pub async fn note_run(&self) {
-        let _ = timeout(SURVEY_PATIENCE, self.call_for_survey()).await;
-    }
-
-    /// Everything counts as watched until the survey has ended, and the result with it.
-    pub(crate) fn call_for_survey(&self) -> oneshot::Receiver<()> {
         let (sender, surveyed) = oneshot::channel();
         self.change(|known| known.beginning.push(sender));
         self.is_survey_awaited.notify_one();
-        surveyed
+        let _ = timeout(SURVEY_PATIENCE, surveyed).await;
     }
 
     /// Call this while there is a run, before an outsider's `thread` is told the attributes of `ino`.
@@ -129,8 +124,7 @@ impl Eavesdroppers {
             tokio::select! { () = self.is_survey_awaited.notified() => {}, () = routine => {} }
             let (began, runs) = (Instant::now(), self.known.read().beginning.len());
             let (outsiders, device) = (outsiders.clone(), device.to_owned());
-            let (found, cost) =
-                timed(move || Some(survey(outsiders(has_cached_run)?, &device))).await;
+            let (found, cost) = timed(move || Some(survey(outsiders(is_cached)?, &device))).await;
             rest = rest_after(cost).max(interval_min);
             has_cached_run = is_cached && found.is_some();
             self.change(|known| {

@@ -12,6 +12,7 @@ mod new_watches;
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
@@ -30,8 +31,10 @@ use crate::lookout::{Lookout, Watches};
 use crate::recent::Recent;
 use crate::replay::{POLL_INTERVAL, Replay};
 
-/// Changes are gathered for this long, since each round needs a thread.
+/// How long the follower rests while nothing new arrives.
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+/// The least rest between two rounds, since each needs a thread.
+const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(5);
 /// The most changes for one thread, which keeps copies of the daemon's descriptors while it lives.
 const ROUND_CHANGES_MAX: usize = 256;
 /// How many times to look for the FORGET requests that follow an eviction.
@@ -95,6 +98,7 @@ pub fn follow_changes(
     if replay.filesystem.succession.estate().is_inherited() {
         lookout.inherit();
     }
+    replay.waiters.are_served.store(true, SeqCst);
     if has_gap {
         batches.note_gap(Instant::now());
     }
@@ -126,11 +130,15 @@ impl Follower {
         let began = applied_until;
         loop {
             self.note_kept(&lookout);
-            let has_moves = !self.replay.untold_moves.lock().is_empty();
-            if self.raised.is_empty() && self.batches.is_empty() && !has_moves {
+            let (replay, ended_at) = (self.replay.clone(), Instant::now());
+            let has_work = !self.raised.is_empty()
+                || !self.batches.is_empty()
+                || !replay.untold_moves.lock().is_empty();
+            if !has_work && replay.waiters.is_empty() {
                 tokio::select! {
                     fed = self.feed.receive() => self.receive(fed, &mut lookout),
                     () = lookout.await_suspects() => {}
+                    () = replay.waiters.await_more() => {}
                     () = await_close(&self.replay, &self.orphans) => {}
                     () = sleep(LINGER_INTERVAL), if !self.lingering.is_empty() => {}
                 }
@@ -139,21 +147,19 @@ impl Follower {
                 lookout.note_change();
             }
             self.note_kept(&lookout);
-            match self.table {
-                Some(_) => sleep(ROUND_INTERVAL).await,
-                None if lookout.has_suspects() => {
-                    sleep_until(lookout.rests_until().max(Instant::now() + ROUND_INTERVAL)).await;
-                }
-                None => {
-                    self.batches = Recent::new(BATCH_BYTES_MAX);
-                    continue;
-                }
+            if self.table.is_none() && !lookout.has_suspects() {
+                self.batches = Recent::new(BATCH_BYTES_MAX);
+                replay.waiters.release(ended_at);
+                continue;
             }
+            self.rest(&mut lookout, ended_at).await;
+            let received_at = Instant::now();
             let mut position = self.replay.filesystem.changes.feed_position();
             self.receive_all(&mut lookout);
             let mut arrived = Instant::now();
             let mut discovered = Vec::new();
-            if arrived >= lookout.rests_until() {
+            if arrived >= lookout.rests_until() || replay.waiters.has_any_after(lookout.looked_at())
+            {
                 let told_until = lookout.told_until();
                 let discovery = self.backdate(lookout.look().await, told_until);
                 discovered.extend(discovery.watches.inodes());
@@ -177,6 +183,7 @@ impl Follower {
                     self.stand_down(lookout.told_until());
                     self.replay.filesystem.changes.note_followed(None);
                 }
+                replay.waiters.release(lookout.known_until());
                 continue;
             }
             if self.interest.is_none() {
@@ -195,8 +202,32 @@ impl Follower {
             self.finish_deletions().await;
             self.note_told(renamed, arrived, is_first);
             self.replay.filesystem.changes.note_followed(Some(position));
+            replay.waiters.release(lookout.known_until().min(received_at));
             let reacted_until = arrived.checked_sub(REACTION_TIME).unwrap_or(arrived);
             self.raised.forget_before(lookout.told_until().min(reacted_until));
+        }
+    }
+
+    /// Waits until the next round is due, if the last `ended_at` then. What a known watch or a waiter needs comes first.
+    async fn rest(&mut self, lookout: &mut Lookout, ended_at: Instant) {
+        let (replay, is_watched) = (self.replay.clone(), self.table.is_some());
+        let next_look = if is_watched { ended_at } else { lookout.rests_until() };
+        let until = next_look.max(Instant::now() + ROUND_INTERVAL);
+        let has_news = is_watched && self.batches.iter().any(|(_, is_own)| !is_own);
+        let mut is_due = has_news || replay.waiters.has_any_after(lookout.looked_at());
+        while !is_due {
+            is_due = tokio::select! {
+                fed = self.feed.receive(), if is_watched => {
+                    let is_own = matches!(&fed, Some(Fed::Batch(it, _)) if self.feed.is_own(it));
+                    self.receive(fed, lookout);
+                    !is_own
+                }
+                () = replay.waiters.await_more() => replay.waiters.has_any_after(lookout.looked_at()),
+                () = sleep_until(until) => true,
+            };
+        }
+        if ended_at.elapsed() < ROUND_INTERVAL_MIN {
+            sleep_until(ended_at + ROUND_INTERVAL_MIN).await;
         }
     }
 
@@ -335,6 +366,10 @@ impl Follower {
             changes.extend(recent);
         }
         if has_gap {
+            // The table may hold previews, and must not be compared with one that lacks them only for now.
+            if !is_first && self.replay.filesystem.changes.gather().await.is_ok() {
+                self.feed = self.replay.filesystem.changes.feed();
+            }
             let mut newer = self.read_table().await;
             // What it holds is among the differences, and a rename must not be raised twice.
             newer.undo = Default::default();

@@ -39,6 +39,9 @@ pub trait Hook: Send + Sync {
     /// Makes `call` while `directory` has stepped aside, to the dentry that it is given, where nobody hears of it. It blocks until the directory is back.
     fn while_aside(&self, directory: NodeId, call: Box<dyn FnOnce(Dentry) + '_>);
 
+    /// Makes `call` while the kernel is not following the move of `directory` to `goal` for a program. It blocks until then.
+    fn while_unmoved(&self, directory: Ino, goal: &Dentry, call: Box<dyn FnOnce() + '_>);
+
     /// Learns which inodes are watched, whenever that changes.
     fn note_watched(&self, inodes: HashSet<Ino>);
 

@@ -16,6 +16,7 @@ mod lookout;
 mod recent;
 mod replay;
 mod succession;
+mod waiters;
 
 pub use eavesdroppers::Eavesdroppers;
 pub use follow::follow_changes;

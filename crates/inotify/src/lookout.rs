@@ -230,6 +230,10 @@ impl Lookout {
         self.rests_until
     }
 
+    pub(crate) fn looked_at(&self) -> Instant {
+        self.looked_at
+    }
+
     pub(crate) fn watches(&self) -> Arc<Watches> {
         self.watches.clone()
     }
@@ -245,7 +249,7 @@ impl Lookout {
     }
 
     /// Every watch that was added before this moment has been found, if its own process still has it.
-    fn known_until(&self) -> Instant {
+    pub(crate) fn known_until(&self) -> Instant {
         self.users.values().map(|user| user.known_until).fold(self.looked_at, Instant::min)
     }
 

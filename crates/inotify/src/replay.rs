@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
-use tarn_fs::Filesystem;
+use tarn_fs::{Cause, Errno, Filesystem, Io, Result};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
@@ -24,6 +24,7 @@ use crate::eavesdroppers::Eavesdroppers;
 use crate::hook::Hook;
 use crate::lookout::Callers;
 use crate::succession::Told;
+use crate::waiters::Waiters;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -52,6 +53,7 @@ pub struct Replay {
     /// The directory from which the thread is having a subdirectory step aside, or 0.
     pub(crate) vacating_in: AtomicU64,
     pub(crate) told: Mutex<Told>,
+    pub(crate) waiters: Waiters,
 }
 
 impl Replay {
@@ -69,9 +71,6 @@ impl Replay {
         if filesystem.succession.estate().is_inherited() {
             callers.meet_everybody();
         }
-        if filesystem.batches.has_run() {
-            drop(eavesdroppers.call_for_survey());
-        }
         Self {
             filesystem,
             nodes,
@@ -87,6 +86,7 @@ impl Replay {
             untold_moves,
             vacating_in,
             told,
+            waiters: Waiters::default(),
         }
     }
 
@@ -110,6 +110,15 @@ impl Replay {
             .await;
     }
 
+    /// Returns once every change that has returned on any mount has been raised on every watch that there is. It may be dropped.
+    pub async fn catch_up(&self) -> Result<()> {
+        if !self.waiters.are_served.load(SeqCst) {
+            return Err(Errno(libc::EROFS));
+        }
+        self.filesystem.changes.gather().await?;
+        self.waiters.add().await.map_err(|_| Io(Cause::Machine))
+    }
+
     /// Records what the watches have been told, in an estate that has just begun to be kept.
     pub fn bequeath(&self) {
         let Self {
@@ -123,6 +132,8 @@ impl Replay {
             phantoms_made: _,
             writing: _,
             vacating_in: _,
+            // An heir is sent their requests again.
+            waiters: _,
             // It is lost.
             untold_moves: _,
             // They are other parts of the daemon.

@@ -26,6 +26,8 @@ use rustix::net::{
 };
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
+use crate::device::Withheld;
+
 /// Tells an heir the descriptors of its [`Deposit`].
 const VARIABLE: &str = "TARN_DEPOSIT";
 const DESCRIPTORS_MAX: usize = 32;
@@ -40,13 +42,16 @@ pub struct Bequest {
     #[cbor(n(2), with = "minicbor::bytes")] pub particulars: Vec<u8>,
     /// The name of each of `descriptors`.
     #[n(3)] names: BTreeMap<String, usize>,
+    /// Whether it is void unless the sentinel itself has killed the daemon, for being paused.
+    #[n(4)] pub is_only_for_a_pause: Option<bool>,
     #[cbor(skip)] descriptors: Vec<Option<OwnedFd>>,
 }
 
 /// Where bequests are left. Every daemon of a mount, and every sentinel, has the same one.
 pub struct Deposit {
     sender: OwnedFd,
-    receiver: OwnedFd,
+    /// A thread that outlasted its daemon and the sentinel would keep the bequest by this, and so never get its reply.
+    receiver: Withheld,
     /// Holds a number for each [`Word`].
     words: File,
 }
@@ -81,6 +86,13 @@ impl Bequest {
         }
     }
 
+    /// Puts the `new` variables in the heir's environment, in place of those that are `old`.
+    pub fn replace_variables(&mut self, old: impl Fn(&str) -> bool, new: BTreeMap<String, String>) {
+        self.environment.retain(|(name, _)| !str::from_utf8(name).is_ok_and(&old));
+        let bytes = |text: String| text.into_bytes().into();
+        self.environment.extend(new.into_iter().map(|(name, value)| (bytes(name), bytes(value))));
+    }
+
     /// The same, with duplicates of its descriptors.
     pub fn try_clone(&self) -> io::Result<Self> {
         let duplicate = |it: &Option<OwnedFd>| it.as_ref().map(OwnedFd::try_clone).transpose();
@@ -89,6 +101,7 @@ impl Bequest {
             environment: self.environment.clone(),
             particulars: self.particulars.clone(),
             names: self.names.clone(),
+            is_only_for_a_pause: self.is_only_for_a_pause,
             descriptors: self.descriptors.iter().map(duplicate).collect::<io::Result<_>>()?,
         })
     }
@@ -132,7 +145,7 @@ impl Deposit {
     pub fn new() -> io::Result<Self> {
         let (sender, receiver) = UnixDatagram::pair()?;
         let words = memfd_create("deposit", MemfdFlags::CLOEXEC)?.into();
-        Ok(Self { sender: sender.into(), receiver: receiver.into(), words })
+        Ok(Self { sender: sender.into(), receiver: Withheld::new(receiver), words })
     }
 
     /// Its predecessor's, if this process has been started as an heir. Call it at most once.
@@ -151,8 +164,8 @@ impl Deposit {
 
     /// The same one, by duplicates of its descriptors.
     pub fn try_clone(&self) -> io::Result<Self> {
-        let (sender, receiver) = (self.sender.try_clone()?, self.receiver.try_clone()?);
-        Ok(Self { sender, receiver, words: self.words.try_clone()? })
+        let receiver = Withheld::new(self.receiver.as_fd().try_clone_to_owned()?);
+        Ok(Self { sender: self.sender.try_clone()?, receiver, words: self.words.try_clone()? })
     }
 
     /// Whether another heir has failed to start before the calling one.
@@ -163,13 +176,13 @@ impl Deposit {
     pub(crate) fn from_files(files: &mut impl Iterator<Item = File>) -> Option<Self> {
         Some(Self {
             sender: files.next()?.into(),
-            receiver: files.next()?.into(),
+            receiver: Withheld::new(files.next()?),
             words: files.next()?,
         })
     }
 
     pub(crate) fn descriptors(&self) -> [RawFd; 3] {
-        [self.sender.as_raw_fd(), self.receiver.as_raw_fd(), self.words.as_raw_fd()]
+        [self.sender.as_raw_fd(), self.receiver.as_fd().as_raw_fd(), self.words.as_raw_fd()]
     }
 
     /// Has the process of `command` find this deposit.

@@ -6,6 +6,7 @@
 //! thread is waiting for one of those very requests, the mount hangs for ever. So a thread that may
 //! get stuck is given a table of its own, from which it removes the connection.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::{Arc, LazyLock};
@@ -18,6 +19,7 @@ use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
     fsconfig_set_string, fsmount, fsopen,
 };
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use tokio::sync::Semaphore;
 use tokio::sync::oneshot::{self, Receiver};
 use tokio::time::sleep;
@@ -33,6 +35,14 @@ const THREADS_MAX: usize = 512;
 /// Each thread closes its copies of these, and so has room for its errand even if the daemon has no descriptor free.
 static SPARES: LazyLock<Vec<OwnedFd>> =
     LazyLock::new(|| (0..4).flat_map(|_| eventfd(0, EventfdFlags::CLOEXEC)).collect());
+
+/// The number of each [`Withheld`].
+static WITHHELD: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// Whether this thread has dropped its [`Copies`]. Their numbers may since stand for anything here.
+    static LACKS_COPIES: Cell<bool> = const { Cell::new(false) };
+}
 
 /// What a thread is started for. Callers decide how many are needed and for how long, so each kind
 /// has a limit. The limits are separate, since a thread of one kind may wait for one of another.
@@ -87,6 +97,15 @@ pub(crate) fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
     }
 }
 
+/// Runs `call`, which must never block, with `device`. A thread that has given up its own copy borrows the first thread's.
+pub(crate) fn from_any_thread<T>(device: &File, call: impl FnOnce(&File) -> T) -> io::Result<T> {
+    if !LACKS_COPIES.get() {
+        return Ok(call(device));
+    }
+    let process = pidfd_open(getpid(), PidfdFlags::empty())?;
+    Ok(call(&pidfd_getfd(process, device.as_raw_fd(), PidfdGetfdFlags::empty())?.into()))
+}
+
 /// False once the mount has gone, or its connection has been aborted.
 pub(crate) fn is_connected(device: impl AsFd) -> bool {
     let mut errors = [PollFd::new(&device, PollFlags::empty())];
@@ -99,6 +118,29 @@ pub(crate) fn is_connected(device: impl AsFd) -> bool {
 /// it would wait for ever for the reply to a `fuseblk` mount's DESTROY. This puts the namespace's end after those closes.
 pub fn hold_namespace() -> io::Result<File> {
     File::open("/proc/self/ns/mnt")
+}
+
+/// A descriptor that can keep the connection open, and that no errand needs. Their threads close it at once.
+pub(crate) struct Withheld(OwnedFd);
+
+impl Withheld {
+    pub(crate) fn new(descriptor: impl Into<OwnedFd>) -> Self {
+        let descriptor = descriptor.into();
+        WITHHELD.lock().push(descriptor.as_raw_fd());
+        Self(descriptor)
+    }
+}
+
+impl AsFd for Withheld {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Drop for Withheld {
+    fn drop(&mut self) {
+        WITHHELD.lock().retain(|number| *number != self.0.as_raw_fd());
+    }
 }
 
 /// A thread's own copies of the connection's descriptors. The thread must drop them before it makes
@@ -140,6 +182,8 @@ impl<const N: usize> Errands<N> {
             unsafe { close_apart(u32::MAX) };
             // SAFETY: nothing uses them.
             SPARES.iter().for_each(|spare| unsafe { close_apart(spare.as_raw_fd() as u32) });
+            // SAFETY: no errand uses them.
+            WITHHELD.lock().iter().for_each(|number| unsafe { close_apart(*number as u32) });
             work(Copies(devices)).map(|outcome| end.send(outcome));
             drop(place);
         })));
@@ -181,6 +225,7 @@ impl<const N: usize> Copies<N> {
 
 impl<const N: usize> Drop for Copies<N> {
     fn drop(&mut self) {
+        LACKS_COPIES.set(true);
         // SAFETY: nothing else on this thread uses them.
         self.0.into_iter().for_each(|device| unsafe { close_apart(device as u32) });
     }

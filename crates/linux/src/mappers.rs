@@ -29,8 +29,10 @@ impl Mappers<'_> {
     }
 
     /// Whether another daemon has announced `thread`'s process, or the parent from which that may have inherited mappings.
+    /// That thread must be waiting for our reply.
     pub fn include(self, thread: Thread) -> bool {
-        let kin = [Thread::leader, Thread::parent].into_iter().filter_map(|it| it(thread));
+        let kin =
+            [Thread::leader, Thread::parent_while_waiting].into_iter().filter_map(|it| it(thread));
         self.is_locked(IDS) && kin.map(byte_of).any(|byte| self.is_locked(byte))
     }
 

@@ -34,6 +34,7 @@ use self::post::Post;
 use crate::channel::{Answer, Channel};
 use crate::request::{REQUEST_BYTES_MAX, RawRequest};
 use crate::retrievals;
+use crate::threads::keep_files;
 
 /// Beyond this many they only wait for each other, in the kernel's one queue and at the mount's locks.
 const READERS_MAX: usize = 4;
@@ -139,6 +140,7 @@ impl<S: Server> Readers<S> {
 
     fn serve(self: &Arc<Self>, doorbell: Arc<Doorbell>) -> Result<(), Ended> {
         scheduling::hurry_wake_ups();
+        keep_files();
         let _entered = self.runtime.enter();
         let (mut buffer, mut life) = (Vec::new(), SPARE_LIFE);
         loop {

@@ -60,12 +60,14 @@ struct Allowance {
 }
 
 impl Allowance {
-    fn take(&mut self, per_second: u32) -> bool {
+    /// A request that outweighs a second's allowance takes just that, or it could never pass.
+    fn take(&mut self, weight: u32, per_second: u32) -> bool {
         let (now, per_second) = (Instant::now(), f64::from(per_second));
         let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
         self.spent = (self.spent - elapsed.as_secs_f64() * per_second).clamp(0.0, per_second);
-        let is_allowed = self.spent + 1.0 <= per_second;
-        self.spent += f64::from(is_allowed);
+        let weight = f64::from(weight).min(per_second);
+        let is_allowed = self.spent + weight <= per_second;
+        self.spent += if is_allowed { weight } else { 0.0 };
         is_allowed
     }
 }
@@ -94,7 +96,7 @@ impl Ledger {
             true => (&mut account.writes, settings.writes_per_second),
             false => (&mut account.reads, settings.reads_per_second),
         };
-        per_second == 0 || allowance.take(per_second)
+        per_second == 0 || allowance.take(request.weight, per_second)
     }
 
     pub(crate) fn count(&mut self, request: &Summary, change: impl Fn(&mut Counters)) {
@@ -113,5 +115,23 @@ impl Ledger {
     pub(crate) fn by_prefix(&self, profile: Profile) -> BTreeMap<String, Bill> {
         let accounts = self.prefixes.iter();
         accounts.map(|(prefix, account)| (prefix.clone(), account.counters.bill(profile))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_key_of_a_bulk_delete_counts_against_the_limit() {
+        let request = http::Request::post("/bucket?delete").body(()).unwrap().into_parts().0;
+        let delete = |keys| {
+            Summary::of(&request, "<Object><Key>a/b</Key></Object>".repeat(keys).as_bytes(), 1)
+        };
+        let mut allowance = Allowance::default();
+        let taken =
+            [1000, 1000, 1000, 1000, 500, 1].map(|it| allowance.take(delete(it).weight, 3500));
+        assert_eq!(taken, [true, true, true, false, true, false]);
+        assert!(Allowance::default().take(delete(1000).weight, 10));
     }
 }

@@ -6,6 +6,7 @@ use percent_encoding::percent_decode_str;
 
 /// The access key that may only read.
 pub(crate) const READER: &str = "reader";
+const KEY: &str = "<Key>";
 
 /// The kinds of request that are counted apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +31,8 @@ pub(crate) struct Summary {
     pub(crate) verb: Verb,
     /// The bucket and the first directories of the key.
     pub(crate) prefix: String,
+    /// How many requests it counts as against a limit: one for each key of a bulk delete.
+    pub(crate) weight: u32,
     pub(crate) is_conditional: bool,
     pub(crate) is_from_reader: bool,
 }
@@ -60,7 +63,10 @@ impl Summary {
         };
         let is_conditional = verb.is_write()
             && [IF_MATCH, IF_NONE_MATCH].iter().any(|name| request.headers.contains_key(name));
-        Self { verb, prefix, is_conditional, is_from_reader: access_key(request) == Some(READER) }
+        let keys = || body.windows(KEY.len()).filter(|it| *it == KEY.as_bytes()).count() as u32;
+        let weight = if verb == Verb::Delete { keys().max(1) } else { 1 };
+        let is_from_reader = access_key(request) == Some(READER);
+        Self { verb, prefix, weight, is_conditional, is_from_reader }
     }
 }
 
@@ -71,5 +77,5 @@ fn access_key(request: &request::Parts) -> Option<&str> {
 
 /// The first key that a bulk delete names.
 fn first_key(body: &[u8]) -> Option<&str> {
-    Some(str::from_utf8(body).ok()?.split_once("<Key>")?.1.split_once('<')?.0)
+    Some(str::from_utf8(body).ok()?.split_once(KEY)?.1.split_once('<')?.0)
 }

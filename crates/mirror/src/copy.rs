@@ -63,6 +63,8 @@ pub struct KernelCopy {
     former_sizes: FormerSizes,
     /// The copy's size is no less than this, whichever change it has.
     least_size: u64,
+    /// Nor more than this, or than the size that it has been told.
+    greatest_size: u64,
     /// Where the WRITE that is being staged ends.
     writing_to: Option<u64>,
     returning: Option<Box<Returning>>,
@@ -87,7 +89,8 @@ pub(crate) struct CopyRecord {
 
 impl From<CopyRecord> for KernelCopy {
     fn from(CopyRecord { told, is_taken, least_size }: CopyRecord) -> Self {
-        Self { told: Some(told), changes: (!is_taken).into(), least_size, ..Self::default() }
+        let (changes, greatest_size) = ((!is_taken).into(), u64::MAX);
+        Self { told: Some(told), changes, least_size, greatest_size, ..Self::default() }
     }
 }
 
@@ -178,6 +181,7 @@ impl KernelCopy {
     }
 
     fn tell_facts(&mut self, facts: Facts) -> u64 {
+        self.may_reach(facts.size);
         self.returning.iter_mut().for_each(|write| write.overshoots |= facts.size < write.end);
         self.least_size = self.told.map_or(facts.size, |_| self.least_size().min(facts.size));
         if let Some(old) = self.told.replace(facts).filter(|told| *told != facts) {
@@ -293,6 +297,7 @@ impl KernelCopy {
 impl KernelCopy {
     /// Follows such a change.
     pub(crate) fn resize(&mut self, size: impl Fn(u64) -> u64) {
+        self.may_reach(0);
         self.former_sizes.resize(&size);
         if let Some(told) = &mut self.told {
             told.size = size(told.size);
@@ -303,12 +308,14 @@ impl KernelCopy {
     /// Records that the kernel is about to raise its size to `end`, and to zero the pages in between.
     /// Nothing will show when it has, so the copy counts as out of date.
     pub fn note_extending(&mut self, end: u64) {
+        self.may_reach(end);
         self.least_size = self.least_size();
         self.changes += u64::from(end > self.least_size);
     }
 
     /// Records that a WRITE which ends at `end` is about to be staged. The kernel zeros no page below that from now on.
     pub(crate) fn begin_write(&mut self, end: u64) {
+        self.may_reach(end);
         (self.least_size, self.writing_to) = (self.least_size.max(end), Some(end));
     }
 
@@ -334,6 +341,7 @@ impl KernelCopy {
         true_end: u64,
     ) -> Option<u64> {
         self.end_return(Receipt::Lock(node));
+        self.may_reach(end);
         let size = Some(true_end.min(self.told?.size)).filter(|size| *size < end);
         let (overshoots, is_followed) = (size.is_some(), false);
         self.returning = Some(Box::new(Returning { writer, node, end, overshoots, is_followed }));
@@ -383,6 +391,7 @@ impl KernelCopy {
 
     /// Records that a notification is about to raise the size to `end`. Hold the result until it has.
     pub(crate) fn begin_raising(&mut self, end: u64) -> Arc<()> {
+        self.may_reach(end);
         let others = self.raising.0.upgrade();
         let end = if others.is_some() { end.max(self.raising.1) } else { end };
         let raising = others.unwrap_or_default();
@@ -424,7 +433,15 @@ impl KernelCopy {
 
     /// Whether the copy's size can be more than `size`.
     pub fn may_exceed(&self, size: u64) -> bool {
-        self.size_taken().is_none_or(|taken| taken > size)
+        self.size_taken().unwrap_or(self.greatest_size.max(self.size_told())) > size
+    }
+
+    /// Call this before anything that could change the copy's size, which may then be as much as `size`.
+    fn may_reach(&mut self, size: u64) {
+        let is_still =
+            self.writing_to.is_none() && !self.may_overshoot() && !self.is_being_raised();
+        let so_far = self.size_taken().filter(|_| is_still);
+        self.greatest_size = so_far.unwrap_or(self.greatest_size.max(self.size_told())).max(size);
     }
 
     /// The least size that the copy can have.
@@ -548,6 +565,19 @@ mod tests {
         assert!(!is_certain(&copy));
         copy.note_check_ended();
         assert!(is_certain(&copy));
+    }
+
+    #[test]
+    fn a_size_that_has_yet_to_be_taken_is_exceeded_only_after_a_larger_one() {
+        let mut copy = KernelCopy::default();
+        let tell = |copy: &mut KernelCopy, size| copy.tell_facts(Facts { size, ..facts(0o644) });
+        [5, 8].into_iter().for_each(|size| _ = tell(&mut copy, size));
+        assert!(copy.may_exceed(7) && !copy.may_exceed(8));
+        let change = tell(&mut copy, 3);
+        assert!(copy.may_exceed(7));
+        copy.refreshed(change, ReplyMark::default());
+        tell(&mut copy, 4);
+        assert!(!copy.may_exceed(4));
     }
 
     #[test]

@@ -24,6 +24,10 @@ pub trait Observer: Send + Sync {
     fn is_blocked(&self, thread: Thread) -> bool;
     /// Whether `thread` has surely dealt with every reply that was sent before this look.
     fn has_run(&self, thread: Thread) -> bool;
+    /// Whether `thread` is seen to be asleep at a place to which it cannot come while it takes a reply. This is dearer.
+    fn is_blocked_elsewhere(&self, _thread: Thread) -> bool {
+        false
+    }
     /// Whether `thread` has ended.
     fn is_gone(&self, thread: Thread) -> bool;
 }
@@ -107,6 +111,8 @@ pub trait Driver: Send + Sync + 'static {
     fn lock_held_by(&self, thread: Thread) -> impl Future<Output = Option<HeldLock>> + Send;
     /// Whether `thread`, which is waiting for the reply to a GETATTR, is known to use no name on the strength of that.
     fn has_walked_path(&self, thread: Thread) -> impl Future<Output = bool> + Send;
+    /// Whether the call of such a thread seems to have started again already.
+    fn has_started_again(&self, thread: Thread) -> impl Future<Output = bool> + Send;
     /// How much processor time `thread` has had, or `None` if it is not runnable.
     fn time_if_runnable(&self, thread: Thread) -> Option<Duration>;
 

@@ -80,6 +80,18 @@ impl TimedDelivery {
         }
     }
 
+    /// The same, even if the caller is in a deep sleep, as for a lock whose holder waits for this receipt.
+    pub(crate) fn probe_closely(&self, observer: &dyn Observer) {
+        self.probe(observer);
+        let Self { delivery, taken_by, .. } = self;
+        if !self.has_receipt()
+            && delivery.is_sent()
+            && observer.is_blocked_elsewhere(delivery.thread)
+        {
+            taken_by.get_or_init(|| observer.now());
+        }
+    }
+
     /// Notes that another call has had the directory's lock to itself since the LOOKUP. A thread that looks
     /// a new name up holds that lock. So this one can only be checking a known name, which never blocks.
     pub(crate) fn note_lock_taken(&self) {

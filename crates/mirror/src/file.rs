@@ -36,6 +36,10 @@ pub(crate) struct Open {
     /// Whether pages were made while one of the handles could be mapped. Older pages do not count,
     /// since the kernel drops them when a direct handle is mapped.
     pub(crate) is_mapped: bool,
+    /// Whether its pages have been revoked, and no program has asked for its attributes since, as a `read` through them would.
+    pub(crate) is_unasked: bool,
+    /// Whether pages were made then, and so for a mapping.
+    pub(crate) has_faulted: bool,
     /// The handles that could be mapped for writing, and of which a descriptor has been closed. A mapping outlives that.
     pub(crate) closed: BTreeSet<Handle>,
     pub(crate) writes: Writes,

@@ -39,6 +39,8 @@ pub(crate) struct Lives {
     pub(crate) unheeded_doubts: Mutex<Option<UnboundedReceiver<(Ino, NodeId)>>>,
     /// The same directories, and some that have none left. It is locked after `records`.
     doubted: Mutex<BTreeSet<(Ino, NodeId)>>,
+    /// Whether there are any of those. It spares every lookup both locks.
+    has_doubted: AtomicBool,
 }
 
 #[derive(Default)]
@@ -74,10 +76,11 @@ pub(crate) struct Ender<'a> {
 impl Default for Lives {
     fn default() -> Self {
         let (doubts, receiver) = unbounded();
-        let (records, doubted, late, has_late) = Default::default();
+        let (records, doubted, has_doubted, late, has_late) = Default::default();
         Self {
             records,
             doubted,
+            has_doubted,
             late,
             has_late,
             doubts,
@@ -116,6 +119,9 @@ impl Lives {
 
     /// Whether any directory has doubtful names.
     pub(crate) fn has_doubts(&self) -> bool {
+        if !self.has_doubted.load(SeqCst) {
+            return false;
+        }
         let (records, mut doubted) = (self.records.lock(), self.doubted.lock());
         while let Some(first) = doubted.first() {
             if records.by_node.get(first).is_some_and(Record::has_doubts) {
@@ -123,6 +129,7 @@ impl Lives {
             }
             doubted.pop_first();
         }
+        self.has_doubted.store(false, SeqCst);
         false
     }
 
@@ -251,6 +258,8 @@ impl Ender<'_> {
 
     /// Stops relying on the kernel to apply the changes in a directory by itself.
     pub(crate) fn doubt_changes(self, node: (Ino, NodeId), record: &mut Record) {
+        // Before any notification, whose effect a lookup could follow.
+        self.lives.has_doubted.store(true, SeqCst);
         self.end(node.1, record);
         let Some(names) = &mut record.names else { return };
         names.has_changed = false;

@@ -9,6 +9,8 @@ pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
 /// A call that the kernel will make again loses nothing by it, so it need not wait as long.
 pub(crate) const LOOKS_BEFORE_RESTART: usize = 25;
+/// A call that has started again already would fail, so it is given this much longer.
+pub(crate) const SECOND_TRY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How long news waits for a stamp to be seen. The stamp is then given up, which leaves the other receipts.
 pub(crate) const NEWS_PATIENCE: Duration = Duration::from_millis(250);

@@ -104,6 +104,9 @@ pub enum RequestError {
     /// The store asked us to slow down.
     #[error("the store is throttling requests")]
     Throttled,
+    /// It has done so for the keys at these positions of a deletion, and has deleted the rest.
+    #[error("the store is throttling deletions")]
+    PartlyThrottled(Vec<usize>),
     /// No verdict. A write may have landed, or may still land.
     #[error("{0}")]
     Unknown(String),

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{TryStreamExt, stream};
+use parking_lot::Mutex;
 use tarn_host::HostRef;
 use tokio::time::timeout;
 
@@ -30,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// A write that has waited so long for the lease looks whether it is still needed.
 const LEASE_WAIT: Duration = Duration::from_millis(200);
 const KEYS_PER_DELETE: usize = 1000;
+/// S3 counts each key against a prefix's 3,500 writes a second. More batches would spend their patience on being throttled.
+const DELETES_AT_ONCE: usize = 3;
 
 /// Who is waiting for a request, from the most pressing to the least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -247,11 +250,27 @@ impl Bucket {
     }
 
     pub(crate) async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let batches = keys.chunks(KEYS_PER_DELETE).map(|batch| {
-            let operation =
-                Operation { urgency: Urgency::Background, ..Operation::unhedged(&batch[0]) };
-            self.persist(operation, || self.meter.delete(batch))
-        });
-        try_join_all(batches).await.map(drop)
+        let batches = Vec::from_iter(keys.chunks(KEYS_PER_DELETE).map(Ok));
+        let deleted = stream::iter(batches)
+            .try_for_each_concurrent(DELETES_AT_ONCE, |batch| self.delete_batch(batch));
+        deleted.await
+    }
+
+    /// Each key counts against the store's limit, so those that have gone are not sent again.
+    async fn delete_batch(&self, batch: &[String]) -> Result<(), StoreError> {
+        let left = Mutex::new(batch.to_vec());
+        let send = || async {
+            let keys = left.lock().clone();
+            match self.meter.delete(&keys).await {
+                Err(RequestError::PartlyThrottled(positions)) => {
+                    *left.lock() = positions.into_iter().map(|at| keys[at].clone()).collect();
+                    Err(RequestError::Throttled)
+                }
+                outcome => outcome,
+            }
+        };
+        let operation =
+            Operation { urgency: Urgency::Background, ..Operation::unhedged(&batch[0]) };
+        self.persist(operation, send).await
     }
 }

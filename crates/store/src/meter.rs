@@ -184,7 +184,7 @@ impl Meter {
                 readings.congestion.note_setback(now, limit);
                 return outcome;
             }
-            Err(RequestError::Throttled) => {
+            Err(RequestError::Throttled | RequestError::PartlyThrottled(_)) => {
                 readings.usage.throttled += 1;
                 readings.congestion.note_throttled(now, limit);
             }

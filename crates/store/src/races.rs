@@ -10,6 +10,8 @@ const RATION_INTERVAL: Duration = Duration::from_millis(22);
 const RATIONS_MAX: u32 = 400;
 /// What a race must save for each spare copy. At S3's prices, that values an hour of waiting at about $5.
 const GAIN_MIN_MS: f64 = 3.4;
+/// A copy is priced as one request for each so many bytes, since it takes the network and the processor as long.
+const BYTES_PER_REQUEST: usize = 64 << 10;
 /// Until races have been timed, the store is taken to be one that rewards them.
 const LEAD_FIRST_MS: f64 = 24.0;
 /// No loser counts for more than this, and a collision counts for this much against.
@@ -37,13 +39,18 @@ pub(crate) struct Races {
 }
 
 impl Races {
-    /// How many copies of a write to send.
-    pub(crate) fn enter(&mut self, now: Moment, copies_max: u32) -> u32 {
+    /// How many copies of a write of so many `bytes` to send.
+    pub(crate) fn enter(&mut self, now: Moment, copies_max: u32, bytes: usize) -> u32 {
         let repaid_at = self.repaid_at.max(now) + RATION_INTERVAL;
         if copies_max < 2 || repaid_at - now > RATION_INTERVAL * RATIONS_MAX {
             return 1;
         }
-        let worthwhile = self.affordable().map(|copies| copies.min(copies_max));
+        let price = (bytes as f64 / BYTES_PER_REQUEST as f64).max(1.0);
+        // A trial is for finding out about the store, and would not make a large write any cheaper.
+        if self.affordable(price).is_none() && self.affordable(1.0).is_some() {
+            return 1;
+        }
+        let worthwhile = self.affordable(price).map(|copies| copies.min(copies_max));
         self.unraced += 1;
         let Some(copies) = worthwhile.or((self.unraced == TRIAL_INTERVAL).then_some(2)) else {
             return 1;
@@ -52,18 +59,18 @@ impl Races {
         copies
     }
 
-    /// The widest race that pays for its copies, if any does.
-    fn affordable(&self) -> Option<u32> {
+    /// The widest race that pays for its copies, if any does. Each costs as much as `price` requests.
+    fn affordable(&self, price: f64) -> Option<u32> {
         // The winner of n copies leads n - 1 of them, so it beats their mean by (n - 1)/n of its
         // lead. Each spare copy has then saved 1/n of the lead.
-        Some((self.lead_ms / GAIN_MIN_MS) as u32).filter(|&copies| copies >= 2)
+        Some((self.lead_ms / GAIN_MIN_MS / price) as u32).filter(|&copies| copies >= 2)
     }
 
     /// Takes in how long a loser took, and the winner unless the two collided.
     pub(crate) fn note(&mut self, winner: Option<Duration>, loser: Duration) {
         let lead = |winner: Duration| 1e3 * (loser.as_secs_f64() - winner.as_secs_f64());
         let lead_ms = winner.map_or(-LEAD_MAX_MS, lead).clamp(-LEAD_MAX_MS, LEAD_MAX_MS);
-        let memory = if self.affordable().is_some() { LOSERS_MAX } else { TRIALS_MAX };
+        let memory = if self.affordable(1.0).is_some() { LOSERS_MAX } else { TRIALS_MAX };
         self.losers = memory.min(self.losers + 1);
         self.lead_ms += (lead_ms - self.lead_ms) / f64::from(self.losers);
     }

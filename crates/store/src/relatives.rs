@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tarn_format::{Epoch, Head, Kinship, ObjectId, Phase, VolumeId};
+use tarn_format::{Ancestor, Epoch, ForkId, Head, Kinship, ObjectId, Phase};
 
 use crate::{
     Backend, Condition, Listing, Object, Page, Progress, RequestError, StoreError, Version,
@@ -43,6 +43,8 @@ struct Lineage {
     rolled_back_in: Option<Epoch>,
     /// One for each ancestor, made when it is first needed.
     backends: Vec<OnceLock<Result<Arc<dyn Backend>, String>>>,
+    /// One for each too, set once a read there has succeeded.
+    answered: Vec<OnceLock<()>>,
 }
 
 impl Lineage {
@@ -53,7 +55,8 @@ impl Lineage {
             head.filter(|it| it.phase() != Phase::Forking)?;
         let kinship = *kinship.unwrap_or_default();
         let backends = kinship.ancestors.iter().map(|_| OnceLock::new()).collect();
-        Some(Self { kinship, rolled_back_in, backends })
+        let answered = vec![OnceLock::new(); kinship.ancestors.len()];
+        Some(Self { kinship, rolled_back_in, backends, answered })
     }
 }
 
@@ -72,12 +75,16 @@ impl Relatives {
         self.reach.get().ok_or_else(unknown)
     }
 
-    pub(crate) fn cache_scopes(&self, volume: VolumeId) -> impl Fn(ObjectId) -> VolumeId + use<> {
-        let kinship = self.lineage.get().map(|it| it.kinship.clone()).unwrap_or_default();
-        move |object| {
-            let owner = kinship.holder_of(object).map_or(kinship.id, |at| kinship.ancestors[at].id);
-            VolumeId(volume.0 ^ u128::from(owner.0))
-        }
+    pub(crate) fn id(&self) -> ForkId {
+        self.lineage.get().map(|it| it.kinship.id).unwrap_or_default()
+    }
+
+    /// The ancestor that the first head gave for `object`, and whether the store has let this process read there.
+    /// There is none once a later head has sent reads elsewhere.
+    pub(crate) fn first_holder_of(&self, object: ObjectId) -> Option<(&Ancestor, &OnceLock<()>)> {
+        let is_as_at_first = self.detached.get().is_none() && self.redirected.get().is_none();
+        let Lineage { kinship, answered, .. } = self.lineage.get().filter(|_| is_as_at_first)?;
+        kinship.holder_of(object).map(|at| (&kinship.ancestors[at], &answered[at]))
     }
 
     pub(crate) fn fix_head(&self) {
@@ -200,6 +207,12 @@ impl Backend for Router {
             }
         };
         let outcome = ancestor.get_watched(key, range.clone(), progress).await;
+        if outcome.is_ok()
+            && let Some((_, answered)) =
+                ObjectId::parse(key).and_then(|it| self.relatives.first_holder_of(it))
+        {
+            answered.get_or_init(|| ());
+        }
         // A mount that has stalled through a detaching can find its next steward without reading the head, and
         // the reader of a snapshot or a point has no other reason to read it.
         if let Err(RequestError::NotFound | RequestError::Refused(_)) = outcome
@@ -249,7 +262,10 @@ impl Backend for Router {
         let kinship = self.relatives.detached.get();
         let copies = Vec::from_iter(keys.iter().filter_map(|key| adopted_key(kinship, key)));
         if !copies.is_empty() {
-            self.own.delete(&copies).await?;
+            self.own.delete(&copies).await.map_err(|error| match error {
+                RequestError::PartlyThrottled(_) => RequestError::Throttled,
+                error => error,
+            })?;
         }
         // A listing gives a stray the same name as a copy, so the caller may mean either.
         let stored = |key: &String| key.strip_prefix(STRAY).unwrap_or(key).to_owned();

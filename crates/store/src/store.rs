@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join};
-use tarn_format::{Encryption, FastLog, Head, Millis, ObjectId, Term, VolumeId};
+use tarn_format::{Encryption, FastLog, ForkId, Head, Keychain, Millis, ObjectId, Term, VolumeId};
 use tarn_host::HostRef;
 
 use crate::bucket::{self, Bucket};
 use crate::encryption::{Ciphers, Holder};
 use crate::fast_log::LogState;
+use crate::head_encryption::{self, SharedKeychain};
 use crate::places::Places;
+use crate::provisional::{Provisional, ProvisionalHead};
 use crate::relatives::Relatives;
 use crate::terms::{self, Terms};
 use crate::{
@@ -23,6 +25,7 @@ use crate::{
 
 /// A reply's date is rounded down to a second, and may be stamped a little before it leaves.
 const CLOCK_SLACK: Millis = 2000;
+const PERMISSION_PROBE: &str = "probe/permission";
 
 /// A volume's objects. Operations retry, back off and hedge, for up to 30 seconds.
 ///
@@ -35,20 +38,30 @@ pub struct Store {
     relatives: Arc<Relatives>,
     ciphers: Arc<Ciphers>,
     terms: Arc<Terms>,
+    provisional: Arc<Provisional>,
+    keychain: SharedKeychain,
 }
 
 impl Store {
     /// Wraps `backend`.
     pub fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
-        Self::knowing(host, backend, Arc::default())
+        Self::knowing(host, backend, Arc::default(), Arc::default())
     }
 
-    fn knowing(host: HostRef, origin: Arc<dyn Backend>, places: Arc<Places>) -> Self {
+    fn knowing(
+        host: HostRef,
+        origin: Arc<dyn Backend>,
+        places: Arc<Places>,
+        keychain: SharedKeychain,
+    ) -> Self {
         let (log, relatives) = (Arc::<LogState>::default(), Arc::<Relatives>::default());
         let (ciphers, terms) = (Arc::<Ciphers>::default(), Arc::<Terms>::default());
-        let own = terms.watch(ciphers.apply(Holder::Main, origin.clone()));
+        let provisional = Arc::<Provisional>::default();
+        let decrypted = head_encryption::apply(keychain.clone(), origin.clone());
+        let own = terms.watch(ciphers.apply(Holder::Main, provisional.wrap(decrypted)));
         let backend = log.watch(relatives.route(own), places.clone());
-        Self { main: Bucket::new(host, (backend, origin), places), log, relatives, ciphers, terms }
+        let main = Bucket::new(host, (backend, origin), places);
+        Self { main, log, relatives, ciphers, terms, provisional, keychain }
     }
 
     /// The same store, giving up after `patience`: for commands that a person is waiting on.
@@ -215,18 +228,26 @@ impl Store {
         let log_takes_writes = async {
             self.check_log().await?;
             match self.log.bucket(&self.main)? {
-                Some(bucket) => bucket.takes_writes().await,
+                Some(bucket) => bucket.takes_write(PERMISSION_PROBE).await,
                 None => Ok(true),
             }
         };
-        let (main, log) = join(self.main.takes_writes(), log_takes_writes).await;
+        let (main, log) = join(self.main.takes_write(PERMISSION_PROBE), log_takes_writes).await;
         Ok(main? && log.inspect_err(|error| tracing::warn!("{error}")).unwrap_or(false))
+    }
+
+    /// Whether the main bucket would take a write of `key`. It changes nothing.
+    pub async fn may_write_to(&self, key: &str) -> Result<bool, StoreError> {
+        self.main.takes_write(key).await
     }
 
     /// Whether the head that was last read shows that this process can never use the volume again:
     /// it has been destroyed, replaced, restored or rolled back, or its log has been moved. Waiting does not help then.
     pub fn is_superseded(&self) -> bool {
-        self.log.is_superseded() || self.relatives.is_replaced() || self.terms.is_restored()
+        self.log.is_superseded()
+            || self.relatives.is_replaced()
+            || self.terms.is_restored()
+            || self.provisional.has_failed()
     }
 
     /// Whether `key` is one that an interrupted check could have left behind.
@@ -282,6 +303,11 @@ impl Store {
     pub fn clocks(&self) -> RangeInclusive<Millis> {
         let (own, stores) = (self.own_clock(), self.clock());
         own.min(stores)..=own.max(stores)
+    }
+
+    /// An object's [`age`](Object::age), less what such a gateway may have added to it.
+    pub fn least_age(&self, age: Duration) -> Duration {
+        age.saturating_sub(Duration::from_millis(self.clock().saturating_sub(self.own_clock())))
     }
 
     fn own_clock(&self) -> Millis {
@@ -351,6 +377,21 @@ impl Store {
     /// Whether `head` follows from one that another process saw, and whose last term was `earlier`.
     pub async fn follows(&self, head: &Head, earlier: Term) -> Result<bool, StoreError> {
         terms::follows(head, earlier, |key| async move { self.read_if_present(&key).await }).await
+    }
+}
+
+/// Client-side encryption.
+impl Store {
+    /// The same store, whose heads and whose relatives' go by `keychain`. It must not have made a request yet.
+    #[must_use]
+    pub fn with_keychain(self, keychain: Arc<Keychain>) -> Self {
+        assert!(self.keychain.set(keychain).is_ok(), "it has gone by another keychain");
+        self
+    }
+
+    /// What was given to [`Self::with_keychain`], or an empty one.
+    pub fn keychain(&self) -> &Arc<Keychain> {
+        self.keychain.get_or_init(Arc::default)
     }
 }
 
@@ -448,6 +489,8 @@ impl Store {
             relatives: Arc::default(),
             ciphers: self.ciphers.clone(),
             terms: Arc::default(),
+            provisional: Arc::default(),
+            keychain: self.keychain.clone(),
         })
     }
 
@@ -480,7 +523,8 @@ impl Store {
     pub fn relative(&self, url: &str) -> Result<Self, StoreError> {
         let (_, connect) = self.relatives.reach()?;
         let backend = connect(url).map_err(StoreError::Refused)?;
-        let relative = Self::knowing(self.main.host.clone(), backend, self.main.places.clone());
+        let (places, keychain) = (self.main.places.clone(), self.keychain.clone());
+        let relative = Self::knowing(self.main.host.clone(), backend, places, keychain);
         relative.relatives.set_reach(url, connect.clone());
         Ok(relative.choosing(self.chosen_encryption()))
     }
@@ -488,6 +532,11 @@ impl Store {
     /// The volume's URL.
     pub fn url(&self) -> Result<&str, StoreError> {
         Ok(&self.relatives.reach()?.0)
+    }
+
+    /// The id in the head that it has last read or written, if it has.
+    pub fn seen_volume(&self) -> Option<VolumeId> {
+        self.terms.volume()
     }
 
     /// The machine that it runs on.
@@ -511,16 +560,35 @@ impl Store {
         Ok(store)
     }
 
+    /// Has this store show `head`, and hold back its writes, until the caller has stored that by another way.
+    pub fn use_provisionally(&self, head: &Head) -> ProvisionalHead {
+        head.keys.iter().for_each(|keys| self.keychain().learn(keys));
+        self.provisional.begin(head)
+    }
+
     /// Whether [`Self::fix_head`] has been called, or it came from [`Self::showing`].
     pub fn is_head_fixed(&self) -> bool {
         self.relatives.is_head_fixed()
     }
 
-    /// Gives, for each object of `volume`, the id under which a shared cache should keep it.
-    ///
-    /// Relatives agree on the ids of the objects that they have in common, and on no others.
-    pub fn cache_scopes(&self, volume: VolumeId) -> impl Fn(ObjectId) -> VolumeId + use<> {
-        self.relatives.cache_scopes(volume)
+    /// What no other volume at any store is called, for a cache that many share.
+    pub fn full_name(&self, volume: VolumeId) -> String {
+        self.full_name_of(self.url().unwrap_or_default(), volume, self.relatives.id())
+    }
+
+    /// The same of the ancestor from whose prefix every read of `object` has come so far, if there is one.
+    pub fn full_name_of_holder(&self, volume: VolumeId, object: ObjectId) -> Option<String> {
+        let (ancestor, _) = self.relatives.first_holder_of(object)?;
+        Some(self.full_name_of(&ancestor.url, volume, ancestor.id))
+    }
+
+    /// Whether these keys have read any object of that ancestor.
+    pub fn has_read_from_holder(&self, object: ObjectId) -> bool {
+        self.relatives.first_holder_of(object).is_some_and(|(_, answered)| answered.get().is_some())
+    }
+
+    fn full_name_of(&self, url: &str, volume: VolumeId, id: ForkId) -> String {
+        format!("{:?} {url:?} {:x} {:x}", self.main.origin.endpoint(), volume.0, id.0)
     }
 }
 
@@ -536,5 +604,9 @@ const _: fn(Store) = |it| {
         ciphers: _,
         // The last is in the mount's record.
         terms: _,
+        // An upgrade waits until the head is stored. After a kill before that, there is no volume to carry on with.
+        provisional: _,
+        // The heir is told the data keys.
+        keychain: _,
     } = it;
 };

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tarn_format::{Head, Term, TermBlock};
+use tarn_format::{Head, Term, TermBlock, VolumeId};
 
 use crate::bucket::Bucket;
 use crate::{
@@ -24,6 +24,8 @@ use crate::{
 pub(crate) struct Terms {
     /// The secret and the last term of the latest head that was read, written or heard of. Another secret is another volume's.
     seen: Mutex<Option<([u8; 32], Term)>>,
+    /// That of the head that was last read or written.
+    volume: Mutex<Option<VolumeId>>,
     is_restored: AtomicBool,
     /// The block that this process is storing, and whether that is done.
     storing: Mutex<Option<(TermBlock, bool)>>,
@@ -39,6 +41,10 @@ impl Terms {
         self.seen.lock().map(|(_, term)| term)
     }
 
+    pub(crate) fn volume(&self) -> Option<VolumeId> {
+        *self.volume.lock()
+    }
+
     /// Whether the head that was last read did not follow from an earlier one.
     pub(crate) fn is_restored(&self) -> bool {
         self.is_restored.load(Ordering::Relaxed)
@@ -47,17 +53,18 @@ impl Terms {
     /// Enters the term of a steward's `next` head in it, and takes out those that have been stored in a block.
     pub(crate) fn record(self: &Arc<Self>, bucket: &Bucket, next: &mut Head) {
         let (epoch, nonce, revision) = (next.epoch, next.nonce, next.revision);
-        let terms = next.terms.get_or_insert_default();
+        let mut terms = next.terms.take().unwrap_or_default();
         // First, since a claim may lose, and the term before it then goes on.
-        self.shorten(bucket, terms);
+        self.shorten(bucket, next, &mut terms);
         match terms.last_mut().filter(|last| last.epoch == epoch) {
             Some(last) => last.revision = revision,
             None => terms.push(Term { epoch, nonce, revision }),
         }
+        next.terms = Some(terms);
     }
 
     /// Begins to store the first block of `terms` if that is complete, or takes it out if that has been done.
-    fn shorten(self: &Arc<Self>, bucket: &Bucket, terms: &mut Vec<Term>) {
+    fn shorten(self: &Arc<Self>, bucket: &Bucket, head: &Head, terms: &mut Vec<Term>) {
         let Some(block) = terms.first().map(Term::block) else { return };
         let Some(count) = terms.iter().position(|term| term.block() != block) else { return };
         let mut storing = self.storing.lock();
@@ -66,7 +73,7 @@ impl Terms {
             Some((_, false)) => {}
             _ => {
                 *storing = Some((block, false));
-                let (this, body) = (self.clone(), TermBlock::encode(&terms[..count]));
+                let (this, body) = (self.clone(), block.encode(&head.framing(), &terms[..count]));
                 let put = store_block(bucket.clone(), block, body);
                 let note = move |put: Result<bool, _>| {
                     *this.storing.lock() = put.unwrap_or(false).then_some((block, true));
@@ -85,6 +92,7 @@ impl Terms {
     }
 
     fn note(&self, head: &Head) {
+        *self.volume.lock() = Some(head.volume);
         let Some(term) = head.last_term() else { return };
         let mut seen = self.seen.lock();
         if seen.is_none_or(|(secret, last)| secret != head.secret || last.revision < term.revision)
@@ -113,7 +121,8 @@ pub(crate) async fn follows<E, F: Future<Output = Result<Option<Object>, E>>>(
     let mut terms = head.terms.clone().unwrap_or_default();
     if terms.first().is_some_and(|first| first.epoch > earlier.epoch) {
         let stored = read(earlier.block().key()).await?;
-        terms = stored.and_then(|it| TermBlock::decode(&it.bytes)).unwrap_or_default();
+        let decode = |it: Object| earlier.block().decode(&head.framing(), &it.bytes);
+        terms = stored.and_then(decode).unwrap_or_default();
     }
     Ok(terms.iter().any(|term| term.includes(earlier)))
 }

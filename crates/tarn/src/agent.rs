@@ -5,6 +5,7 @@
 mod commands;
 mod fleet;
 mod policy;
+mod queue;
 mod records;
 pub(crate) mod socket;
 
@@ -19,8 +20,8 @@ use std::{env, thread};
 use sd_notify::NotifyState;
 use serde::Serialize;
 use tarn_api::{Kind, MountRequest, Request, RootOptions, Unmounted};
+use tarn_cloud::VolumeUrl;
 use tarn_fuse::{MountEntry, Unmount};
-use tarn_s3::VolumeUrl;
 use tokio::net::UnixListener;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -29,7 +30,9 @@ use tokio::time::{sleep, timeout};
 use self::commands::Commands;
 use self::fleet::Fleet;
 use self::policy::{Caller, Policy};
+use self::queue::Queue;
 use self::records::{Record, Records};
+use crate::access::Variables;
 use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::{metrics, mount_point, runtime, unmounting};
@@ -58,6 +61,7 @@ struct Agent {
     commands: Commands,
     records: Arc<Records>,
     fleet: Arc<Fleet>,
+    queue: Queue,
     runtime: Handle,
 }
 
@@ -84,6 +88,7 @@ pub(crate) fn serve(
             commands,
             records,
             fleet: fleet.clone(),
+            queue: Queue::for_this_machine(),
             runtime: Handle::current(),
         });
         if let Some(address) = metrics {
@@ -164,6 +169,9 @@ impl Agent {
         match serde_json::from_slice(&line) {
             Ok(Request::Mount(request)) => send(client, self.mount(caller, *request)),
             Ok(Request::Unmount(directory)) => send(client, self.unmount(caller, &directory)),
+            Ok(Request::Credentials { directory, variables }) => {
+                send(client, self.give_keys(caller, &directory, variables))
+            }
             Ok(Request::List) => send(client, Ok(self.fleet.list(caller))),
             Ok(Request::Events) => self.send_events(caller, client),
             // The parser's own message could quote a key.
@@ -197,7 +205,9 @@ impl Agent {
         // First, so that the next agent knows of the mount however soon this one is killed.
         claim.write(&record)?;
         self.policy.make_mount_point(directory);
-        let mounted = self.commands.mount(&request, caller, &claim);
+        let turn = self.runtime.block_on(self.queue.turn());
+        let mounted = self.commands.mount(&request, &claim);
+        drop(turn);
         if mounted.is_ok() {
             return self.fleet.adopt(record);
         }
@@ -221,6 +231,22 @@ impl Agent {
             return Err(cannot_unmount(Failure::of(Kind::Refused, "it is another user's mount")));
         }
         self.commands.unmount(directory, &claim).inspect(|_| self.clear(directory, claim))
+    }
+
+    fn give_keys(
+        &self,
+        caller: Caller,
+        directory: &Path,
+        keys: Variables,
+    ) -> Result<bool, Failure> {
+        let directory = &self.policy.place(caller, directory)?;
+        let entry =
+            MountEntry::at(directory)?.ok_or_else(|| mount_point::nothing_mounted(directory))?;
+        let daemon = Daemon::connect(&entry)?;
+        if !caller.may_use(self.fleet.record_of(directory).map(|it| it.user)) {
+            return Err(Failure::of(Kind::Refused, "it is another user's mount"));
+        }
+        daemon.give_keys(&self.policy.confine(caller, keys)?)
     }
 
     /// Removes what is left of a mount that has gone.

@@ -2,9 +2,11 @@
 
 mod agent;
 mod batch;
+mod catch_up;
 mod completions;
 mod copy;
 mod create;
+mod credentials;
 mod csi;
 mod destroy;
 mod detach;
@@ -79,6 +81,8 @@ pub(crate) enum Command {
     Rejoin(rejoin::Args),
     /// Say that a machine is gone, so that its locks end now and its mounts stay lapsed
     Expel(expel::Args),
+    /// Give a running mount the keys for the store that are in this command's variables
+    Credentials(credentials::Args),
     /// Replace a mount's daemon with this build, while its programs go on
     Upgrade(upgrade::Args),
     /// Run a shell or a job whose closes do not wait for the store, and whose output does instead
@@ -97,6 +101,8 @@ pub(crate) enum Command {
     Top(top::Args),
     /// Print the paths that any mount of a volume changes
     Watch(watch::Args),
+    /// Wait until a mount's inotify watches have heard of every change so far
+    CatchUp(catch_up::Args),
     /// Compact a volume and delete what it no longer needs, as its mounts do by themselves
     Gc(gc::Args),
     /// Check a volume from the store alone, changing nothing
@@ -105,7 +111,7 @@ pub(crate) enum Command {
     Export(export::Args),
     /// Give a paused volume another fast log, or none
     MoveLog(move_log::Args),
-    /// Give a paused volume another server-side encryption for what it writes from now on
+    /// Give a paused volume another key, or another server-side encryption
     Rekey(rekey::Args),
     /// Show or raise a volume's level, which decides what releases can mount it
     Level(level::Args),
@@ -140,6 +146,7 @@ impl Command {
             Self::Csi(args) => csi::run(args),
             Self::Expel(args) => expel::run(args),
             Self::Rejoin(args) => rejoin::run(args),
+            Self::Credentials(args) => credentials::run(args),
             Self::Upgrade(args) => upgrade::run(args),
             Self::Run(args) => run::run(args),
             Self::Batch(args) => batch::run(args),
@@ -149,6 +156,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Top(args) => top::run(args),
             Self::Watch(args) => watch::run(args),
+            Self::CatchUp(args) => catch_up::run(args),
             Self::Gc(args) => gc::run(args),
             Self::Fsck(args) => fsck::run(args),
             Self::Export(args) => export::run(args),

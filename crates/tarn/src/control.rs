@@ -24,6 +24,8 @@ const VACATE: &str = "vacate ";
 /// says why it goes on.
 const UPGRADE: &str = "upgrade";
 const SEND: u8 = b'>';
+/// Followed by the variables that hold new keys for the store, as JSON. The answer is whether they are new, or a failure.
+const KEYS: &str = "keys ";
 /// Asks for the daemon's [`Identity`], once it serves.
 const IDENTIFY: &str = "identify";
 

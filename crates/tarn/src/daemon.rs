@@ -6,9 +6,11 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use tarn_cloud::KEY_VARIABLE;
 use tarn_volume::guarded_path;
 
 use crate::failure::Failure;
+use crate::keys;
 
 /// The hidden flag that tells the second process what it is.
 pub(crate) const FLAG: &str = "as-daemon";
@@ -20,6 +22,9 @@ pub(crate) fn start(log_file: Option<&Path>) -> Result<(), Failure> {
     let log = guarded_path::open_to_append(&log_path).map_err(|error| {
         Failure::at(&log_path, error).during("cannot log").hint("Choose another --log-file.")
     })?;
+    let (keys, mut to_daemon) = io::pipe()?;
+    to_daemon.write_all(keys::as_text()?.unwrap_or_default().as_bytes())?;
+    drop(to_daemon);
     withhold_descriptors();
     let mut arguments = env::args_os();
     let mut daemon = Command::new(env::current_exe()?)
@@ -27,7 +32,8 @@ pub(crate) fn start(log_file: Option<&Path>) -> Result<(), Failure> {
         .args(arguments.next())
         .arg(format!("--{FLAG}"))
         .args(arguments)
-        .stdin(Stdio::null())
+        .env_remove(KEY_VARIABLE)
+        .stdin(keys)
         .stdout(Stdio::piped())
         .stderr(log)
         .spawn()?;
@@ -59,6 +65,11 @@ pub(crate) struct Parent {
 impl Parent {
     pub(crate) fn new(is_daemon: bool) -> Self {
         Self { is_waiting: is_daemon }
+    }
+
+    /// It has read them already, and perhaps from a pipe or a person.
+    pub(crate) fn adopt_keys(&self) -> Result<(), Failure> {
+        if self.is_waiting { keys::adopt_text(io::read_to_string(io::stdin())?) } else { Ok(()) }
     }
 
     pub(crate) fn report_ready(&mut self) {

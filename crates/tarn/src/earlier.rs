@@ -2,6 +2,7 @@
 
 use jiff::ZonedDateTime;
 use tarn_api::Kind;
+use tarn_format::ForkId;
 use tarn_store::{Object, Store};
 use tarn_volume::{Hold, Points, SnapshotName, VolumeError, find_snapshot, open_point};
 
@@ -20,9 +21,18 @@ pub(crate) struct Earlier {
 impl Earlier {
     /// Some times would also do as a snapshot's name. If there is such a snapshot, it is the one meant.
     pub(crate) async fn open(volume: &Store, text: &str) -> Result<Self, Failure> {
+        Self::open_guessing(volume, text, None).await
+    }
+
+    /// The same, with a `guess` of the snapshot's id.
+    pub(crate) async fn open_guessing(
+        volume: &Store,
+        text: &str,
+        guess: Option<ForkId>,
+    ) -> Result<Self, Failure> {
         let time = when::parse(text, &ZonedDateTime::now());
         if let Ok(name) = text.parse::<SnapshotName>() {
-            match find_snapshot(volume, &name).await {
+            match find_snapshot(volume, &name, guess).await {
                 Err(VolumeError::NoSnapshot(_)) if time.is_ok() => {}
                 Err(error @ VolumeError::NoSnapshot(_)) => {
                     return Err(Failure::from(error).hint(when::FORMS));

@@ -4,11 +4,11 @@ use std::path::Path;
 use std::{fmt, io};
 
 use tarn_api::{Error, Kind};
-use tarn_format::{HeadError, Stage, StandIn};
+use tarn_cloud::ConfigError;
+use tarn_format::{HeadError, KeyError, Stage, StandIn};
 use tarn_fs::MountError;
-use tarn_s3::ConfigError;
 use tarn_store::{Store, StoreError};
-use tarn_volume::VolumeError;
+use tarn_volume::{UNMADE_FORK, VolumeError};
 
 const CHECK_URL: &str = "Check the URL, or make a volume there with `tarn create`.";
 const CHECK_CONDITIONS: &str =
@@ -90,6 +90,10 @@ impl From<ConfigError> for Failure {
     }
 }
 
+fn unmade_fork(why: String) -> Failure {
+    Failure::of(Kind::Refused, why).hint("Nothing has been stored. Unmount it, and fork again.")
+}
+
 impl From<StoreError> for Failure {
     fn from(error: StoreError) -> Self {
         let kind = match error {
@@ -98,6 +102,7 @@ impl From<StoreError> for Failure {
             StoreError::LogLost(_) | StoreError::NotFound(_) | StoreError::Unsafe(_) => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
+            StoreError::Refused(why) if why.starts_with(UNMADE_FORK) => return unmade_fork(why),
             StoreError::Refused(_) => CHECK_KEYS,
             StoreError::Unavailable(_) => CHECK_ENDPOINT,
             StoreError::Unsafe(_) => CHECK_CONDITIONS,
@@ -112,7 +117,7 @@ impl From<HeadError> for Failure {
     fn from(error: HeadError) -> Self {
         let kind = match error {
             HeadError::StandIn(_) | HeadError::Forking | HeadError::Retired => Kind::Absent,
-            _ if error.needs_another_build() => Kind::Refused,
+            _ if error.may_be_sound() => Kind::Refused,
             _ => Kind::Other,
         };
         Self::of(kind, &error).hint(match error {
@@ -126,6 +131,13 @@ impl From<HeadError> for Failure {
                 "Choose another name. If its forks have all gone, run `tarn destroy` on it again. \
                  If that misses a log that is gone for good, first run `tarn move-log --remove --accept-loss`."
             }
+            HeadError::Key(KeyError::Missing) => "Give its key with --key-file, --key-command or TARN_KEY_FILE.",
+            HeadError::Key(KeyError::Wrong) => "Check the key, which `tarn rekey` may have changed. For two volumes, repeat --key-file.",
+            HeadError::Key(KeyError::Unencrypted) => {
+                "If it was made with a key, its head has been replaced. If not, give none, and unset TARN_KEY_FILE. \
+                 To encrypt its files, run `tarn export`, and then `tarn create --from`."
+            }
+            HeadError::Key(KeyError::Forged) => "Find out who can write to the bucket, and restore the volume from a copy.",
             HeadError::Damaged(_) => "Check that the URL names a Tarn volume.",
         })
     }
@@ -148,6 +160,7 @@ impl From<MountError> for Failure {
             MountError::Log(error) | MountError::Store(error) => return error.into(),
             MountError::Ancestor(_) => CHECK_ANCESTOR,
             MountError::NoVolume => CHECK_URL,
+            MountError::StoreRefused(why) if why.starts_with(UNMADE_FORK) => return unmade_fork(why),
             MountError::StoreRefused(_) => CHECK_KEYS,
             MountError::HeadUnwritable(_) => "With keys that may only read, add --read-only.",
             MountError::OtherProtocol(_) => {
@@ -175,8 +188,8 @@ impl From<VolumeError> for Failure {
     fn from(error: VolumeError) -> Self {
         use VolumeError::*;
         let kind = match error {
-            Missing | NoSnapshot(_) | NoPoint | PointDropped | PinLost | NoPath(_)
-            | NotTheMounts => Kind::Absent,
+            Missing | NoSnapshot(_) | SnapshotDeleted | NoPoint | PointDropped | PinLost
+            | NoPath(_) | NotTheMounts => Kind::Absent,
             Exists | CopyOfAnother(_) | CopyChanged | Taken(_) | Remains(_) | NameInUse(_)
             | NotEmpty(_) | PathExists(_) => Kind::Exists,
             OverQuota { .. } | Unpinned(_) | Uncheckpointed => Kind::Refused,
@@ -223,7 +236,7 @@ impl From<VolumeError> for Failure {
                 "`tarn gc` saves them. Only if the fast log is gone for good, pass --accept-loss."
             }
             VolumeError::Overtaken => "See what is there now, with `tarn status`.",
-            VolumeError::NoSnapshot(_) => "`tarn snapshot URL --list` shows those that there are.",
+            VolumeError::NoSnapshot(_) | VolumeError::SnapshotDeleted => "`tarn snapshot URL --list` shows those that there are.",
             VolumeError::Ancestor(_) => CHECK_ANCESTOR,
             VolumeError::DamagedName(_) => {
                 "The snapshot itself is one of the volumes under URL/snapshot/. `tarn snapshot URL NAME --delete` frees the name."

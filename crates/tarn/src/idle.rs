@@ -44,7 +44,7 @@ pub(crate) async fn give_back_memory(
                 // A large heap takes milliseconds, which a worker would take from the mount's calls.
                 Thread::wait_for_one().await.run(|| return_freed_pages(|| {})).await;
             }
-            1 | CHECKS_TO_LAST_TRIM => return_freed_pages(|| {}),
+            1 | CHECKS_TO_LAST_TRIM => return_freed_pages(|| filesystem.shed_inherited()),
             CHECKS_TO_SHED if !filesystem.vitals().is_dormant => {
                 shed_caches(shed_inodes().await.inodes)
             }
@@ -93,8 +93,8 @@ pub(crate) fn return_freed_pages(free: impl FnOnce()) {
 /// threads.
 #[cfg(target_env = "gnu")]
 fn map_large_buffers_apart() {
-    /// Well above a chunk, so that reads and writes reuse their memory.
-    const MAPPED_BYTES_MIN: libc::c_int = 4 << 20;
+    /// Above the packs of a large file, so that reads and writes reuse their memory.
+    const MAPPED_BYTES_MIN: libc::c_int = 5 << 20;
     // SAFETY: these take no pointer, and lock what they change.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES_MIN);

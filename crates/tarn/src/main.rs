@@ -1,5 +1,6 @@
 //! The `tarn` command.
 
+mod access;
 mod agent;
 mod commands;
 mod consent;
@@ -10,6 +11,7 @@ mod earlier;
 mod failure;
 mod idle;
 mod interruption;
+mod keys;
 mod logging;
 mod metrics;
 mod mount_helper;
@@ -21,6 +23,7 @@ mod ports;
 mod preloading;
 mod progress;
 mod runtime;
+mod snapshot_ids;
 mod succession;
 mod unmounting;
 mod volume;
@@ -31,11 +34,12 @@ mod wrapping;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::{CommandFactory, Parser};
+use clap::{Args, CommandFactory, FromArgMatches, Parser};
 use git_version::git_version;
 use tarn_format::{FORMAT_VERSION, Levels};
 
 use crate::failure::Failure;
+use crate::keys::KeyArgs;
 
 /// A shared POSIX filesystem that lives in an object store
 #[derive(Parser)]
@@ -53,6 +57,7 @@ For az://CONTAINER/VOLUME, set AZURE_STORAGE_CONNECTION_STRING, or AZURE_STORAGE
 AZURE_STORAGE_KEY, AZURE_STORAGE_SAS_TOKEN, a service principal, or the machine's identity.
 For a volume's fast log, each TARN_LOG_X takes the place of AWS_X, as in TARN_LOG_ENDPOINT_URL.
 For the target of `tarn copy`, each TARN_TARGET_X does.
+An encrypted volume's key comes from --key-file, --key-command, TARN_KEY_FILE, TARN_KEY_COMMAND or TARN_KEY.
 TARN_AGENT names the socket of an agent to mount and unmount through. RUST_LOG sets how much is logged.
 
 Examples:
@@ -69,13 +74,30 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
     format!("{release} (commit {commit}, protocol {levels}, format {FORMAT_VERSION})")
 });
 
+/// The services get a key with each request. Any other command takes one, even if it turns out to need none.
+fn takes_keys(command: &str) -> bool {
+    !["agent", "csi", "store", "completions"].contains(&command)
+}
+
+fn grammar() -> clap::Command {
+    let with_keys = |it: clap::Command| match takes_keys(it.get_name()) {
+        true => KeyArgs::augment_args(it),
+        false => it,
+    };
+    Tarn::command().mut_subcommands(with_keys)
+}
+
 fn run() -> Result<(), Failure> {
     if mount_helper::is_called_for() {
         return mount_helper::run();
     }
-    let command = Tarn::parse().command;
+    let matches = grammar().get_matches();
+    let command = Tarn::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).command;
+    if let Some((_, matches)) = matches.subcommand().filter(|(name, _)| takes_keys(name)) {
+        KeyArgs::from_arg_matches(matches).unwrap_or_else(|error| error.exit()).install();
+    }
     logging::start(command.log_level());
-    command.run(Tarn::command)
+    command.run(grammar)
 }
 
 fn main() -> ExitCode {

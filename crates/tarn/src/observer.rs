@@ -58,6 +58,8 @@ pub(crate) struct Sample {
     pub(crate) uptime: Duration,
     pub(crate) vitals: Vitals,
     pub(crate) timings: Vec<Timings>,
+    /// Its volume's id, which tells that from one with the same URL in another store.
+    pub(crate) volume: Option<String>,
 }
 
 /// A line of `tarn watch`.
@@ -112,7 +114,8 @@ impl Observer {
 
     pub(crate) fn sample(&self) -> Sample {
         let (vitals, timings) = (self.filesystem.vitals(), self.gauges.timings());
-        Sample { uptime: self.started.elapsed(), vitals, timings }
+        let volume = self.store.seen_volume().map(|it| it.0.to_string());
+        Sample { uptime: self.started.elapsed(), vitals, timings, volume }
     }
 
     /// See [`tarn_fs::Handles::close_if_idle`].

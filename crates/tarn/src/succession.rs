@@ -14,9 +14,11 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{io, thread};
 
+use parking_lot::Mutex;
 use tarn_fuse::{Bequest, MountEntry, Testator};
 
 pub(crate) use self::particulars::Particulars;
+use crate::access::Variables;
 use crate::failure::Failure;
 
 /// The names of the descriptors that the program adds to a bequest.
@@ -32,10 +34,12 @@ pub(crate) const ATTENDANT: &str = "TARN_ATTENDANT";
 pub(crate) struct Succession {
     pub(crate) testator: Testator,
     /// All of a bequest but the programs and the log.
-    pub(crate) bequest: Bequest,
+    pub(crate) bequest: Mutex<Bequest>,
     pub(crate) mount: MountEntry,
     /// As in `tarn mount --restart`.
     pub(crate) restarts: bool,
+    /// As in `tarn mount --rejoin`. Such a mount outlasts a pause, so it is restarted if its own sentinel kills it for one.
+    pub(crate) rejoins: bool,
     /// Whether whoever has started this process takes its end for that of the mount.
     pub(crate) is_in_foreground: bool,
 }
@@ -43,12 +47,33 @@ pub(crate) struct Succession {
 impl Succession {
     /// Has a kill of this daemon start another, or else end the mount, as its arguments ask.
     pub(crate) async fn provide_for_kill(&self) -> io::Result<()> {
-        if !self.restarts {
+        if !self.may_restart() {
             self.testator.disinherit();
             return Ok(());
         }
         self.testator.keep_estate().await?;
-        self.testator.leave(self.bequest()?)
+        self.leave_bequest_for_kill()
+    }
+
+    /// `--rejoin` also works where no daemon can be replaced.
+    fn may_restart(&self) -> bool {
+        self.restarts || self.rejoins && self.testator.can_have_heir()
+    }
+
+    fn leave_bequest_for_kill(&self) -> io::Result<()> {
+        let mut bequest = self.bequest()?;
+        bequest.is_only_for_a_pause = Some(!self.restarts);
+        self.testator.leave(bequest)
+    }
+
+    /// Gives every heir the `new` variables, in place of those that are `old`.
+    pub(crate) fn replace_variables(
+        &self,
+        old: impl Fn(&str) -> bool,
+        new: Variables,
+    ) -> io::Result<()> {
+        self.bequest.lock().replace_variables(old, new);
+        if self.may_restart() { self.leave_bequest_for_kill() } else { Ok(()) }
     }
 
     /// Has `program` replace this daemon. It returns only if that is refused, and this one then goes on.
@@ -65,15 +90,14 @@ impl Succession {
         if self.mount.holds(&program) {
             return Err(Failure::new("the new program is in the mount that it is to serve"));
         }
-        trial::run(self.bequest.command(program.as_fd()), &self.mount, &self.bequest.particulars)
-            .await?;
         let mut bequest = self.bequest()?;
+        trial::run(bequest.command(program.as_fd()), &self.mount, &bequest.particulars).await?;
         bequest.add(Bequest::NEW_PROGRAM, &program)?;
         let _drained = self.testator.drain().await?;
         self.testator.leave(bequest)?;
         tracing::info!("handing over to a new daemon");
         if self.is_in_foreground {
-            let mut attendant = self.bequest.command(program.as_fd());
+            let mut attendant = self.bequest.lock().command(program.as_fd());
             attendant.env(ATTENDANT, &self.mount.device);
             // On another thread, since the sentinel acts when this one ends.
             let _ = thread::Builder::new().spawn(move || attendant.exec()).map(|it| it.join());
@@ -83,7 +107,7 @@ impl Succession {
     }
 
     fn bequest(&self) -> io::Result<Bequest> {
-        let mut bequest = self.bequest.try_clone()?;
+        let mut bequest = self.bequest.lock().try_clone()?;
         bequest.add(Bequest::PROGRAM, this_program()?)?;
         bequest.add(Bequest::LOG, io::stderr())?;
         Ok(bequest)

@@ -8,17 +8,19 @@ use hyper::http::uri::Authority;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use tarn_chunks::CacheConfig;
+use tarn_cloud::{CloudBackend, PrefixUrl, Service, StoreConfig, VolumeUrl};
 use tarn_format::{Encryption, ForkId, Head, PinKey};
 use tarn_fs::{MountError, Setup};
 use tarn_fuse::MountEntry;
 use tarn_host::{HostRef, Network};
-use tarn_s3::{CloudBackend, PrefixUrl, Service, StoreConfig, VolumeUrl};
 use tarn_store::{Backend, Object, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
 use tarn_volume::{Hold, current_head};
 
+use crate::access::Access;
 use crate::earlier::Earlier;
 use crate::failure::Failure;
+use crate::keys;
 use crate::ports::Ports;
 
 const MEMORY_CACHE_BYTES: u64 = 96 << 20;
@@ -123,24 +125,23 @@ impl MountedSnapshot {
 impl Volume {
     /// Makes no request. Must be called inside the runtime.
     pub(crate) fn at(url: &VolumeUrl) -> Result<Self, Failure> {
-        Self::reached_by(url, &StoreConfig::from_env())
+        Self::reached_by(url, Access::own())
     }
 
     /// The same with other settings than the environment's.
-    pub(crate) fn reached_by(url: &VolumeUrl, config: &StoreConfig) -> Result<Self, Failure> {
+    pub(crate) fn reached_by(url: &VolumeUrl, access: &Access) -> Result<Self, Failure> {
+        let (config, for_log) = (&access.main, access.log.clone());
         let backend = CloudBackend::new(url, config)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
         let volume_url = url.to_string();
         let connect = move |url: &str| connect_to_relative(&backend, url);
-        // The log is first reached when the volume is mounted, perhaps over these settings' files.
-        let for_log = config.for_fast_log().with_files_read();
-        let for_log = for_log.map_err(|error| error.to_string());
         // Azure encrypts by the account's or the container's own settings.
         let encryption = match url.service() {
             Service::S3 => config.encryption()?,
             Service::Azure => Encryption::default(),
         };
         let store = Store::among_relatives(host.clone(), &volume_url, Arc::new(connect))?
+            .with_keychain(keys::keychain()?)
             .choosing(encryption)
             .reaching_logs(Box::new(move |log| {
                 connect_to_log(&log.directory(&volume_url), for_log.as_ref()?)
@@ -159,7 +160,7 @@ impl Volume {
     ///
     /// A volume's own name may hold an `@` too. If there is such a volume, it is the one meant.
     pub(crate) async fn or_snapshot_at(url: &VolumeUrl) -> Result<Self, Failure> {
-        Ok(Self::find(url, async |_| Ok(())).await?.0)
+        Ok(Self::find(url, None, async |_| Ok(())).await?.0)
     }
 
     /// The one that `mount` shows, for a command that will change it through that mount.
@@ -185,15 +186,18 @@ impl Volume {
     /// names what it had then, which `tarn rekey` may have replaced.
     pub(crate) async fn with_later_encryption(
         url: &VolumeUrl,
+        guess: Option<ForkId>,
     ) -> Result<(Self, Encryption), Failure> {
-        Self::find(url, async |volume| match tarn_volume::read_first(volume, Head::KEY).await {
-            Ok(stored) => {
-                let head = stored.and_then(|it| Head::decode(&it.bytes).ok());
-                Ok(head.map(|head| head.encryption).unwrap_or_default())
+        Self::find(url, guess, async |volume| {
+            match tarn_volume::read_first(volume, Head::KEY).await {
+                Ok(stored) => {
+                    let head = stored.and_then(|it| Head::decode(&it.bytes).ok());
+                    Ok(head.map(|head| head.encryption).unwrap_or_default())
+                }
+                // Keys for a template's snapshots need not be able to read its secret.
+                Err(StoreError::Refused(_)) => Ok(Encryption::default()),
+                Err(error) => Err(error),
             }
-            // Keys for a template's snapshots need not be able to read its secret.
-            Err(StoreError::Refused(_)) => Ok(Encryption::default()),
-            Err(error) => Err(error),
         })
         .await
     }
@@ -201,6 +205,7 @@ impl Volume {
     /// If `url` is a snapshot's, `ask` is put to its volume meanwhile.
     async fn find<T: Default>(
         url: &VolumeUrl,
+        guess: Option<ForkId>,
         ask: impl AsyncFnOnce(&Store) -> Result<T, StoreError>,
     ) -> Result<(Self, T), Failure> {
         let (literal, text) = (Self::at(url)?, url.to_string());
@@ -211,12 +216,12 @@ impl Volume {
         let parent = Self::at(&parent)?;
         let (head, snapshot, answer) = tokio::join!(
             tarn_volume::read_first(&literal.store, Head::KEY),
-            Earlier::open(&parent.store, name),
+            Earlier::open_guessing(&parent.store, name, guess),
             ask(&parent.store)
         );
         match head.map(|stored| stored.map(|it| Head::decode(&it.bytes))) {
             Ok(Some(Ok(_))) => Ok((literal, T::default())),
-            Ok(Some(Err(error))) if error.needs_another_build() => Err(error.into()),
+            Ok(Some(Err(error))) if error.may_be_sound() => Err(error.into()),
             // Keys that are confined to the parent may not look there.
             Ok(_) | Err(StoreError::Refused(_)) => {
                 let Earlier { store, name, seen_head } = snapshot?;
@@ -285,7 +290,8 @@ pub(crate) fn bucket_of(url: &PrefixUrl) -> Result<Store, Failure> {
         true => Ok(Arc::new(backend.clone()) as Arc<dyn Backend>),
         false => connect_to_relative(&backend, url),
     };
-    Ok(Store::among_relatives(SystemHost::current(), &root, Arc::new(connect))?)
+    Ok(Store::among_relatives(SystemHost::current(), &root, Arc::new(connect))?
+        .with_keychain(keys::keychain()?))
 }
 
 fn connect_to_relative(backend: &CloudBackend, url: &str) -> Result<Arc<dyn Backend>, String> {

@@ -67,6 +67,24 @@ fn a_volume_is_forked_merged_copied_listed_and_destroyed() {
 
 #[test]
 #[ignore = "it needs Azurite"]
+fn a_mount_takes_another_signature_only_if_that_will_do() {
+    let testbed = Testbed::with_volume(TARN);
+    let mount = testbed.mount();
+    let give = |rights| {
+        let mut command = testbed.tarn();
+        command.arg("credentials").arg(mount.path()).env_remove("AZURE_STORAGE_KEY");
+        command.env("AZURE_STORAGE_SAS_TOKEN", signature(&testbed, rights));
+        command
+    };
+    assert_fails(&mut give("rl"), 5, "keeps its old keys");
+    assert!(succeed(give("racwdl").arg("--json")).contains(r#""changed":true"#));
+    mount.run("echo saved >file");
+    mount.unmount();
+    testbed.fsck();
+}
+
+#[test]
+#[ignore = "it needs Azurite"]
 fn a_signature_does_for_a_key_and_one_that_may_only_read_is_refused_writes() {
     let testbed = Testbed::with_volume(TARN);
     let signed = |rights| {

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use insta::assert_snapshot;
+use tarn_cloud::{CloudBackend, StoreConfig};
 use tarn_format::Head;
-use tarn_s3::{CloudBackend, StoreConfig};
 use tarn_store::{Backend, Condition};
 use tarn_testbed::{Signal, Testbed, VOLUME, succeed, wait_until};
 

@@ -61,11 +61,19 @@ fn by_holder(kinship: &Kinship, objects: impl IntoIterator<Item = ObjectId>) -> 
 
 /// The packs that an index lists. It reads only the first few blocks.
 pub async fn pack_table(reader: &Reader, manifest: &Manifest) -> Result<Vec<ObjectId>, ReadError> {
+    Ok(pack_sizes(reader, manifest).await?.into_iter().map(|(pack, _)| pack).collect())
+}
+
+/// The same, each with its size if that can be read.
+pub(crate) async fn pack_sizes(
+    reader: &Reader,
+    manifest: &Manifest,
+) -> Result<Vec<(ObjectId, u64)>, ReadError> {
     let mut merge = Merge::open(reader, &manifest.runs, Changes::new()).await?;
     let mut packs = Vec::new();
-    while let Some((key, _)) = merge.next_live().await?.filter(|(key, _)| key.ino() == Ino(0)) {
+    while let Some((key, value)) = merge.next_live().await?.filter(|(key, _)| key.ino() == Ino(0)) {
         if let Some(Part::Pack(object)) = key.part() {
-            packs.push(object);
+            packs.push((object, tarn_format::Value::decode(&value).unwrap_or(0)));
         }
     }
     Ok(packs)

@@ -170,9 +170,11 @@ fn sift(changes: &mut Changes, totals: &mut Totals) -> Result<Vec<LiveChunk>, Up
                 inline.push(chunk);
             }
             Fact::Dead => dead.push(key.clone()),
-            Fact::Inode(_) | Fact::LiveChunk(_) | Fact::Other => {}
+            Fact::Inode(..) | Fact::LiveChunk(_) | Fact::Other => {}
         }
     }
+    // The tree's order would take reading the index. An import numbers directories in that order.
+    inline.sort_by_key(|chunk| chunk.directory);
     for key in &dead {
         changes.remove(key);
     }

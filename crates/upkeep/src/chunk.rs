@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tarn_format::{ChunkId, Damaged, Identity, Ino, Place, VolumeId, frame};
+use tarn_format::{ChunkId, Damaged, Framing, Identity, Ino, Place};
 
 /// The parts of a chunk's content that extents use.
 pub(crate) type Used = SmallVec<[Range<usize>; 1]>;
@@ -20,6 +20,8 @@ const PART_OVERHEAD_BYTES: usize = 64;
 #[derive(Clone)]
 pub(crate) struct LiveChunk {
     pub(crate) ino: Ino,
+    /// Where its file was made or last moved to. It decides only the order of packing.
+    pub(crate) directory: Ino,
     pub(crate) id: ChunkId,
     pub(crate) place: Place,
     pub(crate) used: Used,
@@ -51,29 +53,29 @@ impl LiveChunk {
     }
 
     /// The frame to store in place of `stored`: the same one, or a shorter one.
-    pub(crate) fn hollow(&self, volume: VolumeId, stored: Bytes) -> Result<Bytes, Damaged> {
+    pub(crate) fn hollow(&self, framing: &Framing, stored: Bytes) -> Result<Bytes, Damaged> {
         if self.live_bytes() == stored.len() as u64 {
             return Ok(stored);
         }
-        let identity = Identity::Chunk(volume, self.id);
-        let kept = self.used_of(&frame::decode(identity, &stored)?)?;
+        let identity = Identity::Chunk(self.id);
+        let kept = self.used_of(&framing.decode(identity, &stored)?)?;
         // Caches tell the two apart by their length. The old one will be deleted, so the new one is
         // read back first.
-        let hollowed = frame::encode(identity, &kept);
-        let is_sound = || frame::decode(identity, &hollowed).is_ok_and(|content| content == kept);
+        let hollowed = framing.encode(identity, &kept);
+        let is_sound = || framing.decode(identity, &hollowed).is_ok_and(|content| content == kept);
         Ok(if hollowed.len() < stored.len() && is_sound() { hollowed } else { stored })
     }
 
     /// The same for a purge, which leaves no unused byte even if that saves no space.
-    pub(crate) fn scrub(&self, volume: VolumeId, stored: Bytes) -> Result<Bytes, Damaged> {
-        let identity = Identity::Chunk(volume, self.id);
-        let content = frame::decode(identity, &stored)?;
+    pub(crate) fn scrub(&self, framing: &Framing, stored: Bytes) -> Result<Bytes, Damaged> {
+        let identity = Identity::Chunk(self.id);
+        let content = framing.decode(identity, &stored)?;
         let kept = self.used_of(&content)?;
         if kept == content {
             return Ok(stored);
         }
-        let hollowed = frame::encode_unlike(identity, &kept, stored.len());
-        match frame::decode(identity, &hollowed)? == kept {
+        let hollowed = framing.encode_unlike(identity, &kept, stored.len());
+        match framing.decode(identity, &hollowed)? == kept {
             true => Ok(hollowed),
             false => Err(Damaged("a hollowed chunk does not read back")),
         }

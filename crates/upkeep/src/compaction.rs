@@ -1,4 +1,4 @@
-//! The second pass of a compaction: half-dead packs are emptied, and the index becomes one level.
+//! The second pass of a compaction: half-dead and thin packs are emptied, and the index becomes one level.
 //!
 //! Nothing that a mount may hold a lease on changes its meaning. Dead keys go, and live chunks
 //! get new places.
@@ -40,9 +40,14 @@ impl Upkeep {
         let condemned = survey.condemn(condemned);
         let purging = survey.head.history.as_ref().filter(|it| it.purge == Some(Purge::Scrubbing));
         let scrubbed_for = purging.map(|history| history.purges);
+        let tree = survey.locality.tree();
         let (emptied, postponed_packs) = match scrubbed_for {
             Some(_) => (self.packs_to_scrub(&survey, &condemned).await?, 0),
-            None => policy::packs_to_empty(self.movable_packs(&survey)),
+            None => {
+                let movable = self.movable_packs(&survey);
+                let live = movable.iter().map(|pack| (pack.object, pack.live.bytes)).collect();
+                policy::packs_to_empty(movable, &survey.locality.thin_packs(&tree, &live))
+            }
         };
         let emptied = BTreeSet::from_iter(emptied);
         let (mut kept, mut dropped): (Vec<_>, Vec<_>) = (survey.packs.iter())
@@ -61,7 +66,8 @@ impl Upkeep {
         changes.extend(survey.recount());
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
         let index = (&survey.head, Unfinished::in_index_of(&survey.head));
-        let chunks = chunks_in(&self.reader, &emptied, index, &condemned).await?;
+        let mut chunks = chunks_in(&self.reader, &emptied, index, &condemned).await?;
+        chunks.sort_by_cached_key(|chunk| tree.rank(chunk.directory));
         let hollow = if scrubbed_for.is_some() { LiveChunk::scrub } else { LiveChunk::hollow };
         for load in moving::loads(&chunks) {
             let fetched = moving::fetch_with(&self.reader, load, hollow).await;
@@ -204,7 +210,9 @@ pub(crate) async fn chunks_in(
 
 /// A writer's locks last for as long as it is listed. One that was sealed may rely on them until its read lease ends, too.
 fn are_void(head: &Head, locks: &[FileLock]) -> bool {
-    !head.stray_read_lease && locks.iter().all(|lock| head.member(lock.writer).is_none())
+    let is_void =
+        |lock: &FileLock| head.member(lock.writer).is_none() && lock.first != FileLock::EDITOR_BYTE;
+    !head.stray_read_lease && locks.iter().all(is_void)
 }
 
 impl Compacted {

@@ -127,7 +127,7 @@ impl Difference {
 
     fn compare(&mut self, wanted: Option<Entry>, held: Option<Entry>, step: &mut Step) {
         match wanted.as_ref().map(|it| &it.fact) {
-            Some(Fact::Inode(_)) => self.totals.inodes += 1,
+            Some(Fact::Inode(..)) => self.totals.inodes += 1,
             Some(Fact::LiveChunk(chunk)) => self.totals.live_bytes += chunk.live_bytes(),
             _ => {}
         }

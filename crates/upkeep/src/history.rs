@@ -6,6 +6,7 @@
 //!
 //! It is always safe to forget a retained object. A compaction then finds it as a leak, and it is retained again.
 
+mod reclaimable;
 mod recording;
 mod thinning;
 mod undo;
@@ -13,10 +14,11 @@ mod undo;
 use std::collections::BTreeSet;
 
 use tarn_chunks::ReadError;
-use tarn_format::{Head, History, Manifest, Millis, ObjectId, Purge, Timeline, VolumeId};
+use tarn_format::{Framing, Head, History, Manifest, Millis, ObjectId, Purge, Timeline};
 use tarn_store::{Created, Store, Urgency};
 use tokio::time::sleep;
 
+pub use self::reclaimable::reclaimable_bytes;
 pub use self::recording::{history_of, record, thinning_is_due};
 pub use self::thinning::history_bytes_max;
 use crate::audit::{Findings, LastUser};
@@ -37,14 +39,14 @@ pub fn begin_history(head: &mut Head, store: &Store) {
 /// All the earlier points of `history`.
 pub async fn read_timeline(
     store: &Store,
-    volume: VolumeId,
+    framing: &Framing,
     history: &History,
 ) -> Result<Timeline, ReadError> {
     let mut timeline = Timeline::default();
     if let Some(object) = history.archive {
         let stored = store.read_if_present(&object.to_string()).await.map_err(ReadError::Store)?;
         let bytes = stored.ok_or(ReadError::Missing(object))?.bytes;
-        timeline = Timeline::decode(volume, object, &bytes)
+        timeline = Timeline::decode(framing, object, &bytes)
             .map_err(|why| ReadError::Damaged(object, why))?;
     }
     timeline.points.extend_from_slice(&history.recent.points);
@@ -157,7 +159,7 @@ impl Upkeep {
     }
 
     pub(crate) async fn timeline(&self, history: &History) -> Result<Timeline, ReadError> {
-        read_timeline(&self.destination.store, self.reader.volume(), history).await
+        read_timeline(&self.destination.store, self.reader.framing(), history).await
     }
 
     /// Stores `timeline` unless it is empty. Gives its name, and its size together with what it keeps.
@@ -168,11 +170,11 @@ impl Upkeep {
         if timeline.points.is_empty() {
             return Ok((None, 0));
         }
-        let (destination, volume) = (&self.destination, self.reader.volume());
+        let (destination, framing) = (&self.destination, self.reader.framing());
         let object =
             ObjectId::Archive { epoch: destination.epoch, number: destination.host.random() };
-        let body = timeline.encode(volume, object);
-        Timeline::decode(volume, object, &body)
+        let body = timeline.encode(framing, object);
+        Timeline::decode(framing, object, &body)
             .map_err(|why| UpkeepError::Unreadable(object, why))?;
         let bytes = body.len() as u64 + timeline.retained.iter().map(|it| it.bytes).sum::<u64>();
         match destination.store.create(&object.to_string(), body, Urgency::Background).await? {

@@ -22,6 +22,7 @@ mod holders;
 mod inspection;
 mod leaks;
 mod liveness;
+mod locality;
 mod moving;
 mod output;
 mod pins;
@@ -51,7 +52,8 @@ pub use compaction::Compacted;
 pub use difference::{Difference, Step};
 pub use error::UpkeepError;
 pub use history::{
-    Thinned, begin_history, history_bytes_max, history_of, read_timeline, record, thinning_is_due,
+    Thinned, begin_history, history_bytes_max, history_of, read_timeline, reclaimable_bytes,
+    record, thinning_is_due,
 };
 pub use holders::Holders;
 pub use leaks::find_leaks;
@@ -108,7 +110,7 @@ impl Upkeep {
     pub fn new(host: HostRef, store: Store, reader: Reader, epoch: Epoch) -> Self {
         let pins = Arc::new(Pins::new(store.clone(), reader.clone()));
         let destination =
-            Destination::new(host, store, reader.volume(), epoch, Some(reader.clone()));
+            Destination::new(host, store, reader.framing().clone(), epoch, Some(reader.clone()));
         let audit = Arc::new(Audit::new(reader.clone()));
         Self { reader, destination, pins, audit, unreadable: Arc::default() }
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tarn_format::{Attributes, ChunkId, Extent, Head, Ino, Key, ObjectId, Part, Usage, Value};
+use tarn_format::{
+    Attributes, ChunkId, Extent, Head, Ino, Key, Kind, ObjectId, Part, Usage, Value,
+};
 
 use crate::UpkeepError;
 use crate::chunk::{LiveChunk, Used};
@@ -30,8 +32,8 @@ impl Unfinished {
 pub(crate) enum Fact {
     /// An entry of the pack table, with the pack's size.
     Pack(ObjectId, u64),
-    /// An inode's attributes, with what it counts as against a quota.
-    Inode(Usage),
+    /// An inode's attributes, with what it counts as against a quota, and its parent if it is a directory.
+    Inode(Usage, Option<Ino>),
     /// The place of a chunk that an extent uses.
     LiveChunk(LiveChunk),
     /// The place of a chunk that none does, or an extent of a generation that will never count.
@@ -47,6 +49,7 @@ pub(crate) struct Liveness {
     /// How many extents of one file are kept in mind, if there is a limit.
     extents_max: Option<usize>,
     ino: Ino,
+    directory: Ino,
     /// What the inode counts as. That is nothing unless it has links.
     usage: Usage,
     /// The extents of any earlier one are dead.
@@ -85,8 +88,10 @@ impl Liveness {
         }
         match key.part() {
             Some(Part::Attributes) => {
-                self.usage = Usage::of(&decode::<Attributes>(key, value)?);
-                return Ok(Fact::Inode(self.usage));
+                let attributes = decode::<Attributes>(key, value)?;
+                (self.usage, self.directory) = (Usage::of(&attributes), attributes.parent);
+                let parent = (attributes.kind == Kind::Directory).then_some(attributes.parent);
+                return Ok(Fact::Inode(self.usage, parent));
             }
             Some(Part::Generation) => self.generation = decode(key, value)?,
             Some(part @ (Part::Extent(_) | Part::LaterExtent(..))) => {
@@ -101,7 +106,8 @@ impl Liveness {
                 assert!(!self.is_beyond_horizon(id), "nothing is known of this chunk");
                 let Some(used) = self.used_chunks.remove(&id) else { return Ok(Fact::Dead) };
                 let place = decode(key, value)?;
-                return Ok(Fact::LiveChunk(LiveChunk { ino: self.ino, id, place, used }));
+                let Self { ino, directory, .. } = *self;
+                return Ok(Fact::LiveChunk(LiveChunk { ino, directory, id, place, used }));
             }
             Some(Part::Pack(object)) => return Ok(Fact::Pack(object, decode(key, value)?)),
             _ => {}

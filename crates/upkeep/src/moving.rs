@@ -6,7 +6,7 @@ use std::slice;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Damaged, Key, ObjectId, Part, Place, Value, VolumeId};
+use tarn_format::{Damaged, Framing, Key, ObjectId, Part, Place, Value};
 use tarn_store::Urgency;
 use tokio::task::coop::consume_budget;
 
@@ -21,7 +21,7 @@ const SALVAGES_MAX: usize = 32;
 pub(crate) type Changes = BTreeMap<Key, Option<Bytes>>;
 
 /// Makes the frame to store for a chunk from the one that is stored.
-type Hollow = fn(&LiveChunk, VolumeId, Bytes) -> Result<Bytes, Damaged>;
+type Hollow = fn(&LiveChunk, &Framing, Bytes) -> Result<Bytes, Damaged>;
 
 /// The objects that `changes` enter in the pack table, or place a chunk in.
 pub fn packs_in<'a>(
@@ -64,7 +64,7 @@ pub(crate) async fn fetch_with(
 ) -> Result<Vec<(LiveChunk, Bytes)>, ReadError> {
     let wanted: Vec<_> = load.iter().map(|chunk| (chunk.id, chunk.place)).collect();
     let frames = reader.frames(&wanted, Urgency::Background).await?;
-    let hollow = |(chunk, frame): (&LiveChunk, _)| match hollow(chunk, reader.volume(), frame) {
+    let hollow = |(chunk, frame): (&LiveChunk, _)| match hollow(chunk, reader.framing(), frame) {
         Ok(frame) => Ok((chunk.clone(), frame)),
         Err(why) => Err(ReadError::Damaged(chunk.place.object, why)),
     };

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use tarn_chunks::Reader;
-use tarn_format::{Change, Epoch, Key, ObjectId, PackBuilder, Place, Run, Value, VolumeId};
+use tarn_format::{Change, Epoch, Framing, Key, ObjectId, PackBuilder, Place, Run, Value};
 use tarn_host::HostRef;
 use tarn_index::RunWriter;
 use tarn_store::{Created, Store, Urgency};
@@ -26,7 +26,7 @@ const RUN_NUMBERS_PER_PASS: u64 = 1 << 16;
 pub struct Destination {
     pub(crate) host: HostRef,
     pub(crate) store: Store,
-    volume: VolumeId,
+    framing: Framing,
     pub(crate) epoch: Epoch,
     cache: Option<Reader>,
     next_pack: AtomicU64,
@@ -40,14 +40,14 @@ impl Destination {
     pub fn new(
         host: HostRef,
         store: Store,
-        volume: VolumeId,
+        framing: Framing,
         epoch: Epoch,
         cache: Option<Reader>,
     ) -> Arc<Self> {
         // Every import is epoch 0, and must keep clear of what a killed one left behind.
         let first = host.random() >> 32;
         let (next_pack, next_run, abandoned) = (first.into(), first.into(), Mutex::default());
-        Arc::new(Self { host, store, volume, epoch, cache, next_pack, next_run, abandoned })
+        Arc::new(Self { host, store, framing, epoch, cache, next_pack, next_run, abandoned })
     }
 
     async fn put(self: Arc<Self>, object: ObjectId, body: Bytes) -> Result<(), UpkeepError> {
@@ -126,7 +126,7 @@ impl Output {
             let number = self.first_run + self.runs.len() as u64;
             let object = ObjectId::Run { epoch: self.destination.epoch, number };
             self.named.push(object);
-            (object, RunWriter::new(self.destination.volume, object))
+            (object, RunWriter::new(&self.destination.framing, object))
         });
         writer.push(key, value);
         if writer.is_full() {

@@ -11,6 +11,7 @@
 //! 3. **Whoever adopts objects secures them, and then proves that the pin was never lost.** A fork keeps its pin, and
 //!    proves that by replacing its claim, which is retired before the pin is taken. A rollback writes a [`Fence`], and then
 //!    reads its pin. Without the proof, the command fails. A reader needs none, since it checks all that it reads.
+//!    So a fork's first mount may read early, but not write: see `volume/src/fork/mounted.rs`.
 //! 4. **A deleter takes a pin for gone only on the word of a listing**, and heeds the fences in that same listing.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +21,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Base, Fence, Head, ObjectId, Phase, Pin, PinKey, Run};
+use tarn_format::{Fence, Head, ObjectId, Phase, Pin, PinKey, Pinned, Run};
 use tarn_store::{Store, StoreError};
 use tokio::sync::OnceCell;
 
@@ -40,7 +41,7 @@ pub struct Pins {
 }
 
 struct Known {
-    base: Base,
+    pinned: Pinned,
     /// The packs that its runs refer to, which take a pass over them to find.
     packs: OnceCell<BTreeSet<ObjectId>>,
 }
@@ -98,14 +99,14 @@ impl Pins {
         }
         for hold in self.holds(head).await? {
             let known = match hold {
-                Hold::Base(known) if known.base.owner == (head.volume, head.fork_id()) => known,
-                Hold::Base(_) | Hold::Nothing => continue,
+                Hold::Base(known) => known,
+                Hold::Nothing => continue,
                 Hold::Everything => {
                     objects.retain(is_segment);
                     break;
                 }
             };
-            let Base { runs, others, .. } = &known.base;
+            let Pinned { runs, others } = &known.pinned;
             let named: BTreeSet<_> =
                 runs.iter().map(|run| &run.contents.object).chain(others).collect();
             objects.retain(|object| !named.contains(object));
@@ -128,13 +129,13 @@ impl Pins {
     pub(crate) async fn check_known(&self, head: &Head) -> Result<(), UpkeepError> {
         for hold in self.holds(head).await? {
             match hold {
-                Hold::Base(known) if known.base.owner == (head.volume, head.fork_id()) => {
+                Hold::Base(known) => {
                     known
                         .packs
-                        .get_or_try_init(|| packs_of(&self.reader, &known.base.runs))
+                        .get_or_try_init(|| packs_of(&self.reader, &known.pinned.runs))
                         .await?;
                 }
-                Hold::Base(_) | Hold::Nothing => {}
+                Hold::Nothing => {}
                 Hold::Everything => return Err(UpkeepError::UnknownPins),
             }
         }
@@ -177,9 +178,13 @@ impl Pins {
                 unread.push(key);
                 continue;
             };
-            match Pin::decode(key, &stored.bytes) {
-                Ok(Pin { base, .. }) => {
-                    let known = Arc::new(Known { base, packs: OnceCell::new() });
+            let open = |Pin { base, .. }| match base.owner == (head.volume, head.fork_id()) {
+                true => base.pinned(self.reader.framing()),
+                false => Ok(Pinned::default()),
+            };
+            match Pin::decode(key, &stored.bytes).and_then(open) {
+                Ok(pinned) => {
+                    let known = Arc::new(Known { pinned, packs: OnceCell::new() });
                     self.bases.lock().insert(digest, known.clone());
                     return Ok(Hold::Base(known));
                 }
@@ -210,7 +215,7 @@ pub async fn packs_of(reader: &Reader, runs: &[Run]) -> Result<BTreeSet<ObjectId
         packs.extend(match entry.fact {
             Fact::Pack(object, _) => Some(object),
             Fact::LiveChunk(chunk) => Some(chunk.place.object),
-            Fact::Inode(_) | Fact::Dead | Fact::Other => None,
+            Fact::Inode(..) | Fact::Dead | Fact::Other => None,
         });
         tokio::task::coop::consume_budget().await;
     }

@@ -1,5 +1,6 @@
 //! When upkeep does how much. Nothing here can cost data, only time and space.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tarn_format::{Manifest, ObjectId, Run};
@@ -125,15 +126,25 @@ impl LivePack {
     }
 }
 
+/// Whether a pack of this `size`, of which so many bytes are `live`, is small or mostly dead.
+pub(crate) fn is_worth_emptying(size: u64, live: u64) -> bool {
+    size < PACK_BYTES_MIN || live * 100 / size < LIVE_PERCENT_MIN
+}
+
 /// The packs to empty now, the emptiest first, and how many more must wait for another compaction.
-pub(crate) fn packs_to_empty(mut packs: Vec<LivePack>) -> (Vec<ObjectId>, u64) {
-    packs.retain(|pack| pack.size < PACK_BYTES_MIN || pack.live_percent() < LIVE_PERCENT_MIN);
+/// The `thin` ones are emptied if there is room, but make none due.
+pub(crate) fn packs_to_empty(
+    mut packs: Vec<LivePack>,
+    thin: &BTreeSet<ObjectId>,
+) -> (Vec<ObjectId>, u64) {
+    let is_wasteful = |pack: &LivePack| is_worth_emptying(pack.size, pack.live.bytes);
+    packs.retain(|pack| is_wasteful(pack) || thin.contains(&pack.object));
     if let [only] = &packs[..]
         && only.live_percent() >= LIVE_PERCENT_MIN
     {
         return (Vec::new(), 0);
     }
-    packs.sort_by_key(LivePack::live_percent);
+    packs.sort_by_key(|pack| (!is_wasteful(pack), pack.live_percent()));
     let mut moved_bytes = 0;
     let within_budget = |pack: &&LivePack| {
         let spent = moved_bytes;
@@ -143,6 +154,6 @@ pub(crate) fn packs_to_empty(mut packs: Vec<LivePack>) -> (Vec<ObjectId>, u64) {
         spent < MOVED_BYTES_MAX
     };
     let chosen: Vec<_> = packs.iter().take_while(within_budget).map(|pack| pack.object).collect();
-    let postponed = (packs.len() - chosen.len()) as u64;
+    let postponed = packs[chosen.len()..].iter().filter(|pack| is_wasteful(pack)).count() as u64;
     (chosen, postponed)
 }

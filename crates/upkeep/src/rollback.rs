@@ -44,6 +44,7 @@ impl Upkeep {
                         (decode::<Place>(&key, value)?, Used::from_elem(0..CHUNK_BYTES_MAX, 1));
                     chunks.extend(is_foreign(place.object).then_some(LiveChunk {
                         ino: key.ino(),
+                        directory: tarn_format::Ino::ROOT,
                         id,
                         place,
                         used,

@@ -10,6 +10,7 @@ use tarn_format::{Accounts, Change, Head, Ino, ObjectId, QuotaKey, Usage, Value}
 use crate::chunk::LiveChunk;
 use crate::history::history_of;
 use crate::liveness::Fact;
+use crate::locality::Locality;
 use crate::moving::Changes;
 use crate::pins::is_pack;
 use crate::policy::{ORPHANS_MAX, Occupancy};
@@ -28,6 +29,7 @@ pub struct Survey {
     /// Whether there are more orphans than one compaction deals with. The others count as linked.
     pub(crate) has_more_orphans: bool,
     pub(crate) leaks: Vec<(ObjectId, u64)>,
+    pub(crate) locality: Locality,
     accounts: Accounts,
     usage: Usage,
 }
@@ -82,11 +84,21 @@ impl Upkeep {
 }
 
 pub(crate) async fn read_index(reader: &Reader, head: &Head) -> Result<Survey, UpkeepError> {
-    let (packs, occupancy, orphans, has_more_orphans, leaks, accounts, usage) = Default::default();
+    let (packs, occupancy, orphans, has_more_orphans, leaks, locality, accounts, usage) =
+        Default::default();
     let head = head.clone();
     let mut walk = Walk::over(reader, &head, Changes::new()).await?;
-    let mut survey =
-        Survey { head, packs, occupancy, orphans, has_more_orphans, leaks, accounts, usage };
+    let mut survey = Survey {
+        head,
+        packs,
+        occupancy,
+        orphans,
+        has_more_orphans,
+        leaks,
+        locality,
+        accounts,
+        usage,
+    };
     while let Some(Entry { key, value, fact }) = walk.next().await? {
         if walk.in_orphan() {
             survey.note_orphan(key.ino());
@@ -96,7 +108,10 @@ pub(crate) async fn read_index(reader: &Reader, head: &Head) -> Result<Survey, U
                 survey.packs.insert(object, size);
             }
             Fact::LiveChunk(chunk) => survey.note_chunk(&chunk),
-            Fact::Inode(usage) => survey.usage += usage,
+            Fact::Inode(usage, parent) => {
+                survey.usage += usage;
+                parent.into_iter().for_each(|it| survey.locality.note_directory(it, key.ino()));
+            }
             Fact::Other => {
                 survey.accounts.read(&key, &value).map_err(|_| UpkeepError::Value(key))?;
             }
@@ -150,7 +165,9 @@ impl Survey {
     fn note_chunk(&mut self, chunk: &LiveChunk) {
         let (object, bytes) = (chunk.place.object, chunk.live_bytes());
         self.occupancy.entry(object).or_default().add(bytes);
-        let Some(shares) = self.orphans.get_mut(&chunk.ino) else { return };
+        let Some(shares) = self.orphans.get_mut(&chunk.ino) else {
+            return self.locality.note_chunk(chunk);
+        };
         // A file's chunks come in the order in which they were written, and so pack by pack.
         match shares.last_mut() {
             Some((last, share)) if *last == object => share.add(bytes),

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tarn_format::{BatchId, Damaged, DurableBatch, Head, Member, ObjectId, VolumeId, segment};
+use tarn_format::{BatchId, Damaged, DurableBatch, Framing, Head, Member, ObjectId, segment};
 use tarn_store::{Store, StoreError};
 
 const READS_MAX: usize = 16;
 
 /// The uncheckpointed part of every lane that one head lists.
 pub struct Tails {
-    volume: VolumeId,
+    framing: Framing,
     lanes: Vec<Lane>,
     /// How many segments of each lane are read at once.
     reads_max: usize,
@@ -43,7 +43,7 @@ impl Tails {
     pub fn of(head: &Head) -> Self {
         let lanes = head.members.iter().cloned().map(Lane::new).collect();
         let (found, segments) = Default::default();
-        Self { volume: head.volume, lanes, reads_max: READS_MAX, found, stamp_max: 0, segments }
+        Self { framing: head.framing(), lanes, reads_max: READS_MAX, found, stamp_max: 0, segments }
     }
 
     /// The same, reading this many segments of each lane at once.
@@ -91,7 +91,7 @@ impl Tails {
 
     async fn pass(&mut self, store: &Store) -> Result<(), StoreError> {
         try_join_all(
-            self.lanes.iter_mut().map(|lane| lane.advance(store, self.volume, self.reads_max)),
+            self.lanes.iter_mut().map(|lane| lane.advance(store, &self.framing, self.reads_max)),
         )
         .await?;
         let read: Vec<_> = self.lanes.iter_mut().flat_map(|lane| lane.read.drain(..)).collect();
@@ -153,7 +153,7 @@ impl Lane {
     async fn advance(
         &mut self,
         store: &Store,
-        volume: VolumeId,
+        framing: &Framing,
         reads_max: usize,
     ) -> Result<(), StoreError> {
         let (sizes, writer) = (self.sizes(store).await?, self.member.writer);
@@ -178,7 +178,7 @@ impl Lane {
                 }
                 continue;
             };
-            match segment::decode(volume, object, &body) {
+            match segment::decode(framing, object, &body) {
                 Ok(segment) if is_next => {
                     self.read.push((object, body, segment.batches));
                     self.reached = slot;

@@ -75,7 +75,7 @@ impl Volume {
         }
 
         let object = ObjectId::Run { epoch: Epoch(0), number: 0 };
-        let mut writer = RunWriter::new(volume.head.volume, object);
+        let mut writer = RunWriter::new(&volume.head.framing(), object);
         for copy in 0..copies {
             for (key, value) in &volume.tree {
                 writer.push(&shifted(key, copy * inodes_per_copy), Some(value));
@@ -90,7 +90,7 @@ impl Volume {
 
     fn reader(&self) -> Reader {
         let cache = CacheConfig { memory_bytes: 96 << 20, disk: None };
-        Reader::new(self.host.clone(), self.store.clone(), None, self.head.volume, cache)
+        Reader::new(self.host.clone(), self.store.clone(), None, self.head.framing(), cache)
     }
 
     fn upkeep(&self) -> Upkeep {

@@ -72,7 +72,7 @@ async fn bad_chunks(
     }
     let stored = store.read_if_present(&object.to_string()).await?;
     let problem = |(id, place)| match &stored {
-        Some(stored) => (chunk_in(&stored.bytes, reader.volume(), id, place).err())
+        Some(stored) => (chunk_in(&stored.bytes, reader.framing(), id, place).err())
             .map(|why| Problem::Damaged(object, why)),
         None => Some(Problem::Missing(object)),
     };

@@ -95,7 +95,7 @@ impl<'a> Original<'a> {
         let mut changes = BTreeMap::new();
         uncheckpointed(&moment.head, &moment.tails).for_each(|it| changes.extend(it.changes()));
         let (stored, segments) =
-            (reader_of(store, moment.head.volume), moment.segments(store.host()));
+            (reader_of(store, &moment.head), moment.segments(store.host(), &moment.head));
         Self { moment, changes, stored, segments }
     }
 

@@ -7,16 +7,17 @@
 use std::path::Path;
 use std::time::Duration;
 
-use futures::future::try_join4;
+use futures::FutureExt;
+use futures::future::{try_join, try_join3};
 use tarn_format::{
-    Epoch, Head, HeadError, History, Horizon, NoPolling, Quota, Stage, StandIn, Usage, VolumeId,
-    WriterId,
+    Epoch, Head, HeadError, History, Horizon, Manifest, NoPolling, Quota, Stage, StandIn, Usage,
+    VolumeId, WriterId,
 };
 use tarn_host::HostRef;
 use tarn_store::{Object, Store, Version};
 use tarn_upkeep::Destination;
 
-use crate::head::{enter_findings, read_head, swap_head, writer_of};
+use crate::head::{enter_findings, new_keys, read_head, swap_head, writer_of};
 use crate::import::import;
 use crate::pins::check_no_orphans;
 use crate::source::{Owner, Source};
@@ -69,20 +70,16 @@ pub async fn create(
     let mut secret = [0; 32];
     secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
     let (claim, next_writer) = claim(&store, vacancy).await?;
-    let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
-    let manifest = import(source.into(), quota, volume, &destination, progress).await?;
+    let keys = new_keys(&store, None)?;
+    let empty = Head { keys, ..Head::new(volume, secret, Manifest::default()) };
+    let framing = empty.framing();
+    let destination = Destination::new(host, store.clone(), framing.clone(), Epoch(0), None);
+    let manifest = import(source.into(), quota, &framing, &destination, progress).await?;
     let encryption = store.encryption();
     let horizon = Horizon::before(Epoch(1), next_writer);
     let history = Some(Box::new(History::new(keep, store.clock(), horizon)));
     let no_polling = (!allows_polling).then_some(NoPolling::Settled);
-    let mut head = Head {
-        next_writer,
-        log,
-        history,
-        no_polling,
-        encryption,
-        ..Head::new(volume, secret, manifest)
-    };
+    let mut head = Head { next_writer, log, history, no_polling, encryption, manifest, ..empty };
     enter_findings(&store, &mut head).await;
     match store.replace(Head::KEY, &claim, head.encode()).await?.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.
@@ -129,8 +126,10 @@ pub(crate) async fn check_vacant(store: &Store) -> Result<(Option<Object>, Write
         }
     };
     let list = async |prefix| Ok(store.list(prefix, None).await?);
-    let ((found, first), segments, packs, ()) =
-        try_join4(no_head, list("log"), list("pack"), check_no_orphans(store)).await?;
+    let remains = try_join3(list("log"), list("pack"), check_no_orphans(store));
+    // The head's word counts first: to other keys, the snapshots of a sound volume look like orphans.
+    let ((found, first), remains) = try_join(no_head, remains.map(Ok)).await?;
+    let (segments, packs, ()) = remains?;
     let mut keys = segments.into_iter().chain(packs).map(|listed| listed.key);
     let in_the_way = keys.find(|key| writer_of(key) >= Some(first));
     if found.is_some() {

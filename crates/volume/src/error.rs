@@ -39,6 +39,9 @@ pub enum VolumeError {
     /// It has no snapshot of this name.
     #[error("there is no snapshot named {0}")]
     NoSnapshot(SnapshotName),
+    /// A snapshot went before its fork had pinned it.
+    #[error("that snapshot has just been deleted")]
+    SnapshotDeleted,
     /// Its oldest point is later.
     #[error("its history does not go back to that time")]
     NoPoint,

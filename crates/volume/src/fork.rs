@@ -13,15 +13,18 @@
 //!    fork's own first runs and packs.
 //! 5. Replace the claim with the fork's head.
 
+pub(crate) mod mounted;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::{join, try_join};
 use tarn_chunks::Reader;
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
     Ancestor, Base, Damaged, DurableBatch, Encryption, Epoch, ForkId, Head, History, Horizon,
-    Kinship, Level, Manifest, MergeKey, NoPolling, ObjectId, Phase, Pin, PinKey, WriterId,
+    Kinship, Level, Manifest, MergeKey, NoPolling, ObjectId, Phase, Pin, PinKey, Pinned, WriterId,
 };
 use tarn_host::{HostRef, Network};
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
@@ -29,7 +32,7 @@ use tarn_upkeep::{Revision, Tails, Upkeep, packs_in};
 
 use crate::abandonment::check_gone;
 use crate::create::check_vacant;
-use crate::head::{check_same_volume, enter_findings, new_secret, read_head, swap_head};
+use crate::head::{check_same_volume, enter_findings, new_keys, new_secret, read_head, swap_head};
 use crate::history::{reopen, volume_of};
 use crate::lineage::container_of;
 use crate::pins::lacks_pin;
@@ -56,19 +59,12 @@ pub async fn fork(
 /// The same, for a caller that has looked at the new URL while it was finding the parent.
 pub async fn fork_into(
     mut source: Source,
-    Vacancy { store: target, found, next_writer }: Vacancy,
+    vacancy: Vacancy,
     log_url: Option<&str>,
     network: Option<&dyn Network>,
 ) -> Result<Head, VolumeError> {
-    // It will read its parent by its own way to the store.
-    target.relative(source.store.url()?)?;
-    let encryption = target.chosen_encryption().or(source.store.encryption());
-    target.anticipate_encryption(encryption.clone());
-    target.trust_places_of(&source.head);
-    if bucket(source.store.url()?) != bucket(target.url()?) {
-        target.check_conditional_writes().await?;
-    }
-    let mut draft = Head { encryption, ..source.draft(new_id(&target), next_writer)? };
+    let mut draft = vacancy.draft(&source).await?;
+    let Vacancy { store: target, found, .. } = vacancy;
     if let Some(url) = log_url {
         draft.log = Some(target.start_log(url).await?);
     }
@@ -104,6 +100,21 @@ impl Vacancy {
         let chosen = self.store.chosen_encryption().or(encryption);
         Self { store: self.store.choosing(chosen), ..self }
     }
+
+    /// The head that claims it for a fork of `source`.
+    async fn draft(&self, source: &Source) -> Result<Head, VolumeError> {
+        let target = &self.store;
+        // It will read its parent by its own way to the store.
+        target.relative(source.store.url()?)?;
+        let encryption = target.chosen_encryption().or(source.store.encryption());
+        target.anticipate_encryption(encryption.clone());
+        target.trust_places_of(&source.head);
+        if bucket(source.store.url()?) != bucket(target.url()?) {
+            target.check_conditional_writes().await?;
+        }
+        let keys = new_keys(target, Some(&source.head))?;
+        Ok(Head { encryption, keys, ..source.draft(new_id(target), self.next_writer)? })
+    }
 }
 
 /// The volume to be forked, and its head as it was last read.
@@ -120,13 +131,13 @@ pub(crate) struct Moment {
 }
 
 impl Moment {
-    /// The volume may already have deleted the segments, so they are read from memory.
-    pub(crate) fn segments(&self, host: &HostRef) -> Reader {
+    /// The volume may already have deleted the segments, so they are read from memory, as the volume of `head` would.
+    pub(crate) fn segments(&self, host: &HostRef, head: &Head) -> Reader {
         let segments = MemoryBackend::with_opaque_versions();
         for (object, body) in &self.tails.segments {
             segments.overwrite(&object.to_string(), body.clone());
         }
-        reader_of(&Store::new(host.clone(), Arc::new(segments)), self.head.volume)
+        reader_of(&Store::new(host.clone(), Arc::new(segments)), head)
     }
 }
 
@@ -144,6 +155,11 @@ impl Source {
         Ok(Self { head: Head::decode(&stored.bytes)?, stored, store })
     }
 
+    /// What tells it from its relatives.
+    pub fn id(&self) -> ForkId {
+        self.head.fork_id()
+    }
+
     /// The head that claims a fork's URL.
     pub(crate) fn draft(&self, id: ForkId, next_writer: WriterId) -> Result<Head, VolumeError> {
         let ancestors = ancestors(self.store.url()?, &self.head);
@@ -152,7 +168,8 @@ impl Source {
         let encryption = self.store.encryption();
         let level = self.head.raised_level();
         let (kinship, no_polling) = (Some(Box::new(kinship)), Some(NoPolling::Settled));
-        Ok(Head { level, next_writer, encryption, kinship, no_polling, ..empty })
+        let keys = self.head.keys.clone();
+        Ok(Head { level, next_writer, encryption, keys, kinship, no_polling, ..empty })
     }
 
     /// Reads the head again, and returns the one before.
@@ -299,11 +316,7 @@ pub(crate) fn base(head: &Head, tails: &Tails) -> Base {
     let changes = uncheckpointed(head, tails).flat_map(|durable| &durable.batch.changes);
     let mut others = packs_in(changes.map(|(key, value)| (key, value)));
     others.extend(head.manifest.hint.map(|place| place.object));
-    Base {
-        owner: (head.volume, head.fork_id()),
-        runs: head.manifest.runs.clone(),
-        others: others.into_iter().collect(),
-    }
+    Base::new(head, Pinned { runs: head.manifest.runs.clone(), others: Vec::from_iter(others) })
 }
 
 /// Whether two heads of the volume or snapshot at `url` look for inherited objects in the same places. If not, a
@@ -371,21 +384,29 @@ impl Claim {
 
     async fn build(&self, mut source: Source, tails: Tails) -> Result<Head, VolumeError> {
         let id = self.draft.fork_id();
-        let ((head, pin), version) =
+        let ((head, _), version) =
             try_join(source.pin(&tails, id, self.store.url()?), self.version()).await?;
-        let moment = Moment { head, tails };
+        let mut head = self.head_at(&source.store, &Moment { head, tails }).await?;
+        if let Some((keys, parents)) = head.keys.as_mut().zip(source.head.keys.as_ref()) {
+            keys.follow(parents);
+        }
+        self.replace(&version, head.encode()).await.map(|()| head)
+    }
+
+    /// The head of a fork that starts at `moment`. It stores whatever else that needs.
+    async fn head_at(&self, parent: &Store, moment: &Moment) -> Result<Head, VolumeError> {
+        let id = self.draft.fork_id();
         let epoch = Epoch(moment.head.epoch.0 + 1);
         let kinship = Kinship {
             id,
             phase: Phase::Live,
             has_pins: self.draft.has_pins(),
-            ancestors: ancestors(source.store.url()?, &moment.head),
-            pin: Some(pin.base.digest()),
+            ancestors: ancestors(parent.url()?, &moment.head),
+            pin: Some(base(&moment.head, &moment.tails).digest()),
             adopted: None,
         };
         let (manifest, ()) =
-            try_join(self.checkpoint(&source.store, &moment, epoch), self.keep_start(&moment))
-                .await?;
+            try_join(self.checkpoint(parent, moment, epoch), self.keep_start(moment)).await?;
         let next_writer = self.draft.next_writer.max(moment.head.next_writer);
         let horizon = Horizon::before(Epoch(epoch.0 + 1), next_writer);
         let history = History::new(History::DEFAULT_WINDOW, self.store.clock(), horizon);
@@ -397,13 +418,19 @@ impl Claim {
             history: Some(Box::new(history)),
             manifest,
             kinship: Some(Box::new(kinship)),
+            steward: None,
             ..self.draft.clone()
         };
         enter_findings(&self.store, &mut head).await;
-        let stored = self.store.replace(Head::KEY, &version, head.encode()).await?;
+        Ok(head)
+    }
+
+    /// Replaces the claim, which has `version`, with the fork's `head`.
+    async fn replace(&self, version: &Version, head: Bytes) -> Result<(), VolumeError> {
+        let stored = self.store.replace(Head::KEY, version, head).await?;
         match stored.as_ref().map(Head::decode) {
             // If our reply was lost, a mount may have swapped our head before we looked again.
-            Some(Ok(found)) if found.fork_id() == id => Ok(head),
+            Some(Ok(found)) if found.fork_id() == self.draft.fork_id() => Ok(()),
             _ => Err(VolumeError::Destroyed),
         }
     }
@@ -418,7 +445,11 @@ impl Claim {
             // Nobody else has this fork's id.
             let _ = self
                 .store
-                .create(&key.to_string(), key.encode(&changes), Urgency::Foreground)
+                .create(
+                    &key.to_string(),
+                    key.encode(&self.draft.framing(), &changes),
+                    Urgency::Foreground,
+                )
                 .await?;
         }
         Ok(())
@@ -432,8 +463,9 @@ impl Claim {
     ) -> Result<Manifest, VolumeError> {
         let Moment { head, tails, .. } = moment;
         let host = self.store.host();
-        let upkeep = Upkeep::new(host.clone(), self.store.clone(), moment.segments(host), epoch);
-        let inherited = upkeep.adopt(head, &reader_of(parent, head.volume)).await?;
+        let segments = moment.segments(host, &self.draft);
+        let upkeep = Upkeep::new(host.clone(), self.store.clone(), segments, epoch);
+        let inherited = upkeep.adopt(head, &reader_of(parent, head)).await?;
         let batches: Vec<_> = uncheckpointed(head, tails).cloned().collect();
         let Revision { mut manifest, stranded, .. } =
             upkeep.checkpoint(&inherited, &batches, inherited.runs.len()).await?;

@@ -10,6 +10,7 @@ use itertools::Itertools;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tarn_format::Receipt;
 
 use crate::VolumeError;
 use crate::scratch::{self, ScratchError};
@@ -83,7 +84,8 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(STRETCHES)?;
         for (group, encoded) in self.buffered.iter_mut().filter(|(_, it)| !it.is_empty()) {
-            table.insert((*group, self.spills), &mem::take(encoded)[..])?;
+            let stretch = postcard::to_stdvec(&Receipt::encrypt(mem::take(encoded)));
+            table.insert((*group, self.spills), &stretch.expect("bytes serialise")[..])?;
         }
         drop(table);
         (self.buffered_bytes, self.spills) = (0, self.spills + 1);
@@ -95,7 +97,9 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
         if let Some(database) = &self.database {
             let table = database.begin_read()?.open_table(STRETCHES)?;
             for stretch in table.range((group, 0)..(group, self.spills))? {
-                encoded.extend_from_slice(stretch?.1.value());
+                let stretch = postcard::from_bytes::<(Receipt, _)>(stretch?.1.value());
+                let (receipt, bytes) = stretch.map_err(std::io::Error::other)?;
+                encoded.extend(receipt.decrypt(bytes)?);
             }
         }
         Ok(encoded)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{Head, ObjectId, WriterId};
+use tarn_format::{Head, HeadError, KeyError, Keys, ObjectId, SecretKey, WriterId};
 use tarn_store::{Created, Object, Store, StoreError, Urgency, Version};
 
 use crate::VolumeError;
@@ -39,6 +39,21 @@ pub(crate) fn new_secret(store: &Store) -> [u8; 32] {
     let mut secret = [0; 32];
     secret.as_chunks_mut().0.fill_with(|| store.host().random().to_le_bytes());
     secret
+}
+
+/// The keys for a new volume in `store` that is to read what `parent` has written, if the user has given any.
+pub(crate) fn new_keys(
+    store: &Store,
+    parent: Option<&Head>,
+) -> Result<Option<Box<Keys>>, HeadError> {
+    let inherited = parent.map(|head| head.keys.as_deref());
+    match (store.keychain().given().first(), inherited) {
+        (Some(_), Some(None)) => Err(HeadError::Key(KeyError::Unencrypted)),
+        (None, Some(Some(_))) => Err(HeadError::Key(KeyError::Missing)),
+        (user, _) => Ok(user.map(|user| {
+            Box::new(Keys::new(SecretKey(new_secret(store)), inherited.flatten(), user))
+        })),
+    }
 }
 
 pub(crate) async fn read_head(store: &Store) -> Result<Option<Object>, StoreError> {

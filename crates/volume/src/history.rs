@@ -37,7 +37,7 @@ impl Points {
         loop {
             begin_history(&mut head, store);
             let history = history_of(&head);
-            let error = match read_timeline(store, head.volume, &history).await {
+            let error = match read_timeline(store, &head.framing(), &history).await {
                 Err(error @ ReadError::Missing(_)) => error,
                 timeline => return Ok(Self { head, history, timeline: timeline?, undated_since }),
             };
@@ -81,6 +81,7 @@ impl Points {
             encryption,
             history,
             probed,
+            keys: self.head.keys.clone(),
             no_polling: self.head.no_polling,
             ..paused
         })?)

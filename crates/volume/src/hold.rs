@@ -231,7 +231,8 @@ impl Hold {
             true => current_head(&reopen(&self.store).await?).await?,
             false => shown.clone(),
         };
-        let is_kept = now.manifest.runs == self.pin.base.runs
+        let pinned = self.pin.base.pinned(&now.framing());
+        let is_kept = pinned.is_ok_and(|it| it.runs == now.manifest.runs)
             && has_same_ancestors(self.store.url()?, &shown, &now);
         if is_kept { Ok(()) } else { Err(VolumeError::PointDropped) }
     }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tarn_format::{
-    CHUNK_BYTES_MAX, ChunkId, Extent, Identity, Key, Manifest, Part, Place, Quota, QuotaKey, Time,
-    Totals, Value, VolumeId, WriterId, frame,
+    CHUNK_BYTES_MAX, ChunkId, Extent, Framing, Identity, Key, Manifest, Part, Place, Quota,
+    QuotaKey, Time, Totals, Value, WriterId,
 };
 use tarn_upkeep::{Destination, Output};
 
@@ -37,7 +37,7 @@ struct FilePart {
 pub(crate) async fn import(
     source: Arc<Source>,
     quota: Option<Quota>,
-    volume: VolumeId,
+    framing: &Framing,
     destination: &Arc<Destination>,
     on_progress: OnProgress<'_>,
 ) -> Result<Manifest, VolumeError> {
@@ -49,7 +49,10 @@ pub(crate) async fn import(
     let mut places = Groups::default();
     let jobs = source.files.clone().map(|(origins, root)| jobs(&source, origins, root));
     let mut encoded = stream::iter(jobs.into_iter().flatten())
-        .map(|job| tokio::task::spawn_blocking(move || job?.encode(volume)))
+        .map(|job| {
+            let framing = framing.clone();
+            tokio::task::spawn_blocking(move || job?.encode(&framing))
+        })
         .buffered(JOBS_MAX)
         .boxed();
     while let Some(frames) = encoded.next().await {
@@ -138,7 +141,7 @@ fn jobs(
 }
 
 impl Job {
-    fn encode(mut self, volume: VolumeId) -> Result<Vec<(FilePart, Bytes)>, VolumeError> {
+    fn encode(mut self, framing: &Framing) -> Result<Vec<(FilePart, Bytes)>, VolumeError> {
         let encode_piece = |piece: FilePart| {
             let local = |error| VolumeError::Local(self.origins.path(&piece.origin), error);
             let mut content = vec![0; piece.length() as usize];
@@ -148,7 +151,7 @@ impl Job {
                 return Err(VolumeError::SourceChanged(self.origins.path(&piece.origin)));
             }
             read.map_err(local)?;
-            let frame = frame::encode(Identity::Chunk(volume, piece.id), &content);
+            let frame = framing.encode(Identity::Chunk(piece.id), &content);
             Ok((piece, frame))
         };
         self.pieces.into_iter().map(encode_piece).collect()

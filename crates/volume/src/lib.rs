@@ -1,6 +1,7 @@
 //! Jobs on a whole volume that need no mount: create, fork, copy, detach, check, export, roll back, destroy and move its log.
 
 mod abandonment;
+mod access;
 mod access_list;
 mod catalogue;
 mod chunk_check;
@@ -48,6 +49,7 @@ mod state;
 mod stored_view;
 
 pub use abandonment::await_solitude;
+pub use access::check_access;
 pub use catalogue::{ListedVolume, VolumeState, list_forks, list_volumes};
 pub use copy::{Copied, copy};
 pub use create::{Settings, create};
@@ -58,6 +60,7 @@ pub use diff::{Change, Difference, Measure, diff};
 pub use error::VolumeError;
 pub use export::{Exported, export};
 pub use first_contact::{first_contact, read_first};
+pub use fork::mounted::{UNMADE_FORK, Unfinished, fork_to_mount};
 pub use fork::{Source as Parent, Vacancy, fork, fork_into};
 pub use fsck::{Depth, Report, fsck};
 pub use history::{Points, open_point};
@@ -68,7 +71,7 @@ pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
 pub use purge::{Outset, check_purged, pass_epochs_of, release_dead_pins, sweep_old_logs};
 pub use recovery::{Stalled, recover};
-pub use rekey::rekey;
+pub use rekey::{NewKey, rekey};
 pub use restore::{Existing, Restored, restore};
 pub use retire::release_stale_pins;
 pub use rollback::{RolledBack, rollback};

@@ -7,7 +7,7 @@
 //! 2. [`Decide`](decision) which of them to take, and stop here at a conflict.
 //! 3. Make [`copies`] in a private directory, and note in the [`record`] that they are on their way.
 //! 4. Exchange them for what is there, and give back anything that has been saved meanwhile: see [`steps`].
-//! 5. Note what has been merged. For those paths, that is the base of the next merge.
+//! 5. Note what has been merged. For those paths, that is the base of the next merge, in either direction.
 
 mod copies;
 mod decision;
@@ -18,6 +18,7 @@ mod rows;
 mod source;
 mod steps;
 mod target;
+mod versions;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -35,11 +36,12 @@ pub use self::decision::Side;
 use self::directories::When;
 pub use self::exclusions::Exclusions;
 use self::exclusions::SCRATCH_PREFIX;
-use self::record::{Record, Versions};
+use self::record::Record;
 use self::rows::Verdict;
 use self::source::Source;
 use self::steps::{Fate, Steps};
 use self::target::Tree;
+use self::versions::Versions;
 use crate::error::At;
 use crate::restore::scratch::{self, Scratch};
 use crate::restore::{unless_ended, witness};
@@ -129,10 +131,14 @@ impl<'a> Merge<'a> {
         set_aside: &mut Vec<PathBuf>,
     ) -> Result<Job<'a>, VolumeError> {
         let (theirs, head) = try_join(State::take(self.source), current_head(self.target)).await?;
-        let source = Source::open(theirs, (self.target.url()?, &head)).await?;
-        let (record, changed) = try_join(Record::read(&source, &head), source.changed()).await?;
-        let rows =
-            rows::read(&source, &record.paths, changed, self.subtree, self.exclusions).await?;
+        let (mut source, record) = Source::open(theirs, (self.target, &head)).await?;
+        // A source that was older than the record would seem to have taken back what has been merged since.
+        if !record.is_empty() {
+            (source, _) =
+                Source::open(State::take(self.source).await?, (self.target, &head)).await?;
+        }
+        let (bases, changed) = (record.bases(&source.theirs), source.changed().await?);
+        let rows = rows::read(&source, &bases, changed, self.subtree, self.exclusions).await?;
         if !self.is_dry_run {
             for kept in scratch::clear_abandoned(tree.root(), SCRATCH_PREFIX) {
                 let steps = Steps::left_in(tree, &kept.directory, nonce_of(&kept.scratch))?;
@@ -198,7 +204,7 @@ impl Job<'_> {
         let Self { merge, tree, source, record, plan } = self;
         let copy = try_join3(
             witness::check_is_mounted(merge.target, (tree.root(), merge.directory), scratch),
-            record::versions(source, plan),
+            versions::read(source, plan),
             copies::make(source, plan, tree, private, on_progress),
         );
         let ((), mut versions, exported) = match select(stop.as_mut(), pin!(copy)).await {

@@ -124,7 +124,7 @@ async fn delete_spent_segments(store: &Store, head: &Head) -> Result<bool, Upkee
     if segments.is_empty() {
         return Ok(true);
     }
-    let points = read_timeline(store, head.volume, &history_of(head)).await?.points;
+    let points = read_timeline(store, &head.framing(), &history_of(head)).await?.points;
     let stranded =
         BTreeSet::from_iter(points.iter().flat_map(|it| &it.stranded).chain(&head.stranded));
     let is_spent = |object| {

@@ -46,7 +46,7 @@ pub(crate) async fn unpinned_ancestor(
             stored => stored?,
         };
         let head = match stored.map(|stored| Head::decode_in_any_phase(&stored.bytes)) {
-            Some(Err(error)) if error.needs_another_build() => continue,
+            Some(Err(error)) if error.may_be_sound() => continue,
             head => head.and_then(Result::ok),
         };
         let Some(head) = head.filter(|head| head.fork_id() == ancestor.id) else {

@@ -45,10 +45,8 @@ pub(crate) async fn await_readers_signs(store: &Store) -> Result<bool, VolumeErr
 
 /// For how much longer a PUT can land that nobody waits for any more, in a volume whose `head` was just read as `stored`.
 pub(crate) fn requests_end_in(store: &Store, head: &Head, stored: &Object) -> Duration {
-    // The age is by the reply's date, which may be a gateway's.
     let now = *store.clocks().start();
-    let ahead = Duration::from_millis(store.clock().saturating_sub(now));
-    let age = stored.age.unwrap_or_default().saturating_sub(ahead);
+    let age = store.least_age(stored.age.unwrap_or_default());
     // No lease outlasts the head by more, and no mount signs a PUT without one.
     let at_most = (store.request_life() + Timing::LEASE).saturating_sub(age);
     if head.level.is_outdated() || head.members.iter().any(|member| member.may_return()) {
@@ -181,7 +179,7 @@ pub(crate) async fn sweep_log(store: &Store, log: &FastLog) -> Result<(), StoreE
 /// and have been the last before `next_writer`. Gives the number of pins, with those that have gone since they excused an object.
 pub async fn check_purged(store: &Store, next_writer: WriterId) -> Result<usize, VolumeError> {
     let head = current_head(store).await?;
-    let reader = reader_of(store, head.volume);
+    let reader = reader_of(store, &head);
     let pins = Pins::new(store.clone(), reader.clone());
     match find_residue(store, &reader, &head, &pins).await {
         Ok(residue) if residue.is_empty() => {

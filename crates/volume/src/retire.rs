@@ -153,7 +153,7 @@ async fn reclaim(store: &Store) -> Result<(Destroyed, Option<Emptied>), VolumeEr
     let (mut doomed, pins) = try_join(list_doomed(store), list_pins(store)).await?;
     if !pins.is_empty() {
         let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
-        let reader = Reader::new(store.host().clone(), store.clone(), None, head.volume, cache);
+        let reader = Reader::new(store.host().clone(), store.clone(), None, head.framing(), cache);
         let objects = doomed.iter().filter_map(|listed| ObjectId::parse(&listed.key)).collect();
         let mut unpinned = Pins::new(store.clone(), reader).unpinned(&head, objects).await?;
         unpinned.sort();

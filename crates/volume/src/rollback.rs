@@ -78,7 +78,7 @@ async fn to_pinned(
     let (epoch, next_writer) = (Epoch(old.epoch.0 + 1), after(old.next_writer));
     let [own, earlier] = [&store, target].map(|store| {
         let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
-        Reader::new(host.clone(), store.clone(), None, old.volume, cache)
+        Reader::new(host.clone(), store.clone(), None, old.framing(), cache)
     });
     let upkeep = Upkeep::new(host.clone(), store.clone(), own, epoch);
     // A rival's fence of the same name does as well, and stays filled.

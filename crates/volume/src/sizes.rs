@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::TryFutureExt;
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use tarn_chunks::{CacheConfig, ReadError, Reader};
 use tarn_format::{Head, Kinship, ObjectId, PinKey, TermBlock};
 use tarn_index::Merge;
-use tarn_store::Store;
-use tarn_upkeep::check_ancestors;
+use tarn_store::{Listed, Store};
+use tarn_upkeep::{check_ancestors, reclaimable_bytes};
 
 use crate::inode::Inodes;
 use crate::stored_view::current_head;
@@ -36,19 +37,22 @@ pub struct Sizes {
     /// The part of those that is kept for its history.
     #[serde(default)]
     pub history_bytes: u64,
+    /// About how many of the stored bytes a collection would free, if no fork needs them.
+    #[serde(default)]
+    pub reclaimable_bytes: u64,
 }
 
 /// Reads the index and lists the prefix. It writes nothing, and the volume may be mounted.
 pub async fn count_sizes(store: &Store) -> Result<Sizes, VolumeError> {
     let mut head = current_head(store).await?;
     let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
-    let reader = Reader::new(store.host().clone(), store.clone(), None, head.volume, cache);
+    let reader = Reader::new(store.host().clone(), store.clone(), None, head.framing(), cache);
     check_ancestors(store, &reader, &head).await?;
     let of_index = async {
         for _ in 0..ATTEMPTS_MAX {
             let error = match count_index(&reader, &head).await {
                 Err(error @ ReadError::Missing(_)) => error,
-                outcome => return Ok(outcome?),
+                outcome => return Ok::<_, VolumeError>(outcome?),
             };
             // A checkpoint may have merged that run away.
             let earlier = std::mem::replace(&mut head, current_head(store).await?);
@@ -58,20 +62,33 @@ pub async fn count_sizes(store: &Store) -> Result<Sizes, VolumeError> {
         }
         Err(VolumeError::Busy)
     };
-    let (sizes, stored_bytes) = try_join(of_index, count_stored_bytes(store)).await?;
+    let ((sizes, live), listing) = try_join(of_index, store.list("", None).err_into()).await?;
+    let reclaimable_bytes = match reclaimable_bytes(store, &reader, &head, &live, &listing).await {
+        // A steward has just thinned the history, or a collection could not read it either.
+        Err(ReadError::Missing(_) | ReadError::Damaged(..)) => 0,
+        outcome => outcome?,
+    };
     let history_bytes = head.history.map_or(0, |history| history.bytes());
-    Ok(Sizes { stored_bytes, history_bytes, ..sizes })
+    Ok(Sizes { stored_bytes: own_bytes(&listing), history_bytes, reclaimable_bytes, ..sizes })
 }
 
 /// [`Sizes::stored_bytes`] alone, which even a destroyed volume has while its forks live.
 pub async fn count_stored_bytes(store: &Store) -> Result<u64, VolumeError> {
-    let listing = store.list("", None).await?;
-    Ok(listing.iter().filter(|listed| is_own(&listed.key)).map(|listed| listed.size).sum())
+    Ok(own_bytes(&store.list("", None).await?))
 }
 
-async fn count_index(reader: &Reader, head: &Head) -> Result<Sizes, ReadError> {
+fn own_bytes(listing: &[Listed]) -> u64 {
+    listing.iter().filter(|listed| is_own(&listed.key)).map(|listed| listed.size).sum()
+}
+
+/// Also gives the bytes that files use of each object.
+async fn count_index(
+    reader: &Reader,
+    head: &Head,
+) -> Result<(Sizes, BTreeMap<ObjectId, u64>), ReadError> {
     let merge = Merge::open(reader, &head.manifest.runs, BTreeMap::new()).await?;
     let (mut inodes, mut sizes) = (Inodes::new(merge).await?, Sizes::default());
+    let mut live = BTreeMap::new();
     while let Some(inode) = inodes.next().await? {
         let Some(attributes) = inode.linked() else { continue };
         sizes.inodes += 1;
@@ -79,12 +96,13 @@ async fn count_index(reader: &Reader, head: &Head) -> Result<Sizes, ReadError> {
         let used: BTreeSet<_> = inode.extents.iter().map(|(_, extent)| extent.chunk).collect();
         for place in used.iter().filter_map(|chunk| inode.chunks.get(chunk)) {
             sizes.live_bytes += u64::from(place.length);
+            *live.entry(place.object).or_default() += u64::from(place.length);
             if head.inherits(place.object) {
                 sizes.inherited_bytes += u64::from(place.length);
             }
         }
     }
-    Ok(sizes)
+    Ok((sizes, live))
 }
 
 /// Another volume may be nested under this one's prefix.

@@ -76,15 +76,16 @@ pub async fn take_snapshot(
 
 /// The way to a snapshot, which can be read or forked like any paused volume.
 pub async fn open_snapshot(store: &Store, name: &SnapshotName) -> Result<Store, VolumeError> {
-    Ok(find_snapshot(store, name).await?.0)
+    Ok(find_snapshot(store, name, None).await?.0)
 }
 
-/// The same, with the snapshot's head.
+/// The same, with the snapshot's head. A right `guess` of its id saves a round trip.
 pub async fn find_snapshot(
     store: &Store,
     name: &SnapshotName,
+    guess: Option<ForkId>,
 ) -> Result<(Store, Option<Object>), VolumeError> {
-    match Named::read(store, name).await? {
+    match Named::read_guessing(store, name, guess).await? {
         Some(named) if named.is_damaged => Err(VolumeError::DamagedName(name.clone())),
         Some(named) if named.is_in_use() => Ok((named.store, named.head)),
         _ => Err(VolumeError::NoSnapshot(name.clone())),
@@ -116,7 +117,7 @@ pub async fn list_snapshots(store: &Store) -> Result<Vec<ListedSnapshot>, Volume
         let state = match head.as_ref().map(|head| Head::decode(&head.bytes)) {
             None => SnapshotState::Damaged,
             Some(Ok(_)) => SnapshotState::Complete,
-            Some(Err(error)) if error.needs_another_build() => {
+            Some(Err(error)) if error.may_be_sound() => {
                 return Err(VolumeError::from(error));
             }
             Some(Err(_)) => SnapshotState::Unfinished,
@@ -143,11 +144,33 @@ struct Named {
 
 impl Named {
     async fn read(store: &Store, name: &SnapshotName) -> Result<Option<Self>, VolumeError> {
-        let Some(stored) = read_first(store, &name.key()).await? else { return Ok(None) };
+        Self::read_guessing(store, name, None).await
+    }
+
+    async fn read_guessing(
+        store: &Store,
+        name: &SnapshotName,
+        guess: Option<ForkId>,
+    ) -> Result<Option<Self>, VolumeError> {
+        let guessed = async {
+            let snapshot = snapshot_with_id(store, guess?).ok()?;
+            let head = read_head(&snapshot).await.ok()??;
+            // A head in any other phase may be older than the name.
+            Head::decode(&head.bytes).is_ok().then_some((snapshot, head))
+        };
+        let (stored, guessed) = join(read_first(store, &name.key()), guessed).await;
+        let Some(stored) = stored? else { return Ok(None) };
         let id = str::from_utf8(&stored.bytes).ok().and_then(|it| u64::from_str_radix(it, 16).ok());
         // A damaged name points at nothing.
-        let snapshot = snapshot_with_id(store, ForkId(id.unwrap_or_default()))?;
-        let head = read_head(&snapshot).await?;
+        let id = ForkId(id.unwrap_or_default());
+        let (snapshot, head) = match guessed.filter(|_| guess == Some(id)) {
+            Some((snapshot, head)) => (snapshot, Some(head)),
+            None => {
+                let snapshot = snapshot_with_id(store, id)?;
+                let head = read_head(&snapshot).await?;
+                (snapshot, head)
+            }
+        };
         // Even a deleted snapshot leaves a head. Giving the name away on the word of one bad reply
         // would lose the snapshot that has it.
         if head.is_none() {

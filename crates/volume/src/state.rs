@@ -21,4 +21,9 @@ impl State {
         let (lookup, lineage) = (Lookup::of(&view), Lineage::of(store.url()?, &view.head));
         Ok(Self { store: store.clone(), view, lookup, lineage })
     }
+
+    /// Whether it is of a volume as it is now, and not of a snapshot or a point.
+    pub(crate) fn is_present(&self) -> bool {
+        !self.store.is_head_fixed() && self.lineage.volume().id == self.view.head.fork_id()
+    }
 }

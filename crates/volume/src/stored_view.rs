@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tarn_chunks::{CacheConfig, ReadError, Reader};
-use tarn_format::{ChunkId, Damaged, Head, Identity, Key, ObjectId, Place, VolumeId, frame};
+use tarn_format::{ChunkId, Damaged, Framing, Head, Identity, Key, ObjectId, Place};
 use tarn_host::HostRef;
 use tarn_index::{Gaps, Merge};
 use tarn_store::Store;
@@ -36,7 +36,7 @@ impl StoredView {
             check_same_volume(&head, &later)?;
             if tails.are_whole(&head, &later) {
                 let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
-                let reader = Reader::new(host.clone(), store.clone(), None, head.volume, cache);
+                let reader = Reader::new(host.clone(), store.clone(), None, head.framing(), cache);
                 return Ok(Self { head, reader, tails });
             }
             head = later;
@@ -65,7 +65,7 @@ impl StoredView {
     /// The checked content of a chunk.
     pub(crate) async fn chunk(&self, id: ChunkId, place: Place) -> Result<Bytes, ReadError> {
         match self.tails.segments.get(&place.object) {
-            Some(body) => chunk_in(body, self.head.volume, id, place)
+            Some(body) => chunk_in(body, self.reader.framing(), id, place)
                 .map_err(|why| ReadError::Damaged(place.object, why)),
             None => self.reader.chunk(id, place).await,
         }
@@ -93,22 +93,22 @@ impl StoredView {
 }
 
 /// A reader for one job, with a small cache.
-pub(crate) fn reader_of(store: &Store, volume: VolumeId) -> Reader {
+pub(crate) fn reader_of(store: &Store, head: &Head) -> Reader {
     let cache = CacheConfig { memory_bytes: 64 << 20, disk: None };
-    Reader::new(store.host().clone(), store.clone(), None, volume, cache)
+    Reader::new(store.host().clone(), store.clone(), None, head.framing(), cache)
 }
 
 /// The checked content of a chunk, out of the whole `body` of its object.
 pub(crate) fn chunk_in(
     body: &Bytes,
-    volume: VolumeId,
+    framing: &Framing,
     id: ChunkId,
     place: Place,
 ) -> Result<Bytes, Damaged> {
     let range = place.range();
     let frame = body.get(range.start as usize..range.end as usize);
     let frame = body.slice_ref(frame.ok_or(Damaged("it is cut short"))?);
-    frame::decode(Identity::Chunk(volume, id), &frame)
+    framing.decode(Identity::Chunk(id), &frame)
 }
 
 /// Tells objects that are lost from those that upkeep deleted after a view was taken.

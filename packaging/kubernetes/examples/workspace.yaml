@@ -16,8 +16,8 @@ spec:
   containers:
     - name: shell
       # Your own image needs `COPY --from=tarn /usr/local/bin/tarn /usr/local/bin/`.
-      image: tarn:0.1.0
-      command: [tarn, run, /workspace, --user=1000:1000, --]
+      image: tarn:0.2.0
+      command: [tarn, run, /workspace, --user=1000:1000, --join, --]
       args: [sh, -c, "date >>started && echo ready && exec sleep infinity"]
       workingDir: /workspace
       # For `tarn run` to build its gate. The command itself gets no capability, and a pod without a run needs none of this.

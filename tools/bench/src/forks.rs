@@ -1,5 +1,6 @@
 //! Forks that are made, used briefly and destroyed, and what they cost their templates.
 
+mod crowd;
 mod space;
 mod starts;
 
@@ -9,9 +10,13 @@ use anyhow::Result;
 
 use crate::parallel;
 use crate::process::output;
+use crate::seeded::Seeded;
 use crate::testbed::{Testbed, Volume};
 
 const FORKS_AT_ONCE: usize = 48;
+const SNAPSHOT: &str = "ready";
+/// Each template has had this many of its files read, so that it has a hint.
+const HINTED_FILES: usize = 1000;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The forks")]
@@ -21,6 +26,8 @@ pub(crate) struct Options {
     parts: Vec<Part>,
     #[command(flatten)]
     starts: starts::Options,
+    #[command(flatten)]
+    crowd: crowd::Options,
     /// How many forks the template of `gc` has.
     #[arg(long, default_value_t = 4000, value_parser = crate::at_least_one())]
     forks: usize,
@@ -30,6 +37,8 @@ pub(crate) struct Options {
 enum Part {
     /// Fork, mount, read, unmount and destroy, at a steady rate.
     Starts,
+    /// Many forks of one template at once, on a worker whose cache is empty.
+    Crowd,
     /// `tarn gc` of a template that has many forks.
     Gc,
     /// What forks store after a few brief sessions, with no `tarn gc`.
@@ -43,14 +52,27 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     for part in &options.parts {
         for &target in &testbed.targets {
             let template = || testbed.create_volume(target, &source);
+            let published = || publish(testbed, template()?);
             match part {
-                Part::Starts => starts::run(testbed, &options.starts, template)?,
+                Part::Starts => starts::run(testbed, &options.starts, SNAPSHOT, published)?,
+                Part::Crowd => crowd::run(testbed, &options.crowd, &published()?, SNAPSHOT)?,
                 Part::Gc => collect(testbed, &template()?, options.forks)?,
                 Part::Space => space::run(testbed, &template()?)?,
             }
         }
     }
     Ok(())
+}
+
+/// Gives `template` a hint, and its [`SNAPSHOT`].
+fn publish(testbed: &Testbed, template: Volume) -> Result<Volume> {
+    let (workspace, mount) = (&testbed.workspace, testbed.mount(&template)?);
+    let mut choices = Seeded::new(workspace.seed, "hinted");
+    let files = [(); HINTED_FILES].map(|()| choices.below(workspace.dependency_files()));
+    parallel::map(&files, 16, |&index| workspace.dependency(index).verify(&mount.root))?;
+    mount.unmount()?;
+    output(testbed.command_on("snapshot", &template)?.arg(SNAPSHOT))?;
+    Ok(template)
 }
 
 fn collect(testbed: &Testbed, template: &Volume, forks: usize) -> Result<()> {

@@ -1,10 +1,13 @@
 //! Single measurements, each of one wait that the main job is made of.
 
+mod aging;
 mod echoing;
 mod large;
 mod reading;
 mod sharing;
+mod sqlite;
 mod starting;
+mod watching;
 mod writing;
 
 use std::cell::OnceCell;
@@ -51,16 +54,32 @@ enum Measurement {
     Namespace,
     /// `rm -rf` of 30,000 files, with other mounts attached.
     RemoveTree,
-    /// A file of 1 GiB: written, read cold, and read warm, in order and at random.
+    /// A file of 1 GiB, or four times --large-mb: written, read cold by one reader and by 16, and read warm.
     Large,
     /// The same, with bytes that compress to half.
     LargeCompressible,
+    /// As many bytes, written and read by 64 bare requests at once.
+    LargeRaw,
+    /// 20,000 pages of such a file rewritten at random, with an fsync after each 100, and then a cold read.
+    Database,
+    /// 900 files of three packages, read cold in no order, with no hint.
+    Unforeseen,
+    /// One package read cold, before and after 16 visits that each replace 2% of the dependencies.
+    Aged,
+    /// Stored over live bytes, once the history of 16 builds has expired, before and after `tarn gc`.
+    Paused,
     /// 25 mounts append to one log for 5 s.
     SharedLog,
     /// Two mounts each write their own half of one file of 512 MiB for 5 s.
     SharedFile,
+    /// SQLite in WAL mode on one mount: queries, short connections and commits, for 3 s each.
+    SqliteAlone,
+    /// The same from two or three mounts at once.
+    SqliteShared,
     /// An echo by terminal and by TCP, with nothing pending and during an install; and a raw PUT.
     Gate,
+    /// From a rename on one mount to its inotify event on another.
+    Events,
 }
 
 impl Measurement {
@@ -77,9 +96,17 @@ impl Measurement {
             Self::RemoveTree => writing::remove_tree(trial),
             Self::Large => large::noise(trial),
             Self::LargeCompressible => large::compressible(trial),
+            Self::LargeRaw => large::store(trial),
+            Self::Database => large::database(trial),
+            Self::Unforeseen => aging::unforeseen(trial),
+            Self::Aged => aging::aged(trial),
+            Self::Paused => aging::paused(trial),
             Self::SharedLog => sharing::log(trial),
             Self::SharedFile => sharing::halves(trial),
+            Self::SqliteAlone => sqlite::alone(trial),
+            Self::SqliteShared => sqlite::shared(trial),
             Self::Gate => echoing::gate(trial),
+            Self::Events => watching::events(trial),
         }
     }
 }

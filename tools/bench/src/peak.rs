@@ -3,6 +3,7 @@
 //!
 //! Every resume has its own copy of a used volume, so the schedule follows from the seed, and the
 //! hosts need to exchange only their loads, and the barriers between the steps of each round.
+//! With `--templates` it has a fork instead, and the mounts of a worker share a cache.
 
 mod host;
 mod placement;
@@ -19,7 +20,9 @@ use self::host::{Host, Volumes};
 use self::placement::Policy;
 use self::schedule::Schedule;
 use crate::parallel;
+use crate::process::output;
 use crate::resume::{Job, used_volume};
+use crate::seeded::Seeded;
 use crate::testbed::{Target, Testbed, Volume};
 
 #[derive(clap::Args)]
@@ -37,7 +40,13 @@ pub(crate) struct Options {
     /// How workers are given their hosts.
     #[arg(long, default_value = "by-load")]
     placement: Policy,
-    /// Kill every mount on one host this often, on another host each time.
+    /// Have each host stand for this many workers, which share its cores.
+    #[arg(long, default_value_t = 1, value_parser = crate::at_least_one())]
+    workers_per_host: usize,
+    /// Resume forks of this many templates, of which the nth has 1/n as many as the first.
+    #[arg(long, value_parser = crate::at_least_one())]
+    templates: Option<usize>,
+    /// Kill every mount on one worker this often, on another worker each time. It comes back with an empty cache.
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     kill_every: Option<u32>,
     /// Have all volumes share a limit of this many writes a second, split evenly between the stores.
@@ -52,23 +61,29 @@ pub(crate) struct Options {
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     let (crew, stores) = (&testbed.crew, testbed.store.one_of);
     ensure!(stores <= crew.hosts, "each store needs a host to make its volumes");
-    let schedule = Schedule::draw(options, testbed.workspace.seed, crew.hosts);
     let minds_a_store = crew.host < stores;
     let mut hosts = crew.meet_hosts("peak")?;
     for &target in &testbed.targets {
+        let mut schedule = Schedule::draw(options, testbed.workspace.seed, crew.hosts);
         let volumes = if target == Target::Disk {
-            ensure!(options.mounts == Some(1), "hosts cannot share a disk, so give --mounts 1");
+            // Workers cannot share a disk, so one does all of a round's work.
+            schedule.resumes.iter_mut().for_each(|resume| resume.mounts = 1);
+            schedule.kills.clear();
             Volumes::Overlays(used_volume(testbed, target, Job::USUAL)?)
         } else {
             let mut copies = Vec::new();
             if minds_a_store {
                 let count = schedule.resumes.len().div_ceil(stores);
-                let volumes = testbed.copy_volume(&original(testbed, options, target)?, count)?;
+                let original = original(testbed, options, target)?;
+                let volumes = match options.templates {
+                    Some(templates) => forks_of_copies(testbed, &original, templates, count)?,
+                    None => testbed.copy_volume(&original, count)?,
+                };
                 copies = parallel::map(&volumes, 8, |it| Ok((it.clone(), testbed.traffic(it)?)))?;
             }
             Volumes::Copies(hosts.gather(&copies)?.into_iter().take(stores).collect())
         };
-        let host = Host::prepare(testbed, &schedule, volumes)?;
+        let host = Host::prepare(testbed, &schedule, volumes, options.templates.is_some())?;
         let limit = options.shared_limit.filter(|_| minds_a_store);
         let limit =
             limit.map(|writes| SharedLimit::impose(testbed, writes / stores)).transpose()?;
@@ -82,6 +97,20 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
         report::record(&testbed.figures.column("peak", target.name()), &accounts)?;
     }
     Ok(())
+}
+
+/// Makes `count` forks, of a few copies of `original`.
+fn forks_of_copies(
+    testbed: &Testbed,
+    original: &Volume,
+    templates: usize,
+    count: usize,
+) -> Result<Vec<Volume>> {
+    let templates = testbed.copy_volume(original, templates)?;
+    parallel::all(&templates, |it| output(testbed.command_on("snapshot", it)?.arg("ready")))?;
+    let mut choices = Seeded::new(testbed.workspace.seed, "templates");
+    let parents = Vec::from_iter((0..count).map(|_| &templates[choices.zipf(templates.len())]));
+    parallel::map(&parents, 32, |template| testbed.fork_snapshot(template, "ready"))
 }
 
 /// The used volume in this host's store of which every resume gets a copy.

@@ -1,10 +1,12 @@
 //! What every benchmark runs on: a scratch directory, a store, and the filesystems to compare.
 
+mod agent;
 mod bridge;
 mod juicefs;
 mod mount;
 mod occupation;
 mod raw_put;
+mod raw_rates;
 mod store;
 mod user;
 mod volume;
@@ -19,9 +21,11 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::agent::WorkersAgent;
 pub(crate) use self::bridge::Worker;
 pub(crate) use self::mount::Mount;
 pub(crate) use self::raw_put::RawPut;
+pub(crate) use self::raw_rates::raw_rates;
 pub(crate) use self::store::{Store, Traffic};
 pub(crate) use self::user::User;
 pub(crate) use self::volume::Volume;

@@ -87,6 +87,8 @@ pub struct Plan {
     pub quota: Option<Quota>,
     /// If mounts fall asleep, for how long each must have been unused. It is far less than a real one waits.
     pub sleeps_after: Option<Duration>,
+    /// Whether the volume has client-side encryption.
+    pub is_encrypted: bool,
 }
 
 /// How the mounts end, before a new one checks what is left.
@@ -132,6 +134,7 @@ impl Plan {
             fast_log: None,
             quota: None,
             sleeps_after: None,
+            is_encrypted: false,
         }
     }
 
@@ -183,6 +186,7 @@ impl Plan {
             fast_log: None,
             quota: None,
             sleeps_after: None,
+            is_encrypted: false,
         };
         if mounts >= 2 && dice.chance(0.25) { plan.with_rush() } else { plan }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_chunks::CacheConfig;
-use tarn_format::Head;
+use tarn_format::{Head, Keychain, SecretKey};
 use tarn_fs::{Errno, Filesystem, MountError, Options, Setup, execute_will};
 use tarn_store::{Backend, Store, StoreError};
 use tokio::task::JoinHandle;
@@ -88,12 +88,19 @@ impl World {
         (process.clone(), self.store_for(&process, Role::Writer))
     }
 
+    /// What a process has as it starts.
+    pub(crate) fn keychain(&self) -> Arc<Keychain> {
+        Arc::new(Keychain::new(Vec::from_iter(self.plan.is_encrypted.then_some(SecretKey([7; _])))))
+    }
+
     fn store_for(&self, process: &Arc<Process>, role: Role) -> Store {
         let may_write = role == Role::Writer;
         let [main, log] = [&self.bucket, &self.log_bucket].map(|bucket| {
             Arc::new(Wire { bucket: bucket.clone(), process: process.id, may_write })
         });
-        Store::new(process.clone(), main).reaching_logs(Box::new(move |_| Ok(log.clone())))
+        Store::new(process.clone(), main)
+            .with_keychain(self.keychain())
+            .reaching_logs(Box::new(move |_| Ok(log.clone())))
     }
 
     /// Starts a process, at a new address unless one is given. On one machine the new ones differ only in their ports, so
@@ -230,7 +237,7 @@ impl World {
 
     pub(crate) async fn head(&self) -> Head {
         let head = self.bucket.objects.get(Head::KEY, None).await.expect("the head stays");
-        Head::decode(&head.bytes).expect("the store damages nothing")
+        Head::decode(&self.keychain().decrypt_head(head.bytes)).expect("the store damages nothing")
     }
 
     /// The living process that the head names.

@@ -16,14 +16,15 @@ const KEYS: [(&str, &str); 3] = [
 impl Testbed {
     /// Two quick stores, which hold an empty [`VOLUME`] and its [`FAST_LOG`].
     pub fn with_fast_log(tarn: &str) -> Self {
-        Self::with_fast_log_made_with(tarn, &[])
+        Self::with_fast_log_at(tarn, VOLUME, &[])
     }
 
-    pub(crate) fn with_fast_log_made_with(tarn: &str, settings: &[&str]) -> Self {
+    pub(crate) fn with_fast_log_at(tarn: &str, url: &'static str, settings: &[&str]) -> Self {
         let mut testbed = Self::new(tarn, &["--latency-ms", "0-2"]);
         let flags = ["--profile", "express", "--latency-ms", "0-2"];
         testbed.log = Some(Box::new(Self::start(tarn, &flags, KEYS)));
-        succeed(testbed.tarn().args(["create", VOLUME, "--log", FAST_LOG]).args(settings));
+        testbed.volume = url;
+        succeed(testbed.tarn().args(["create", url, "--log", FAST_LOG]).args(settings));
         testbed
     }
 

@@ -37,6 +37,7 @@ pub struct Testbed {
     /// None if the store is an outside one.
     store: Option<Child>,
     endpoint: String,
+    volume: &'static str,
     /// A second store, for fast logs.
     log: Option<Box<Testbed>>,
 }
@@ -58,14 +59,20 @@ impl Testbed {
 
     /// The same, with `flags` for `tarn create`.
     pub fn with_volume_made_with(tarn: &str, flags: &[&str]) -> Self {
+        Self::with_volume_at(tarn, VOLUME, flags)
+    }
+
+    /// The same, but the volume is at `url`, which then stands for [`VOLUME`] in these methods.
+    pub fn with_volume_at(tarn: &str, url: &'static str, flags: &[&str]) -> Self {
         if env::var_os("TARN_TEST_FAST_LOG").is_some() {
-            return Self::with_fast_log_made_with(tarn, flags);
+            return Self::with_fast_log_at(tarn, url, flags);
         }
-        let testbed = match env::var("TARN_TEST_ENDPOINT") {
+        let mut testbed = match env::var("TARN_TEST_ENDPOINT") {
             Ok(endpoint) => Self::outside(tarn, endpoint),
             Err(_) => Self::new(tarn, &["--latency-ms", "0-2"]),
         };
-        succeed(testbed.tarn().args(["create", VOLUME]).args(flags));
+        testbed.volume = url;
+        succeed(testbed.tarn().args(["create", url]).args(flags));
         testbed
     }
 
@@ -85,7 +92,7 @@ impl Testbed {
         let mut greeting = String::new();
         BufReader::new(store.stdout.as_mut().unwrap()).read_line(&mut greeting).unwrap();
         let endpoint = greeting.trim().strip_prefix("listening on ").unwrap().to_owned();
-        Self { tarn: tarn.into(), scratch, store: Some(store), endpoint, log: None }
+        Self { tarn: tarn.into(), scratch, store: Some(store), endpoint, volume: VOLUME, log: None }
     }
 
     /// The store's URL.
@@ -131,13 +138,13 @@ impl Testbed {
     /// Runs `tarn fsck --data`, which must find the volume sound, and returns its report.
     #[track_caller]
     pub fn fsck(&self) -> String {
-        succeed(self.tarn().args(["fsck", VOLUME, "--data"]))
+        succeed(self.tarn().args(["fsck", self.volume, "--data"]))
     }
 
     /// Runs `tarn gc`.
     #[track_caller]
     pub fn collect_garbage(&self) {
-        succeed(self.tarn().args(["gc", VOLUME, "--listen", "127.0.0.1:0"]));
+        succeed(self.tarn().args(["gc", self.volume, "--listen", "127.0.0.1:0"]));
     }
 }
 

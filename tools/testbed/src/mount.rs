@@ -228,7 +228,7 @@ impl Testbed {
 
     /// Like [`Self::mount`], with flags or variables that `adjust` adds to `tarn mount`.
     pub fn mount_with(&self, adjust: impl FnOnce(&mut Command) -> &mut Command) -> Mount<'_> {
-        Mount::start(self, Placement::default(), adjust)
+        Mount::start(self, Placement { url: self.volume, ..Placement::default() }, adjust)
     }
 
     /// Like [`Self::mount`], for another volume, address or cache.

@@ -12,7 +12,7 @@ impl Testbed {
         let volume = VOLUME.replace("s3:/", &endpoint);
         empty(volume.rsplit_once('/').unwrap().0);
         let scratch = TempDir::with_prefix("tarn-test-").unwrap();
-        Self { tarn: tarn.into(), scratch, store: None, endpoint, log: None }
+        Self { tarn: tarn.into(), scratch, store: None, endpoint, volume: VOLUME, log: None }
     }
 }
 

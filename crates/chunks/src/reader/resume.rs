@@ -66,7 +66,7 @@ impl Reader {
         };
         let next = self.shared.collector.lock().next_hint(&previous, is_source)?;
         let chunks = self.gather_for_hint(next).await?;
-        let (body, table) = hint::encode(self.shared.volume, object, &chunks);
+        let (body, table) = hint::encode(&self.shared.framing, object, &chunks);
         let created = store.create(&object.to_string(), body, Urgency::Foreground).await;
         matches!(created, Ok(Created::Won)).then_some(table)
     }
@@ -139,7 +139,7 @@ impl Reader {
 impl super::Shared {
     /// A hint's entries: none if it is lost or damaged, and `None` if the store does not answer.
     async fn read_hint(&self, table: Place) -> Option<Vec<Entry>> {
-        let identity = Identity::Block(self.volume, table.object, table.offset);
+        let identity = Identity::Block(table.object, table.offset);
         let advice = Advice::only(Stretch::covering(table));
         match self.decode(identity, table, advice, Urgency::Guess, Route::Shared).await {
             Ok(content) => Some(hint::decode(table.object, &content)),

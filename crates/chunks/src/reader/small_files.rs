@@ -1,24 +1,26 @@
-//! Fetching all of a volume's small files in the background, once that is worth their bytes.
+//! Fetching the small files of a subtree in the background, once that is worth their bytes.
 //!
 //! A program that reads files which no hint foretold waits a trip to the store for each. Small
 //! files are few bytes, but most mounts read few of them. So this follows the rule for renting skis:
-//! it fetches them all when programs have waited as long as fetching them all would take. A mount
+//! it fetches a subtree's when programs have waited as long for those as fetching them all would take. A mount
 //! that only glances never gets that far, and nor does one on a quick store.
+//!
+//! That rule puts no price on bytes. So they must also stay in proportion to what has been read, unless the reads are scattered.
 
-use std::collections::BTreeSet;
-use std::pin::pin;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
-use tarn_format::{ObjectId, Place};
+use tarn_format::Place;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Reader, Shared};
 use crate::ReadError;
-use crate::read_ahead::is_large;
-use crate::span::{SPAN_BYTES, STRIPE_SPANS, Span, Stretch};
+use crate::catalog::{Catalog, Listed, Lot, is_small_and_settled};
+use crate::span::{SPAN_BYTES, Stretch};
 
 /// About how fast the store sends when it is asked for several stripes at once.
 const BYTES_PER_SECOND: f64 = 400e6;
@@ -34,10 +36,13 @@ const WAIT_USUAL: Duration = Duration::from_millis(60);
 const READS_PER_WAIT: usize = 8;
 /// Listing the chunks costs a mount about as long as fetching this many times the index would.
 const LISTING_COST_FACTOR: u64 = 30;
-/// Chunks up to this size are weighed and fetched first, and the other small ones as a second lot.
-const TINY_BYTES_MAX: u32 = 64 << 10;
-/// A request takes in this many unwanted spans, rather than be split in two.
-const GAP_SPANS_MAX: u64 = 16;
+/// Guesses may bring this much, and so many times what has been read. Each miss has brought a block of that.
+const ALLOWANCE_BYTES: u64 = 24 << 20;
+const ALLOWANCE_FACTOR: u64 = 2;
+const MISS_BYTES: u64 = 1 << 20;
+/// The catalog is dropped once no read has missed for this long.
+const CATALOG_LIFE: Duration = Duration::from_secs(10);
+const MISSES_MAX: usize = 1024;
 
 /// How many requests are out at first, and at most.
 const REQUESTS_FIRST: usize = 6;
@@ -50,10 +55,16 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// The reads of small chunks that have gone to the store.
 pub(super) struct Waits(watch::Sender<Tally>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Tally {
     count: u32,
     total: Duration,
+    /// The reads of such chunks, whether or not they waited.
+    reads: usize,
+    /// Whether some of the waits have only been foreseen, and so could be anywhere.
+    is_foreseen: bool,
+    /// The waits that have yet to be looked up in a catalog.
+    misses: Vec<(Place, Duration)>,
 }
 
 impl Waits {
@@ -61,14 +72,21 @@ impl Waits {
         Self(watch::Sender::default())
     }
 
-    /// Notes that the read which asked for the chunk at `place` waited for `time`.
-    pub(super) fn note(&self, place: Place, time: Duration) {
-        if is_small_and_settled(place) && time >= WAIT_MIN {
-            self.0.send_modify(|tally| {
-                tally.count = tally.count.saturating_add(1);
-                tally.total += time.min(WAIT_MAX);
-            });
+    /// Notes a read of the chunk at `place`, and for how long it waited if it asked for that itself.
+    pub(super) fn note(&self, place: Place, waited: Option<Duration>) {
+        if !is_small_and_settled(place) {
+            return;
         }
+        self.0.send_if_modified(|tally| {
+            tally.reads += 1;
+            let Some(time) = waited.filter(|time| *time >= WAIT_MIN) else { return false };
+            tally.count = tally.count.saturating_add(1);
+            tally.total += time.min(WAIT_MAX);
+            if tally.misses.len() < MISSES_MAX {
+                tally.misses.push((place, time.min(WAIT_MAX)));
+            }
+            true
+        });
     }
 
     /// Counts in advance the waits of so many `reads` that no hint will have foretold.
@@ -77,45 +95,133 @@ impl Waits {
         self.0.send_modify(|tally| {
             tally.count = tally.count.saturating_add(count);
             tally.total += WAIT_USUAL * count;
+            tally.is_foreseen |= WAIT_USUAL * count >= GLANCE;
         });
     }
 
     fn usual(&self) -> Duration {
-        let Tally { count, total } = *self.0.borrow();
+        let Tally { count, total, .. } = *self.0.borrow();
         total.checked_div(count).unwrap_or(WAIT_USUAL)
     }
 
     /// Waits until they add up to `least`, and to the time that fetching `bytes` would take.
-    async fn outweigh(&self, least: Duration, bytes: u64) -> Tally {
+    async fn outweigh(&self, least: Duration, bytes: u64) {
         let due = least.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND));
-        let mut tallies = self.0.subscribe();
-        tallies.wait_for(|tally| tally.total >= due).await.map(|tally| *tally).unwrap_or_default()
+        let _ = self.0.subscribe().wait_for(|tally| tally.total >= due).await;
+    }
+
+    fn take_misses(&self) -> Vec<(Place, Duration)> {
+        let mut misses = Vec::new();
+        self.0.send_if_modified(|tally| (misses = std::mem::take(&mut tally.misses), false).1);
+        misses
+    }
+}
+
+/// Decides what to fetch, for as long as reads keep missing.
+struct Buyer {
+    catalog: Catalog,
+    /// Each with the rank of its directory.
+    misses: Vec<(u32, Duration)>,
+    bought_bytes: u64,
+    /// Once this is so, the allowance no longer applies.
+    is_scattered: bool,
+}
+
+impl Buyer {
+    fn note(&mut self, misses: Vec<(Place, Duration)>) {
+        let ranked = misses
+            .into_iter()
+            .map(|(place, time)| (self.catalog.rank_at(place).unwrap_or(0), time));
+        self.misses.extend(ranked);
+        self.misses.drain(..self.misses.len().saturating_sub(MISSES_MAX));
+    }
+
+    /// The requests for the largest subtree around the last miss that is worth them. All that is bought must fit in `room`.
+    fn buy(&mut self, tally: &Tally, used_bytes: u64, room: u64) -> Option<Vec<Stretch>> {
+        let spent = self.bought_bytes + self.misses.len() as u64 * MISS_BYTES;
+        // Half, so that the first guess leaves something for the next.
+        let allowance = (ALLOWANCE_BYTES + ALLOWANCE_FACTOR * used_bytes).saturating_sub(spent) / 2;
+        let is_free = self.is_scattered || tally.is_foreseen;
+        let misses_often = tally.reads < READS_PER_WAIT * tally.count as usize;
+        let last = self.misses.last().map_or(0, |(rank, _)| *rank);
+        let subtrees = Vec::from_iter(self.catalog.tree.subtrees_around(last));
+        let offer = |lot, subtree: &Range<u32>| {
+            let within = self.misses.iter().filter(|(rank, _)| subtree.contains(rank));
+            let waited = if subtree.start == 0 { tally.total } else { within.map(|it| it.1).sum() };
+            let mut bytes_max = room.saturating_sub(self.bought_bytes);
+            bytes_max = bytes_max.min((waited.as_secs_f64() * BYTES_PER_SECOND) as u64);
+            if !(is_free || misses_often && self.are_spread_over(subtree)) {
+                bytes_max = bytes_max.min(allowance);
+            }
+            let requests = self.catalog.requests(subtree, lot, bytes_max)?;
+            let bytes = requests.iter().map(|stretch| stretch.len() * SPAN_BYTES).sum();
+            (1..=bytes_max).contains(&bytes).then_some((requests, bytes))
+        };
+        let mut offers = [Lot::Tiny, Lot::Others]
+            .into_iter()
+            .filter_map(|lot| subtrees.iter().rev().find_map(|subtree| offer(lot, subtree)));
+        let (requests, bytes) = offers.next()?;
+        tracing::debug!(misses = tally.count, waited = ?tally.total, bytes, "fetching small files");
+        self.catalog.take(&requests);
+        self.bought_bytes += bytes;
+        self.is_scattered |= bytes > allowance;
+        Some(requests)
+    }
+
+    /// Whether several misses are in `subtree`, and none of its directory's children has over half of those.
+    fn are_spread_over(&self, subtree: &Range<u32>) -> bool {
+        let (mut count, mut by_child) = (0, BTreeMap::<u32, usize>::new());
+        for (rank, _) in self.misses.iter().filter(|(rank, _)| subtree.contains(rank)) {
+            let below = self.catalog.tree.subtrees_around(*rank).take_while(|it| it != subtree);
+            below
+                .last()
+                .into_iter()
+                .for_each(|child| *by_child.entry(child.start).or_default() += 1);
+            count += 1;
+        }
+        count >= 3 && by_child.values().all(|misses| 2 * misses <= count)
     }
 }
 
 impl Reader {
-    /// Fetches the small files whenever that has become worth it, and never returns.
+    /// Fetches small files whenever that has become worth it, and never returns.
     ///
-    /// `catalog` gives the stored size of the present index, and the place of every chunk in it.
-    pub async fn fetch_small_files<S: Stream<Item = Place>>(&self, catalog: impl Fn() -> (u64, S)) {
+    /// `listing` gives the stored size of the present index, and every directory and chunk in it.
+    pub async fn fetch_small_files<S: Stream<Item = Listed>>(
+        &self,
+        listing: impl Fn() -> (u64, S),
+    ) {
         let Shared { waits, fetcher, .. } = &*self.shared;
         let mut least = GLANCE;
         loop {
             waits.outweigh(least, 0).await;
-            let index_bytes = catalog().0;
+            let index_bytes = listing().0;
             waits.outweigh(least, index_bytes.saturating_mul(LISTING_COST_FACTOR)).await;
             self.until_guesses_are_welcome().await;
-            let mut bytes = 0;
-            for lot in list(catalog().1, fetcher.room_for_guesses() / SPAN_BYTES).await {
-                bytes += lot.iter().map(|stretch| stretch.len() * SPAN_BYTES).sum::<u64>();
-                let Tally { count, total } = waits.outweigh(least, bytes).await;
-                tracing::debug!(reads = count, waited = ?total, bytes, "fetching small files");
-                self.fetch_lot(lot).await;
+            let catalog = Catalog::of(listing().1).await;
+            let mut buyer =
+                Buyer { catalog, misses: Vec::new(), bought_bytes: 0, is_scattered: false };
+            let mut news = waits.0.subscribe();
+            loop {
+                news.mark_unchanged();
+                buyer.note(waits.take_misses());
+                let (used_bytes, room) = (self.counters().bytes_used, fetcher.room_for_guesses());
+                let tally = Tally { misses: Vec::new(), ..*waits.0.borrow() };
+                match buyer.buy(&tally, used_bytes, room) {
+                    Some(requests) => {
+                        if !buyer.is_scattered {
+                            self.shared.read_ahead.lock().note_subtree(&requests);
+                        }
+                        self.fetch_lot(requests).await;
+                    }
+                    None if timeout(CATALOG_LIFE, news.changed()).await.is_err() => break,
+                    None => {}
+                }
             }
             // Upkeep moves chunks and the cache drops them, so it may be worth doing again. If it is
             // not, the attempts should be ever rarer.
             waits.0.send_replace(Tally::default());
-            least = least.saturating_mul(4);
+            least = least.saturating_mul(2);
         }
     }
 
@@ -147,54 +253,4 @@ impl Reader {
             sleep(PAUSE).await;
         }
     }
-}
-
-/// What a segment holds will be moved within seconds, and a hint has its own way of being fetched.
-fn is_small_and_settled(place: Place) -> bool {
-    !is_large(place) && matches!(place.object, ObjectId::Pack { .. } | ObjectId::Repack { .. })
-}
-
-/// The requests for the tiny chunks among `places`, and then those for the other small ones, as far
-/// as whole lots fit in `spans_max`.
-async fn list(places: impl Stream<Item = Place>, spans_max: u64) -> Vec<Vec<Stretch>> {
-    let (mut tiny, mut others) = (BTreeSet::<Span>::new(), BTreeSet::new());
-    let mut places = pin!(places);
-    while let Some(place) = places.next().await {
-        let lot = if place.length <= TINY_BYTES_MAX { &mut tiny } else { &mut others };
-        if is_small_and_settled(place) && lot.len() as u64 <= spans_max {
-            lot.extend(Stretch::covering(place).spans());
-        }
-        if tiny.len() as u64 > spans_max {
-            return Vec::new();
-        }
-    }
-    let tiny = requests_for(tiny);
-    tiny.iter().flat_map(|stretch| stretch.spans()).for_each(|span| _ = others.remove(&span));
-    let mut spans = 0;
-    let fits = |lot: &Vec<Stretch>| {
-        spans += lot.iter().map(|stretch| stretch.len()).sum::<u64>();
-        spans <= spans_max
-    };
-    [tiny, requests_for(others)]
-        .into_iter()
-        .take_while(fits)
-        .filter(|lot| !lot.is_empty())
-        .collect()
-}
-
-fn requests_for(spans: BTreeSet<Span>) -> Vec<Stretch> {
-    let mut requests: Vec<Stretch> = Vec::new();
-    for Span { object, index } in spans {
-        match requests.last_mut() {
-            Some(last)
-                if last.object == object
-                    && index - last.end <= GAP_SPANS_MAX
-                    && index / STRIPE_SPANS == last.start / STRIPE_SPANS =>
-            {
-                last.end = index + 1;
-            }
-            _ => requests.push(Stretch { object, start: index, end: index + 1 }),
-        }
-    }
-    requests
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use tarn_chunks::{CacheConfig, ReadError};
-use tarn_format::{Identity, ObjectId, Place, WriterId, frame};
+use tarn_format::{Framing, Identity, ObjectId, Place, WriterId};
 use tarn_store::Urgency;
 
 use crate::fixture::{MEMORY, VOLUME, Volume, content, repack};
@@ -77,6 +77,9 @@ async fn frames_to_move_come_in_the_order_asked_from_few_requests() {
     let frames = mount.reader.frames(&chunks, Urgency::Background).await.unwrap();
     assert_eq!((frames.len(), mount.gets()), (600, 2));
     for ((id, _), found) in chunks.into_iter().zip(frames) {
-        assert_eq!(frame::decode(Identity::Chunk(VOLUME, id), &found).unwrap(), content(id, 3000));
+        assert_eq!(
+            Framing::plain(VOLUME).decode(Identity::Chunk(id), &found).unwrap(),
+            content(id, 3000)
+        );
     }
 }

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
 use tarn_chunks::CacheConfig;
-use tarn_format::{ChunkId, Identity, PackBuilder, WriterId, frame};
+use tarn_format::{ChunkId, Identity, PackBuilder, WriterId};
 
-use crate::fixture::{Chunk, Mount, VOLUME, Volume, content, repack};
+use crate::fixture::{Chunk, Mount, Volume, content, repack};
 
 async fn read_through(volume: &Volume, directory: &Path, bytes: u64, chunks: &[Chunk]) -> Mount {
     let disk = Some((directory.to_owned(), bytes));
@@ -114,12 +114,12 @@ async fn what_is_shed_from_memory_comes_back_from_the_disk() {
 }
 
 /// A chunk of 1 MiB in which only the bits of `mask` vary, stored as the pack `number` after a small one.
-fn large_chunk(volume: &Volume, number: u64, mask: u8) -> (Chunk, Vec<u8>) {
+pub(crate) fn large_chunk(volume: &Volume, number: u64, mask: u8) -> (Chunk, Vec<u8>) {
     let id = ChunkId { writer: WriterId(0), number };
     let bytes = Vec::from_iter(content(id, 1 << 20).into_iter().map(|byte| byte & mask));
     let mut pack = PackBuilder::new(repack(number));
     pack.push(&[0; 1000]);
-    let place = pack.push(&frame::encode(Identity::Chunk(VOLUME, id), &bytes));
+    let place = pack.push(&volume.framing.encode(Identity::Chunk(id), &bytes));
     volume.objects.overwrite(&repack(number).to_string(), pack.finish().1);
     ((id, place), bytes)
 }
@@ -129,7 +129,7 @@ fn peeker(volume: &Volume, directory: &Path, bytes: u64) -> Mount {
     volume.mount(CacheConfig { memory_bytes: 0, disk: Some((directory.to_owned(), bytes)) })
 }
 
-async fn peek(mount: &Mount, ((id, place), bytes): &(Chunk, Vec<u8>), at: u32) {
+pub(crate) async fn peek(mount: &Mount, ((id, place), bytes): &(Chunk, Vec<u8>), at: u32) {
     let found = mount.reader.peek(*id, *place, at..at + 4096).await.unwrap().unwrap();
     assert!(found == bytes[at as usize..][..4096], "wrong bytes at {at}");
     mount.reader.settle().await;
@@ -137,8 +137,9 @@ async fn peek(mount: &Mount, ((id, place), bytes): &(Chunk, Vec<u8>), at: u32) {
 
 #[tokio::test]
 async fn a_second_peek_into_a_large_chunk_reads_only_its_own_spans() {
-    for mask in [0xff, 0x0f] {
-        let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
+    let volumes = [Volume::new, Volume::encrypted];
+    for (volume, mask) in volumes.into_iter().flat_map(|make| [(make(), 0xff), (make(), 0x0f)]) {
+        let directory = tempfile::tempdir().unwrap();
         let (chunk, mount) =
             (large_chunk(&volume, 1, mask), peeker(&volume, directory.path(), 8 << 20));
         peek(&mount, &chunk, 5).await;
@@ -147,7 +148,11 @@ async fn a_second_peek_into_a_large_chunk_reads_only_its_own_spans() {
             peek(&mount, &chunk, at).await;
             assert!((1..=64 << 10).contains(&(mount.reader.counters().bytes_from_disk - before)));
         }
-        let ((id, place), _) = chunk;
+        let ((id, place), bytes) = chunk;
+        let files = std::fs::read_dir(&directory).unwrap().map(|it| it.unwrap().path());
+        let mut cached = files.filter_map(|path| std::fs::read(path).ok());
+        let is_clear = cached.any(|it| it.windows(64).any(|part| *part == bytes[500_000..][..64]));
+        assert_eq!(is_clear, !volume.framing.is_encrypted());
         assert_eq!(mount.reader.peek(id, place, 1_048_570..1_048_577).await.unwrap(), None);
         assert_eq!(mount.gets(), 1);
     }
@@ -166,6 +171,21 @@ async fn a_peek_is_not_given_bad_bytes_that_another_mount_has_cached() {
 }
 
 #[tokio::test]
+async fn a_peek_into_an_encrypted_chunk_is_not_given_a_forgery_that_has_the_same_crc() {
+    let (volume, directory) = (Volume::encrypted(), tempfile::tempdir().unwrap());
+    let (chunk, mount) =
+        (large_chunk(&volume, 1, 0xff), peeker(&volume, directory.path(), 8 << 20));
+    peek(&mount, &chunk, 100_000).await;
+    let crc = |byte| crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[byte]);
+    let change = [&[1][..], &(crc(0) ^ crc(1)).to_le_bytes()].concat();
+    let mut forged = volume.body(repack(1)).to_vec();
+    forged[102_000..].iter_mut().zip(change).for_each(|(byte, change)| *byte ^= change);
+    mount.reader.remember_on_disk(repack(1), forged.into());
+    mount.reader.settle().await;
+    peek(&mount, &chunk, 100_000).await;
+}
+
+#[tokio::test]
 async fn unpacked_copies_take_no_room_from_the_chunks_themselves() {
     let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
     let chunks = Vec::from_iter((0..16).map(|number| large_chunk(&volume, number, 0x01)));
@@ -174,4 +194,17 @@ async fn unpacked_copies_take_no_room_from_the_chunks_themselves() {
         peek(&mount, chunk, 100_000).await;
     }
     assert_eq!(mount.gets(), 16);
+}
+
+#[tokio::test]
+async fn a_burst_of_packs_is_found_while_it_is_queued_and_once_it_is_written() {
+    let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
+    let packs =
+        Vec::from_iter((0..12).rev().map(|n| volume.pack(repack(n), 4 * n..4 * n + 4, 1 << 20)));
+    let writer = read_through(&volume, directory.path(), 1 << 30, &[]).await;
+    (0..12).for_each(|n| writer.reader.remember_on_disk(repack(n), volume.body(repack(n))));
+    writer.read(&packs[0][..1]).await;
+    writer.reader.settle().await;
+    assert_eq!(writer.gets(), 0);
+    assert_eq!(read_through(&volume, directory.path(), 1 << 30, &packs.concat()).await.gets(), 0);
 }

@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_format::{
-    ChunkId, Epoch, Identity, ObjectId, PackBuilder, Place, VolumeId, WriterId, frame,
+    ChunkId, Epoch, Framing, Head, Identity, Keys, Manifest, ObjectId, PackBuilder, Place,
+    SecretKey, VolumeId, WriterId,
 };
 use tarn_host::{HostRef, Network, TokioHost};
 use tarn_store::{
@@ -28,6 +29,7 @@ pub(crate) type Chunk = (ChunkId, Place);
 pub(crate) struct Volume {
     pub(crate) host: HostRef,
     pub(crate) objects: Arc<MemoryBackend>,
+    pub(crate) framing: Framing,
 }
 
 pub(crate) struct Mount {
@@ -47,7 +49,17 @@ pub(crate) fn content(id: ChunkId, length: usize) -> Vec<u8> {
 
 impl Volume {
     pub(crate) fn new() -> Self {
-        Self { host: TokioHost::seeded(1), objects: Arc::default() }
+        Self {
+            host: TokioHost::seeded(1),
+            objects: Arc::default(),
+            framing: Framing::plain(VOLUME),
+        }
+    }
+
+    pub(crate) fn encrypted() -> Self {
+        let keys = Some(Keys::new(SecretKey([1; _]), None, &SecretKey([2; _])).into());
+        let head = Head { keys, ..Head::new(VOLUME, [0; _], Manifest::default()) };
+        Self { framing: head.framing(), ..Self::new() }
     }
 
     /// Stores the chunks with these numbers, `length` bytes each, as `object`.
@@ -55,7 +67,7 @@ impl Volume {
         let mut pack = PackBuilder::new(object);
         let push = |number| {
             let id = ChunkId { writer: WriterId(0), number };
-            (id, pack.push(&frame::encode(Identity::Chunk(VOLUME, id), &content(id, length))))
+            (id, pack.push(&self.framing.encode(Identity::Chunk(id), &content(id, length))))
         };
         let chunks = numbers.map(push).collect();
         self.objects.overwrite(&object.to_string(), pack.finish().1);
@@ -73,7 +85,13 @@ impl Volume {
     pub(crate) fn mount_on(&self, network: Option<Arc<dyn Network>>, cache: CacheConfig) -> Mount {
         let store = Store::new(self.host.clone(), Arc::new(Slow(self.objects.clone())));
         Mount {
-            reader: Reader::new(self.host.clone(), store.clone(), network, VOLUME, cache),
+            reader: Reader::new(
+                self.host.clone(),
+                store.clone(),
+                network,
+                self.framing.clone(),
+                cache,
+            ),
             store,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tarn_format::{Epoch, Identity, ObjectId, PackBuilder, frame, tagged};
+use tarn_format::{Epoch, Framing, Identity, ObjectId, PackBuilder, tagged};
 use tarn_host::{Channel, Network};
 use tarn_nonsense::{abort_on_panic, messages, mutants};
 use tokio::time::sleep;
@@ -67,7 +67,8 @@ async fn the_table_of_a_hint_and_reports_for_the_next() {
     let (mut reports, mut saved) = (mutants(2, vec![tagged::encode(&(1, &chunks))]), 0);
     for (number, table) in (0..).step_by(2).zip(messages(1)).take(2000) {
         let mut pack = PackBuilder::new(hint(number));
-        let table = pack.push(&frame::encode(Identity::Block(VOLUME, hint(number), 0), &table));
+        let table =
+            pack.push(&Framing::plain(VOLUME).encode(Identity::Block(hint(number), 0), &table));
         volume.objects.overwrite(&table.object.to_string(), pack.finish().1);
         let mount = volume.mount(MEMORY);
         mount.reader.follow_hint(table);

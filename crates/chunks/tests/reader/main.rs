@@ -3,8 +3,10 @@
 mod checking;
 mod disk;
 mod fixture;
+mod forks;
 mod fuzzing;
 mod hint;
 mod peers;
 mod read_ahead;
 mod small_files;
+mod streams;

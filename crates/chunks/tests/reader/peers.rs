@@ -121,7 +121,7 @@ async fn a_throttled_peer_puts_an_end_to_a_guess_but_not_to_upkeep() {
     let chunks = fresh_chunks(&volume);
     let (asker, author) = (switch.mount(&volume, 1, 2), switch.mount(&volume, 2, 2));
     let _ = author.store.direct().put(THROTTLED_KEY, "".into(), Condition::Absent).await;
-    asker.reader.prefetch(chunks[0].0, chunks[0].1);
+    asker.reader.prefetch([chunks[0]]);
     sleep(Duration::from_secs(2)).await;
     assert_eq!((asker.gets(), author.gets()), (0, 0));
     asker.reader.frames(&chunks[..1], Urgency::Background).await.unwrap();

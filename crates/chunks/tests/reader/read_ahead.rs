@@ -44,7 +44,7 @@ async fn prefetched_chunks_arrive_together_and_only_once() {
     let volume = Volume::new();
     let chunks = volume.pack(repack(1), 0..16, 1 << 20);
     let mount = volume.mount(MEMORY);
-    chunks.iter().for_each(|&(id, place)| mount.reader.prefetch(id, place));
+    chunks.iter().for_each(|&(id, place)| mount.reader.prefetch([(id, place)]));
     assert!(mount.read(&chunks).await < 2.0);
     assert_eq!(mount.store.usage().bytes_read, volume.body(repack(1)).len() as u64);
 }
@@ -54,7 +54,7 @@ async fn memory_bounds_what_is_kept_and_what_is_prefetched() {
     let volume = Volume::new();
     let chunks = volume.pack(repack(1), 0..16, 1 << 20);
     let mount = volume.mount(CacheConfig { memory_bytes: 4 << 20, disk: None });
-    chunks.iter().for_each(|&(id, place)| mount.reader.prefetch(id, place));
+    chunks.iter().for_each(|&(id, place)| mount.reader.prefetch([(id, place)]));
     mount.read(&chunks[..1]).await;
     assert!(mount.store.usage().bytes_read < 4 << 20);
     mount.read(&chunks).await;
@@ -79,7 +79,7 @@ async fn a_stream_does_not_evict_its_own_read_ahead() {
     let chunks = volume.pack(repack(1), 0..40, 1 << 20);
     let mount = volume.mount(CacheConfig { memory_bytes: 16 << 20, disk: None });
     for at in 0..chunks.len() {
-        chunks[at..].iter().take(8).for_each(|&(id, place)| mount.reader.prefetch(id, place));
+        chunks[at..].iter().take(8).for_each(|&(id, place)| mount.reader.prefetch([(id, place)]));
         tokio::time::sleep(2 * LATENCY).await;
         let before = mount.gets();
         mount.read(&chunks[at..=at]).await;
@@ -100,7 +100,7 @@ async fn a_throttling_store_is_asked_for_no_guesses() {
         for _ in 0..answered {
             mount.store.read_if_present("absent").await.unwrap();
         }
-        mount.reader.prefetch(id, place);
+        mount.reader.prefetch([(id, place)]);
         tokio::time::sleep(LATENCY * 2).await;
         assert_eq!(mount.gets() - answered, gets);
     }

@@ -1,8 +1,8 @@
-//! Fetching all the small files, once programs have waited for long enough.
+//! Fetching the small files, once programs have waited for long enough.
 
 use futures::stream;
-use tarn_chunks::CacheConfig;
-use tarn_format::{Epoch, ObjectId};
+use tarn_chunks::{CacheConfig, Listed};
+use tarn_format::{Epoch, Ino, ObjectId};
 use tarn_store::Condition;
 use tokio::time::sleep;
 
@@ -21,7 +21,16 @@ fn workspace(volume: &Volume) -> (Vec<Chunk>, Vec<Chunk>) {
 
 /// Does `work` and lets things settle, on a mount whose index lists `all`.
 async fn with_index<T>(mount: &Mount, all: &[Chunk], work: impl Future<Output = T>) -> T {
-    let catalog = || (300_000, stream::iter(all.iter().map(|(_, place)| *place)));
+    with_listing(
+        mount,
+        all.iter().map(|(_, place)| Listed::Chunk(Ino::ROOT, *place)).collect(),
+        work,
+    )
+    .await
+}
+
+async fn with_listing<T>(mount: &Mount, listing: Vec<Listed>, work: impl Future<Output = T>) -> T {
+    let catalog = || (300_000, stream::iter(listing.clone()));
     tokio::select! {
         biased;
         outcome = async { (work.await, sleep(100 * LATENCY).await).0 } => outcome,
@@ -112,4 +121,42 @@ async fn they_are_fetched_before_any_wait_only_if_the_working_set_has_been_drift
         let object = ObjectId::Hint { epoch: Epoch(session), number: 1 };
         hint = mount.reader.save_hint(object, hint, |_| true).await;
     }
+}
+
+/// 160 MB in 32 packages of ten directories each, whose files lie in ten packs: as a list, and by package.
+fn packages(volume: &Volume) -> (Vec<Listed>, Vec<Vec<Chunk>>) {
+    let (mut listing, mut packages) = (Vec::new(), vec![Vec::new(); 32]);
+    for part in 0..10 {
+        let chunks = volume.pack(repack(part), part * 4000..(part + 1) * 4000, 4000 - 9);
+        for (number, files) in chunks.chunks(125).enumerate() {
+            let package = Ino(100 * (1 + number as u64));
+            let directory = Ino(package.0 + 1 + part);
+            listing.extend([
+                Listed::Directory(Ino::ROOT, package),
+                Listed::Directory(package, directory),
+            ]);
+            listing.extend(files.iter().map(|(_, place)| Listed::Chunk(directory, *place)));
+            packages[number].extend(files);
+        }
+    }
+    (listing, packages)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_within_three_packages_fetches_those_and_one_that_is_everywhere_fetches_all() {
+    let volume = Volume::new();
+    let (listing, packages) = packages(&volume);
+    let large = || volume.mount(CacheConfig { memory_bytes: 512 << 20, disk: None });
+    let task = [3, 11, 29].map(|number| scatter(&packages[number], 300, 1)).concat();
+    let (plain, mount) = (large(), large());
+    let waits = with_listing(&mount, listing.clone(), mount.read(&task)).await;
+    let unaided = plain.read(&task).await;
+    assert!(waits < unaided / 2.0, "{waits} of {unaided}");
+    assert!(bytes_read(&mount) < 3 * 900 * 4000 + 32_000_000, "{}", bytes_read(&mount));
+
+    let mount = large();
+    let waits =
+        with_listing(&mount, listing, mount.read(&scatter(&packages.concat(), 2000, 1))).await;
+    assert!(waits < 25.0, "{waits}");
+    assert!(bytes_read(&mount) < 176_000_000, "{}", bytes_read(&mount));
 }

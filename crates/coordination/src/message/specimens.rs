@@ -24,7 +24,8 @@ const HEARTBEAT: Heartbeat = Heartbeat {
 };
 
 pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };
-const QUESTION: Question = Question { asker: WRITER, holder: WriterId(4), ino: INO, number: 5 };
+const QUESTION: Question =
+    Question { asker: WRITER, holder: WriterId(4), ino: Some(INO), number: 5 };
 
 fn keys(ino: u64) -> KeyRange {
     Key::all_of(Ino(ino))
@@ -172,6 +173,8 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Saved(QUESTION, true),
         ToSteward::Expulsion(Expulsion { address: "here".into(), before: WRITER }),
         ToSteward::KeptFor { link: 6, ticket: 7 },
+        ToSteward::HasWatches(true),
+        ToSteward::Previews(vec![loose().remove(0).batch]),
     ]
 }
 
@@ -248,6 +251,8 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::Saved(QUESTION, true),
         ToMount::Expelled,
         ToMount::KeepFor { link: 6, keep: Keep { batches: loose(), receipt: Some(7) } },
+        ToMount::WantsPreviews(true),
+        ToMount::Previews(vec![loose().remove(0).batch]),
     ]
 }
 

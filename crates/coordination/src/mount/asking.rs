@@ -1,5 +1,6 @@
 //! Asking other mounts to save the writes that no recall reaches, and answering them.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +46,34 @@ impl Mount {
         ino: Ino,
         holders: &[Holder],
     ) -> Result<(), Unavailable> {
+        self.ask_all(patience, Some(ino), holders).await
+    }
+
+    /// Returns once this mount's view has every change that has returned on any mount, unless that is lost, and its feeds
+    /// have either been given those or ended. It fails as [`Self::have_saved`] does.
+    pub async fn gather(&self) -> Result<(), Unavailable> {
+        self.transact(|_| Ok::<_, Unavailable>(())).await?;
+        let members =
+            || BTreeSet::from_iter(self.shared.state.read().roster.members.iter().map(|it| it.0));
+        let (mut asked, mut is_first) = (members(), true);
+        loop {
+            let holders = asked.iter().map(|&writer| Holder { writer, is_needed: false });
+            self.ask_all(QUESTION, None, &Vec::from_iter(holders)).await?;
+            // The others store the copies of one that has gone. And the first roster may have been on its way.
+            let present = members();
+            if asked.is_subset(&present) && (!is_first || asked == present) {
+                return Ok(());
+            }
+            (asked, is_first) = (present, false);
+        }
+    }
+
+    async fn ask_all(
+        &self,
+        patience: Duration,
+        ino: Option<Ino>,
+        holders: &[Holder],
+    ) -> Result<(), Unavailable> {
         let _waiting = self.shared.waiting();
         let ask = |holder: &Holder| self.ask(*holder, holders, ino, patience);
         let answers = pin!(try_join_all(holders.iter().map(ask)));
@@ -61,7 +90,7 @@ impl Mount {
         &self,
         holder: Holder,
         all: &[Holder],
-        ino: Ino,
+        ino: Option<Ino>,
         patience: Duration,
     ) -> Result<(), Unavailable> {
         let Holder { writer: holder, is_needed } = holder;
@@ -86,7 +115,7 @@ impl Mount {
                 return Ok(());
             } else if is_counted && unanswered_for >= patience {
                 // The caller's kernel holds locks, and that mount's commit may be waiting for the like.
-                tracing::warn!(%holder, "another mount is slow to save inode {ino}: try again");
+                tracing::warn!(%holder, ?ino, "another mount is slow to save: try again");
                 return Err(Unavailable::Unreachable);
             }
             let question = Question { asker, holder, ino, number };
@@ -94,7 +123,7 @@ impl Mount {
             match timeout(HICCUP, &mut answer).await {
                 Ok(Ok(is_saved)) if is_saved || !is_needed => return Ok(()),
                 Ok(_) => {
-                    tracing::warn!(%holder, "another mount cannot save its writes to inode {ino}");
+                    tracing::warn!(%holder, ?ino, "another mount cannot save its writes");
                     return Err(Unavailable::Unreachable);
                 }
                 Err(_) => self.suspect(holder),
@@ -115,10 +144,12 @@ impl Shared {
     }
 
     async fn answer(self: Arc<Self>, question: Question) {
-        // An heir cannot yet tell what its kernel has, and is asked again.
-        if let Some(save) = self.in_use.save.get().filter(|_| !self.in_use.is_inheriting()) {
-            let answer = ToSteward::Saved(question, save(question.ino).await);
-            self.with_state(|state| state.send(&answer));
-        }
+        let is_saved = match (question.ino, self.in_use.save.get()) {
+            (None, _) => self.store_all().await.is_ok(),
+            (Some(ino), Some(save)) if !self.in_use.is_inheriting() => save(ino).await,
+            // An heir cannot yet tell what its kernel has, and is asked again.
+            (Some(_), _) => return,
+        };
+        self.with_state(|state| state.send(&ToSteward::Saved(question, is_saved)));
     }
 }

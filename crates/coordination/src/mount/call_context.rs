@@ -164,6 +164,11 @@ impl Party {
         matches!(self, Self::Member(_))
     }
 
+    /// Runs `work` for this party. The rest of its context stays as it is.
+    pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        Scoped { part: self, work: Some(work) }
+    }
+
     /// Does `work` for this party, and gives what that alone has learnt.
     pub(super) fn learning<T>(self, work: impl FnOnce() -> T) -> (T, Learnt) {
         CallContext { party: self, ..CallContext::current() }.enter(|| (work(), Learnt::current()))
@@ -235,6 +240,12 @@ impl Part for Running {
 impl Part for Option<Began> {
     fn within(running: &mut Running) -> &mut Self {
         &mut running.context.began
+    }
+}
+
+impl Part for Party {
+    fn within(running: &mut Running) -> &mut Self {
+        &mut running.context.party
     }
 }
 

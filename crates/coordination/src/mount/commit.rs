@@ -92,6 +92,14 @@ impl Mount {
         self.settle_parts(ino, &[Part::Attributes]).await
     }
 
+    /// Whether every change to the bytes of `file` that this mount has made or seen is durable. Its attributes may not be.
+    pub fn are_bytes_durable(&self, file: Ino) -> bool {
+        self.shared.with_state(|state| {
+            !state.lost.contains_key(&file)
+                && state.writer.as_ref().is_some_and(|it| !it.outbox.changes_bytes_of(file))
+        })
+    }
+
     async fn settle_parts(&self, ino: Ino, parts: &[Part<'_>]) -> Result<(), Unavailable> {
         self.pass(|state| {
             if state.lost.get(&ino).is_some_and(|loss| *loss > Loss::Lock) {
@@ -322,6 +330,7 @@ impl Shared {
         }
         let lane_opens_at = self.setup.may_store.then(|| self.fill_lane(state)).flatten();
         self.leave_if_ready(state);
+        state.send_previews();
         let group_ends_at = state.end_group_if_due();
         let outbox = &state.writer.as_ref()?.outbox;
         let due = outbox.closed().map(|pending| pending.due_at).filter(|at| *at > state.now);

@@ -144,7 +144,9 @@ impl State {
             (false, true) => link.send_grouped(&ToSteward::Keep(keep)),
             (false, false) => link.send_now(&ToSteward::Keep(keep)),
         };
-        is_written && copies.sent == last
+        let is_all_written = is_written && copies.sent == last;
+        self.send_previews();
+        is_all_written
     }
 
     pub(super) fn group_ends_at(&self) -> Option<Moment> {

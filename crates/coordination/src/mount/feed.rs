@@ -19,7 +19,7 @@ use super::state::State;
 use super::undo::Undo;
 use crate::message::{ToSteward, Welcome};
 
-/// Durable batches, with none left out. It ends rather than skip one.
+/// Batches in causal order, with none left out. It ends rather than skip one.
 pub struct Feed {
     batches: Batches,
     /// This mount's id, which cannot change while the feed lasts. A dormant mount has yet to be given it.
@@ -51,7 +51,7 @@ impl Mount {
         let interest = self.take_interest().await;
         let (mut feed, runs, changes, mark) = self.shared.with_state(|state| {
             let mark = find(state);
-            (self.tap(state), state.view.index.runs(), state.view.uncheckpointed(), mark)
+            (self.tap(state, false), state.view.index.runs(), state.view.uncheckpointed(), mark)
         });
         feed._interest = Some(interest);
         if let Some(mark) = mark
@@ -81,7 +81,13 @@ impl Mount {
 
     /// The batches that become durable from now on. It pauses unless somebody has an interest.
     pub fn feed(&self) -> Feed {
-        self.shared.with_state(|state| self.tap(state))
+        self.shared.with_state(|state| self.tap(state, false))
+    }
+
+    /// The same, but once its reader has [said where it is](Self::note_followed), a batch comes as soon as it is previewed.
+    /// The feed ends if such a batch may never be stored.
+    pub fn early_feed(&self) -> Feed {
+        self.shared.with_state(|state| self.tap(state, true))
     }
 
     /// The same, but an heir's begins where its predecessor last [said that it was](Self::note_followed). It also
@@ -89,11 +95,11 @@ impl Mount {
     pub fn resume_feed(&self) -> (Feed, bool) {
         self.shared.with_state(|state| match state.inherited_feed.take() {
             Some((batches, has_gap)) => (self.feed_of(state, batches), has_gap),
-            None => (self.tap(state), false),
+            None => (self.tap(state, true), false),
         })
     }
 
-    /// Where a feed is once it has given all that it has now.
+    /// Where a feed is, among the durable batches, once it has given all that it has now.
     pub fn feed_position(&self) -> FeedPosition {
         self.shared.state.read().published.clone()
     }
@@ -103,13 +109,16 @@ impl Mount {
         self.shared.with_state(|state| {
             state.followed = position;
             state.record_followed();
+            state.say_if_all_is_wanted();
         });
     }
 
-    fn tap(&self, state: &mut State) -> Feed {
-        let (sender, batches) = mpsc::unbounded_channel();
+    fn tap(&self, state: &mut State, is_early: bool) -> Feed {
         state.taps.retain(Tap::is_open);
-        let tap = Tap::new(sender);
+        let (tap, batches) = Tap::new(is_early);
+        for session in state.session.iter().filter(|_| is_early) {
+            session.previews.in_order().iter().for_each(|batch| _ = tap.tell(Fed::now(batch)));
+        }
         if state.session.as_ref().is_some_and(|session| session.is_selective) {
             tap.tell(Fed::Pause);
         }
@@ -139,6 +148,11 @@ impl State {
         if let Some(session) = self.session.as_mut().filter(|it| it.wants_all != is_wanted) {
             session.wants_all = is_wanted;
             session.sender.send(&ToSteward::WantsAll(is_wanted));
+        }
+        let has_watches = self.followed.is_some();
+        if let Some(session) = self.session.as_mut().filter(|it| it.has_watches != has_watches) {
+            session.has_watches = has_watches;
+            session.sender.send(&ToSteward::HasWatches(has_watches));
         }
     }
 
@@ -172,8 +186,7 @@ impl State {
         let followed = self.followed.as_ref().unwrap_or(&self.published);
         let missed = welcome.tail.iter().filter(|durable| !followed.has_passed(durable.batch.id));
         let mut of_others = checkpointed.filter(|batch| batch.writer != welcome.writer);
-        let (sender, batches) = mpsc::unbounded_channel();
-        let tap = Tap::new(sender);
+        let (tap, batches) = Tap::new(true);
         let is_whole = tap.pass(&Vec::from_iter(missed.cloned()))
             && of_others.all(|it| followed.has_passed(it));
         self.taps.push(tap);

@@ -147,8 +147,10 @@ impl Holdings {
 
     pub(super) fn note_reads(&self, keys: impl Iterator<Item = Key>) {
         let mut keys = keys.filter(|key| !self.recent[0].read.contains(key)).peekable();
-        if keys.peek().is_some() {
-            let mut unsorted = self.unsorted_reads.lock();
+        // A key that is left out may cost a recall. Readers that slept for each other here would cost more.
+        if keys.peek().is_some()
+            && let Some(mut unsorted) = self.unsorted_reads.try_lock()
+        {
             let excess = unsorted.len().saturating_sub(UNSORTED_KEYS_MAX);
             unsorted.drain(..excess);
             unsorted.extend(keys);

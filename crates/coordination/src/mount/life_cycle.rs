@@ -60,7 +60,7 @@ impl Mount {
             host.clone(),
             setup.store.with_patience(OPERATION_DEADLINE),
             network,
-            head.volume,
+            head.framing(),
             setup.cache.clone(),
         );
         let (signals, inbox) = mpsc::unbounded_channel();

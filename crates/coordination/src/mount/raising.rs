@@ -30,7 +30,7 @@ pub(super) async fn read_usable_head(
     let (mut seen, mut stood, mut versions) = (None, Duration::ZERO, 0);
     loop {
         let (current, age) = head::read_patiently(setup).await?;
-        let head = &current.head;
+        let (head, age) = (&current.head, age.map(|age| setup.store.least_age(age)));
         if !head.level.is_outdated() || !setup.may_store {
             return Ok((current, age));
         }

@@ -34,31 +34,7 @@ impl Mount {
     /// Waits, for however long it takes, until all that this mount has made or carried is durable, other than changes of
     /// locks. It fails if `spell` is over. It may be dropped.
     pub async fn barrier(&self, spell: Spell) -> Result<(), Unavailable> {
-        let (shared, mut mark) = (&self.shared, None);
-        let mut check = |state: &mut State| {
-            if *state.spells.borrow() != spell.0 {
-                return Some(Err(Unavailable::Lapsed));
-            } else if state.doubt.is_some() {
-                return None;
-            }
-            let mark = *mark.get_or_insert_with(|| {
-                let writer = state.writer.as_mut().filter(|_| shared.setup.may_store)?;
-                let mark = writer.outbox.pending_changes()?;
-                if writer.outbox.is_holding_back(mark, state.now) {
-                    let mounts = state.roster.members.len();
-                    let delay = writer.lane.pacing.delay_of_barrier(state.now, mounts);
-                    shared.hurry_to(state, mark, delay);
-                }
-                Some(mark)
-            });
-            // A writer that has ended within the spell had nothing left to store.
-            mark.is_none_or(|mark| state.fate_of(mark).is_some()).then_some(Ok(()))
-        };
-        if let Some(outcome) = shared.with_state(&mut check) {
-            return outcome;
-        }
-        let _waiting = shared.waiting();
-        shared.until(check).await
+        self.shared.barrier(spell).await
     }
 
     /// Whether the caller is a member of a run. If so it need not wait for the store, since whoever could
@@ -135,6 +111,39 @@ impl Mount {
 }
 
 impl Shared {
+    /// Passes the barrier of the present spell.
+    pub(super) async fn store_all(self: &Arc<Self>) -> Result<(), Unavailable> {
+        self.barrier(self.with_state(|state| Spell(*state.spells.borrow()))).await
+    }
+
+    async fn barrier(self: &Arc<Self>, spell: Spell) -> Result<(), Unavailable> {
+        let mut mark = None;
+        let mut check = |state: &mut State| {
+            if *state.spells.borrow() != spell.0 {
+                return Some(Err(Unavailable::Lapsed));
+            } else if state.doubt.is_some() {
+                return None;
+            }
+            let mark = *mark.get_or_insert_with(|| {
+                let writer = state.writer.as_mut().filter(|_| self.setup.may_store)?;
+                let mark = writer.outbox.pending_changes()?;
+                if writer.outbox.is_holding_back(mark, state.now) {
+                    let mounts = state.roster.members.len();
+                    let delay = writer.lane.pacing.delay_of_barrier(state.now, mounts);
+                    self.hurry_to(state, mark, delay);
+                }
+                Some(mark)
+            });
+            // A writer that has ended within the spell had nothing left to store.
+            mark.is_none_or(|mark| state.fate_of(mark).is_some()).then_some(Ok(()))
+        };
+        if let Some(outcome) = self.with_state(&mut check) {
+            return outcome;
+        }
+        let _waiting = self.waiting();
+        self.until(check).await
+    }
+
     /// Has everything before `mark` sent within `delay`.
     fn hurry_to(self: &Arc<Self>, state: &mut State, mark: Mark, delay: Duration) {
         let writer = state.writer.as_mut().filter(|writer| writer.id == mark.writer);

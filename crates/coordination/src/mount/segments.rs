@@ -48,9 +48,13 @@ impl Shared {
         copies: u32,
     ) {
         let object = ObjectId::Segment { writer, slot };
-        let (body, batches) =
-            segment::encode(self.reader.volume(), object, contents.settled_slot, &contents.batches);
-        if let Err(why) = segment::decode(self.reader.volume(), object, &body) {
+        let (body, batches) = segment::encode(
+            self.reader.framing(),
+            object,
+            contents.settled_slot,
+            &contents.batches,
+        );
+        if let Err(why) = segment::decode(self.reader.framing(), object, &body) {
             // A segment that cannot be decoded must not reach the lane, where it would stop every
             // later mount from recovering the volume.
             let reason = format!("{object} could not be read back: {why}");

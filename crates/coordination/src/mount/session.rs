@@ -7,6 +7,7 @@ use tarn_host::Moment;
 use tokio::sync::oneshot;
 
 use super::holdings::Holdings;
+use super::previews::Previews;
 use crate::lease::Claim;
 use crate::message::Sender;
 
@@ -46,6 +47,11 @@ pub(super) struct Session {
     /// Whether the steward is leaving batches out (`steward/selection.rs`), and whether it has been asked not to.
     pub(super) is_selective: bool,
     pub(super) wants_all: bool,
+    /// Whether it has been told of inotify watches here, and the previews that it has sent for them.
+    pub(super) has_watches: bool,
+    pub(super) previews: Previews,
+    /// While it wants this mount's previews, the ticket of the last.
+    pub(super) previewed_ticket: Option<u64>,
     pub(super) copies: Copies,
 
     pub(super) holdings: Holdings,

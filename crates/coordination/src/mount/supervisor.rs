@@ -137,7 +137,7 @@ impl Supervisor {
         raising::check_still_usable(&shared.setup, current, &self.first_version)?;
         if shared.with_state(|state| state.has_woken() && head.secret != state.secret) {
             return Err(MountError::Overslept);
-        } else if head.volume != shared.reader.volume() {
+        } else if head.volume != shared.reader.framing().volume() {
             return Err(MountError::NoVolume);
         }
         let has_slept = std::mem::take(&mut self.has_slept);
@@ -179,8 +179,13 @@ impl Supervisor {
         let shared = self.shared.clone();
         let (setup, precedence, identity) =
             (shared.setup.clone(), self.precedence(), facts.identity);
-        let found = move |read: Result<(Versioned, _), _>| match read {
-            Ok((current, age)) => Answer::Head { current: Box::new(current), age, identity },
+        // Only a newcomer has not seen enough to bound the head's age for itself.
+        let sceptic = facts.is_mounting.then(|| setup.store.clone());
+        let found = move |read: Result<(Versioned, Option<_>), _>| match read {
+            Ok((current, age)) => {
+                let age = age.map(|age| sceptic.as_ref().map_or(age, |store| store.least_age(age)));
+                Answer::Head { current: Box::new(current), age, identity }
+            }
             Err(error) => Answer::Unreadable(error),
         };
         match action {

@@ -182,9 +182,12 @@ impl Steward {
         if self.peers.rivals(self.succession).next().is_some() {
             return is_stuck;
         }
-        // Read-only mounts also wait for what is on offer, and nobody else can store that.
-        let is_lane_stuck =
-            || self.offers.oldest().is_some_and(|it| waited(it) > 2 * timing::HOST_GRACE);
+        // Read-only mounts also wait for what is on offer, and nobody else can store that. Nor can this mount
+        // once its write lease has run out, so the steward then renews that.
+        let is_lane_stuck = || {
+            self.offers.oldest().is_some_and(|it| waited(it) > 2 * timing::HOST_GRACE)
+                && self.now < self.renewal.renewed_at() + timing::LEASE
+        };
         has_read_only_mounts && (is_stuck || is_lane_stuck())
     }
 }

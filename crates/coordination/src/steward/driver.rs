@@ -8,6 +8,7 @@ use tarn_format::{Epoch, WriterId};
 use tarn_host::{Channel, DialError, HostRef, Moment, Network, Task};
 use tarn_upkeep::{Revision, Upkeep};
 use tokio::sync::{Notify, mpsc};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use super::job::{Action, Event, Finished, Job, Summoned, Wanted};
@@ -61,7 +62,14 @@ impl Inbox {
     }
 
     /// Adds some to `events`. If it leaves any, it returns when the last that it took had come.
-    async fn take(&mut self, events: &mut Vec<Event>) -> Option<Moment> {
+    ///
+    /// A steward that `is_busy` has one thread, and shares it with the task that listens to its own mount. Tokio would let that
+    /// run only once in 128 calls, and that mount's word of what it has stored would wait for seconds
+    /// (`journal/what-a-busy-workspace-runs-out-of.md`).
+    async fn take(&mut self, events: &mut Vec<Event>, is_busy: bool) -> Option<Moment> {
+        if is_busy {
+            yield_now().await;
+        }
         let mut taken = Vec::new();
         if !self.queue.is_empty() {
             self.queue.recv_many(&mut taken, EVENTS_AT_ONCE).await;
@@ -187,7 +195,7 @@ impl Driver {
             if inbox.is_empty() {
                 let _ = timeout(nap, rung).await;
             }
-            behind_since = inbox.take(&mut events).await;
+            behind_since = inbox.take(&mut events, steward.is_busy()).await;
         }
     }
 
@@ -340,5 +348,24 @@ impl Driver {
             host: self.setup.host.clone(),
             mandate: self.mandate.clone(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_busy_steward_lets_the_other_tasks_on_its_thread_run_between_two_slices() {
+        let (backlog, queue) = mpsc::unbounded_channel();
+        let (own_mount, swaps) = mpsc::unbounded_channel();
+        for _ in 0..2 * EVENTS_AT_ONCE {
+            assert!(backlog.send((Moment::default(), Event::Looked(None))).is_ok());
+        }
+        let listener = tokio::spawn(async move { _ = own_mount.send(Event::Looked(None)) });
+        let mut events = Vec::new();
+        Inbox { queue, swaps }.take(&mut events, true).await;
+        assert!(listener.is_finished());
+        assert_eq!(events.len(), EVENTS_AT_ONCE + 1);
     }
 }

@@ -132,8 +132,9 @@ impl Steward {
 
 impl Event {
     pub(super) fn is_about_copies(&self) -> bool {
-        use ToSteward::{Keep, Kept, KeptFor};
-        matches!(self, Self::Heard { message: Some(Keep(_) | Kept(_) | KeptFor { .. }), .. })
+        use ToSteward::{Keep, Kept, KeptFor, Previews};
+        let Self::Heard { message: Some(message), .. } = self else { return false };
+        matches!(message, Keep(_) | Kept(_) | KeptFor { .. } | Previews(_))
     }
 
     /// Whether it can make nothing urgent but a lease or a round.

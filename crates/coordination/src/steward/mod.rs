@@ -43,6 +43,7 @@ mod omissions;
 mod outgoing;
 mod peer;
 mod peers;
+mod previews;
 mod quiet;
 mod quorum_check;
 mod receipts;
@@ -308,6 +309,7 @@ impl Steward {
             let is_new = self.appoint_deputy();
             self.advance_forwarding(is_new);
             self.advance_selection();
+            self.advance_previews();
             self.peers.flush_deferred(self.now);
             self.wakes_at = self.next_check();
         }

@@ -97,6 +97,9 @@ pub(super) struct Peer {
     pub(super) dependencies: Dependencies,
     /// Whether it has asked for every batch.
     pub(super) wants_all: bool,
+    /// Whether it can use previews, and whether it is sending its own, unless it is to be told again.
+    pub(super) has_watches: bool,
+    pub(super) sends_previews: Option<bool>,
     /// Present while it is not sent every batch.
     pub(super) selective: Option<Recipient>,
     /// What it was then last told that the tail weighs, and under which revision's index.
@@ -214,6 +217,8 @@ impl Peer {
             candidacy: Candidacy::default(),
             dependencies: Dependencies::default(),
             wants_all: false,
+            has_watches: false,
+            sends_previews: Some(false),
             selective: None,
             told_weight: None,
             job: None,

@@ -9,13 +9,13 @@ use std::{env, fs};
 use bytes::Bytes;
 use tarn_format::*;
 
-use crate::samples::{self, CHUNK, SEGMENT, SETTLED_SLOT, VOLUME};
+use crate::samples::{self, CHUNK, FRAMING, SEGMENT, SETTLED_SLOT, VOLUME};
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/golden").join(name)
 }
 
-fn golden(name: &str, current: Bytes) -> [Bytes; 2] {
+pub(crate) fn golden(name: &str, current: Bytes) -> [Bytes; 2] {
     let path = path(name);
     if env::var_os("TARN_BLESS").is_some() {
         fs::write(&path, &current).unwrap();
@@ -137,8 +137,8 @@ fn a_head_with_its_probes_terms_and_late_puts_at_level_2() {
     assert_eq!(Head::decode(&stored).unwrap(), head);
     assert_eq!(samples::head_content(&current), samples::head_content(&stored));
     assert_eq!(TermBlock::parse("term/0000000000000001"), Some(terms[0].block()));
-    for block in golden("term-block", TermBlock::encode(&terms)) {
-        assert_eq!(TermBlock::decode(&block), Some(terms.clone()));
+    for block in golden("term-block", terms[0].block().encode(&FRAMING, &terms)) {
+        assert_eq!(terms[0].block().decode(&FRAMING, &block), Some(terms.clone()));
     }
 }
 
@@ -156,8 +156,8 @@ fn a_head_without_polling_at_level_2() {
 fn an_archive() {
     let timeline = samples::history().recent;
     assert_eq!(ObjectId::parse("history/00000011/0000000000000abc"), Some(samples::ARCHIVE));
-    for archive in golden("archive", timeline.encode(VOLUME, samples::ARCHIVE)) {
-        assert_eq!(Timeline::decode(VOLUME, samples::ARCHIVE, &archive).unwrap(), timeline);
+    for archive in golden("archive", timeline.encode(&FRAMING, samples::ARCHIVE)) {
+        assert_eq!(Timeline::decode(&FRAMING, samples::ARCHIVE, &archive).unwrap(), timeline);
     }
 }
 
@@ -197,8 +197,10 @@ fn a_head_with_a_field_that_this_build_would_drop_is_refused() {
 
 #[test]
 fn a_pin() {
+    let kinship = Some(Box::new(Kinship { id: ForkId(7), ..Kinship::default() }));
+    let owner = Head { kinship, ..samples::head() };
     let Manifest { runs, hint, .. } = samples::head().manifest;
-    let base = Base { owner: (VOLUME, ForkId(7)), runs, others: vec![hint.unwrap().object] };
+    let base = Base::new(&owner, Pinned { runs, others: vec![hint.unwrap().object] });
     let key = PinKey { digest: base.digest(), fork: ForkId(9) };
     assert_eq!(PinKey::parse(&key.to_string()), Some(key));
     let pin = Pin { fork: "s3://bucket/fork".into(), base };
@@ -211,7 +213,7 @@ fn a_pin() {
 #[test]
 fn a_segment_with_every_key_and_value_and_both_codecs() {
     for stored in golden("segment", samples::segment()) {
-        let segment = segment::decode(VOLUME, SEGMENT, &stored).unwrap();
+        let segment = segment::decode(&FRAMING, SEGMENT, &stored).unwrap();
         let [durable] = &segment.batches[..] else { panic!("there is one batch") };
         assert_eq!(
             (segment.settled_slot, &durable.batch.changes),
@@ -223,7 +225,7 @@ fn a_segment_with_every_key_and_value_and_both_codecs() {
         let contents = durable.places().map(|(chunk, place)| {
             assert_eq!((chunk.ino, chunk.id), (Ino(3 << 32 | 9), CHUNK));
             let frame = stored.slice(place.range().start as usize..place.range().end as usize);
-            frame::decode(Identity::Chunk(VOLUME, CHUNK), &frame).unwrap()
+            FRAMING.decode(Identity::Chunk(CHUNK), &frame).unwrap()
         });
         assert_eq!(contents.collect::<Vec<_>>(), samples::contents());
     }
@@ -268,8 +270,8 @@ fn what_a_fork_keeps_for_merges() {
     assert_eq!(names.map(MergeKey::parse), [Some(start), Some(key)]);
     let changes: Vec<Change> =
         vec![(Key::first_of(Ino(2)), None), (Key::new(Ino(3), Part::Target), Some("a".into()))];
-    for stored in golden("start-of-a-fork", start.encode(&changes)) {
-        assert_eq!(start.decode(&stored), Ok(changes.clone()));
+    for stored in golden("start-of-a-fork", start.encode(&FRAMING, &changes)) {
+        assert_eq!(start.decode(&FRAMING, &stored), Ok(changes.clone()));
     }
     let file = InodeSummary {
         ino: Ino(2),
@@ -279,10 +281,15 @@ fn what_a_fork_keeps_for_merges() {
         extents: [2; 32],
         bytes: Some([3; 32]),
     };
-    let path = MergedPath { merged: Some(None), offered: vec![Some(file)] };
+    let path =
+        MergedPath { merged: Some(None), offered: vec![Some(file)], merged_in: 1, offered_in: 2 };
     let record = MergeRecord { rolled_back_in: Some(Epoch(4)), paths: vec![(b"a/b".into(), path)] };
-    for stored in golden("record-of-merges", key.encode(&record)) {
-        assert_eq!(key.decode(&stored), Ok(record.clone()));
-        assert!(MergeKey::Record(ForkId(9), ForkId(1)).decode::<MergeRecord>(&stored).is_err());
+    for stored in golden("record-of-merges", key.encode(&FRAMING, &record)) {
+        assert_eq!(key.decode(&FRAMING, &stored), Ok(record.clone()));
+        assert!(
+            MergeKey::Record(ForkId(9), ForkId(1))
+                .decode::<MergeRecord>(&FRAMING, &stored)
+                .is_err()
+        );
     }
 }

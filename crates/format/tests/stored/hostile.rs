@@ -5,10 +5,10 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use tarn_format::*;
 
-use crate::samples::{self, CHUNK, SEGMENT, VOLUME};
+use crate::samples::{self, CHUNK, FRAMING, SEGMENT, VOLUME};
 
 static POSITIONAL_HEAD: Bytes = Bytes::from_static(include_bytes!("golden/head"));
-const BLOCK: Identity = Identity::Block(VOLUME, SEGMENT, 0);
+const BLOCK: Identity = Identity::Block(SEGMENT, 0);
 
 /// `original` with a few stretches replaced, by bytes that favour huge lengths.
 fn mutated(original: Bytes) -> impl Strategy<Value = Bytes> {
@@ -26,18 +26,18 @@ fn mutated(original: Bytes) -> impl Strategy<Value = Bytes> {
 fn segment_content() -> Bytes {
     let stored = samples::segment();
     let length = u32::from_le_bytes(*stored.first_chunk().unwrap()) as usize;
-    frame::decode(BLOCK, &stored.slice(4..4 + length)).unwrap()
+    FRAMING.decode(BLOCK, &stored.slice(4..4 + length)).unwrap()
 }
 
-/// A frame with any codec and body, and the right checksum.
-fn forge(identity: Identity, covered: &[u8]) -> Bytes {
-    let checked = [&postcard::to_stdvec(&identity).unwrap(), covered].concat();
+/// A [`BLOCK`] with any codec and body, and the right checksum.
+fn forge(covered: &[u8]) -> Bytes {
+    let checked = [&postcard::to_stdvec(&(2u8, VOLUME, SEGMENT, 0u64)).unwrap(), covered].concat();
     let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &checked);
     [covered, &checksum.to_le_bytes()].concat().into()
 }
 
 fn compressed_frame() -> Bytes {
-    let frame = frame::encode(BLOCK, &samples::contents()[1]);
+    let frame = FRAMING.encode(BLOCK, &samples::contents()[1]);
     frame.slice(..frame.len() - 8)
 }
 
@@ -51,14 +51,14 @@ proptest! {
 
     #[test]
     fn a_damaged_segment_is_refused_unless_only_its_chunks_are(bytes in mutated(samples::segment())) {
-        if let Ok(decoded) = segment::decode(VOLUME, SEGMENT, &bytes) {
-            prop_assert_eq!(Ok(decoded), segment::decode(VOLUME, SEGMENT, &samples::segment()));
+        if let Ok(decoded) = segment::decode(&FRAMING, SEGMENT, &bytes) {
+            prop_assert_eq!(Ok(decoded), segment::decode(&FRAMING, SEGMENT, &samples::segment()));
         }
     }
 
     #[test]
     fn a_forged_frame_decodes_within_bounds(covered in mutated(compressed_frame())) {
-        let length = frame::decode(BLOCK, &forge(BLOCK, &covered)).map_or(0, |it| it.len());
+        let length = FRAMING.decode(BLOCK, &forge(&covered)).map_or(0, |it| it.len());
         prop_assert!(length <= frame::CONTENT_BYTES_MAX);
     }
 
@@ -89,9 +89,9 @@ proptest! {
 
     #[test]
     fn a_forged_segment_does_no_harm(content in mutated(segment_content())) {
-        let metadata = frame::encode(BLOCK, &content);
+        let metadata = FRAMING.encode(BLOCK, &content);
         let stored = [&(metadata.len() as u32).to_le_bytes()[..], &metadata].concat();
-        let decoded = segment::decode(VOLUME, SEGMENT, &stored.into());
+        let decoded = segment::decode(&FRAMING, SEGMENT, &stored.into());
         for durable in decoded.map_or(Vec::new(), |segment| segment.batches) {
             prop_assert_eq!(durable.place_changes().count(), durable.batch.chunks.len());
         }
@@ -124,19 +124,19 @@ proptest! {
 fn an_intact_frame_of_another_identity_is_refused() {
     let other_chunk = ChunkId { number: CHUNK.number + 1, ..CHUNK };
     let identities = [
-        Identity::Head,
-        Identity::Chunk(VOLUME, CHUNK),
-        Identity::Chunk(VOLUME, other_chunk),
-        Identity::Chunk(VolumeId(1), CHUNK),
-        BLOCK,
-        Identity::Block(VOLUME, SEGMENT, 1),
-        Identity::Block(VOLUME, samples::objects()[1], 0),
-        Identity::Block(VolumeId(1), SEGMENT, 0),
+        (VOLUME, Identity::Head),
+        (VOLUME, Identity::Chunk(CHUNK)),
+        (VOLUME, Identity::Chunk(other_chunk)),
+        (VolumeId(1), Identity::Chunk(CHUNK)),
+        (VOLUME, BLOCK),
+        (VOLUME, Identity::Block(SEGMENT, 1)),
+        (VOLUME, Identity::Block(samples::objects()[1], 0)),
+        (VolumeId(1), BLOCK),
     ];
-    for (written, identity) in identities.iter().enumerate() {
-        let frame = forge(*identity, &compressed_frame());
-        for (read, identity) in identities.iter().enumerate() {
-            assert_eq!(frame::decode(*identity, &frame).is_ok(), written == read);
+    for (written, (volume, identity)) in identities.iter().enumerate() {
+        let frame = Framing::plain(*volume).encode(*identity, &samples::contents()[1]);
+        for (read, (volume, identity)) in identities.iter().enumerate() {
+            assert_eq!(Framing::plain(*volume).decode(*identity, &frame).is_ok(), written == read);
         }
     }
 }
@@ -144,5 +144,5 @@ fn an_intact_frame_of_another_identity_is_refused() {
 #[test]
 fn a_frame_that_would_decompress_past_the_limit_is_refused() {
     let bomb = zstd::bulk::compress(&vec![0; frame::CONTENT_BYTES_MAX + 1], 1).unwrap();
-    assert!(frame::decode(BLOCK, &forge(BLOCK, &[&[1], &bomb[..]].concat())).is_err());
+    assert!(FRAMING.decode(BLOCK, &forge(&[&[1], &bomb[..]].concat())).is_err());
 }

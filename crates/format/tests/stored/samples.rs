@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tarn_format::*;
 
+pub(crate) static FRAMING: Framing = Framing::plain(VOLUME);
 pub(crate) const VOLUME: VolumeId = VolumeId(0x0123_4567_89ab_cdef_0011_2233_4455_6677);
 pub(crate) const SEGMENT: ObjectId = ObjectId::Segment { writer: WriterId(3), slot: 300 };
 pub(crate) const SETTLED_SLOT: u64 = 298;
@@ -149,11 +150,11 @@ pub(crate) fn history() -> History {
 }
 
 pub(crate) fn head_content(stored: &Bytes) -> Bytes {
-    frame::decode(Identity::Head, &stored.slice(8..)).unwrap()
+    FRAMING.decode(Identity::Head, &stored.slice(8..)).unwrap()
 }
 
 pub(crate) fn stored_head(format: u32, content: &[u8]) -> Bytes {
-    [b"TARN", &format.to_le_bytes()[..], &frame::encode(Identity::Head, content)].concat().into()
+    [b"TARN", &format.to_le_bytes()[..], &FRAMING.encode(Identity::Head, content)].concat().into()
 }
 
 /// A key of every kind, with a value of its type.
@@ -211,7 +212,7 @@ pub(crate) fn contents() -> [Bytes; 2] {
 }
 
 pub(crate) fn batch() -> LooseBatch {
-    let frames = contents().map(|content| frame::encode(Identity::Chunk(VOLUME, CHUNK), &content));
+    let frames = contents().map(|content| FRAMING.encode(Identity::Chunk(CHUNK), &content));
     let inline = |frame: &Bytes| InlineChunk { ino: INO, id: CHUNK, length: frame.len() as u32 };
     let batch = Batch {
         id: BatchId { writer: WriterId(3), sequence: 281 },
@@ -224,5 +225,5 @@ pub(crate) fn batch() -> LooseBatch {
 }
 
 pub(crate) fn segment() -> Bytes {
-    segment::encode(VOLUME, SEGMENT, SETTLED_SLOT, &[batch()]).0
+    segment::encode(&FRAMING, SEGMENT, SETTLED_SLOT, &[batch()]).0
 }

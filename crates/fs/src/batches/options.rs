@@ -1,6 +1,6 @@
 //! What a run may ask for once it has begun, before it has members.
 
-use super::{BatchTag, Batches};
+use super::{Batch, BatchTag, Batches};
 use crate::error::require;
 use crate::{Errno, Handle, Result};
 
@@ -10,8 +10,9 @@ impl Batches {
         let mut batches = self.running.lock();
         let inner = batches.get(&run).filter(|it| it.spell.is_some()).ok_or(Errno(libc::EINVAL))?;
         let around = batches.values().find(|it| it.tag == Some(outer) && it.spell.is_some());
-        let makers = inner.maker.zip(around.ok_or(Errno(libc::ESRCH))?.maker);
-        require(makers.is_some_and(|(own, its)| own.user == its.user), libc::EPERM)?;
+        let around = around.ok_or(Errno(libc::ESRCH))?;
+        let users = [around.maker.map(|it| it.user), around.shared_with];
+        require(inner.maker.is_some_and(|own| users.contains(&Some(own.user))), libc::EPERM)?;
         // So no batch comes to be inside itself.
         let has_inner = batches.values().any(|it| it.outer == inner.tag);
         require(inner.outer.is_none() && inner.tag != Some(outer) && !has_inner, libc::EBUSY)?;
@@ -22,10 +23,19 @@ impl Batches {
 
     /// Has the syncs of the members of `run` wait at its gate, as their closes do.
     pub fn defer_syncs(&self, run: Handle) -> Result<()> {
+        self.change_run(run, |it| it.defers_syncs = true)
+    }
+
+    /// Lets the runs of `user` be nested in `run`.
+    pub fn share(&self, run: Handle, user: u32) -> Result<()> {
+        self.change_run(run, |it| it.shared_with = Some(user))
+    }
+
+    fn change_run(&self, run: Handle, change: impl FnOnce(&mut Batch)) -> Result<()> {
         let mut batches = self.running.lock();
         let batch =
             batches.get_mut(&run).filter(|it| it.spell.is_some()).ok_or(Errno(libc::EINVAL))?;
-        batch.defers_syncs = true;
+        change(batch);
         self.record(run, batch);
         Ok(())
     }

@@ -19,6 +19,7 @@ struct CommandRecord {
     #[n(5)] outer: Option<u64>,
     #[n(6)] has_untold_loss: Option<bool>,
     #[n(7)] defers_syncs: Option<bool>,
+    #[n(8)] shared_with: Option<u32>,
 }
 
 /// All is recorded under the lock of `running`.
@@ -34,6 +35,7 @@ impl Batches {
             outer: batch.outer.map(|BatchTag(tag)| tag),
             has_untold_loss: Some(batch.has_untold_loss),
             defers_syncs: Some(batch.defers_syncs),
+            shared_with: batch.shared_with,
         });
     }
 
@@ -93,6 +95,7 @@ impl Batches {
                     tag,
                     outer,
                     defers_syncs: record.defers_syncs.unwrap_or_default(),
+                    shared_with: record.shared_with,
                     has_lost_writes,
                     has_untold_loss,
                     _slot,

@@ -132,7 +132,8 @@ impl Commits {
             let packs = BTreeSet::from_iter(prepared.packs.iter().map(|it| it.0));
             staged.uploads.retain(|upload| !packs.contains(&upload.pack));
         };
-        self.context.change_then(record, |recorded| recorded.map(&mut finish).is_some()).await
+        let change = self.context.change_then(record, |it| it.map(&mut finish).is_some());
+        self.context.committer_of(file.ino).run(change).await
     }
 }
 

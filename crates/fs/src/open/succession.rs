@@ -11,6 +11,7 @@ use minicbor::{Decode, Encode};
 use tarn_coordination::{Life, Mount, Party, Spell};
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
+use tarn_host::Moment;
 
 use super::{OpenFile, OpenFiles, OpenHandle, Opening, Seen};
 use crate::Handle;
@@ -90,6 +91,7 @@ impl OpenHandle {
             // They are about staged writes.
             is_tentative: _,
             failed_up_to: _,
+            opened_at: _,
             // An heir knows that it does not know.
             opened_by: _,
             // They only save time.
@@ -157,7 +159,12 @@ impl OpenFiles {
         }
     }
 
-    pub(crate) fn inherit(&self, mount: &Mount, left: Inherited) -> Result<(), Unreadable> {
+    pub(crate) fn inherit(
+        &self,
+        mount: &Mount,
+        left: Inherited,
+        now: Moment,
+    ) -> Result<(), Unreadable> {
         self.losses.inherit(&self.estate)?;
         self.marks.inherit()?;
         let unsaved = self.estate.take::<()>(Section::Unsaved)?;
@@ -182,6 +189,7 @@ impl OpenFiles {
                 seen: Seen::default(),
                 opener: spell.map_or(Party::Outsider(None), Party::Member),
                 life: opened_in,
+                opened_at: now,
                 stake: stake(opened_in),
                 in_use: mount.keep(ino).expect("an heir has let nothing go"),
             };

@@ -83,9 +83,14 @@ struct Digest {
 }
 
 impl Changes {
-    /// The batches that become durable from now on. It costs nothing but their queue.
+    /// The batches that become durable from now on, or are previewed before that. It costs nothing but their queue.
     pub fn feed(&self) -> Feed {
-        self.context.mount.feed()
+        self.context.mount.early_feed()
+    }
+
+    /// Returns once every change that has returned on any mount is in each [`Feed`] that goes on, and in each new [`EntryTable`].
+    pub async fn gather(&self) -> crate::Result<()> {
+        Ok(self.context.mount.gather().await?)
     }
 
     /// The same, from where a predecessor had got to. It also returns whether some batches since then are missing.
@@ -112,6 +117,9 @@ impl Changes {
     /// has given, and costs the other mounts nothing.
     pub async fn glimpse(&self, directory: Ino, name: &[u8]) -> crate::Result<Option<Entry>> {
         let key = inode::entry_key(directory, name)?;
+        if let Some(value) = self.context.mount.previewed(&key) {
+            return Ok(value.and_then(|value| Entry::decode(&value).ok()));
+        }
         self.context.inspect(|transaction| Ok(transaction.glimpse(&key)?)).await
     }
 

@@ -10,8 +10,8 @@ use tokio::time::sleep;
 
 use crate::caller::Caller;
 use crate::ioctls::{
-    BARRIER, BEGIN_BATCH, BEGIN_RUN, COUNT_LOSSES, DEFER_SYNCS, END_BATCH, NEST_RUN, REFRESH,
-    SETTLE_RUN,
+    BARRIER, BEGIN_BATCH, BEGIN_RUN, CATCH_UP, COUNT_LOSSES, DEFER_SYNCS, END_BATCH, NEST_RUN,
+    REFRESH, SETTLE_RUN,
 };
 use crate::kernel_cache::KernelCache;
 use crate::locks::LockWaits;
@@ -69,6 +69,7 @@ impl Ioctls {
                 return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
             }
             NEST_RUN => self.filesystem.batches.nest(handle, BatchTag(argument))?,
+            crate::ioctls::SHARE_RUN => self.filesystem.batches.share(handle, argument as u32)?,
             DEFER_SYNCS => self.filesystem.batches.defer_syncs(handle)?,
             END_BATCH => {
                 self.commit_leftovers(handle).await?;
@@ -91,7 +92,7 @@ impl Ioctls {
         Ok(Bytes::new())
     }
 
-    /// Answers the request `id`, which is a BARRIER or an AWAIT_FAILURE. Only a signal to its caller cuts that short.
+    /// Answers the request `id`, which is a BARRIER, an AWAIT_FAILURE or a CATCH_UP. A signal to its caller cuts that short.
     pub(crate) async fn wait(&self, id: u64, run: Handle, number: u32) -> Result<Bytes> {
         let wait = async {
             match number {
@@ -99,6 +100,7 @@ impl Ioctls {
                     self.commit_kept(run).await;
                     self.filesystem.batches.barrier(run).await
                 }
+                CATCH_UP => self.filesystem.begin_waiting().run(self.replay.catch_up()).await,
                 _ => self.filesystem.batches.await_failure(run).await,
             }
         };

@@ -75,11 +75,20 @@ impl Hook for Lookups {
 
     fn while_aside(&self, directory: NodeId, call: Box<dyn FnOnce(Dentry) + '_>) {
         let (namespace, caller) = (self.namespace.clone(), Thread::current());
-        let task = self.runtime.spawn(async move { namespace.step_aside(caller, directory).await });
-        let Ok(Some(aside)) = self.runtime.block_on(task) else { return };
+        let task = self.runtime.spawn(async move {
+            (namespace.outlast_restarts().await, namespace.step_aside(caller, directory).await)
+        });
+        let Ok((_paths, Some(aside))) = self.runtime.block_on(task) else { return };
         call(aside.dentry.clone());
         let task = self.runtime.spawn(self.namespace.clone().come_back(caller, aside));
         let _ = self.runtime.block_on(task);
+    }
+
+    fn while_unmoved(&self, directory: Ino, goal: &Dentry, call: Box<dyn FnOnce() + '_>) {
+        let (namespace, caller, goal) = (self.namespace.clone(), Thread::current(), goal.clone());
+        let put_off = async move { namespace.put_off_moves(caller, directory, goal).await };
+        let _stay = self.runtime.block_on(self.runtime.spawn(put_off));
+        call();
     }
 
     fn note_watched(&self, inodes: HashSet<Ino>) {

@@ -3,7 +3,7 @@
 use fuse_abi::linux::*;
 use futures::TryFutureExt;
 use tarn_format::Ino;
-use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, NewNode, Result};
+use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, NewNode, Result, boxed};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_mirror::is_limbo;
 use tarn_mirror::timing::ATTRIBUTE_LIFE;
@@ -16,7 +16,7 @@ use super::request::{Op, Request};
 use super::table::Effect;
 use crate::caller::{Origin, READ};
 use crate::files::{Read, Write};
-use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN};
+use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN, CATCH_UP};
 use crate::locks::Locking;
 use crate::losers::Way;
 use crate::permissions::require_opening;
@@ -48,7 +48,7 @@ impl<'a> Exchange<'a> {
             Op::Lookup { name } => {
                 let dentry = request.dentry(name);
                 let dispatcher = self.scope.get();
-                self.answer(async move {
+                self.answer(|| async move {
                     let found = adapter.namespace.lookup(caller, &dentry).await?;
                     let is_prompt = || !dispatcher.may_hold_lookup();
                     Ok((adapter.attributes.give_first_life(caller, &found, is_prompt), found))
@@ -70,12 +70,12 @@ impl<'a> Exchange<'a> {
                 let losers = &adapter.losers;
                 let give_life = move |it| (adapter.attributes.give_life(caller, node, &it), it);
                 match handle {
-                    Some(it) => self.answer(
-                        losers.guard(caller, (file, it, Way::Call), stat).map_ok(give_life),
-                    ),
-                    None => self.answer(
-                        stat().and_then(move |it| losers.screen(caller, it)).map_ok(give_life),
-                    ),
+                    Some(it) => self.answer(|| {
+                        losers.guard(caller, (file, it, Way::Call), stat).map_ok(give_life)
+                    }),
+                    None => self.answer(|| {
+                        stat().and_then(move |it| losers.screen(caller, it)).map_ok(give_life)
+                    }),
                 }
             }
             Op::SetAttr(set) => {
@@ -86,7 +86,7 @@ impl<'a> Exchange<'a> {
                 let (changes, drops_privileges) =
                     (attribute_changes(&set), set.valid & FATTR_KILL_SUIDGID != 0);
                 let check = adapter.check(caller, [node; 2]);
-                self.answer(async move {
+                self.answer(|| async move {
                     let is_truncation = changes.size.is_some();
                     let set = adapter
                         .attributes
@@ -96,8 +96,8 @@ impl<'a> Exchange<'a> {
                     set
                 })
             }
-            Op::ReadLink => self.answer(adapter.cache.filesystem.inodes.read_link(file)),
-            Op::StatFs => self.answer(async move {
+            Op::ReadLink => self.answer(|| adapter.cache.filesystem.inodes.read_link(file)),
+            Op::StatFs => self.answer(|| async move {
                 adapter.namespace.note_statfs(caller, node).await?;
                 let filesystem = &adapter.cache.filesystem;
                 // This first, since it brings a dormant mount's totals up to date too.
@@ -109,21 +109,23 @@ impl<'a> Exchange<'a> {
             Op::Make { name, mode, device, target } => {
                 let new = NewNode { device, target: target.to_vec(), ..new_node(owner, mode)? };
                 let (dentry, check) = (request.dentry(name), adapter.check(caller, [node; 2]));
-                self.answer(async move { adapter.names.make(&check, dentry, new).await })
+                self.answer(|| async move { adapter.names.make(&check, dentry, new).await })
             }
             Op::Link { name, linked } => {
                 let (dentry, check) = (request.dentry(name), adapter.check(caller, [node, linked]));
-                self.answer(async move { adapter.names.link(&check, Ino(linked.0), dentry).await })
+                self.answer(
+                    || async move { adapter.names.link(&check, Ino(linked.0), dentry).await },
+                )
             }
             Op::Unlink { name } => {
                 let (dentry, check) = (request.dentry(name), adapter.check(caller, [node; 2]));
                 self.heading.files = [adapter.namespace.locked_file(thread, &dentry), None];
-                self.answer(async move { adapter.names.unlink(&check, dentry).await })
+                self.answer(|| async move { adapter.names.unlink(&check, dentry).await })
             }
             Op::RmDir { name } => {
                 let (dentry, check) = (request.dentry(name), adapter.check(caller, [node; 2]));
                 self.heading.directories = [adapter.cache.nodes.directory_found_at(&dentry), None];
-                self.answer(async move {
+                self.answer(|| async move {
                     let hand_over = adapter.sqlite.hand_over_guarded_database(caller, &dentry);
                     adapter.names.remove_directory(&check, dentry.clone(), hand_over).await
                 })
@@ -136,7 +138,7 @@ impl<'a> Exchange<'a> {
                     [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
                 let files = [&from, &to].map(|it| adapter.namespace.locked_file(thread, it));
                 self.heading.files = files;
-                self.answer(async move {
+                self.answer(|| async move {
                     let renamed = adapter.names.rename(&check, &from, &to, files, mode).await;
                     if matches!(renamed, Err(Io(_))) {
                         Box::pin(adapter.note_failed_rename(&from, &to)).await;
@@ -149,7 +151,7 @@ impl<'a> Exchange<'a> {
             Op::Open(_) if caller.is_own() => Ok(Some(Reply::of_own_open())),
             Op::Open(fuse_open_in { flags, open_flags }) => {
                 let (how, channel) = (open(caller, flags, open_flags), &self.scope.get().channel);
-                self.answer(async move {
+                self.answer(|| async move {
                     adapter
                         .losers
                         .admit_open(caller, (file, how.flags), channel.catch_up())
@@ -162,10 +164,11 @@ impl<'a> Exchange<'a> {
             Op::Create(fuse_create_in { flags, mode, open_flags, .. }, name) => {
                 let (new, how) = (new_node(owner, mode)?, open(caller, flags, open_flags));
                 let (dentry, check) = (request.dentry(name), adapter.check(caller, [node; 2]));
-                let work = async move { adapter.handles.create(&check, dentry, new, how).await };
-                let work =
-                    work.inspect_ok(move |created| adapter.note_opened(created.0.handle, id));
-                self.answer(work.map_ok(Reply::of_created))
+                self.answer(|| async move {
+                    let created = adapter.handles.create(&check, dentry, new, how).await?;
+                    adapter.note_opened(created.0.handle, id);
+                    Ok(Reply::of_created(created))
+                })
             }
             Op::Read(fuse_read_in { fh, offset, size, .. })
             | Op::FillPages(fuse_read_in { fh, offset, size, .. }) => {
@@ -176,7 +179,7 @@ impl<'a> Exchange<'a> {
                 let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
                 let way = if caller.is_some() { Way::Call } else { Way::Pages };
                 let read = move || adapter.reads.read(handle, thread, read);
-                let work = adapter.losers.guard(self.caller, (file, handle, way), read);
+                let work = || adapter.losers.guard(self.caller, (file, handle, way), read);
                 self.answer_for_open_file(work)
             }
             Op::Write(write, bytes) | Op::WriteBack(write, bytes) => {
@@ -202,58 +205,60 @@ impl<'a> Exchange<'a> {
                     drops_privileges: write_flags & FUSE_WRITE_KILL_SUIDGID != 0,
                     open_flags: flags as i32,
                 };
-                let work = adapter.writes.write(Handle(fh), write);
-                self.answer_for_write(work.map_ok(Reply::of_written))
+                let work = || adapter.writes.write(Handle(fh), write);
+                self.answer_for_write(|| work().map_ok(Reply::of_written))
             }
             Op::Allocate(fuse_fallocate_in { fh, offset, length, mode, .. }) => self
-                .answer_for_write(adapter.writes.allocate(
-                    caller,
-                    Handle(fh),
-                    offset,
-                    length,
-                    mode as i32,
-                )),
+                .answer_for_write(|| {
+                    adapter.writes.allocate(caller, Handle(fh), offset, length, mode as i32)
+                }),
             Op::Copy(fuse_copy_file_range_in { fh_in, off_in, fh_out, off_out, len, .. }) => {
                 let (source, target) = ((Handle(fh_in), off_in), (Handle(fh_out), off_out));
-                let work =
-                    adapter.writes.copy(caller, source, target, len.try_into().unwrap_or(u32::MAX));
-                let work =
-                    adapter.losers.admit(caller, (file, source.0, Way::Call)).and_then(|()| work);
-                self.answer_for_write(work.map_ok(Reply::of_written))
+                let copy = move || {
+                    adapter.writes.copy(caller, source, target, len.try_into().unwrap_or(u32::MAX))
+                };
+                let admit = move || adapter.losers.admit(caller, (file, source.0, Way::Call));
+                self.answer_for_write(|| {
+                    admit().and_then(move |()| copy()).map_ok(Reply::of_written)
+                })
             }
             Op::Seek(fuse_lseek_in { fh, offset, whence, .. }) => {
                 let seek = move || {
                     adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE)
                 };
-                let work = adapter.losers.guard(caller, (file, Handle(fh), Way::Call), seek);
-                self.answer_for_open_file(work.map_ok(|offset| Reply::of(&offset)))
+                let work = || adapter.losers.guard(caller, (file, Handle(fh), Way::Call), seek);
+                self.answer_for_open_file(|| work().map_ok(|offset| Reply::of(&offset)))
             }
             Op::Poll(fuse_poll_in { fh, events, .. }) => {
-                let work = adapter.cache.files.poll(Handle(fh), thread, events);
-                self.answer(work.map_ok(|ready| Reply::of(&[ready, 0])))
+                let work = || adapter.cache.files.poll(Handle(fh), thread, events);
+                self.answer(|| work().map_ok(|ready| Reply::of(&[ready, 0])))
             }
             Op::Flush(fuse_flush_in { fh, lock_owner, .. }) => {
                 adapter.note_handle_used(Handle(fh));
-                let close = adapter.close(Handle(fh), caller, lock_owner).or_else(
-                    move |error| async move {
+                let close = || {
+                    adapter.close(Handle(fh), caller, lock_owner).or_else(move |error| async move {
                         Box::pin(adapter.losers.note_failed_close(Handle(fh), thread)).await;
                         Err(error)
-                    },
-                );
+                    })
+                };
                 self.answer_for_open_file(close)
             }
             Op::Fsync(handle) => {
-                let sync = adapter
-                    .writes
-                    .sync(handle, caller)
-                    .inspect_err(move |_| adapter.losers.note_failed_sync(file, handle));
+                let sync = || {
+                    adapter
+                        .writes
+                        .sync(handle, caller)
+                        .inspect_err(move |_| adapter.losers.note_failed_sync(file, handle))
+                };
                 self.answer_for_open_file(sync)
             }
-            Op::SyncFs => self.answer(adapter.handles.sync_all(thread)),
-            Op::Release(handle) => self.acknowledge(adapter.release(adapter.note_released(handle))),
+            Op::SyncFs => self.answer(|| adapter.handles.sync_all(thread)),
+            Op::Release(handle) => {
+                self.acknowledge(boxed(|| adapter.release(adapter.note_released(handle))))
+            }
 
             // Open directories.
-            Op::OpenDir => self.answer(async move {
+            Op::OpenDir => self.answer(|| async move {
                 require_opening(&adapter.cache, caller, node, READ).await?;
                 if adapter.cache.is_cached() && !caller.is_own() {
                     // A program that watches a tree lists it, and may send no other request.
@@ -263,7 +268,7 @@ impl<'a> Exchange<'a> {
                 let opened = adapter.listings.open_directory(node, claim, caller).await;
                 opened.inspect(|opened| adapter.note_opened(opened.handle, id))
             }),
-            Op::ReadDir(fuse_read_in { fh, offset, size, .. }) => self.answer(async move {
+            Op::ReadDir(fuse_read_in { fh, offset, size, .. }) => self.answer(|| async move {
                 let mut page = Page::new(size);
                 adapter
                     .listings
@@ -272,16 +277,18 @@ impl<'a> Exchange<'a> {
                 Ok(page)
             }),
             Op::FsyncDir(handle) => {
-                let sync = adapter.listings.sync_directory(
-                    node,
-                    handle,
-                    adapter.cache.membership.defers_syncs(caller),
-                );
+                let sync = || {
+                    adapter.listings.sync_directory(
+                        node,
+                        handle,
+                        adapter.cache.membership.defers_syncs(caller),
+                    )
+                };
                 self.answer(sync)
             }
             Op::Ioctl { directory, command, argument } => {
-                if matches!(command, BARRIER | AWAIT_FAILURE) {
-                    let wait = adapter.ioctls.wait(self.heading.id, directory, command);
+                if matches!(command, BARRIER | AWAIT_FAILURE | CATCH_UP) {
+                    let wait = boxed(|| adapter.ioctls.wait(self.heading.id, directory, command));
                     let channel = &self.scope.get().channel;
                     let wait = async move {
                         // An exit does not wait for the releases that show what it has lost, or save what was kept.
@@ -291,17 +298,17 @@ impl<'a> Exchange<'a> {
                         }
                         wait.await
                     };
-                    return self.answer_whenever(wait.map_ok(Reply::of_ioctl));
+                    return self.answer_whenever(Box::pin(wait.map_ok(Reply::of_ioctl)));
                 }
                 if command == BEGIN_RUN && !adapter.cache.filesystem.batches.has_run() {
                     self.scope.get().fifos.forget_members();
                 }
-                let work = adapter.ioctls.ioctl(caller, directory, command, argument);
-                self.answer(work.map_ok(Reply::of_ioctl))
+                let work = || adapter.ioctls.ioctl(caller, directory, command, argument);
+                self.answer(|| work().map_ok(Reply::of_ioctl))
             }
             Op::ReleaseDir(handle) => {
                 let handle = adapter.note_released(handle);
-                self.acknowledge(adapter.listings.release_directory(handle))
+                self.acknowledge(boxed(|| adapter.listings.release_directory(handle)))
             }
 
             // Extended attributes. Before a `chown`, even one of ours that changes nothing, the kernel
@@ -311,7 +318,7 @@ impl<'a> Exchange<'a> {
             }
             Op::GetXattr { name, room } => {
                 let name = name.to_vec();
-                let work = async move {
+                let work = || async move {
                     if let Some(wish) = tarn_table::Request::decode(&name) {
                         let answer =
                             adapter.tables.answer(caller, adapter.cache.nodes.ino(node), wish);
@@ -323,7 +330,7 @@ impl<'a> Exchange<'a> {
                 self.answer(work)
             }
             Op::ListXattr { room } => {
-                let work = async move {
+                let work = || async move {
                     Reply::of_xattr(adapter.xattrs.list_xattrs(caller, node).await?, room)
                 };
                 self.answer(work)
@@ -331,28 +338,28 @@ impl<'a> Exchange<'a> {
             Op::SetXattr { name, value, flags } => {
                 let (name, value, mode) = (name.to_vec(), value.to_vec(), xattr_mode(flags)?);
                 let check = adapter.check(caller, [node; 2]);
-                self.answer(async move {
+                self.answer(|| async move {
                     adapter.xattrs.set_xattr(&check, node, name, value, mode).await
                 })
             }
             Op::RemoveXattr { name } => {
                 let (name, check) = (name.to_vec(), adapter.check(caller, [node; 2]));
-                self.answer(async move { adapter.xattrs.remove_xattr(&check, node, name).await })
+                self.answer(|| async move { adapter.xattrs.remove_xattr(&check, node, name).await })
             }
 
             // Locks.
-            Op::GetLock(test) => self.answer(adapter.locks.test_lock(file, lock(&test))),
+            Op::GetLock(test) => self.answer(|| adapter.locks.test_lock(file, lock(&test))),
             Op::Lock { lock: set, .. } | Op::Unlock(set) => {
                 let locking = match request.op {
                     Op::Lock { waits: true, .. } => Locking::Wait(self.heading.id),
                     Op::Lock { waits: false, .. } => Locking::Try,
                     _ => Locking::Unlock,
                 };
-                let work = adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking);
+                let work = || adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking);
                 // Its lock must go all the same, but a program takes a successful unlock for a commit.
                 let has_failed = self.scope.get().predecessor.has_failed(file, Handle(set.fh));
                 let outcome = if has_failed { Err(Io(Cause::Predecessor)) } else { Ok(()) };
-                self.answer(work.and_then(move |()| std::future::ready(outcome)))
+                self.answer(|| work().and_then(move |()| std::future::ready(outcome)))
             }
             Op::Interrupt { id } => {
                 adapter.locks.interrupt(id);
@@ -370,12 +377,12 @@ impl<'a> Exchange<'a> {
     }
 
     /// Answers a request that can change the size of a file.
-    fn answer_for_write<T: Into<Reply> + 'a>(
+    fn answer_for_write<T: Into<Reply> + 'a, F: Future<Output = Result<T>> + Send + 'a>(
         &self,
-        work: impl Future<Output = Result<T>> + Send + 'a,
+        make: impl FnOnce() -> F,
     ) -> Result<Option<Reply>> {
         let (sizes, file) =
             (&self.scope.get().adapter.cache.lost_writes.sizes, Ino(self.heading.subject().0));
-        self.answer_for_open_file(work.inspect_ok(move |_| sizes.note_change(file)))
+        self.answer_for_open_file(|| make().inspect_ok(move |_| sizes.note_change(file)))
     }
 }

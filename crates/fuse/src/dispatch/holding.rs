@@ -21,15 +21,14 @@ use super::request::{Op, Request};
 use super::table::{Effect, Gives};
 use crate::files::between_calls;
 use crate::kernel_cache::KernelCache;
+use crate::programs::StillIndexes;
 use crate::timing::{
     CHECKPOINT_HOLD_MAX, DRAIN_PATIENCE, DRAIN_REST, HOLD_MAX, LOOK_INTERVAL, QUIETING_MAX,
-    REWRITE_PATIENCE,
+    READ_CALL_PATIENCE, SAVE_PATIENCE,
 };
 
-/// After so many attempts, a rewrite that has only just begun no longer makes the daemon try again.
+/// After so many attempts, an unfinished save no longer makes the daemon try again. It holds changes back for longer instead.
 const COURTEOUS_ATTEMPTS: usize = 2;
-/// After so many, nor does a long `read`. The heir gets its layout instead.
-const ATTEMPTS_FOR_READS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Holding {
@@ -46,8 +45,8 @@ struct Held {
 /// Which changes go ahead all the same. Each lets fewer pass than the last.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Passage {
-    /// Those to a file that is being rewritten, too, and the reads that it may be copied from.
-    Rewrites,
+    /// Those to a file whose save is unfinished, too, and the reads that it may be copied from.
+    Saves,
     /// The rest of a `write` or a `read`, and the write-backs and lookups which the changes under way may be waiting for.
     Sequels,
     Nothing,
@@ -55,7 +54,7 @@ enum Passage {
 
 /// While this lasts no change is under way, no write is staged, and the mount answers nothing.
 /// Dropping it lets the daemon go on.
-pub struct Drained(Arc<Dispatcher>);
+pub struct Drained(Arc<Dispatcher>, StillIndexes);
 
 impl Holding {
     /// Calls `action`, unless changes are being held back.
@@ -96,26 +95,26 @@ impl Dispatcher {
                 written.and_then(|ino| files.write_calls(ino)).is_some_and(|it| it.awaits_sequel())
             }
         };
-        let is_rewrite = || {
+        let is_save = || {
             changed
                 .and_then(|ino| filesystem.succession.unsaved_of(ino))
-                .is_some_and(|it| it.is_rewrite)
+                .is_some_and(|it| is_unfinished(&self.adapter.cache, it))
         };
         passage != Passage::Nothing
             && (matches!(heading.effect, Effect::WritesBack | Effect::FindsName)
                 || is_sequel()
-                || passage == Passage::Rewrites
-                    && (is_rewrite() || matches!(request.op, Op::Read(_))))
+                || passage == Passage::Saves && (is_save() || matches!(request.op, Op::Read(_))))
     }
 
     /// Fails, and leaves the daemon at work, unless that takes only a short pause.
     pub(crate) async fn drain(self: &Arc<Self>) -> io::Result<Drained> {
+        let began = Instant::now();
         let attempts = async {
             for attempt in 0.. {
                 while self.adapter.namespace.has_guard() {
                     sleep(DRAIN_REST).await;
                 }
-                self.adapter.reads.calls.leave_to_heir(attempt >= ATTEMPTS_FOR_READS);
+                self.adapter.reads.calls.leave_to_heir(began.elapsed() >= READ_CALL_PATIENCE);
                 self.commit_ahead().await;
                 if let Some(drained) = self.try_to_drain(attempt < COURTEOUS_ATTEMPTS).await {
                     return drained;
@@ -138,16 +137,24 @@ impl Dispatcher {
         drained.map_err(|_| io::Error::new(io::ErrorKind::ResourceBusy, refusal))
     }
 
-    /// Leaves less to do in the pause. As when another mount wants its token, a rewrite first gets time to end.
+    /// Leaves less to do in the pause. As when another mount wants its token, a save first gets time to end.
     async fn commit_ahead(&self) {
         let cache = &self.adapter.cache;
-        let unsaved = || cache.filesystem.succession.unsaved();
-        let rewrites = BTreeSet::from_iter(unsaved().into_iter().filter(|it| it.is_rewrite));
-        until(Instant::now() + REWRITE_PATIENCE, || unsaved().is_disjoint(&rewrites)).await;
-        let due = unsaved().into_iter().filter(|it| !it.is_rewrite || rewrites.contains(it));
-        let commit = async |cache: Arc<KernelCache>, Unsaved { ino, .. }| {
-            let commit = async { _ = cache.filesystem.commits.commit_inode(ino).await };
-            between_calls(&cache, ino, commit).await;
+        let unsaved = || cache.filesystem.succession.unsaved().into_iter();
+        let unfinished = || BTreeSet::from_iter(unsaved().filter(|it| is_unfinished(cache, *it)));
+        let saves = unfinished();
+        until(Instant::now() + SAVE_PATIENCE, || unfinished().is_disjoint(&saves)).await;
+        let due = unsaved().filter(|it| !it.is_rewrite || saves.contains(it));
+        let commit = async |cache: Arc<KernelCache>, file: Unsaved| {
+            let commit = async {
+                // Another save may have begun while this waited for its turn.
+                if cache.filesystem.succession.unsaved_of(file.ino) == Some(file)
+                    && !is_just_opened(&cache, file)
+                {
+                    _ = cache.filesystem.commits.commit_inode(file.ino).await;
+                }
+            };
+            between_calls(&cache, file.ino, commit).await;
         };
         // They are tasks, since a commit must run to its end.
         join_all(due.map(|file| tokio::spawn(commit(cache.clone(), file)))).await;
@@ -156,35 +163,46 @@ impl Dispatcher {
 
     /// A change that is held has its kernel locks, which one that is under way may need. Only giving up ends that.
     async fn try_to_drain(self: &Arc<Self>, is_courteous: bool) -> Option<Drained> {
+        let indexes = self.adapter.locks.wal.hold_still().await?;
         let (cache, began) = (&self.adapter.cache, Instant::now());
         let unsaved = || cache.filesystem.succession.unsaved();
-        *self.holding.held.lock() = Some(Held { passage: Passage::Rewrites, requests: Vec::new() });
+        *self.holding.held.lock() = Some(Held { passage: Passage::Saves, requests: Vec::new() });
         self.holding.is_on.store(true, SeqCst);
-        let drained = Drained(self.clone());
+        let drained = Drained(self.clone(), indexes);
 
         let is_quiet = || {
             !self.channel.has_changes_under_way()
                 && !cache.files.await_any_sequel()
                 && !self.adapter.reads.calls.await_any_sequel()
         };
-        let has_no_rewrite = || is_quiet() && !unsaved().iter().any(|it| it.is_rewrite);
-        if !until(began + QUIETING_MAX, has_no_rewrite).await && is_courteous {
-            return None;
+        let has_no_save = || is_quiet() && !unsaved().iter().any(|it| is_unfinished(cache, *it));
+        let has_no_new_save = || !unsaved().iter().any(|it| is_just_opened(cache, *it));
+        let mut deadline = began + HOLD_MAX;
+        if !until(began + QUIETING_MAX, has_no_save).await {
+            if is_courteous {
+                return None;
+            }
+            // Opens are held back, so each descriptor is closed or has had its time by then.
+            let waiting_since = Instant::now();
+            until(began + SAVE_PATIENCE, has_no_new_save).await;
+            deadline += waiting_since.elapsed();
         }
         for passage in [Passage::Sequels, Passage::Nothing] {
             self.holding.held.lock().as_mut()?.passage = passage;
-            until(began + HOLD_MAX, is_quiet).await.then_some(())?;
+            until(deadline, is_quiet).await.then_some(())?;
         }
+        has_no_new_save().then_some(())?;
         let commit = async |cache: Arc<KernelCache>, Unsaved { ino, .. }| {
             cache.filesystem.commits.commit_inode(ino).await
         };
         let commits = unsaved().into_iter().map(|file| tokio::spawn(commit(cache.clone(), file)));
-        timeout_at(began + HOLD_MAX, join_all(commits)).await.ok()?;
+        timeout_at(deadline, join_all(commits)).await.ok()?;
         unsaved().is_empty().then_some(())?;
         timeout(CHECKPOINT_HOLD_MAX, cache.filesystem.succession.clear_fast_log())
             .await
             .ok()?
             .ok()?;
+        drained.1.bequeath()?;
         cache.filesystem.succession.bequeath();
         self.predecessor.record_this_daemon(true);
         (self.channel.shut() && !self.adapter.namespace.has_guard()).then_some(drained)
@@ -193,7 +211,7 @@ impl Dispatcher {
 
 impl Drop for Drained {
     fn drop(&mut self) {
-        let Self(dispatcher) = self;
+        let Self(dispatcher, _) = self;
         dispatcher.predecessor.record_this_daemon(false);
         dispatcher.channel.reopen();
         dispatcher.holding.is_on.store(false, SeqCst);
@@ -205,6 +223,16 @@ impl Drop for Drained {
             }
         }
     }
+}
+
+/// Whether a commit now might show other mounts half of what a program is about to finish.
+fn is_unfinished(cache: &KernelCache, file: Unsaved) -> bool {
+    file.is_rewrite || is_just_opened(cache, file)
+}
+
+/// A save need not begin by emptying its file. It may write over the old bytes, and cut off their rest last.
+fn is_just_opened(cache: &KernelCache, file: Unsaved) -> bool {
+    cache.filesystem.succession.has_writer_younger_than(file.ino, SAVE_PATIENCE)
 }
 
 /// Returns false if `deadline` comes first.

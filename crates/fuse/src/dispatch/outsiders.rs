@@ -6,7 +6,7 @@
 
 use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
 use tarn_format::Ino;
-use tarn_fs::{CallerId, Cause, Handle, Io, Learnt, Mark, Outsiders, Party, Result};
+use tarn_fs::{CallerId, Cause, Handle, Io, Learnt, Mark, Outsiders, Party, Result, boxed};
 use tarn_linux::dentry::NodeId;
 use zerocopy::FromBytes;
 
@@ -104,7 +104,7 @@ impl Dispatcher {
         let Some(mark) = self.mark_after(request, outcome.as_ref().ok()).await else {
             return outcome;
         };
-        Box::pin(async move {
+        boxed(|| async move {
             let (cache, wait) = (&self.adapter.cache, self.outsiders().await_mark(mark));
             let waited = match (request.detail, &outcome) {
                 (Detail::FillsPages(offset), Ok(reply)) => {
@@ -118,7 +118,7 @@ impl Dispatcher {
                 _ => wait.await,
             };
             if let (Err(_), Ok(reply)) = (&waited, &outcome) {
-                self.take_back(request, reply).await;
+                boxed(|| self.take_back(request, reply)).await;
             }
             waited.and(outcome)
         })

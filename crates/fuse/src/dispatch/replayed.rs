@@ -9,18 +9,19 @@ use super::replies::Reply;
 use super::request::{Op, Request};
 
 impl Exchange<'_> {
+    #[inline(never)]
     pub(super) fn start_replayed(self, request: &Request<'_>) -> Result<Option<Reply>> {
         let (adapter, node, caller) = (&self.scope.get().adapter, self.heading.node, self.caller);
         let reply = match (request.op, Phantom::of(node)) {
             (Op::Lookup { name }, _) => {
                 let work = adapter.replay.lookup(caller.thread, request.dentry(name));
-                return self.answer(work);
+                return self.answer(|| work);
             }
             (Op::GetAttr(_) | Op::SetAttr(_), Some(phantom)) => phantom.entry().1.into(),
             // The kernel caches the attributes of a real inode, so the reply must show the true
             // ones.
             (Op::GetAttr(_), None) => {
-                return self.answer(adapter.attributes.stat(caller, node, None));
+                return self.answer(|| adapter.attributes.stat(caller, node, None));
             }
             (Op::SetAttr(_), None) => {
                 let nothing = AttributeChanges::default();
@@ -28,7 +29,7 @@ impl Exchange<'_> {
                 let work = async move {
                     adapter.attributes.set_attributes(&check, node, None, nothing, false).await
                 };
-                return self.answer(work);
+                return self.answer(|| work);
             }
             (Op::Make { mode, target: [], .. }, _) => {
                 adapter.replay.phantom(mode & libc::S_IFMT == libc::S_IFDIR).entry().into()

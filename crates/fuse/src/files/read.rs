@@ -14,21 +14,23 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::{Began, Cause, Errno, Excerpt, Filesystem, Handle, Io, Layout, Result};
+use tarn_fs::{Began, Cause, Errno, Excerpt, Filesystem, Handle, Io, Layout, Result, boxed};
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::{OwnCalls, Target};
 use tarn_linux::threads::Thread;
 use tarn_mirror::Nodes;
 use tokio::time::{sleep, timeout};
 
-use self::calls::{CallRecord, Earlier, ReadCall, ReadCalls, bytes_asked, may_have_sequel};
+use self::calls::{
+    CallRecord, Earlier, ReadCall, ReadCalls, Sequence, bytes_asked, may_have_sequel,
+};
 use self::foreign_buffers::ForeignBuffers;
 use self::mapped_buffers::{MappedBuffers, Store};
 use self::paged_files::PagedFiles;
 use self::room::RoomMaker;
 use super::logs::Logs;
 use crate::kernel_cache::KernelCache;
-use crate::open_files::OpenFiles;
+use crate::open_files::{OpenFiles, lay_over};
 use crate::programs::Lmdb;
 use crate::timing::{SHRINKING_PATIENCE, SHRINKING_PATIENCE_MAX, WITHHOLDING_STEP};
 use crate::write_calls::Proof;
@@ -119,7 +121,7 @@ impl Reads {
             self.foreign_buffers.fill(caller, (ino, offset), &bytes).await;
             for store in self.buffers.stores(caller, ino, offset..offset + bytes.len() as u64).await
             {
-                Box::pin(self.stage_store(store, &bytes)).await?;
+                boxed(|| self.stage_store(store, &bytes)).await?;
             }
             return Ok(bytes);
         }
@@ -178,7 +180,11 @@ impl Reads {
         self.room.admit(ino, read.bytes()).await;
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
-        self.filesystem.handles.mark_mapped(ino).await?;
+        let index = self.files.wal_index(ino);
+        // An index is stored to only under locks, so a mount that has none need hold nobody up.
+        if index.is_none() {
+            self.filesystem.handles.mark_mapped(ino).await?;
+        }
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let (mut has_size_risen, mut has_awaited_call) = (false, false);
@@ -188,7 +194,15 @@ impl Reads {
                 calls.before_filling(read.bytes()).await;
             }
             let (mark, discards) = (self.nodes.mark(), self.filesystem.handles.discards(ino));
-            let Excerpt { bytes, .. } = self.excerpt(handle, read).await?;
+            let Excerpt { bytes, version, .. } = self.excerpt(handle, read).await?;
+            if let Some(index) = index.as_ref().filter(|_| offset == 0)
+                && index.notes.lock().header_version != Some(version)
+            {
+                // A header must not be shown beside older tables than its own.
+                let rest = u64::from(length)..i64::MAX as u64;
+                Box::pin(self.notifier.drop_pages_at_once(ino.into(), rest)).await;
+                index.notes.lock().header_version = Some(version);
+            }
             if self.nodes.may_be_dirty(ino)
                 && let Some(calls) = self.files.write_calls(ino)
                 && calls.withhold_from(read.bytes(), &mut has_awaited_call).await
@@ -231,7 +245,8 @@ impl Reads {
                     self.nodes.note_refilling(ino, read.bytes());
                     continue;
                 }
-                let twinned = self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));
+                let twin = || self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));
+                let twinned = index.is_none().then(twin).flatten();
                 self.room.make_if_crowded();
                 twinned.transpose()?;
                 self.buffers.note_pages_read(ino);
@@ -271,17 +286,22 @@ impl Reads {
             return Err(Io(Cause::Conflict));
         }
         let excerpt = self.excerpt(handle, read).await?;
-        if earlier.is_none() && (excerpt.bytes.len() < length || !may_have_sequel(length)) {
+        let sequence = match &earlier {
+            None => Sequence::First,
+            Some(Earlier::Own(call)) if call.layout.is_of(excerpt.version) => Sequence::Unchanged,
+            Some(_) => Sequence::InDoubt,
+        };
+        if sequence != Sequence::InDoubt
+            && (excerpt.bytes.len() < length || !may_have_sequel(length))
+        {
             return Ok(excerpt.bytes);
         }
-        let mut call = match (
-            bytes_asked(self.cache.looks(), caller, ino, length, earlier.is_some()).await,
-            earlier,
-        ) {
+        let asked = bytes_asked(self.cache.looks(), caller, ino, piece.clone(), sequence).await;
+        let mut call = match (asked, earlier) {
             (Some(bytes), _) if bytes.start == piece.start && bytes.end > piece.end => {
                 self.calls.forget_ended();
                 self.calls.forget_breaks(|handle| self.files.get(handle).is_ok());
-                let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
+                let layout = boxed(|| self.lay_out(handle, bytes.clone(), Some(caller))).await?;
                 ReadCall { bytes, layout, is_left: false }
             }
             (Some(bytes), Some(Earlier::Own(call)))
@@ -298,7 +318,7 @@ impl Reads {
             (Some(bytes), Some(Earlier::Inherited(call)))
                 if bytes.start < piece.start && bytes == call.bytes =>
             {
-                let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
+                let layout = boxed(|| self.lay_out(handle, bytes.clone(), Some(caller))).await?;
                 let layout = match layout.version() == call.version {
                     true => layout,
                     // With none, the call starts over.
@@ -311,7 +331,7 @@ impl Reads {
         };
         // After an error the call returns what its earlier pieces have read.
         let bytes = match self.as_laid_out(&call.layout, read, &excerpt).await? {
-            None => Box::pin(self.start_over(handle, caller, &mut call, read)).await?,
+            None => boxed(|| self.start_over(handle, caller, &mut call, read)).await?,
             bytes => bytes,
         };
         let bytes = match bytes {
@@ -391,10 +411,16 @@ impl Reads {
     /// move, they are committed first.
     pub(crate) async fn excerpt(&self, handle: Handle, read: Read) -> Result<Excerpt> {
         let attempt = || self.filesystem.reads.read(handle, read.offset, read.length);
+        if let Some(index) = self.files.wal_index_behind(handle) {
+            // These first, since they are forgotten once the file has them.
+            let pages = index.pages_in(read.bytes());
+            let excerpt = Box::pin(attempt()).await?;
+            return Ok(Excerpt { bytes: lay_over(&pages, read.offset, excerpt.bytes), ..excerpt });
+        }
         match attempt().await? {
             Excerpt { is_floating: true, .. } => {
                 // Boxed, or every read's future would be as large as a commit's.
-                Box::pin(self.anchored(handle, read.caller, attempt(), |it| it.is_floating)).await
+                boxed(|| self.anchored(handle, read.caller, attempt(), |it| it.is_floating)).await
             }
             excerpt => Ok(excerpt),
         }

@@ -60,6 +60,11 @@ impl Testator {
         cache.filesystem.succession.estate().stop();
     }
 
+    /// Whether the kernel allows one, and there is a sentinel to start it.
+    pub fn can_have_heir(&self) -> bool {
+        self.deposit().is_ok()
+    }
+
     fn deposit(&self) -> io::Result<&Deposit> {
         if !self.can_resend {
             return Err(io::Error::other("replacing a daemon needs Linux 6.9"));

@@ -39,6 +39,8 @@ struct Listing {
     /// The positions of the names in the last reply.
     offered: Range<usize>,
     is_complete: bool,
+    /// Whether an heir has been left all of them.
+    is_bequeathed: bool,
     /// The bytes in the names of all listings.
     total_bytes: Arc<AtomicUsize>,
 }
@@ -99,15 +101,16 @@ impl Listings {
         // A handle that has no use for the kernel's listing must leave it to the one that has.
         let keeps_listing = kept.is_some() || !is_cached && self.nodes.is_cached();
         let listing = kept.unwrap_or_else(|| Arc::new(new_listing().into()));
-        self.open.lock().insert(handle, OpenDirectory { node, listing, claim, is_cached });
-        self.record(handle, &new_listing());
+        let directory = OpenDirectory { node, listing: listing.clone(), claim, is_cached };
+        self.open.lock().insert(handle, directory);
+        self.record_afresh(handle, &mut *listing.lock().await);
         Ok(OpenedDirectory { handle, is_cached, keeps_listing })
     }
 
     fn new_listing(&self, parent: Ino) -> Listing {
-        let (names, forgotten, offered, is_complete) = Default::default();
+        let (names, forgotten, offered, is_complete, is_bequeathed) = Default::default();
         let total_bytes = self.listed_bytes.clone();
-        Listing { parent, names, forgotten, offered, is_complete, total_bytes }
+        Listing { parent, names, forgotten, offered, is_complete, is_bequeathed, total_bytes }
     }
 
     /// The nodes through which any directory is open.
@@ -131,7 +134,8 @@ impl Listings {
     ) -> Result<()> {
         let (ino, _holding) = (self.nodes.ino(node), self.notifier.holding(node));
         self.nodes.note_listed(node);
-        let listing = self.open.lock().get(&handle).ok_or(Errno(libc::EBADF))?.listing.clone();
+        let opened = self.open.lock().get(&handle).map(|it| (it.listing.clone(), it.is_cached));
+        let (listing, is_cached) = opened.ok_or(Errno(libc::EBADF))?;
         let listing = &mut *listing.lock().await;
         let passed = (offset as usize).saturating_sub(DOTS);
         if offset == 0 || passed < listing.forgotten {
@@ -165,6 +169,10 @@ impl Listings {
             end = (position as usize + 1).saturating_sub(DOTS);
         }
         listing.offered = passed..end;
+        if is_cached && listing.offered.is_empty() && !listing.may_be_kept() {
+            // The kernel could go through its copy again, lose that, and ask for names that this daemon or its heir lacks.
+            self.mirror.doubt_listing(node);
+        }
         self.record(handle, listing);
         Ok(())
     }
@@ -211,7 +219,7 @@ impl Listing {
 
     fn rewind(&mut self) {
         self.forget(self.names.len());
-        (self.forgotten, self.is_complete) = (0, false);
+        (self.forgotten, self.is_complete, self.is_bequeathed) = (0, false, false);
     }
 }
 

@@ -9,10 +9,11 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use tarn_format::Ino;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Nodes, Pinned, Standing, is_limbo};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::Namespace;
@@ -86,10 +87,25 @@ impl Namespace {
         // This also outlasts an attempt that has been given up.
         let turn = self.moves.turn_of(node).lock_owned().await;
         let dentry = self.nodes.dentry_of(node).filter(|it| is_limbo(it.directory))?;
-        let (stay, has_ended) = oneshot::channel();
-        // A call that waits for its turn may hold a lock that `caller` needs.
-        tokio::spawn(async move { (timeout(ASIDE_PATIENCE, has_ended).await, turn).0 });
-        Some(Aside { node, home, dentry, standing: self.nodes.standing(node), stay })
+        Some(Aside { node, home, dentry, standing: self.nodes.standing(node), stay: stay(turn) })
+    }
+
+    /// Finishes any move of the main node of `directory` to `goal`, and keeps the next from beginning until the result is dropped.
+    /// `caller` must hold no lock, and may then make that move itself.
+    pub(crate) async fn put_off_moves(
+        self: &Arc<Self>,
+        caller: Thread,
+        directory: Ino,
+        goal: Dentry,
+    ) -> Option<oneshot::Sender<()>> {
+        self.nodes.main_node(directory)?;
+        self.moves.note_replay_into(self.nodes.ino(goal.directory));
+        let there = self.nodes.directory_at(&goal).filter(|it| self.nodes.ino(*it) == directory);
+        if let Some(stand_in) = there.filter(|it| self.nodes.is_stand_in(*it)) {
+            self.replace_stand_in(caller, stand_in).await;
+        }
+        let turn = self.moves.turn_of(self.nodes.main_node(directory)?);
+        Some(stay(turn.lock_owned().await))
     }
 
     /// Puts the node back where it was, or else in its true place, unless a program's call has done so.
@@ -135,4 +151,11 @@ impl Namespace {
             sleep(LOOK_INTERVAL).await;
         }
     }
+}
+
+/// Keeps a node's `turn` to move, but not for long: a call that waits for it may hold a lock that the keeper needs.
+fn stay(turn: OwnedMutexGuard<()>) -> oneshot::Sender<()> {
+    let (stay, has_ended) = oneshot::channel();
+    tokio::spawn(async move { (timeout(ASIDE_PATIENCE, has_ended).await, turn).0 });
+    stay
 }

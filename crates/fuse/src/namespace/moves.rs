@@ -22,6 +22,7 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::fs::{Mode, mkdirat};
@@ -50,11 +51,16 @@ pub(super) struct Moves {
     /// one that fails again and again for want of it.
     turns: Mutex<HashMap<NodeId, Weak<Turn>>>,
     under_way: Mutex<HashMap<NodeId, Arc<Move>>>,
+    /// The nodes that have been moved, and that the kernel may still have under their names of arrival.
+    arriving: Mutex<Vec<NodeId>>,
     names_made: AtomicU64,
     /// Whether the kernel takes a name of [`LONGEST_NAME_BYTES`].
     may_use_longest_name: OnceLock<bool>,
     /// The inodes that are known to have an inotify watch.
     watched: Mutex<HashSet<Ino>>,
+    /// When the replay for inotify last began to rename a directory into each of these. A lookup that waited there for
+    /// a move would hold a lock that the replay needs, and need one that the replay holds.
+    replayed_into: Mutex<HashMap<Ino, Instant>>,
     /// Each lookup that waits for a move has a share in this. They hold a lock, but not for long.
     lookups: Arc<()>,
     /// Each GETATTR that waits for a move has a share in this.
@@ -68,6 +74,21 @@ impl Moves {
         let turn = turns.get(&node).and_then(Weak::upgrade).unwrap_or_default();
         turns.insert(node, Arc::downgrade(&turn));
         turn
+    }
+
+    pub(super) fn note_replay_into(&self, parent: Ino) {
+        let mut parents = self.replayed_into.lock();
+        parents.retain(|_, began| began.elapsed() < LOOKUP_PATIENCE);
+        parents.insert(parent, Instant::now());
+    }
+
+    fn is_heeded(&self, parent: Ino) -> bool {
+        self.watched.lock().contains(&parent)
+            || self
+                .replayed_into
+                .lock()
+                .get(&parent)
+                .is_some_and(|it| it.elapsed() < LOOKUP_PATIENCE)
     }
 
     pub(super) fn is_any_under_way(&self) -> bool {
@@ -198,6 +219,12 @@ impl Namespace {
             if arrival.is_none() && !self.may_wait_in(parent) {
                 return Err(Obstacle::Unreachable);
             }
+            // Its name of arrival would be dropped with the node still there, and so would what is mounted below it.
+            if is_limbo(parent) && self.moves.arriving.lock().contains(&node) {
+                drop(turn);
+                sleep(LOOK_INTERVAL).await;
+                continue;
+            }
             let attempt = self
                 .begin_attempt(node, parent, arrival.clone(), since)
                 .ok_or(Obstacle::Overtaken)?;
@@ -233,7 +260,7 @@ impl Namespace {
     pub(super) fn may_wait_in(&self, parent: NodeId) -> bool {
         is_limbo(parent)
             || self.moves.may_use_longest_name.get() == Some(&true)
-                && !self.moves.watched.lock().contains(&self.nodes.ino(parent))
+                && !self.moves.is_heeded(self.nodes.ino(parent))
     }
 
     /// Whether the kernel takes a name of [`LONGEST_NAME_BYTES`]. Older ones refuse it without asking us.
@@ -412,7 +439,13 @@ impl Namespace {
         self.moves.under_way.lock().remove(node);
         // A lookup of the real name may be waiting for this attempt, and ours would wait for that.
         let (this, arrival, real) = (self.clone(), dentry.clone(), self.nodes.dentry_of(*node));
-        tokio::spawn(async move { this.take_back(caller, arrival, real).await });
+        let node = *node;
+        self.moves.arriving.lock().push(node);
+        tokio::spawn(async move {
+            this.take_back(caller, arrival, real).await;
+            let mut arriving = this.moves.arriving.lock();
+            arriving.iter().position(|it| *it == node).map(|place| arriving.swap_remove(place))
+        });
         outcome
     }
 

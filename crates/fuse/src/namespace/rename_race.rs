@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tarn_estate::{Estate, Unreadable};
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, Stat};
+use tarn_fs::Stat;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::{SystemCall, Thread};
 
@@ -167,7 +167,8 @@ impl Namespace {
                 Kind::Directory => self.nodes.directory_at(target).is_some_and(is_found),
                 _ => self.nodes.may_have_at(found.ino, target),
             };
-            !is_old && self.find(&source).await.err() == Some(Errno(libc::ENOENT))
+            let directory = self.nodes.ino(source.directory);
+            !is_old && self.filesystem.names.resolve(directory, &source.name).await == Ok(None)
         };
         if !is_overtaken {
             return Verdict::Answer;

@@ -11,32 +11,51 @@ use parking_lot::Mutex;
 use tarn_fs::{Errno, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::{SystemCall, Thread};
-use tokio::time::timeout;
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+use tokio::time::{sleep, timeout};
 
 use super::Namespace;
 use super::moves::Route;
-use crate::timing::{LOOKUP_PATIENCE, RESTART_TIME};
+use crate::timing::{LOOKUP_PATIENCE, PATH_PATIENCE, RESTART_TIME, SECOND_TRY_TIME};
 
 /// The calls that have lately been turned back. The kernel starts one again only once.
 #[derive(Default)]
-pub(super) struct TurnedBack(Mutex<HashMap<Thread, (SystemCall, Instant)>>);
+pub(super) struct TurnedBack {
+    calls: Mutex<HashMap<Thread, FirstTry>>,
+    /// Each call shares this from its first try until its second is due. A node that stepped aside meanwhile would leave it a stand-in for good.
+    paths: Arc<RwLock<()>>,
+}
+
+type FirstTry = (SystemCall, Instant, Option<Names>);
+
+/// Those of a path. A program's next call often has the same registers, and differs only in these.
+type Names = Vec<Vec<u8>>;
 
 impl TurnedBack {
     pub(super) fn note(&self, thread: Thread, call: SystemCall) {
-        let mut calls = self.0.lock();
-        calls.retain(|_, (_, at)| at.elapsed() < RESTART_TIME);
-        calls.insert(thread, (call, Instant::now()));
+        self.note_with(thread, call, None);
+    }
+
+    fn note_with(&self, thread: Thread, call: SystemCall, path: Option<Names>) {
+        let mut calls = self.calls.lock();
+        calls.retain(|_, (_, at, _)| at.elapsed() < RESTART_TIME);
+        calls.insert(thread, (call, Instant::now(), path));
+    }
+
+    fn has_with(&self, thread: Thread, call: SystemCall, path: Option<&Names>) -> bool {
+        let noted = self.calls.lock().get(&thread).and_then(|(.., path)| path.clone());
+        self.has(thread, call) && noted.as_ref().zip(path).is_none_or(|(noted, it)| noted == it)
     }
 
     pub(super) fn take(&self, thread: Thread, call: SystemCall) -> bool {
-        self.has(thread, call) && self.0.lock().remove(&thread).is_some()
+        self.has(thread, call) && self.calls.lock().remove(&thread).is_some()
     }
 
     pub(super) fn has(&self, thread: Thread, call: SystemCall) -> bool {
-        self.0
+        self.calls
             .lock()
             .get(&thread)
-            .is_some_and(|(it, at)| *it == call && at.elapsed() < RESTART_TIME)
+            .is_some_and(|(it, at, _)| *it == call && at.elapsed() < RESTART_TIME)
     }
 }
 
@@ -55,29 +74,45 @@ impl Namespace {
             return Ok(false);
         };
         let must_restart = call.enters_directory() || call.opens_file();
+        let path = match call.opened_path() {
+            Some(path) => self.cache.looks().at(caller, move || caller.names_at(path)).await,
+            None => None,
+        };
         // It keeps the stand-in, which must then keep its name.
-        if call.attaches() || (must_restart && self.turned_back.has(caller, call)) {
+        if call.attaches() || must_restart && self.turned_back.has_with(caller, call, path.as_ref())
+        {
             return Ok(false);
         }
+        let paths = self.turned_back.paths.clone();
+        let share = match must_restart {
+            true => timeout(PATH_PATIENCE, paths.read_owned()).await.ok(),
+            false => None,
+        };
         self.replace_stand_in(caller, directory).await;
         let has_given_way = self.nodes.dentry_of(directory).is_none();
         if has_given_way && must_restart {
-            let _ = timeout(LOOKUP_PATIENCE, self.walk_ahead(caller, call, directory)).await;
-            self.turned_back.note(caller, call);
+            let _ =
+                timeout(LOOKUP_PATIENCE, self.walk_ahead(caller, path.clone(), directory)).await;
+            self.turned_back.note_with(caller, call, path);
+            tokio::spawn(async move { (sleep(SECOND_TRY_TIME).await, share).0 });
             return Err(Errno(libc::ESTALE));
         }
         Ok(has_given_way)
     }
 
-    /// Brings the main nodes to the rest of `call`'s path after `stand_in`, since it cannot be turned back again.
+    /// Lets the calls that have been turned back come again, and keeps others from being turned back until the result is dropped.
+    pub(crate) async fn outlast_restarts(&self) -> Option<OwnedRwLockWriteGuard<()>> {
+        timeout(PATH_PATIENCE, self.turned_back.paths.clone().write_owned()).await.ok()
+    }
+
+    /// Brings the main nodes to the rest of a call's `path` after `stand_in`, since it cannot be turned back again.
     async fn walk_ahead(
         self: &Arc<Self>,
         caller: Thread,
-        call: SystemCall,
+        path: Option<Names>,
         stand_in: NodeId,
     ) -> Option<()> {
-        let (path, main) = (call.opened_path()?, self.nodes.main_node(self.nodes.ino(stand_in))?);
-        let mut names = self.cache.looks().at(caller, move || caller.names_at(path)).await?;
+        let (mut names, main) = (path?, self.nodes.main_node(self.nodes.ino(stand_in))?);
         names.retain(|name| name != b".");
         let name = self.nodes.dentry_of(main)?.name;
         // The path may have that name more than once, and a walk from the wrong one ends early.

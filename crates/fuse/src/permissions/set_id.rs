@@ -2,7 +2,7 @@
 
 use rustix::thread::CapabilitySet;
 use tarn_format::{Attributes, Ino, Kind};
-use tarn_fs::{AttributeChanges, Author, Errno, Result, Trusted};
+use tarn_fs::{AttributeChanges, Author, Errno, Result, Trusted, boxed};
 
 use super::{GROUP_EXECUTES, SET_GROUP, SET_USER};
 use crate::caller::Caller;
@@ -27,11 +27,9 @@ pub(crate) async fn drop_known_bits(
     let kept = stat.attributes.mode & !cleared_mode;
     if cleared_mode != 0 {
         let changes = AttributeChanges { cleared_mode, ..AttributeChanges::default() };
-        stat = cache
-            .filesystem
-            .inodes
-            .set_attributes(&Trusted, Author::Writer, ino, None, changes)
-            .await?;
+        let inodes = &cache.filesystem.inodes;
+        stat =
+            boxed(|| inodes.set_attributes(&Trusted, Author::Writer, ino, None, changes)).await?;
     }
     cache.nodes.tell(ino.into(), &stat);
     Ok((SET_USER | SET_GROUP) & !kept)

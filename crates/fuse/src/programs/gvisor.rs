@@ -17,10 +17,9 @@ impl Gvisor {
     /// Whether `opener` may be one of its threads. A wrong yes only has changes saved early.
     pub(crate) async fn may_be(&self, looks: &Looks, opener: Thread) -> bool {
         // Most programs outside a run fail this test, and so are spared a look at their memory.
-        let is_alike = |status: String| {
-            field(&status, "Seccomp:") == Some("2") && field(&status, "Threads:") != Some("1")
-        };
-        if self.strangers.recall(opener).is_some() || !opener.read("status").is_some_and(is_alike) {
+        let is_filtered = |status: String| field(&status, "Seccomp:") == Some("2");
+        let is_alike = || !opener.is_alone() && opener.read("status").is_some_and(is_filtered);
+        if self.strangers.recall(opener).is_some() || !is_alike() {
             return false;
         }
         let look = move || {

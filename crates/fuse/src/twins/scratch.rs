@@ -7,7 +7,7 @@ use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
 use rustix::param::page_size;
-use tarn_format::Checksum;
+use tarn_format::Receipt;
 
 pub(super) struct Scratch {
     file: File,
@@ -27,7 +27,7 @@ pub(super) struct Slot {
     scratch: Arc<Scratch>,
     place: usize,
     length: usize,
-    checksum: Checksum,
+    receipt: Receipt,
 }
 
 impl Scratch {
@@ -41,9 +41,9 @@ impl Scratch {
         let place = places.free.pop().unwrap_or(places.count);
         places.count = places.count.max(place + 1);
         drop(places);
-        let (length, checksum) = (page.len(), Checksum::of(page));
-        let slot = Slot { scratch: self.clone(), place, length, checksum };
-        let written = self.file.write_all_at(page, slot.offset()).inspect_err(|error| {
+        let (length, (receipt, page)) = (page.len(), Receipt::encrypt(page.into()));
+        let slot = Slot { scratch: self.clone(), place, length, receipt };
+        let written = self.file.write_all_at(&page, slot.offset()).inspect_err(|error| {
             self.warning.call_once(|| {
                 tracing::warn!(%error, "the cache's disk takes no more, so large mappings are slow");
             });
@@ -56,7 +56,7 @@ impl Slot {
     pub(super) fn read(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.length];
         self.scratch.file.read_exact_at(&mut bytes, self.offset())?;
-        self.checksum.verify(&bytes).map(|()| bytes)
+        self.receipt.decrypt(bytes)
     }
 
     fn offset(&self) -> u64 {
@@ -86,7 +86,10 @@ mod tests {
     fn a_page_that_the_disk_has_changed_is_not_given_back() {
         let scratch = Scratch::new(memfd_create("scratch", MemfdFlags::CLOEXEC).unwrap().into());
         let slot = scratch.put(b"page").unwrap();
-        scratch.file.write_all_at(b"r", 0).unwrap();
+        let mut stored = [0; 4];
+        scratch.file.read_exact_at(&mut stored, 0).unwrap();
+        assert_ne!(&stored, b"page");
+        scratch.file.write_all_at(&[!stored[0]], 0).unwrap();
         assert_eq!(slot.read().unwrap_err().kind(), io::ErrorKind::InvalidData);
     }
 

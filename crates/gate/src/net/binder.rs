@@ -96,7 +96,8 @@ impl<'a> Binder<'a> {
 /// A new socket that would claim as much of a port as `member`.
 fn likeness(member: &Socket, namespace: &Namespace) -> io::Result<Socket> {
     let (domain, owner) = (member.domain()?, owner_of(member)?);
-    let socket = namespace.socket_of(owner, domain, member.r#type()?)?;
+    let kind = member.r#type()?;
+    let socket = namespace.make_as(owner, move || Socket::new(domain, kind, None))?;
     socket.set_reuse_address(member.reuse_address()?)?;
     socket.set_reuse_port(member.reuse_port()?)?;
     if let Some(range) = port_range(member) {

@@ -27,11 +27,18 @@ pub(super) const SIGNAL_POLL: Duration = Duration::from_millis(50);
 /// The kernel turns this into `EINTR`, or makes the call again, as the signal's handler wishes.
 const ERESTARTSYS: i32 = 512;
 
+/// How the members under one filter have come into the run. The keeper has not seen what a guest did before that.
+#[derive(Clone, Copy)]
+pub(super) enum Origin {
+    First,
+    Guest { may_have_path_rules: bool },
+}
+
 /// The calls that one filter reports.
-pub(super) struct Calls(Arc<OwnedFd>);
+pub(super) struct Calls(Arc<OwnedFd>, Origin);
 
 impl Calls {
-    pub(super) fn new(listener: OwnedFd) -> Calls {
+    pub(super) fn new(listener: OwnedFd, origin: Origin) -> Calls {
         // The caller and the keeper take turns on one processor, which only makes it quicker.
         // SAFETY: the argument is a number.
         unsafe {
@@ -42,7 +49,7 @@ impl Calls {
             )
         };
         hurry_this_thread();
-        Calls(Arc::new(listener))
+        Calls(Arc::new(listener), origin)
     }
 }
 
@@ -69,7 +76,7 @@ impl Iterator for Calls {
                 libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut notice)
             } == 0
             {
-                return Some(Call { listener: self.0.clone(), notice });
+                return Some(Call { listener: self.0.clone(), notice, origin: self.1 });
             }
             let mut listener = [PollFd::new(&self.0, PollFlags::IN)];
             if poll(&mut listener, None).is_ok() && listener[0].revents().contains(PollFlags::HUP) {
@@ -98,6 +105,7 @@ pub(super) enum Answer {
 pub(super) struct Call {
     listener: Arc<OwnedFd>,
     notice: libc::seccomp_notif,
+    pub(super) origin: Origin,
 }
 
 impl Call {

@@ -7,6 +7,7 @@ mod accept;
 mod confinement;
 mod entrance;
 mod guise;
+mod making;
 mod reach;
 mod signals;
 
@@ -20,7 +21,7 @@ use rustix::io::Errno;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::binder::Binder;
-use super::call::{Address, Answer, Call, Calls};
+use super::call::{Address, Answer, Call, Calls, Origin};
 use super::datagrams::Datagrams;
 use super::inbound::Inbound;
 use super::kept::KeptSockets;
@@ -31,6 +32,7 @@ use super::policy;
 use super::sides::Sides;
 use super::sockets::{canonical, local_address, loopback_like};
 use super::unix::{UnixSockets, refuse_descriptors};
+pub(super) use confinement::origin_of_guest;
 use confinement::{Confinement, Rules, has_own_label};
 pub(crate) use entrance::Entrance;
 
@@ -46,6 +48,7 @@ pub(super) struct Supervisor {
 
 /// What is left to do for a call, and may take long.
 enum Work {
+    Make,
     Bind(Kind, Socket, SocketAddr),
     Listen(Socket),
     ListenAtPath,
@@ -68,8 +71,8 @@ enum Kind {
 impl Supervisor {
     /// Answers calls until the last process that can make them has ended. A signal can interrupt a call
     /// until it has been taken, so nothing slow is done here.
-    fn supervise(self: Arc<Self>, listener: OwnedFd) {
-        for call in Calls::new(listener) {
+    fn supervise(self: Arc<Self>, listener: OwnedFd, origin: Origin) {
+        for call in Calls::new(listener, origin) {
             match self.judge(&call) {
                 Ok(Some(work)) => drop(tokio::spawn(self.clone().finish(call, work))),
                 judged => call.answer(judged.map(|_| Answer::GoAhead)),
@@ -106,6 +109,7 @@ impl Supervisor {
                 let screened = self.is_open_to_outsiders(&socket)? && socket.is_listener()?;
                 Ok(screened.then_some(Work::Accept))
             }
+            libc::SYS_socket | libc::SYS_socketpair => Ok(Some(Work::Make)),
             libc::SYS_landlock_restrict_self => Ok(Some(Work::Confine)),
             number if policy::IPC_CALLS.contains(&number) => Ok(Some(Work::Ipc)),
             _ => Ok((!signals::is_for_own_process(call)).then_some(Work::Signal)),
@@ -233,6 +237,7 @@ impl Supervisor {
             Work::Bind(kind, socket, address) => {
                 self.bind_both_sides(&call, kind, socket, address).await.map(|()| Answer::Done)
             }
+            Work::Make => making::make(&call, &self.sides.namespace),
             Work::Confine => {
                 self.confinement.note(&call);
                 Ok(Answer::GoAhead)

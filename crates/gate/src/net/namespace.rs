@@ -109,9 +109,13 @@ impl Namespace {
         self.resident.socket(domain, kind, protocol)
     }
 
-    /// A new socket inside that belongs to `owner`.
-    pub(super) fn socket_of(&self, owner: User, domain: Domain, kind: Type) -> io::Result<Socket> {
-        self.resident.run(move || owner.make(|| Socket::new(domain, kind, None)))
+    /// Makes sockets inside that belong to `owner`, with no more than that user's rights.
+    pub(super) fn make_as<T: Send + 'static>(
+        &self,
+        owner: User,
+        make: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.resident.run(move || owner.make(make))
     }
 
     /// A new non-blocking socket in the same namespace as a member's, which may be in a sandbox.

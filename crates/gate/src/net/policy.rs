@@ -75,7 +75,8 @@ pub(super) fn native_number(call: &seccomp_data) -> i64 {
     signal.map_or(libc::SYS_semop, |(native, ..)| *native)
 }
 
-pub(super) fn program() -> Program {
+/// For a member that is not `in_namespace`, the keeper also makes the sockets.
+pub(super) fn program(in_namespace: bool) -> Program {
     let (allow, report) = (|| verdict(SECCOMP_RET_ALLOW), || verdict(SECCOMP_RET_USER_NOTIF));
     let refuse = |error: i32| verdict(SECCOMP_RET_ERRNO | error as u32);
     let on = |call: i64, block: &[Program]| when(call as u32, block);
@@ -89,13 +90,14 @@ pub(super) fn program() -> Program {
         on(tgkill, &[argument(2), [0, 32, 33].map(|it| when(it, &[allow()])).concat(), report()])
     };
 
+    let make = || if in_namespace { allow() } else { report() };
     // Programs that ask for multipath TCP, as Go's servers do, fall back on TCP.
-    let internet = [argument(2), when_at_least(256, &[refuse(libc::EPROTONOSUPPORT)]), allow()];
+    let internet = [argument(2), when_at_least(256, &[refuse(libc::EPROTONOSUPPORT)]), make()];
     let confined = [libc::AF_UNIX, libc::AF_NETLINK, libc::AF_PACKET, libc::AF_ALG];
     let families = [
         argument(0),
         [libc::AF_INET, libc::AF_INET6].map(|family| when(family as u32, &internet)).concat(),
-        confined.map(|family| when(family as u32, &[allow()])).concat(),
+        confined.map(|family| when(family as u32, &[make()])).concat(),
         // AF_VSOCK, for one, ignores namespaces.
         refuse(libc::EAFNOSUPPORT),
     ];
@@ -116,6 +118,7 @@ pub(super) fn program() -> Program {
         // Without an address, this is `send`.
         on(libc::SYS_sendto, &[half(8), when(0, &[half(9), when(0, &[allow()])]), report()]),
         on(libc::SYS_socket, &families),
+        on(libc::SYS_socketpair, &[make()]),
         // A ring connects and sends without system calls.
         on(libc::SYS_io_uring_setup, &[refuse(libc::ENOSYS)]),
         IPC_CALLS.map(|call| on(call, &[report()])).concat(),

@@ -15,12 +15,12 @@ use rustix::process::Pid;
 use rustix::thread::futex;
 
 use super::post::{Post, state};
-use super::scheduling::{hurry_wake_ups, reset_scheduling, restore};
+use super::scheduling::{hurry_wake_ups, reset_scheduling, restore, time_used};
 use super::{Readers, SPARE_LIFE, Server};
 
 /// A stall, or a request that no follower is there to take, waits for one or two of these.
 const TICK: Duration = Duration::from_micros(200);
-/// A follower has stalled if it is needed at this many ticks in a row, and takes no request in between.
+/// A follower has stalled if it is needed at this many ticks in a row, and in between takes no request and hardly runs.
 const STALL_TICKS: u32 = 2;
 /// A follower is dismissed once its caller has computed for this many ticks, so that the escort can sleep.
 const QUIET_TICKS_MAX: u32 = 16;
@@ -51,6 +51,8 @@ struct Charge<'a> {
     /// Since it last took a request: the ticks in all, and those in a row at which it was needed.
     quiet_ticks: u32,
     needed_ticks: u32,
+    /// The processor time that its follower had used at the last of those.
+    used: Option<Duration>,
 }
 
 impl Escort {
@@ -154,6 +156,7 @@ impl<'a> Charge<'a> {
             taken: post.taken.load(Relaxed),
             quiet_ticks: 0,
             needed_ticks: 0,
+            used: None,
         }
     }
 
@@ -190,6 +193,14 @@ impl<'a> Charge<'a> {
         self.quiet_ticks = if is_quiet { self.quiet_ticks + 1 } else { 0 };
         self.needed_ticks =
             if is_quiet && self.post.is_needed() { self.needed_ticks + 1 } else { 0 };
+        let used =
+            (self.needed_ticks > 0).then(|| self.thread.as_ref().and_then(time_used)).flatten();
+        if let Some((before, now)) = std::mem::replace(&mut self.used, used).zip(used)
+            && now.saturating_sub(before) >= TICK / 2
+        {
+            // It is busy with one long request.
+            (self.quiet_ticks, self.needed_ticks) = (1, 1);
+        }
         served as i64
     }
 

@@ -26,6 +26,7 @@ use super::scheduling::{enter_idle_class_on, may_leave_idle_class, usable_proces
 use super::whereabouts::Whereabouts;
 use super::{Ended, Readers, Server};
 use crate::request::RawRequest;
+use crate::threads::keep_files;
 
 pub(super) struct Followers {
     /// Empty if this daemon may have no followers.
@@ -76,6 +77,7 @@ impl<S: Server> Readers<S> {
     /// The life of the thread of `post`.
     pub(super) fn follow(self: &Arc<Self>, post: &Post) {
         let (_entered, mut buffer) = (self.runtime.enter(), Vec::new());
+        keep_files();
         post.thread.store(gettid().as_raw_pid(), SeqCst);
         post.is_restored.store(true, SeqCst);
         loop {

@@ -1,5 +1,9 @@
 //! The scheduler's classes and affinities, for a follower. The daemon's first thread keeps the usual ones.
 
+use std::os::unix::thread::JoinHandleExt;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
 use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
@@ -43,6 +47,17 @@ pub(crate) fn restore(thread: Pid) {
     if let Ok(usual) = sched_getaffinity(Some(getpid())) {
         let _ = sched_setaffinity(Some(thread), &usual);
     }
+}
+
+/// How much processor time `thread` has had.
+pub(super) fn time_used(thread: &JoinHandle<()>) -> Option<Duration> {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: the thread has not been joined, and each call writes only to its last argument.
+    let is_read = unsafe {
+        libc::pthread_getcpuclockid(thread.as_pthread_t() as _, &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
 fn class_of(thread: Pid) -> i32 {

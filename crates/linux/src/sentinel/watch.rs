@@ -57,13 +57,17 @@ pub fn serve_if_sentinel(execute: fn(File)) {
         let nodes = guarded.intersection(&paged).chain(guarded.difference(&paged));
         Sweep::begin(nodes.copied(), hold_ups)
     };
-    if watch(daemon, &timer, || sweep(HoldUps::GoRound)).is_err() {
-        process::exit(1);
-    }
+    let Ok(has_killed) = watch(daemon, &timer, || sweep(HoldUps::GoRound)) else {
+        process::exit(1)
+    };
     hasten(daemon);
     // An heir has died before this took over from the sentinel that started it.
     if deposit.is_relieved() {
         process::exit(0);
+    }
+    if !has_killed && matches!(deposit.read(), Ok(Some(it)) if it.is_only_for_a_pause == Some(true))
+    {
+        deposit.withdraw();
     }
     if matches!(deposit.read(), Ok(Some(_))) {
         // The requests that hold pages now wait for the heir, and the pages behind those must not.
@@ -99,8 +103,8 @@ pub(super) fn listen_for_death() -> io::Result<()> {
     Ok(set_parent_process_death_signal(Some(Signal::CONT))?)
 }
 
-/// Begins a `sweep` whenever `timer` goes off, until `daemon` dies.
-fn watch(daemon: Pid, timer: &File, sweep: impl Fn() -> Sweep) -> io::Result<()> {
+/// Begins a `sweep` whenever `timer` goes off, until `daemon` dies. Returns whether this process has killed it.
+fn watch(daemon: Pid, timer: &File, sweep: impl Fn() -> Sweep) -> io::Result<bool> {
     // The kernel forgets the request when it runs a program that has capabilities of its own.
     listen_for_death()?;
     // SAFETY: it reads one whole set, and the descriptor that it returns is new.
@@ -110,6 +114,7 @@ fn watch(daemon: Pid, timer: &File, sweep: impl Fn() -> Sweep) -> io::Result<()>
         number => unsafe { OwnedFd::from_raw_fd(number) },
     };
     let mut overdue: Option<(Sweep, Instant)> = None;
+    let mut has_killed = false;
     while getppid() == Some(daemon) {
         let mut events = [PollFd::new(&death, PollFlags::IN), PollFd::new(timer, PollFlags::IN)];
         let left = overdue.as_ref().map(|(_, end)| end.saturating_duration_since(Instant::now()));
@@ -117,7 +122,7 @@ fn watch(daemon: Pid, timer: &File, sweep: impl Fn() -> Sweep) -> io::Result<()>
         if retry_on_intr(|| poll(&mut events, left.as_ref()))? == 0
             && overdue.take().is_some_and(|(sweep, _)| sweep.is_behind())
         {
-            end_if_paused(daemon);
+            has_killed |= end_if_paused(daemon);
         }
         if !events[0].revents().is_empty() && take_signal(&death)? == Some(daemon) {
             break;
@@ -128,15 +133,15 @@ fn watch(daemon: Pid, timer: &File, sweep: impl Fn() -> Sweep) -> io::Result<()>
             overdue = Some((sweep(), end)).filter(|(sweep, _)| sweep.is_behind());
         }
     }
-    Ok(())
+    Ok(has_killed)
 }
 
 /// Each dirty page holds up a thread until the daemon takes it, so only a paused daemon's end frees those that are left.
 /// The other mounts are about to go on without it, and it would then lapse and lose those stores too.
-fn end_if_paused(daemon: Pid) {
-    if Thread(daemon.as_raw_pid() as u32).is_stopped() && getppid() == Some(daemon) {
-        let _ = kill_process(daemon, Signal::KILL);
-    }
+fn end_if_paused(daemon: Pid) -> bool {
+    Thread(daemon.as_raw_pid() as u32).is_stopped()
+        && getppid() == Some(daemon)
+        && kill_process(daemon, Signal::KILL).is_ok()
 }
 
 /// Takes a signal that is waiting, and returns its sender.

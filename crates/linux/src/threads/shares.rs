@@ -7,7 +7,7 @@ use std::os::fd::{AsRawFd, FromRawFd};
 use tarn_host::Allowances;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::Thread;
+use super::{Thread, code_size_in};
 use crate::descriptors;
 
 /// There is a share for each `Holder`, which is usually a user. The callers that cannot be seen have one between them.
@@ -46,8 +46,13 @@ impl Thread {
     /// The user who made the outermost user namespace that it is in, unless that is root. All the ids of a
     /// rootless container belong to that user, and have one share between them.
     pub fn namespace_owner(self) -> Option<u32> {
+        self.namespace_owner_given(&self.read("status")?)
+    }
+
+    /// The same, for one whose `status` has just been read.
+    pub(super) fn namespace_owner_given(self, status: &str) -> Option<u32> {
         // On some kernels, this link too is locked while an `exec` closes files.
-        if self.is_between_programs() || self.shares_user_namespace()? {
+        if code_size_in(status) == Some(0) || self.shares_user_namespace()? {
             return None;
         }
         let path = self.path_of("ns/user")?;

@@ -9,7 +9,7 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::{FusedFuture, OptionFuture};
-use tarn_fs::{Errno, Result, Stat};
+use tarn_fs::{Errno, Result, Stat, boxed};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::threads::Thread;
 
@@ -35,7 +35,8 @@ impl<D: Driver> Mirror<D> {
         let are_sent = || replies.iter().all(|reply| reply.delivery.is_sent());
         // That can take longer than another mount's close waits for us, so old pages go first.
         if !are_sent() && nodes.may_be_mapped(ino) {
-            Box::pin(self.drop_old_pages(&driver.stat(ino).await?)).await;
+            let stat = driver.stat(ino).await?;
+            boxed(|| self.drop_old_pages(&stat)).await;
         }
         self.until(are_sent).await;
         nodes.allow_for_eviction(node, caller);
@@ -55,21 +56,21 @@ impl<D: Driver> Mirror<D> {
             change = nodes.copy(node, |copy| copy.changes);
         }
         if nodes.copy(node, |copy| copy.may_overshoot()) {
-            Box::pin(self.outlast_overshoot(node, caller)).await;
+            boxed(|| self.outlast_overshoot(node, caller)).await;
         }
         change = change.max(nodes.copy(node, |copy| copy.last_overshoot));
         if nodes.copy(node, |copy| !copy.has(change)) {
             let deadlock = || self.watch_for_deadlock(node, caller).map(Err);
-            Box::pin(first(self.bring(node, change, caller), deadlock())).await?;
+            boxed(|| first(self.bring(node, change, caller), deadlock())).await?;
         }
         if let Some(sizes) = caller.and_then(|caller| self.untaken_growth(&stat, caller)) {
-            Box::pin(self.hasten_growth(&stat, mark, sizes)).await;
+            boxed(|| self.hasten_growth(&stat, mark, sizes)).await;
         }
         self.settle_stamp_before(node, &stat, caller).await;
         // Now that the kernel has the size, it leaves alone the pages that it reads again.
         self.drop_overreaching_pages(node).await;
         if nodes.with(node, has_doubtful_sizes) {
-            Box::pin(self.outlast_appends(node, caller)).await;
+            boxed(|| self.outlast_appends(node, caller)).await;
         }
         if !is_lease_ending && !driver.is_between_read_leases() {
             nodes.with_open(ino, |open| {

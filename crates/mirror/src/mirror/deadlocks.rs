@@ -11,7 +11,9 @@ use tarn_linux::threads::Thread;
 
 use super::{Mirror, first};
 use crate::driver::{Driver, HeldLock};
-use crate::timing::{LOOK_INTERVAL, LOOKS_BEFORE_DEADLOCK, LOOKS_BEFORE_RESTART};
+use crate::timing::{
+    LOOK_INTERVAL, LOOKS_BEFORE_DEADLOCK, LOOKS_BEFORE_RESTART, SECOND_TRY_PATIENCE,
+};
 
 impl<D: Driver> Mirror<D> {
     /// Runs beside the refreshing of `node` for `caller`, and returns if that should be given up.
@@ -40,10 +42,18 @@ impl<D: Driver> Mirror<D> {
             if self.driver.lock_held_by(caller).await == Some(HeldLock::Directory)
                 && self.nodes.unconditional(directory, |it| it.restart(caller, directory))
             {
-                return Errno(libc::ESTALE);
+                return self.turn_back(self.driver.has_started_again(caller).await).await;
             }
         }
         pending().await
+    }
+
+    /// The error that has a call start again. The kernel does that only once, so the wait of a second try goes on for a while.
+    pub(super) async fn turn_back(&self, is_second_try: bool) -> Error {
+        if is_second_try {
+            self.driver.after(SECOND_TRY_PATIENCE).await;
+        }
+        Errno(libc::ESTALE)
     }
 
     /// Returns after `looks_max` looks that found no request holding a lock, and no caller starved.

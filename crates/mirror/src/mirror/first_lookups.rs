@@ -64,7 +64,7 @@ impl<D: Driver> Mirror<D> {
         let late = lives.late.lock().clone();
         for Late { node, reply } in late {
             let is_over = || {
-                reply.probe(&*self.nodes.observer);
+                reply.probe_closely(&*self.nodes.observer);
                 // In this order. With no record, the inode has been made and evicted again.
                 let is_taken = reply.has_receipt() || !self.nodes.has(node);
                 let is_late = lives.late.lock().iter().any(|it| Arc::ptr_eq(&it.reply, &reply));

@@ -41,8 +41,8 @@ impl<D: Driver> Mirror<D> {
         dentry: &Dentry,
         node: Option<NodeId>,
     ) -> Option<Life> {
-        let (lives, observer) = (self.nodes.lives.as_ref()?, &*self.nodes.observer);
-        if !observer.can_see(thread) || !self.may_last(dentry, node) {
+        let observer = &*self.nodes.observer;
+        if self.nodes.lives.is_none() || !observer.can_see(thread) || !self.may_last(dentry, node) {
             return None;
         }
         // The kernel takes an absent name under the directory's lock, so a withdrawal cannot overtake that.
@@ -59,14 +59,6 @@ impl<D: Driver> Mirror<D> {
                 && has_room(names)
         };
         let is_kept = self.keep_name(dentry, node, Vec::from_iter(reply), is_open);
-        let is_full = {
-            let mut records = lives.records.lock();
-            let is_full = records.names_recorded - records.names_doubted >= NAMES_MAX;
-            is_full.then(|| records.names_doubted = records.names_recorded).is_some()
-        };
-        if is_full {
-            self.doubt_all_names();
-        }
         is_kept.then_some(Life(LASTING_NAME_LIFE, unsent))
     }
 
@@ -118,7 +110,7 @@ impl<D: Driver> Mirror<D> {
     ) -> bool {
         let Some(lives) = &self.nodes.lives else { return false };
         let directory = (self.nodes.ino(dentry.directory), dentry.directory);
-        let (number, earlier) = {
+        let (number, is_full, earlier) = {
             let records = &mut *lives.records.lock();
             let names = records.by_node.entry(directory).or_default().names.get_or_insert_default();
             if !is_open(names) {
@@ -126,13 +118,24 @@ impl<D: Driver> Mirror<D> {
             }
             records.names_recorded += 1;
             let number = records.names_recorded;
-            (number, names.add(Name { number, name: dentry.name[..].into(), node, replies }))
+            let is_full = number - records.names_doubted >= NAMES_MAX;
+            if is_full {
+                records.names_doubted = number;
+            }
+            (
+                number,
+                is_full,
+                names.add(Name { number, name: dentry.name[..].into(), node, replies }),
+            )
         };
         self.nodes.record_name(dentry.directory, number, &dentry.name, node);
         self.nodes.erase_names(dentry.directory, earlier.as_slice());
         let may_last = self.may_last(dentry, node);
         if !may_last {
             self.doubt_name(dentry);
+        }
+        if is_full {
+            self.doubt_all_names();
         }
         may_last
     }

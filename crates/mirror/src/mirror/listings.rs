@@ -25,6 +25,18 @@ impl<D: Driver> Mirror<D> {
         is_unchanged && self.driver.lease_left_on(stat).is_some()
     }
 
+    /// Has the kernel drop the listing that a handle is using, before that next reads from the start.
+    pub fn doubt_listing(&self, directory: NodeId) {
+        self.end_with(|ender| {
+            let mut records = ender.lives.records.lock();
+            let record = records.by_node.entry((self.nodes.ino(directory), directory)).or_default();
+            let listing = &mut record.names.get_or_insert_default().listing;
+            listing.is_open = true;
+            listing.doubt();
+            ender.end(directory, record);
+        });
+    }
+
     /// Notes the end of that handle. Returns whether the directory has stayed as it was.
     pub fn release_listing(&self, directory: NodeId) -> bool {
         self.nodes.lives.as_ref().is_some_and(|lives| {

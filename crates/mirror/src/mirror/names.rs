@@ -24,7 +24,7 @@ use std::task::Poll;
 
 use futures::FutureExt;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Error, Result};
+use tarn_fs::{Error, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::own_calls::NAME_BYTES;
 use tarn_linux::threads::Thread;
@@ -112,16 +112,14 @@ impl<D: Driver> Mirror<D> {
 
     /// Waits for the receipts that a rename of `dentries` lacked. If one is overdue, ESTALE makes the caller
     /// let go of its locks and start again at the gate, which withdraws the name.
-    pub async fn await_receipts(&self, dentries: [&Dentry; 2]) -> Result<()> {
+    pub async fn await_receipts(&self, dentries: [&Dentry; 2], is_second_try: bool) -> Result<()> {
         for name in dentries.into_iter().flat_map(|dentry| self.names_at(dentry)) {
             name.note_lock_taken();
-            while name.is_condemned() && name.probe_is_live(self.observer()) && !name.has_receipt()
-            {
-                if name.is_overdue(self.observer()) {
-                    return Err(Errno(libc::ESTALE));
-                }
-                self.driver.after(LOOK_INTERVAL).await;
-            }
+            let is_over = || {
+                !name.is_condemned() || !name.probe_is_live(self.observer()) || name.has_receipt()
+            };
+            self.until(|| is_over() || name.is_overdue(self.observer())).await;
+            first(self.until(is_over).map(Ok), self.turn_back(is_second_try).map(Err)).await?;
         }
         Ok(())
     }
@@ -251,7 +249,7 @@ impl<D: Driver> Mirror<D> {
         self.driver.after(WITHDRAWAL_PATIENCE).await;
         let may_hold = self.driver.lock_held_by(thread).await == Some(HeldLock::Directory);
         match may_hold && self.nodes.family(directory, |family| family.note_restart(thread)) {
-            true => Errno(libc::ESTALE),
+            true => self.turn_back(self.driver.has_started_again(thread).await).await,
             false => pending().await,
         }
     }

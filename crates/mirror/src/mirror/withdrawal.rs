@@ -35,7 +35,6 @@ impl<D: Driver> Mirror<D> {
         }
         // It may then have the lock that the withdrawal needs.
         let has_no_need = async {
-            self.driver.after(LOOK_INTERVAL).await;
             match self.driver.has_walked_path(thread).await {
                 true => Ok(()),
                 false => Err(self.deadlock(directory).await),

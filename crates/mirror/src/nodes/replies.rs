@@ -123,9 +123,9 @@ impl Nodes {
         });
     }
 
-    /// Notes a request from `thread` that is no WRITE, so that its last `write` has returned.
+    /// Notes a request from `thread` that is no WRITE, so that its last `write` has returned, and it has taken its last reply.
     pub fn note_write_returned(&self, ino: Ino, thread: Thread) {
-        self.copy(ino, |copy| copy.end_return(Receipt::Request(thread)));
+        self.copy(ino, |copy| copy.accept(Receipt::Request(thread)));
         self.with_open(ino, |open| open.growth.take_if(|growth| growth.writer == thread));
     }
 

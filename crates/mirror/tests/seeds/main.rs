@@ -51,6 +51,7 @@ enum Step {
     CommitElsewhere,
     Walk,
     Rename,
+    RenameAgain,
     RenameElsewhere,
 }
 
@@ -79,6 +80,11 @@ fn no_stale_page() {
 #[test]
 fn no_stale_name() {
     explore(&[Walk, Walk, Walk, Walk, Rename, RenameElsewhere]);
+}
+
+#[test]
+fn no_rename_is_turned_back_twice() {
+    explore(&[Walk, Walk, Walk, Walk, RenameAgain, RenameElsewhere]);
 }
 
 #[test]
@@ -193,8 +199,9 @@ async fn program(caller: Caller, steps: &'static [Step]) {
             }
             CommitElsewhere => commit_elsewhere(&caller, size).await,
             Walk => caller.walk(from).await,
-            Rename | RenameElsewhere if from == to => {}
+            Rename | RenameAgain | RenameElsewhere if from == to => {}
             Rename => _ = caller.rename(from, to).await,
+            RenameAgain => caller.rename_again(from, to).await,
             RenameElsewhere => {
                 caller.log(format!("another mount renames {from} to {to}"));
                 caller.volume.lock().rename(from, to);

@@ -4,7 +4,7 @@ pub(crate) mod calls;
 pub(crate) mod daemon;
 mod walks;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ pub(crate) struct Locks {
     new_names: [tokio::sync::Mutex<()>; NAMES],
     /// The threads whose calls check permissions under a lock.
     pub(crate) held: Mutex<HashMap<Thread, HeldLock>>,
+    /// The threads whose calls the kernel would not start again.
+    pub(crate) second_tries: Mutex<HashSet<Thread>>,
     /// The daemon has one thread wait for the file's lock, however many requests do.
     imposing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -225,6 +227,10 @@ impl Driver for World {
 
     async fn has_walked_path(&self, thread: Thread) -> bool {
         self.locks.held.lock().contains_key(&thread)
+    }
+
+    async fn has_started_again(&self, thread: Thread) -> bool {
+        self.locks.second_tries.lock().contains(&thread)
     }
 
     fn lease_left_on(&self, _: &Stat) -> Option<Duration> {

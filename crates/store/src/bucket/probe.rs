@@ -74,10 +74,10 @@ impl Bucket {
         verdict.and(cleaned.map_err(ProbeError::from))
     }
 
-    /// Whether the bucket would take a write, found out with a write whose condition cannot hold.
-    pub(crate) async fn takes_writes(&self) -> Result<bool, StoreError> {
+    /// Whether the bucket would take a write of `key`, found out with a write whose condition cannot hold.
+    pub(crate) async fn takes_write(&self, key: &str) -> Result<bool, StoreError> {
         let never = Condition::Unchanged(Version(format!("\"{:032x}\"", 0)));
-        match self.put_if("probe/permission", Bytes::new(), &never).await {
+        match self.put_if(key, Bytes::new(), &never).await {
             Err(StoreError::Refused(_)) => Ok(false),
             outcome => outcome.map(|_| true),
         }

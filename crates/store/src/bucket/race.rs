@@ -29,8 +29,11 @@ impl Bucket {
         let may_race = self.races && body.len() <= RACED_BYTES_MAX && !self.is_strained();
         let (copies, hedge_delay) = {
             let mut readings = self.meter.readings.lock();
-            let copies =
-                readings.races.enter(self.host.now(), if may_race { copies_max } else { 1 });
+            let copies = readings.races.enter(
+                self.host.now(),
+                if may_race { copies_max } else { 1 },
+                body.len(),
+            );
             readings.usage.hedges += u64::from(copies - 1);
             (copies, readings.writes.hedge_delay(body.len() as u64).unwrap_or_default())
         };

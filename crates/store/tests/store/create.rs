@@ -143,6 +143,20 @@ async fn a_write_that_is_worth_six_copies_gets_them_unless_they_save_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_write_gets_fewer_copies() {
+    for (kibibytes, copies) in [(64, 6), (160, 2), (400, 1)] {
+        let (store, backend) = scripted([]);
+        for write in 0..32 {
+            *backend.script.lock() = [28, 52, 52, 52, 52, 52].map(Answered).into();
+            let (key, body) = (write.to_string(), vec![7; kibibytes << 10].into());
+            assert_eq!(store.create_racing(&key, body, 6).await.unwrap(), Created::Won);
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(store.usage().puts, 32 * copies, "{kibibytes} KiB");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn racing_soon_starts_again_when_a_store_that_has_long_been_quick_slows_down() {
     // The second store stalls its losers, which counts heavily against racing.
     for (quick, writes_max) in [([7; 6], 100), ([1, 20, 20, 20, 20, 20], 300)] {

@@ -7,9 +7,8 @@ use std::process::Command;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tarn_api::{Agent, Error, MountRequest, RootOptions, Unmounted};
-use tarn_s3::NO_AWS_KEYS;
+use tarn_cloud::NO_AWS_KEYS;
 
-use super::policy::Caller;
 use super::records::Claim;
 use crate::failure::Failure;
 use crate::succession;
@@ -20,20 +19,10 @@ pub(super) struct Commands {
 }
 
 impl Commands {
-    pub(super) fn mount(
-        &self,
-        request: &MountRequest,
-        caller: Caller,
-        claim: &Claim,
-    ) -> Result<(), Failure> {
-        let mut defaults = self.defaults.clone();
-        // A cache goes by the id in a volume's head, which whoever holds the volume's keys can forge.
-        if !caller.is_root() {
-            defaults.cache_dir =
-                defaults.cache_dir.map(|it| it.with_added_extension(caller.0.to_string()));
-        }
-        let chosen =
-            flags(&defaults).chain(flags(&request.root_options)).chain(flags(&request.options));
+    pub(super) fn mount(&self, request: &MountRequest, claim: &Claim) -> Result<(), Failure> {
+        let chosen = flags(&self.defaults)
+            .chain(flags(&request.root_options))
+            .chain(flags(&request.options));
         let mut command = self.command("mount");
         command.args(std::collections::BTreeMap::from_iter(chosen).into_values());
         command.args(succession::kernel_allows_it().then_some("--restart"));

@@ -7,8 +7,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tarn_api::{Kind, MountRequest, RootOptions};
-use tarn_s3::{Confinement, Overreach, StoreConfig};
+use tarn_cloud::{Confinement, Overreach, StoreConfig};
 
+use crate::access::Variables;
 use crate::failure::Failure;
 
 /// The user at the other end of the socket.
@@ -52,8 +53,13 @@ impl Policy {
                 "only root may choose a mount's cache, files, addresses or threads",
             ));
         }
-        let variables = self.confinement.admit(request.variables).map_err(explain)?;
+        let variables = self.confine(caller, request.variables)?;
         Ok(MountRequest { directory, variables, ..request })
+    }
+
+    /// The settings that a daemon gets if the caller gives these.
+    pub(super) fn confine(&self, caller: Caller, given: Variables) -> Result<Variables, Failure> {
+        if caller.is_root() { Ok(given) } else { self.confinement.admit(given).map_err(explain) }
     }
 
     /// Resolves a directory that the caller has named.

@@ -50,7 +50,7 @@ pub(crate) struct Args {
     /// Where the mounts cache what is read
     #[arg(long, value_name = "DIR", default_value = ROOT_CACHE_DIR, value_parser = parse_path)]
     cache_dir: PathBuf,
-    /// The most to keep there [default: 2GiB]
+    /// The most to keep there [default: up to a quarter of that disk]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<ByteSize>,
     /// Append the daemons' logs here [default: /var/log/tarn.log]

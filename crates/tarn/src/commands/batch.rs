@@ -16,7 +16,7 @@ exits with the command's status. If anything may have been lost, it exits with 1
 Examples:
   tarn batch . -- npm ci
   tarn batch /mnt/ws-42 -- git clone https://github.com/django/django /mnt/ws-42/django")]
-// In a batch, `git clone` of Django took 4.64 s and not 247 (`docs/benchmarks.md`). No command is
+// In a batch, `git clone` of Django took 4.64 s and not 247 (`journal/earlier-figures.md`). No command is
 // in one by default, because its files are then durable only once it has succeeded. Use one for
 // installs and clones, which can be run again. See `journal/batches.md`.
 pub(crate) struct Args {

@@ -2,13 +2,15 @@
 
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
-use tarn_format::Head;
-use tarn_s3::{StoreConfig, VolumeUrl};
+use tarn_cloud::{StoreConfig, VolumeUrl};
+use tarn_format::{Head, HeadError};
 use tarn_volume::{Copied, Parent, Stalled, VolumeError};
 
 use super::gc;
+use crate::access::Access;
 use crate::failure::Failure;
 use crate::interruption::interruption;
+use crate::keys::NewKeyArgs;
 use crate::output::Format;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{progress, runtime};
@@ -30,6 +32,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     network: NetworkArgs,
     #[command(flatten)]
+    new_key: NewKeyArgs,
+    #[command(flatten)]
     format: Format,
 }
 
@@ -39,11 +43,14 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
     })
 }
 
-async fn copy(Args { source, target: url, network, format }: &Args) -> Result<(), Failure> {
+async fn copy(
+    Args { source, target: url, network, new_key, format }: &Args,
+) -> Result<(), Failure> {
+    new_key.install()?;
     network.check()?;
-    let target =
-        || Volume::reached_by(url, &StoreConfig::from_env().for_target()).map_err(of_target);
-    let (original, later_encryption) = Volume::with_later_encryption(source).await?;
+    let access = Access::new(&StoreConfig::from_env().for_target());
+    let target = || Volume::reached_by(url, &access).map_err(of_target);
+    let (original, later_encryption) = Volume::with_later_encryption(source, None).await?;
     // A later error would not say which of the two stores it came from.
     tarn_volume::read_first(&target()?.store, Head::KEY).await.map_err(of_target)?;
     let dialler = original.dialler().await;
@@ -69,6 +76,9 @@ async fn copy(Args { source, target: url, network, format }: &Args) -> Result<()
                 tarn_volume::recover(target()?.setup(network, None).await?, Stalled::Outwait).await;
             recovered.map_err(|error| Failure::from(error).during("the target"))?;
             attempt(target()?).await?
+        }
+        Err(error @ VolumeError::Taken(HeadError::Key(_))) => {
+            return Err(Failure::from(error).during("the target"));
         }
         outcome => outcome?,
     };

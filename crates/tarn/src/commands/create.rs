@@ -7,8 +7,8 @@ use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanCount};
 use rustix::process::{getegid, geteuid};
 use serde_json::json;
+use tarn_cloud::VolumeUrl;
 use tarn_format::{History, Quota};
-use tarn_s3::VolumeUrl;
 use tarn_volume::{Owner, Settings};
 
 use crate::failure::Failure;
@@ -21,6 +21,7 @@ use crate::{progress, runtime, when};
 Examples:
   tarn create s3://workspaces/ws-42
   tarn create s3://workspaces/ws-42 --from ~/project --quota 30GB
+  tarn create s3://workspaces/ws-42 --key-file ws-42.key
   tarn create s3://workspaces/ws-42 --log s3://logs--use1-az4--x-s3/ws-42")]
 pub(crate) struct Args {
     /// The volume, as s3://BUCKET/VOLUME

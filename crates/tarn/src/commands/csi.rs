@@ -5,14 +5,14 @@ use std::path::PathBuf;
 
 use clap::builder::NonEmptyStringValueParser;
 use tarn_api::Agent;
+use tarn_cloud::{Confinement, StoreConfig};
 use tarn_csi::Settings;
-use tarn_s3::{Confinement, StoreConfig};
 use tokio::net::UnixListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::failure::Failure;
 use crate::volume::NetworkArgs;
-use crate::{agent, runtime};
+use crate::{agent, keys, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -43,6 +43,11 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 
 fn serve(Args { socket, node, agent, network }: Args) -> Result<(), Failure> {
     network.check()?;
+    // Its volumes would be made in the clear, without a word.
+    if keys::are_in_environment() {
+        return Err(Failure::new("the driver takes no key of its own for encrypting volumes")
+            .hint("Put TARN_KEY in each tenant's secret, and unset it, TARN_KEY_FILE and TARN_KEY_COMMAND here."));
+    }
     let listen = network.listen.map(|ports| format!("--listen={ports}"));
     let advertise = network.advertise.map(|host| format!("--advertise={host}"));
     let settings = Settings {

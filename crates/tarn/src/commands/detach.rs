@@ -2,7 +2,7 @@
 
 use indicatif::HumanBytes;
 use serde_json::json;
-use tarn_s3::VolumeUrl;
+use tarn_cloud::VolumeUrl;
 use tarn_volume::{Detached, Stalled, VolumeError};
 
 use crate::failure::Failure;

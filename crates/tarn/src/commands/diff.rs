@@ -1,6 +1,6 @@
 //! `tarn diff`
 
-use tarn_s3::VolumeUrl;
+use tarn_cloud::VolumeUrl;
 use tarn_store::Store;
 use tarn_volume::{Difference, Measure};
 

@@ -3,9 +3,9 @@
 use std::net::Ipv6Addr;
 
 use serde_json::json;
+use tarn_cloud::VolumeUrl;
 use tarn_coordination::Mount;
 use tarn_format::Member;
-use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
 use crate::output::Format;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
-use tarn_s3::VolumeUrl;
+use tarn_cloud::VolumeUrl;
 use tarn_volume::Exported;
 
 use crate::earlier::holding;

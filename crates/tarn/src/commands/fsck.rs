@@ -2,8 +2,8 @@
 
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
+use tarn_cloud::VolumeUrl;
 use tarn_format::Usage;
-use tarn_s3::VolumeUrl;
 use tarn_volume::{Depth, Report};
 
 use crate::failure::Failure;
@@ -21,7 +21,7 @@ pub(crate) struct Args {
     url: VolumeUrl,
     // Finds damaged bytes before a program reads them; its cost was not measured. It is off because
     // it downloads every file. Turn it on after a restore, or when `tarn_damaged_reads_total`
-    // rises. No journal entry covers it; see `docs/operations.md`.
+    // rises. No journal entry covers it; see `docs/monitoring.md`.
     /// Also read every file's bytes and check their checksums
     #[arg(long)]
     data: bool,

@@ -7,9 +7,9 @@ use indicatif::{HumanBytes, HumanDuration};
 use jiff::SignedDuration;
 use serde_json::json;
 use tarn_api::Kind;
+use tarn_cloud::VolumeUrl;
 use tarn_coordination::{Mount, Retention, Unavailable};
 use tarn_format::{History, Point, WriterId};
-use tarn_s3::VolumeUrl;
 use tarn_store::Store;
 use tarn_volume::{Outset, Points, VolumeError};
 

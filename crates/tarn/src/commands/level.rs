@@ -1,9 +1,9 @@
 //! `tarn level`
 
 use serde_json::json;
+use tarn_cloud::VolumeUrl;
 use tarn_coordination::Mount;
 use tarn_format::{Head, Level, Levels, Member};
-use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
 use crate::volume::{NetworkArgs, Volume};

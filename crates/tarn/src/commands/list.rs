@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 use serde_json::json;
-use tarn_s3::PrefixUrl;
+use tarn_cloud::PrefixUrl;
 use tarn_store::Store;
 use tarn_volume::{ListedVolume, Sizes, VolumeState, count_sizes, count_stored_bytes};
 
@@ -12,7 +12,7 @@ use crate::output::{Format, time};
 use crate::{runtime, volume};
 
 /// Each count reads an index, with several requests at once and a cache of its own.
-const COUNTS_MAX: usize = 64;
+pub(super) const COUNTS_MAX: usize = 64;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -35,7 +35,7 @@ pub(crate) struct Args {
     nested: bool,
     // Gains what a bill needs. It is off because it reads every volume's index. See
     // `journal/listing-volumes.md`.
-    /// Also count the bytes that each volume stores, and those that it inherits
+    /// Also count the bytes that each volume stores, those that it inherits, and those that `tarn gc` would free
     #[arg(long)]
     sizes: bool,
     #[command(flatten)]
@@ -81,8 +81,10 @@ async fn list(Args { url, forks, nested, sizes, format }: &Args) -> Result<(), F
         });
         let mut columns = vec![url, json["state"].as_str().unwrap_or_default().to_owned()];
         columns.extend(sizes.map(|sizes| {
-            let [own, inherited] = [sizes.stored_bytes, sizes.inherited_bytes].map(HumanBytes);
-            format!("{own} stored\t{inherited} inherited")
+            let [own, inherited, reclaimable] =
+                [sizes.stored_bytes, sizes.inherited_bytes, sizes.reclaimable_bytes]
+                    .map(HumanBytes);
+            format!("{own} stored\t{inherited} inherited\t{reclaimable} reclaimable")
         }));
         columns.extend(parent.map(|parent| format!("from {parent}")).into_iter().chain(trouble));
         format.report(json, [columns.join("\t")])?;
@@ -90,7 +92,7 @@ async fn list(Args { url, forks, nested, sizes, format }: &Args) -> Result<(), F
     outcome
 }
 
-async fn count(bucket: &Store, volume: &ListedVolume) -> Result<Sizes, Failure> {
+pub(super) async fn count(bucket: &Store, volume: &ListedVolume) -> Result<Sizes, Failure> {
     let store = bucket.relative(&volume.url)?;
     Ok(match volume.state {
         VolumeState::Retired | VolumeState::Unfinished => {

@@ -7,14 +7,16 @@ use std::path::{Path, PathBuf};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 use tarn_api::Kind;
+use tarn_cloud::VolumeUrl;
 use tarn_fuse::{Batch, MountEntry};
-use tarn_s3::VolumeUrl;
 use tarn_volume::{Exclusions, Merge, Merged, Side};
 
+use crate::control::Daemon;
 use crate::differences::{json_path, quoted, to_json, to_line};
 use crate::earlier::holding;
 use crate::failure::Failure;
 use crate::interruption::interruption;
+use crate::observer::{Question, Sample};
 use crate::output::Format;
 use crate::volume::Volume;
 use crate::{mount_point, progress, runtime};
@@ -72,7 +74,7 @@ async fn merge(args: &Args) -> Result<Merged, Failure> {
     let subtree = directory.strip_prefix(&mount.directory).map_err(Failure::new)?;
     let (source, target) =
         tokio::try_join!(Volume::or_snapshot_at(&args.url), Volume::of_mount(&mount))?;
-    save_local_mounts(&source.url)?;
+    save_local_mounts(&source).await?;
     // No file need wait for the store, since the merge ends with an fsync. Without a batch it is only slower.
     let batch = (!args.dry_run).then(|| Batch::begin(opened).inspect(|batch| batch.joiner()()));
     let winner = args.ours.then_some(Side::Ours).or(args.theirs.then_some(Side::Theirs));
@@ -98,8 +100,19 @@ async fn merge(args: &Args) -> Result<Merged, Failure> {
 }
 
 /// A rename or a removal is stored only about a second later. Whoever has just made one on this machine expects it to be merged.
-fn save_local_mounts(url: &str) -> Result<(), Failure> {
-    for MountEntry { directory, .. } in MountEntry::all_of(url)? {
+async fn save_local_mounts(source: &Volume) -> Result<(), Failure> {
+    let mut mounts = MountEntry::all_of(&source.url)?;
+    // A URL names no store, and one store can have several endpoints. So only a daemon that gives another id is passed over.
+    if !mounts.is_empty()
+        && let Ok(head) = source.head().await
+    {
+        let id = head.volume.0.to_string();
+        mounts.retain(|mount| {
+            let sample = Daemon::connect(mount).and_then(|it| it.ask::<Sample>(Question::Sample));
+            sample.ok().and_then(|it| it.volume).is_none_or(|its| its == id)
+        });
+    }
+    for MountEntry { directory, .. } in mounts {
         if let Err(error) = File::open(&directory).and_then(|it| it.sync_all()) {
             tracing::warn!(
                 "the latest changes in {} may be left out: {error}",

@@ -1,7 +1,9 @@
 //! `tarn mount`
 
 mod attendant;
+mod forking;
 mod heir;
+mod renewal;
 
 use std::convert::Infallible;
 use std::env;
@@ -14,7 +16,8 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytesize::ByteSize;
-use futures::FutureExt;
+use futures::future::OptionFuture;
+use futures::{FutureExt, TryFutureExt};
 use rustix::fs::{Mode, fchmod};
 use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
@@ -22,17 +25,20 @@ use sd_notify::NotifyState;
 use serde_json::json;
 use tarn_api::Kind;
 use tarn_api::{Agent, MountRequest, RootOptions};
+use tarn_chunks::default_disk_bytes;
+use tarn_cloud::{KEY_VARIABLE, Service, StoreConfig, VolumeUrl};
 use tarn_estate::Estate;
 use tarn_format::{Head, tagged};
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Bequest, Deposit, Lack, Mount, MountOptions};
-use tarn_s3::{Service, StoreConfig, VolumeUrl};
 use tarn_store::{Store, StoreError};
 use tarn_system::TlsNetwork;
 use tarn_volume::{Hold, check_at_rest, first_contact, guarded_path};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::forking::Forking;
+use self::renewal::Renewal;
 use crate::control::{Control, socket_folder};
 use crate::daemon::{self, Parent};
 use crate::failure::Failure;
@@ -42,15 +48,15 @@ use crate::output::Format;
 use crate::pid_file::PidFile;
 use crate::succession::{self, Particulars, Succession, trial};
 use crate::volume::{MountedSnapshot, NetworkArgs, Volume};
-use crate::{idle, metrics, runtime};
+use crate::{idle, keys, metrics, runtime};
 
 pub(super) const ROOT_CACHE_DIR: &str = "/var/cache/tarn";
-const CACHE_SIZE: ByteSize = ByteSize::gib(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   tarn mount s3://workspaces/ws-42 /mnt/ws-42
+  tarn mount s3://workspaces/ws-43 /mnt/ws-43 --fork-of s3://workspaces/template@v7
   tarn mount s3://workspaces/ws-42 /mnt/ws-42 --listen 0.0.0.0:7400 --advertise worker-7
   tarn mount s3://workspaces/ws-42 /mnt/ws-42 --foreground --metrics-listen 127.0.0.1:9400")]
 pub(crate) struct Args {
@@ -58,10 +64,13 @@ pub(crate) struct Args {
     url: VolumeUrl,
     /// Where to mount it
     dir: PathBuf,
+    /// Make the volume too, as a fork of this snapshot, point or volume
+    #[arg(long, value_name = "URL", conflicts_with = "read_only")]
+    fork_of: Option<VolumeUrl>,
     /// Where to cache what is read [default: /var/cache/tarn, or ~/.cache/tarn]
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
-    /// The most to keep there, in bytes or as in 500MB or 2GiB; 0 caches in memory alone [default: 2GiB]
+    /// The most to keep there, in bytes or as in 500MB or 2GiB; 0 caches in memory alone [default: up to a quarter of that disk]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<ByteSize>,
     /// Write the daemon's process id here once the mount is usable
@@ -106,7 +115,8 @@ pub(crate) struct Args {
     #[arg(value_parser = clap::value_parser!(u8).range(2..=64))]
     threads: u8,
     // Spares work in runs an operator after any one stall, and a paused sandbox its shells. It is off because the
-    // fourth promise has every fsync fail after a lapse. Turn it on for unattended workers. See
+    // fourth promise has every fsync fail after a lapse. Turn it on for unattended workers. It records the daemon's
+    // state as `--restart` does, since its sentinel may have to kill a paused daemon. See
     // `journal/rejoining-only-without-loss.md` and `journal/runs-and-lapses.md`.
     /// Write again after a lapse that has lost nothing or only the work of runs, once its lost locks are given up
     #[arg(long, conflicts_with = "read_only")]
@@ -129,14 +139,14 @@ pub(crate) struct Args {
     /// Mount even without root or Linux 6.18; a killed write may then be torn, and sync() save nothing
     #[arg(long)]
     best_effort: bool,
-    // Gains reading at close to a disk's speed. It is off because a stalled mount can then give a program outside a run an
+    // Gains two to three times in a warm `git status` or `rg`. It is off because a stalled mount can then give a program outside a run an
     // answer that is up to a second old. Turn it on where all work is done in runs. See `journal/cached-mounts.md`.
-    /// Let the kernel keep attributes, names and pages
-    #[arg(long, hide = true, conflicts_with_all = ["read_only", "best_effort"])]
+    /// Let the kernel answer warm calls; after a stall, a program outside a run may get an answer up to 1 s old
+    #[arg(long, conflicts_with_all = ["read_only", "best_effort"])]
     cached: bool,
     // Gains figures to alert on; neither gain nor cost was measured. It is off because the port has
     // no authentication, and each mount needs its own. Turn it on where Prometheus collects, at an
-    // address that tenants cannot reach. No journal entry covers it; see `docs/operations.md`.
+    // address that tenants cannot reach. No journal entry covers it; see `docs/monitoring.md`.
     /// Serve Prometheus metrics at http://ADDR/metrics, to anybody who can reach it
     #[arg(long, value_name = "ADDR")]
     metrics_listen: Option<SocketAddr>,
@@ -162,10 +172,6 @@ impl Args {
             is_cached: self.cached && !read_only,
         }
     }
-
-    fn cache_bytes(&self) -> u64 {
-        self.cache_size.unwrap_or(CACHE_SIZE).0
-    }
 }
 
 /// The same mount, for the agent to make.
@@ -178,6 +184,7 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
     // Those that are set for other programs would be refused.
     variables.retain(|name, _| args.url.service() == Service::Azure || !name.starts_with("AZURE_"));
     variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));
+    variables.extend(keys::as_text()?.map(|keys| (KEY_VARIABLE.to_owned(), keys)));
     Ok(MountRequest {
         url: args.url.to_string(),
         directory: mount_point::for_agent(&args.dir)?,
@@ -190,6 +197,7 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
             id_mapped,
             best_effort,
             cached: args.cached,
+            fork_of: args.fork_of.as_ref().map(VolumeUrl::to_string),
         },
         root_options: RootOptions {
             cache_dir: absolute(&args.cache_dir)?,
@@ -241,13 +249,24 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Result<(), Failure> {
     let cannot_mount = |failure: Failure| failure.during(format!("cannot mount {}", args.url));
     let mut stop = pin!(stop_signal().map_err(cannot_mount)?);
+    parent.adopt_keys()?;
     let is_heir = deposit.is_some();
     let started = start(args, deposit.as_ref().map(Deposit::try_clone).transpose()?).await;
     // The next heir would not know that this one was asked to stop.
     let is_last = started.is_err() && stop.as_mut().now_or_never().is_some();
     deposit.filter(|_| is_last).inspect(Deposit::give_up);
-    let Started { mount, filesystem, store, control, metrics, pid_file, hold, bequest } =
-        started.map_err(cannot_mount)?;
+    let Started {
+        mount,
+        filesystem,
+        store,
+        control,
+        metrics,
+        pid_file,
+        hold,
+        bequest,
+        forking,
+        mut renewal,
+    } = started.map_err(cannot_mount)?;
     let (entry, directory) = (mount.entry().clone(), mount.entry().directory.clone());
     // If the mount was cleared away after the kill, the file may be its replacement's by now.
     let pid_file = pid_file.filter(|_| !is_heir || mount.place().is_connected());
@@ -264,9 +283,10 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
         let serving = serving?;
         let succession = Succession {
             testator: serving.testator(),
-            bequest,
+            bequest: bequest.into(),
             mount: entry,
             restarts: args.restart,
+            rejoins: args.rejoin,
             is_in_foreground: (args.foreground || std::process::id() == 1) && !is_heir,
         };
         let observer = Observer::new(filesystem.clone(), store.clone(), serving.gauges());
@@ -289,10 +309,15 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
         tracing::info!(volume = %args.url, ?directory, "mounted");
         parent.report_ready();
         tell_systemd(NotifyState::Ready);
+        let orders = async {
+            OptionFuture::from(forking.clone().map(|it| it.see_through(&filesystem))).await;
+            let renew = async |keys| renewal.take(keys, &succession).await;
+            control.serve_orders(async |it| succession.upgrade(it).await, renew).await
+        };
         let stop = async {
             tokio::select! {
                 () = stop => {}
-                never = control.serve_upgrades(async |it| succession.upgrade(it).await) => match never {},
+                never = orders => match never {},
             }
         };
         tokio::select! {
@@ -327,6 +352,12 @@ async fn serve(args: &Args, deposit: Option<Deposit>, parent: &mut Parent) -> Re
             "`find DIR -inum {first}` names one such file, and the mount's log lists them all."
         )))
     });
+    let saved = match forking.and_then(Forking::failure) {
+        Some(failure) => {
+            Err(failure.during(format!("{} is unmounted, and was never stored", args.url)))
+        }
+        None => saved,
+    };
     if let Some(hold) = hold
         && let Err(error) = hold.release().await
     {
@@ -370,6 +401,8 @@ struct Started {
     /// On the snapshot, if that is what is mounted and these keys may write.
     hold: Option<Hold>,
     bequest: Bequest,
+    forking: Option<Forking>,
+    renewal: Renewal,
 }
 
 /// All that a daemon needs of its machine.
@@ -403,7 +436,10 @@ fn require_right_to_search() -> Result<(), Failure> {
 /// Whatever can go wrong on this machine does so before the volume is touched.
 async fn prepare(args: &Args) -> Result<Prepared, Failure> {
     require_right_to_search()?;
-    let volume = Volume::or_snapshot_at(&args.url).await?;
+    let volume = match args.fork_of {
+        Some(_) => Volume::at(&args.url)?,
+        None => Volume::or_snapshot_at(&args.url).await?,
+    };
     let options = args.mount_options(&volume);
     let (directory, lock) = mount_point::prepare(&args.dir)?;
     let config = StoreConfig::from_env();
@@ -411,7 +447,9 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
         outside(&directory, &file)?;
     }
     let cache_dir = match args.cache_dir.clone().or_else(default_cache_dir) {
-        Some(path) if args.cache_bytes() > 0 => hold_cache_dir(&outside(&directory, &path)?),
+        Some(path) if args.cache_size != Some(ByteSize(0)) => {
+            hold_cache_dir(&outside(&directory, &path)?)
+        }
         _ => None,
     };
     let (twins, parking) = scratch_files(cache_dir.as_deref(), &options);
@@ -456,6 +494,7 @@ async fn prepare(args: &Args) -> Result<Prepared, Failure> {
 
 async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure> {
     let mut bequest = Bequest::new(StoreConfig::environment_for_heir());
+    let parent_url = args.fork_of.as_ref().filter(|_| deposit.is_none());
     let prepared = match deposit {
         Some(deposit) => heir::prepare(args, deposit).await?,
         None => prepare(args).await?,
@@ -477,7 +516,14 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     }
     let executor = crate::will::executor(mount.will()?, volume.url.clone(), args.cached);
     let address = network.first_address();
-    let mut setup = volume.setup_on(network, cache_dir.map(|path| (path, args.cache_bytes())));
+    let begin = |parent_url| {
+        let mount = (&volume, tarn_host::Network::address(&network));
+        Forking::begin((parent_url, &args.url), mount, cache_dir.as_deref())
+    };
+    let forking = OptionFuture::from(parent_url.map(begin)).await.transpose()?.flatten();
+    let bytes_in =
+        |path: &Path| args.cache_size.map_or_else(|| default_disk_bytes(path), |it| it.0);
+    let mut setup = volume.setup_on(network, cache_dir.map(|path| (path.clone(), bytes_in(&path))));
     setup.is_errand = false;
     let (mut hold, mut snapshot) = (None, None);
     if is_snapshot {
@@ -504,14 +550,31 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     let options =
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
     let store = setup.store.clone();
+    let renewal = Renewal::new(store.clone(), setup.may_store || hold.is_some());
     let pid_path = pid_file.as_ref().map(|PidFile(path)| &**path);
-    let particulars =
+    let mut particulars =
         Particulars::new(mount.identity(), pid_path, address, setup.may_store, snapshot);
+    let mounting = Filesystem::mount_with(setup, options, prepared.estate).map_err(Failure::from);
+    let filesystem = match &forking {
+        Some(forking) => forking.beside(mounting).await?,
+        None => mounting.await?,
+    };
+    particulars.data_keys = Some(store.keychain().learnt());
     bequest.particulars = tagged::encode(&particulars);
-    let filesystem = Filesystem::mount_with(setup, options, prepared.estate).await?;
     filesystem.leave_will_with(executor);
     prepared.parking.into_iter().for_each(|file| filesystem.writes.park_stores_in(file));
-    Ok(Started { mount, filesystem, store, control, metrics, pid_file, hold, bequest })
+    Ok(Started {
+        mount,
+        filesystem,
+        store,
+        control,
+        metrics,
+        pid_file,
+        hold,
+        bequest,
+        forking,
+        renewal,
+    })
 }
 
 /// Whether a read-only mount could serve as steward, and the head. If not, it needs no more than it reads.

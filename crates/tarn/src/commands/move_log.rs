@@ -1,7 +1,7 @@
 //! `tarn move-log`
 
 use serde_json::json;
-use tarn_s3::VolumeUrl;
+use tarn_cloud::VolumeUrl;
 use tarn_volume::{Moved, Uncheckpointed};
 
 use crate::failure::Failure;

@@ -7,9 +7,9 @@ use bytesize::ByteSize;
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
 use tarn_api::Kind;
+use tarn_cloud::VolumeUrl;
 use tarn_format::{Quota, RequestCap};
 use tarn_fs::{Error, Filesystem, Options, Setup, Space, Timing};
-use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
 use crate::output::Format;

@@ -1,8 +1,8 @@
 //! `tarn read-only-keys`
 
 use serde_json::json;
+use tarn_cloud::VolumeUrl;
 use tarn_coordination::Mount;
-use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
 use crate::output::Format;

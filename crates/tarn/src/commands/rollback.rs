@@ -1,7 +1,7 @@
 //! `tarn rollback`
 
 use serde_json::json;
-use tarn_s3::VolumeUrl;
+use tarn_cloud::VolumeUrl;
 use tarn_volume::RolledBack;
 
 use crate::earlier::Earlier;

@@ -93,6 +93,8 @@ pub(crate) fn run(
         );
     }
     let mut command = prepared(1);
+    let is_cached = run.refresh().is_ok_and(|is_cached| is_cached);
+    command.envs((is_cached && !preloading.is_empty()).then_some(preloading::WITHOUT_TABLE));
     join_before_exec(command.env(INSIDE, &device), run.joiner());
     let absolute = |path: &PathBuf| {
         std::path::absolute(path).unwrap_or_else(|error| wrapper.refuse(Failure::at(path, error)))
@@ -124,8 +126,11 @@ pub(crate) fn run(
 /// The first command's gate will hold this one's output, so its run must answer for this one's losses.
 fn take_place(run: &Run, device: &str, plan: &Plan) -> io::Result<Place> {
     let place = Place::take(device, run.tag(), &plan.exempt_sockets)?;
-    if let Place::Later(guest) = &place {
-        run.nest_in(guest.token)?;
+    match (&place, &plan.account) {
+        (Place::Later(guest), _) => run.nest_in(guest.token)?,
+        // If the daemon is too old for that, the user is warned on joining.
+        (Place::First(_), Some(account)) => _ = run.share_with(account.user.uid),
+        (Place::First(_), None) => {}
     }
     Ok(place)
 }
@@ -193,6 +198,10 @@ fn explain(wrapper: &Wrapper, failure: GateFailure, ungated: impl Fn() -> Comman
         GateFailure::Shut(reason) => fail(
             ended(because(reason).during(format_args!("changes in {} may be lost", wrapper.path.display())))
                 .hint("All that the run had told of is safe. Mount the volume again if need be, and start another."),
+        ),
+        GateFailure::SharedInput(number) => fail(
+            ended(Failure::new(format!("another program was reading the pipe on descriptor {number}, and both got the same bytes")))
+                .hint(format!("On a cached mount, a run shares a pipe only with --pass-fd {number}.")),
         ),
         GateFailure::KeeperDied => fail(ended(Failure::new("the process that held its gate was killed"))),
         GateFailure::Abandoned => fail(

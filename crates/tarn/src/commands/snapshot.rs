@@ -2,7 +2,7 @@
 
 use indicatif::HumanDuration;
 use serde_json::json;
-use tarn_s3::VolumeUrl;
+use tarn_cloud::VolumeUrl;
 use tarn_volume::{Destroyed, ListedSnapshot, SnapshotName, SnapshotState};
 
 use crate::failure::Failure;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
+use tarn_cloud::VolumeUrl;
 use tarn_format::Encryption;
 use tarn_fs::{Leases, MountState, Mounted, Suspension, Vitals, VolumeStatus};
-use tarn_s3::VolumeUrl;
 use tarn_volume::Sizes;
 
 use crate::control::Daemon;
@@ -127,6 +127,7 @@ impl Status {
             "not_counted_because": sizes.as_ref().err(),
             "lost_writes": losses.as_ref().ok(),
             "encryption": volume.encryption,
+            "client_side_encryption": volume.has_key,
             "this_mount": this_mount,
             "rebuildable": rebuildable,
             "inert_marks": inert_marks,
@@ -138,6 +139,7 @@ impl Status {
         let Self { url, volume, sizes, losses, this_mount, rebuildable, inert_marks } = self;
         let mut lines = vec![("Volume", url.clone())];
         lines.extend(volume.fast_log.iter().map(|log| ("Log", log.clone())));
+        lines.extend(volume.has_key.then(|| ("Encrypted", "by its mounts, with a key".to_owned())));
         let Encryption { objects, log } = &volume.encryption;
         lines.extend(objects.iter().map(|cipher| ("Encrypted", cipher.to_string())));
         lines.extend(log.iter().map(|cipher| ("Encrypted", format!("{cipher}, in the log"))));

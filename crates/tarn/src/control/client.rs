@@ -17,7 +17,10 @@ use tarn_api::Kind;
 use tarn_fuse::MountEntry;
 use tarn_volume::guarded_path::path_of;
 
-use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, STOP, UPGRADE, VACATE, socket_folder};
+use super::{
+    AWAIT_EXIT, IDENTIFY, Identity, KEYS, SAVED, SEND, STOP, UPGRADE, VACATE, socket_folder,
+};
+use crate::access::Variables;
 use crate::failure::Failure;
 use crate::observer::Question;
 
@@ -127,6 +130,14 @@ impl Daemon {
         sendmsg(&self.stream, &[IoSlice::new(&[SEND])], &mut rights, SendFlags::empty())
             .map_err(io::Error::from)?;
         self.await_refusal()
+    }
+
+    /// Returns whether they were new.
+    pub(crate) fn give_keys(mut self, keys: &Variables) -> Result<bool, Failure> {
+        self.stream.set_read_timeout(Some(ANSWER_PATIENCE))?;
+        writeln!(self.stream, "{KEYS}{}", serde_json::json!(keys)).map_err(|_| silence())?;
+        let answer: Result<_, _> = serde_json::from_reader(self.stream).map_err(|_| silence())?;
+        answer.map_err(Failure)
     }
 
     /// Waits for a daemon that is still starting.

@@ -18,7 +18,10 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 
-use super::{AWAIT_EXIT, IDENTIFY, Identity, SAVED, SEND, STOP, UPGRADE, VACATE, socket_folder};
+use super::{
+    AWAIT_EXIT, IDENTIFY, Identity, KEYS, SAVED, SEND, STOP, UPGRADE, VACATE, socket_folder,
+};
+use crate::access::Variables;
 use crate::failure::Failure;
 use crate::observer::Observer;
 use crate::succession::program_identity;
@@ -43,8 +46,14 @@ pub(crate) struct Control {
 struct News {
     observer: Option<Observer>,
     verdict: Option<String>,
-    /// Takes each program that is to replace this daemon, with the client that asks for it.
-    upgrades: Option<mpsc::UnboundedSender<(File, UnixStream)>>,
+    /// Takes each with the client that gives it.
+    orders: Option<mpsc::UnboundedSender<(Order, UnixStream)>>,
+}
+
+/// What changes a daemon's heirs, and so is done one at a time.
+enum Order {
+    Upgrade(File),
+    Keys(Variables),
 }
 
 impl Control {
@@ -75,16 +84,23 @@ impl Control {
         self.listener.as_fd()
     }
 
-    /// Has `upgrade` try each program that a client sends, one at a time.
-    pub(crate) async fn serve_upgrades(
+    /// Has `upgrade` try each program that a client sends, and `renew` any new keys, one at a time.
+    pub(crate) async fn serve_orders(
         &self,
         upgrade: impl AsyncFn(File) -> Failure,
+        mut renew: impl AsyncFnMut(Variables) -> Result<bool, Failure>,
     ) -> Infallible {
         let (sender, mut requests) = mpsc::unbounded_channel();
-        self.news.send_modify(|news| news.upgrades = Some(sender));
+        self.news.send_modify(|news| news.orders = Some(sender));
         loop {
-            let (program, mut client) = requests.recv().await.expect("the news has a sender");
-            let _ = client.write_all(upgrade(program).await.relay().as_bytes()).await;
+            let (order, mut client) = requests.recv().await.expect("the news has a sender");
+            let answer = match order {
+                Order::Upgrade(program) => upgrade(program).await.relay(),
+                Order::Keys(keys) => {
+                    serde_json::json!(renew(keys).await.map_err(|it| it.0)).to_string()
+                }
+            };
+            let _ = client.write_all(answer.as_bytes()).await;
         }
     }
 
@@ -157,17 +173,20 @@ async fn answer(
         };
         return to_client.write_all(refusal.err()?.relay().as_bytes()).await.ok();
     }
-    if request == UPGRADE || request == IDENTIFY {
+    if request == UPGRADE || request == IDENTIFY || request.starts_with(KEYS) {
         let ready =
-            |news: &News| news.verdict.as_ref().map(|_| None).or(news.upgrades.clone().map(Some));
-        let upgrades = wait_for(&mut news, ready).await??;
+            |news: &News| news.verdict.as_ref().map(|_| None).or(news.orders.clone().map(Some));
+        let orders = wait_for(&mut news, ready).await??;
+        if let Some(keys) = request.strip_prefix(KEYS) {
+            return orders.send((Order::Keys(serde_json::from_str(keys).ok()?), client)).ok();
+        }
         if request == IDENTIFY {
             let identity = Identity { pid: std::process::id(), program: program_identity() };
             return client.write_all(&serde_json::to_vec(&identity).ok()?).await.ok();
         }
         client.write_all(&[SEND]).await.ok()?;
         let program = client.async_io(Interest::READABLE, || receive_descriptor(&client)).await;
-        return upgrades.send((program.ok()??.into(), client)).ok();
+        return orders.send((Order::Upgrade(program.ok()??.into()), client)).ok();
     }
     let question = serde_json::from_str(&request).ok()?;
     let observer = wait_for(&mut news, |news| news.observer.clone()).await?;

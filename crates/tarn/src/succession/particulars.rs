@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
-use tarn_format::tagged;
+use tarn_format::{Keychain, SecretKey, tagged};
 use tarn_fuse::MountEntry;
 
 use crate::failure::Failure;
+use crate::keys;
 use crate::volume::{MountedSnapshot, Volume};
 
 /// It rises if a build cannot carry on from its predecessors. Format 1 was that of the releases of level 1.
@@ -31,6 +32,8 @@ pub(crate) struct Particulars {
     #[n(8)] pub(crate) snapshot: Option<MountedSnapshot>,
     /// The [`ESTATE_FORMAT`] of whoever wrote these.
     #[n(10)] estate_format: u32,
+    /// Those of an encrypted volume. They stay good if the user's key is changed.
+    #[n(11)] pub(crate) data_keys: Option<Vec<SecretKey>>,
 }
 
 impl Particulars {
@@ -55,6 +58,7 @@ impl Particulars {
             may_store,
             snapshot,
             estate_format: ESTATE_FORMAT,
+            data_keys: None,
         }
     }
 
@@ -75,8 +79,9 @@ impl Particulars {
         (entry, self.mount_id.clone().map(Into::into))
     }
 
-    /// The way to what is mounted.
+    /// The way to what is mounted, whose keys become this process's.
     pub(crate) async fn volume(&self) -> Result<Volume, Failure> {
+        keys::adopt(Keychain::knowing(self.data_keys.clone().unwrap_or_default()));
         match &self.snapshot {
             Some(snapshot) => snapshot.volume(&self.url),
             None => Volume::again(&self.url).await,

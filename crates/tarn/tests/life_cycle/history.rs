@@ -1,13 +1,14 @@
-//! Mounts come and go, and crash. Only their seals remain, and no mount reads those.
+//! Mounts come and go, and crash. Only their seals and their stewards' terms remain, and no new mount reads those.
 
 use std::fs;
 use std::process::Command;
 
-use tarn_testbed::{Testbed, side_by_side, succeed};
+use tarn_testbed::{Testbed, VOLUME, side_by_side, succeed};
 
 use crate::testbed;
 
 const MOUNTS_AT_ONCE: usize = 10;
+const TERMS_PER_OBJECT: usize = 32;
 
 #[test]
 fn history_costs_nothing_after_40_mounts_and_crashes() {
@@ -42,14 +43,18 @@ fn history_costs_nothing(generations: usize) {
     (1..generations).for_each(live_through);
     let old = measure(&testbed, generations * MOUNTS_AT_ONCE / 2);
     println!("young: {young:?}, old: {old:?}");
-    assert!(old.objects_besides_seals <= young.objects_besides_seals + 2);
+    assert!(old.other_objects <= young.other_objects + 2);
+    let epochs = testbed.status(VOLUME)["epoch"].as_u64().unwrap() as usize + 1;
+    assert!(old.objects_of_terms <= epochs / TERMS_PER_OBJECT);
     assert!(old.bytes_read_to_mount <= young.bytes_read_to_mount + 4096);
     assert!(old.requests_to_mount <= young.requests_to_mount + 4);
 }
 
 #[derive(Debug)]
 struct Costs {
-    objects_besides_seals: i64,
+    objects_of_terms: usize,
+    /// Those that hold neither a seal nor terms.
+    other_objects: i64,
     requests_to_mount: u64,
     bytes_read_to_mount: u64,
 }
@@ -59,7 +64,10 @@ fn measure(testbed: &Testbed, crashes: usize) -> Costs {
     let curl = |method| succeed(Command::new("curl").args(["--fail", "-X", method, &counters]));
     testbed.collect_garbage();
     testbed.fsck();
-    let objects_besides_seals = testbed.stored().objects as i64 - crashes as i64;
+    let files = testbed.files_of_objects();
+    let objects_of_terms =
+        files.iter().filter(|file| file.parent().unwrap().ends_with("term.d")).count();
+    let other_objects = (files.len() - objects_of_terms) as i64 - crashes as i64;
     curl("DELETE");
     let mount = testbed.mount();
     assert_eq!(mount.run("ls | wc -l"), MOUNTS_AT_ONCE.to_string());
@@ -67,7 +75,8 @@ fn measure(testbed: &Testbed, crashes: usize) -> Costs {
     mount.unmount();
     let count = |name: &str| counted[name].as_u64().unwrap();
     Costs {
-        objects_besides_seals,
+        objects_of_terms,
+        other_objects,
         requests_to_mount: count("get") + count("head") + count("list"),
         bytes_read_to_mount: count("bytes_out"),
     }

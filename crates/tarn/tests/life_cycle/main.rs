@@ -4,6 +4,7 @@ mod churn;
 mod copies;
 mod fast_log;
 mod forks;
+mod forks_that_mount;
 mod hints;
 mod history;
 mod import;

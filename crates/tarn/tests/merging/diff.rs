@@ -1,13 +1,11 @@
 //! Comparing volumes that have an ancestor in common.
 
-use tarn_testbed::{Testbed, VOLUME};
-
-use crate::{FORK, SIBLING, TARN, session, tarn};
+use crate::{FORK, SIBLING, VOLUME, new_testbed, session, tarn};
 
 /// The same steps in two siblings give the same inode numbers, chunk ids, versions and names of runs.
 #[test]
 fn a_diff_of_siblings_goes_by_content_and_not_by_numbers() {
-    let testbed = Testbed::with_volume(TARN);
+    let testbed = new_testbed(&[]);
     session(&testbed, VOLUME, "mkdir src; echo old | tee src/{edited,same,kept} >/dev/null");
     tarn(&testbed, &["snapshot", VOLUME, "start"]);
     for (url, word) in [(FORK, "one"), (SIBLING, "two")] {
@@ -21,7 +19,7 @@ fn a_diff_of_siblings_goes_by_content_and_not_by_numbers() {
     let between_siblings = "M\tlink\nM\tnew/file\nM\tsrc/edited\n";
     assert_eq!(tarn(&testbed, &["diff", FORK, SIBLING]), between_siblings);
     session(&testbed, VOLUME, "rm src/kept; echo x > src/same");
-    let grandchild = "s3://bucket/grandchild";
+    let grandchild = "s3://bucket/merged-grandchild";
     tarn(&testbed, &["fork", FORK, grandchild]);
     for url in [VOLUME, FORK, SIBLING] {
         tarn(&testbed, &["gc", url]);

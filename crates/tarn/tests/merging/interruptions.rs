@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::process::{Pid, WaitId, WaitIdOptions, kill_process, waitid};
 use tarn_testbed::{Job, Mount, Signal, Testbed};
 
-use crate::{CONFLICT, FORK, TARN, ended_with, forked, merge, merge_command, tree};
+use crate::{CONFLICT, FORK, ended_with, forked, merge, merge_command, new_testbed, tree};
 
 /// Starts a merge on a slow store, and stops it once `is_due`, unless it has ended by then.
 fn catch_merge(testbed: &Testbed, ours: &Mount<'_>, is_due: impl Fn() -> bool) -> Child {
@@ -46,7 +46,7 @@ print(); time.sleep(600)"#;
 
 #[test]
 fn a_save_that_another_mount_has_begun_is_given_back() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, theirs] =
         forked(testbed, "mkdir -p tree/sub; echo 0000 | tee edited removed tree/sub/file free");
     theirs.run("echo fork | tee edited free; rm -r removed tree");
@@ -68,7 +68,7 @@ fn a_save_that_another_mount_has_begun_is_given_back() {
 
 #[test]
 fn a_save_that_is_made_while_it_copies_stops_it() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, theirs] = forked(testbed, "echo 0 >edited");
     theirs.run("echo fork | tee edited added");
     let merge = catch_merge(testbed, &ours, || has_name_ending(ours.path(), ".copying"));
@@ -85,7 +85,7 @@ fn a_save_that_is_made_while_it_copies_stops_it() {
 #[test]
 fn saves_to_both_the_old_file_and_the_copy_outlast_a_merge_and_its_kill() {
     for signal in [Signal::CONT, Signal::KILL] {
-        let testbed = &Testbed::with_volume(TARN);
+        let testbed = &new_testbed(&[]);
         let [ours, theirs] = forked(testbed, "echo 0000 >file");
         theirs.run("echo fork >file");
         let other = testbed.mount();
@@ -110,7 +110,7 @@ fn await_locks(mount: &Mount<'_>) {
 
 #[test]
 fn a_killed_merge_is_finished_by_the_next_though_the_fork_has_gone_on() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, theirs] = forked(testbed, "mkdir 0; touch 0/file; chmod 555 0");
     let stages: [&dyn Fn(usize) -> bool; 5] = [
         &|_| has_name_ending(ours.path(), ".lock"),

@@ -4,14 +4,14 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 
+use crate::{
+    CONFLICT, FORK, TARN, VOLUME, ended_with, forked, merge, merge_command, new_testbed, tarn, tree,
+};
 use serde_json::{Value, json};
-use tarn_testbed::{Testbed, VOLUME};
-
-use crate::{CONFLICT, FORK, TARN, ended_with, forked, merge, merge_command, tarn, tree};
 
 #[test]
 fn renames_and_links_keep_their_inodes_and_copies_are_newer_than_what_was_built() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, theirs] = forked(
         testbed,
         "mkdir -p old/sub far; head -c 3M /dev/urandom >old/sub/big; echo 1 | tee single source",
@@ -39,7 +39,7 @@ fn renames_and_links_keep_their_inodes_and_copies_are_newer_than_what_was_built(
 
 #[test]
 fn a_conflict_a_dry_run_and_a_full_quota_change_nothing() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, theirs] = forked(testbed, "mkdir gone; echo 0 | tee both same gone/file");
     theirs.run("echo fork >both; echo 1 >same; rm -r gone; head -c 3M /dev/urandom >large");
     ours.run("echo ours >both; echo 1 >same; echo new >gone/new");
@@ -73,7 +73,7 @@ fn a_conflict_a_dry_run_and_a_full_quota_change_nothing() {
 
 #[test]
 fn what_is_left_out_stays_as_it_is_and_comes_with_a_later_merge() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, theirs] = forked(
         testbed,
         "mkdir -p src/gone docs; touch src/gone/{a.c,a.o} rewritten; echo 0 >rewritten",
@@ -95,7 +95,7 @@ fn what_is_left_out_stays_as_it_is_and_comes_with_a_later_merge() {
 #[test]
 fn an_ordinary_user_merges_read_only_trees_and_others_files_but_not_into_others_directories() {
     const USER: u32 = 4242;
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let fill = "mkdir -p old/sub closed; touch old/sub/file; chmod -R a-w old; chown -R 4242:4242 .; chown 0 closed";
     let [ours, theirs] = forked(testbed, fill);
     theirs.run("mv old new; echo 1 | tee new/sub/roots closed/file");
@@ -127,7 +127,7 @@ fn an_ordinary_user_merges_read_only_trees_and_others_files_but_not_into_others_
 
 #[test]
 fn a_merge_follows_no_link_out_of_the_volume() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, theirs] = forked(testbed, "mkdir dir; echo 0 >dir/file");
     let outside = testbed.scratch().join("outside");
     theirs.run("echo 1 | tee dir/file dir/new");

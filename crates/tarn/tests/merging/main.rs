@@ -11,12 +11,18 @@ mod tree;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use tarn_testbed::{Mount, Placement, Testbed, VOLUME, succeed};
+use tarn_testbed::{Mount, Placement, Testbed, succeed};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
-const FORK: &str = "s3://bucket/fork";
-const SIBLING: &str = "s3://bucket/sibling";
+/// A merge syncs every mount on its machine that has its source's URL, whatever the store. So no other tests use these.
+const VOLUME: &str = "s3://bucket/merged-parent";
+const FORK: &str = "s3://bucket/merged-fork";
+const SIBLING: &str = "s3://bucket/merged-sibling";
 const CONFLICT: i32 = 8;
+
+fn new_testbed(flags: &[&str]) -> Testbed {
+    Testbed::with_volume_at(TARN, VOLUME, flags)
+}
 
 fn mount<'a>(testbed: &'a Testbed, url: &str) -> Mount<'a> {
     testbed.mount_placed(Placement { url, ..Placement::default() })

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 
 use fastrand::Rng;
 use rustix::fs::{XattrFlags, lsetxattr};
-use tarn_testbed::{Mount, Placement, Testbed, VOLUME};
+use tarn_testbed::{Mount, Placement};
 
 use crate::model::{self, Winner};
 use crate::tree::{self, XATTR};
-use crate::{CONFLICT, FORK, SIBLING, TARN, ended_with, merge_command, mount, tarn};
+use crate::{CONFLICT, FORK, SIBLING, VOLUME, ended_with, merge_command, mount, new_testbed, tarn};
 
 const ROUNDS: usize = 14;
 /// So few, and so few contents, that the two sides often meet, and often agree.
@@ -60,13 +60,11 @@ fn change(root: &Path, random: &mut Rng, count: usize) {
     File::open(root).unwrap().sync_all().unwrap();
 }
 
-fn run(seed: u64) {
+/// If it `goes_both_ways`, about every other round merges the target into the fork.
+fn run(seed: u64, goes_both_ways: bool) {
     let random = &mut Rng::with_seed(seed);
-    let testbed = &if seed.is_multiple_of(2) {
-        Testbed::with_volume(TARN)
-    } else {
-        Testbed::without_history(TARN)
-    };
+    let testbed =
+        &if seed.is_multiple_of(2) { new_testbed(&[]) } else { new_testbed(&["--keep", "off"]) };
     let parent = testbed.mount();
     change(parent.path(), random, 60);
     let mut base = tree::read(parent.path());
@@ -99,12 +97,15 @@ fn run(seed: u64) {
         let counts = [random.usize(..4), random.usize(1..9)];
         change(other.path(), random, counts[0]);
         change(theirs.path(), random, counts[1]);
-        let [before, forks] = [&other, &theirs].map(|it| tree::read(it.path()));
-        let mut source = FORK.to_owned();
+        let is_reversed = goes_both_ways && random.bool();
+        let (from, into) = if is_reversed { (target, FORK) } else { (FORK, target) };
+        let (giver, receiver) = if is_reversed { (&other, &theirs) } else { (&theirs, &other) };
+        let [before, forks] = [receiver, giver].map(|it| tree::read(it.path()));
+        let mut source = from.to_owned();
         match random.u8(..8) {
             0 => ours.kill_and_await_heir(),
             1 => drop([target, FORK].map(|url| tarn(testbed, &["gc", url]))),
-            2 => {
+            2 if !goes_both_ways => {
                 tarn(testbed, &["snapshot", FORK, &format!("round{round}")]);
                 source = format!("{FORK}@round{round}");
             }
@@ -114,19 +115,20 @@ fn run(seed: u64) {
         let context = format!(
             "seed {seed}, round {round}:\nbase {base:?}\nours {before:?}\ntheirs {forks:?}"
         );
-        let diff = testbed.tarn().args(["diff", target, &source]).output().unwrap();
+        let diff = testbed.tarn().args(["diff", into, &source]).output().unwrap();
         assert_eq!(ended_with(0, diff), model::diff(&before, &forks), "{context}");
 
         let left_out = (random.u8(..4) == 0).then(|| NAMES[random.usize(..4)]);
         for winner in [None, Some([Winner::Ours, Winner::Theirs][random.usize(..2)])] {
             let is_left_out = |path: &Path| left_out.is_some_and(|name| path.starts_with(name));
             let expected = model::merge(&mut base, [&before, &forks], winner, is_left_out);
-            let mut command = merge_command(testbed, &source, ours.path());
+            let mut command =
+                merge_command(testbed, &source, if is_reversed { &theirs } else { &ours }.path());
             command.args(left_out.map(|name| format!("--exclude=/{name}")));
             command.args(winner.map(|it| format!("--{it:?}").to_lowercase()));
             let output = command.output().unwrap();
             assert_eq!(
-                &tree::read(other.path()),
+                &tree::read(receiver.path()),
                 expected.as_ref().unwrap_or(&before),
                 "{winner:?} {output:?} {context}"
             );
@@ -148,16 +150,27 @@ fn run(seed: u64) {
 
 #[test]
 fn merges_into_a_parent_agree_with_the_model() {
-    [0, 1].into_iter().for_each(run);
+    [0, 1].into_iter().for_each(|seed| run(seed, false));
 }
 
 #[test]
 fn merges_into_a_sibling_agree_with_the_model() {
-    [2, 3].into_iter().for_each(run);
+    [2, 3].into_iter().for_each(|seed| run(seed, false));
+}
+
+#[test]
+fn merges_both_ways_agree_with_the_model() {
+    [7, 28].into_iter().for_each(|seed| run(seed, true));
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn merges_of_many_more_histories_agree_with_the_model() {
-    (4..40).for_each(run);
+    (4..40).for_each(|seed| run(seed, false));
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn merges_both_ways_of_many_more_histories_agree_with_the_model() {
+    (0..40).for_each(|seed| run(seed, true));
 }

@@ -1,15 +1,14 @@
 //! Which base a merge takes, whoever merges into whom.
 
-use serde_json::Value;
-use tarn_testbed::{Testbed, VOLUME};
-
 use crate::{
-    CONFLICT, FORK, SIBLING, TARN, ended_with, forked, merge, merge_command, mount, session, tarn,
+    CONFLICT, FORK, SIBLING, VOLUME, ended_with, forked, merge, merge_command, mount, new_testbed,
+    session, tarn,
 };
+use serde_json::Value;
 
 #[test]
 fn what_a_fork_took_from_its_parents_lanes_is_not_its_own_work() {
-    let testbed = &Testbed::without_history(TARN);
+    let testbed = &new_testbed(&["--keep", "off"]);
     let crashed = testbed.mount();
     crashed.run("echo 0 | tee removed edited kept");
     crashed.crash();
@@ -29,7 +28,7 @@ fn what_a_fork_took_from_its_parents_lanes_is_not_its_own_work() {
 
 #[test]
 fn a_rollback_of_the_target_lets_the_fork_be_merged_again() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, theirs] = forked(testbed, "echo 0 | tee edited removed");
     tarn(testbed, &["snapshot", VOLUME, "before"]);
     theirs.run("echo 1 | tee edited added; rm removed");
@@ -47,11 +46,43 @@ fn a_rollback_of_the_target_lets_the_fork_be_merged_again() {
 }
 
 #[test]
+fn what_has_been_merged_one_way_is_not_the_receivers_own_work() {
+    let testbed = &new_testbed(&[]);
+    let [parent, fork] = forked(testbed, "echo 0 | tee restored reverted edited passed-on");
+    let down = || ended_with(0, merge_command(testbed, VOLUME, fork.path()).output().unwrap());
+    tarn(testbed, &["snapshot", FORK, "before"]);
+    parent.run("rm restored; echo 1 | tee reverted edited passed-on removed dropped");
+    assert_eq!(down(), "A dropped, M edited, M passed-on, A removed, D restored, M reverted");
+    parent.run("echo 0 | tee restored reverted; echo 2 >edited; rm removed");
+    fork.run("echo 2 >passed-on; rm dropped");
+    let old = merge_command(testbed, &format!("{FORK}@before"), parent.path()).output().unwrap();
+    assert_eq!(ended_with(0, old), "");
+    assert_eq!(merge(testbed, &parent, &[], 0), "D dropped, M passed-on");
+    assert_eq!(down(), "M edited, D removed, A restored, M reverted");
+    assert_eq!(tarn(testbed, &["diff", VOLUME, FORK]), "");
+}
+
+#[test]
+fn a_rollback_of_the_receiver_does_not_undo_the_givers_work() {
+    let testbed = &new_testbed(&[]);
+    let [parent, fork] = forked(testbed, "echo 0 | tee early late");
+    fork.run("echo 1 >early");
+    assert_eq!(merge(testbed, &parent, &[], 0), "M early");
+    tarn(testbed, &["snapshot", VOLUME, "between"]);
+    fork.run("echo 1 | tee late added");
+    assert_eq!(merge(testbed, &parent, &[], 0), "A added, M late");
+    parent.unmount();
+    tarn(testbed, &["rollback", VOLUME, "--to", "between"]);
+    fork.run("echo 0 >early");
+    assert_eq!(ended_with(0, merge_command(testbed, VOLUME, fork.path()).output().unwrap()), "");
+}
+
+#[test]
 fn a_fork_of_a_fork_brings_its_own_work_and_takes_in_its_ancestors() {
-    let testbed = &Testbed::with_volume(TARN);
+    let testbed = &new_testbed(&[]);
     let [ours, middle] = forked(testbed, "echo 0 | tee one two");
     middle.run("echo 1 | tee one middle");
-    let grandchild = "s3://bucket/grandchild";
+    let grandchild = "s3://bucket/merged-grandchild";
     tarn(testbed, &["fork", FORK, grandchild]);
     let last = mount(testbed, grandchild);
     last.run("echo 2 | tee one last");

@@ -157,6 +157,20 @@ fn a_mount_that_is_under_way_when_the_agent_is_killed_is_found() {
 }
 
 #[test]
+fn it_forks_and_mounts_in_one_request() {
+    let worker = Worker::new();
+    worker.mount("a");
+    fs::write(worker.path("mnt/a/file"), "inherited").unwrap();
+    succeed(&mut worker.tarn("snapshot URL v1"));
+    succeed(&mut worker.tarn("mount URL-fork mnt/b --fork-of URL@v1"));
+    assert_eq!(fs::read_to_string(worker.path("mnt/b/file")).unwrap(), "inherited");
+    assert_fails(&mut worker.tarn("mount URL-fork mnt/c --fork-of URL@v1"), 4, "already");
+    assert_eq!(worker.states(), [State::Serving; 2]);
+    succeed(&mut worker.tarn("umount mnt/b"));
+    succeed(&mut worker.tarn("fsck URL-fork --data"));
+}
+
+#[test]
 fn lapses_and_deaths_are_events() {
     let worker = Worker::new();
     let mut events = worker.agent.events().unwrap();

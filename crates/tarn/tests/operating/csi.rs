@@ -171,17 +171,18 @@ fn a_mount_outlives_the_driver_and_rivals_make_only_one() {
 }
 
 #[test]
-fn each_pod_has_a_cache_of_its_own_which_goes_with_it() {
+fn pods_share_the_agents_cache_and_an_earlier_drivers_goes_with_its_pod() {
     let driver = Driver::new();
     let has = |name| driver.path(name).exists();
     driver.publish(VOLUME, "a").and(driver.publish(VOLUME, "b")).unwrap();
     fs::write(driver.path("a/file"), vec![7; 3 << 20]).unwrap();
     assert_eq!(fs::read(driver.path("b/file")).unwrap(), vec![7; 3 << 20]);
-    wait_until("both have caches", || has("a.tarn-cache") && has("b.tarn-cache"));
+    wait_until("they have a cache", || has("cache/spans-0"));
+    fs::create_dir(driver.path("a.tarn-cache")).unwrap();
     driver.unpublish(VOLUME, "a").unwrap();
     assert_code(driver.publish("s3://bucket/absent", "b"), Code::AlreadyExists);
     assert_code(driver.publish("s3://bucket/absent", "c"), Code::NotFound);
-    assert_eq!(["a.tarn-cache", "b.tarn-cache", "c.tarn-cache"].map(has), [false, true, false]);
+    assert_eq!(["a.tarn-cache", "b.tarn-cache", "c.tarn-cache"].map(has), [false; 3]);
 }
 
 #[test]
@@ -191,6 +192,52 @@ fn a_snapshot_is_published_twice_with_keys_that_end_in_newlines() {
     let mut request = driver.publication(&id, "a");
     request.secrets.values_mut().for_each(|value| value.push('\n'));
     driver.publish_as(request.clone()).and(driver.publish_as(request)).unwrap();
+}
+
+#[test]
+fn a_key_in_the_secret_encrypts_a_volume_and_a_clone_may_have_its_own() {
+    let (driver, [first, second]) = (Driver::new(), ["1f", "2e"].map(|it| it.repeat(32)));
+    let create = |mut request: CreateVolumeRequest, name: &str, keys: &str| {
+        request.secrets.insert(name.into(), format!("{keys}\n"));
+        driver.create(request).map(|made| made.volume_id)
+    };
+    let publish = |id: &str, name: &str, key: &str| {
+        let mut request = driver.publication(id, name);
+        request.secrets.insert("TARN_KEY".into(), key.into());
+        driver.publish_as(request)
+    };
+    assert_code(create(order("pvc-1", MIB), "TARN_KEY_FILE", "/key"), Code::InvalidArgument);
+    assert_code(create(order("pvc-1", MIB), "TARN_KEY", ""), Code::Internal);
+    let [id, _] = [(); 2].map(|()| create(order("pvc-1", MIB), "TARN_KEY", &first).unwrap());
+    assert_code(driver.publish(&id, "a"), Code::PermissionDenied);
+    publish(&id, "a", &first).unwrap();
+    fs::write(driver.path("a/file"), "bytes").unwrap();
+
+    let both = format!("{second},{first}");
+    let clone = create(clone_of(volume(&id), "pvc-2", MIB), "TARN_KEY", &both).unwrap();
+    assert_code(publish(&clone, "b", &first), Code::PermissionDenied);
+    publish(&clone, "b", &second).unwrap();
+    assert_eq!(fs::read(driver.path("b/file")).unwrap(), b"bytes");
+}
+
+#[test]
+fn a_repeated_publication_gives_the_mount_the_secrets_new_keys_if_they_will_do() {
+    let driver = Driver::new();
+    let publish_with = |name: &str, value: &str| {
+        let mut request = driver.publication(VOLUME, "a");
+        request.secrets.insert(name.into(), value.into());
+        driver.publish_as(request)
+    };
+    driver.publish(VOLUME, "a").unwrap();
+    assert_code(publish_with("AWS_SECRET_ACCESS_KEY", "mistyped"), Code::PermissionDenied);
+    assert_code(publish_with("AWS_ACCESS_KEY_ID", "reader"), Code::PermissionDenied);
+    for _ in 0..2 {
+        publish_with("AWS_SESSION_TOKEN", "the-next-token").unwrap();
+        fs::write(driver.path("a/file"), "saved").unwrap();
+    }
+    let log = fs::read_to_string(driver.testbed.scratch().join("log")).unwrap();
+    assert_eq!(log.matches("has been given new keys").count(), 1);
+    assert!(!log.contains("the-next-token") && !log.contains("mistyped"));
 }
 
 #[test]

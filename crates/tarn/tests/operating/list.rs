@@ -3,9 +3,10 @@
 use std::fs;
 
 use serde_json::json;
-use tarn_s3::{CloudBackend, Service, StoreConfig};
+use tarn_cloud::{CloudBackend, Service, StoreConfig};
+use tarn_format::Head;
 use tarn_store::{Backend, Condition};
-use tarn_testbed::{Placement, Testbed, succeed};
+use tarn_testbed::{Placement, Testbed, succeed, wait_until};
 
 use crate::TARN;
 use crate::reports::{assert_fails, assert_is_recent, report};
@@ -117,4 +118,47 @@ async fn every_stored_byte_is_billed_to_one_volume() {
     report(&testbed, "snapshot s3://b/template v1 --delete");
     report(&testbed, "destroy s3://b/template --yes");
     check().await;
+}
+
+#[test]
+fn what_has_expired_since_a_pause_is_listed_and_one_command_frees_it() {
+    let testbed = Testbed::new(TARN, &["--latency-ms", "0"]);
+    for (url, keep) in [("s3://b/expired", "1d"), ("s3://b/kept", "1d"), ("s3://b/tidy", "off")] {
+        report(&testbed, &format!("create {url} --keep {keep}"));
+        for _ in 0..if keep == "off" { 1 } else { 3 } {
+            let mount = testbed.mount_placed(Placement { url, ..Placement::default() });
+            let noise = Vec::from_iter((0..12 << 20).map(|_| fastrand::u8(..)));
+            fs::write(mount.join("output"), noise).unwrap();
+            mount.unmount();
+        }
+    }
+    let mebibytes = |name: &str| {
+        let listed = report(&testbed, "list s3://b --sizes");
+        [0, 1, 2].map(|at| listed[at]["sizes"][name].as_u64().unwrap() >> 20)
+    };
+    assert_eq!([mebibytes("stored_bytes"), mebibytes("reclaimable_bytes")], [[36, 36, 12], [0; 3]]);
+
+    // It is as if a day had passed for that one.
+    let (bucket, runtime) = (bucket(&testbed), tokio::runtime::Runtime::new().unwrap());
+    runtime.block_on(async {
+        let stored = bucket.get("expired/head", None).await.unwrap();
+        let mut head = Head::decode(&stored.bytes).unwrap();
+        head.history.as_mut().unwrap().keep_seconds = 1;
+        bucket
+            .put("expired/head", head.encode(), Condition::Unchanged(stored.version))
+            .await
+            .unwrap();
+    });
+    wait_until("its points have expired", || mebibytes("reclaimable_bytes") == [24, 0, 0]);
+
+    let collected = report(&testbed, "gc --all s3://b");
+    assert_eq!(Vec::from_iter(collected.iter().map(|it| &it["url"])), ["s3://b/expired"]);
+    assert_eq!([mebibytes("stored_bytes"), mebibytes("reclaimable_bytes")], [[12, 36, 12], [0; 3]]);
+    assert!(report(&testbed, "gc --all s3://b").is_empty());
+    report(&testbed, "fsck s3://b/expired --data");
+    assert_fails(
+        testbed.tarn().args(["gc", "s3://b/kept", "--all", "s3://b"]),
+        2,
+        "cannot be used",
+    );
 }

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod damage;
+mod locality;
 mod model;
 mod purge;
 mod space;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
+use tarn_format::Framing;
 
 use bytes::Bytes;
 use tarn_chunks::{CacheConfig, ReadError, Reader};
@@ -32,6 +33,7 @@ pub(crate) struct World {
 pub(crate) struct File {
     pub(crate) content: Vec<u8>,
     pub(crate) unlinked: bool,
+    pub(crate) directory: Ino,
     extents: BTreeMap<u64, Extent>,
 }
 
@@ -76,9 +78,9 @@ impl World {
         file.content.resize(file.content.len().max(start + length), 0);
         file.content[start..start + length].copy_from_slice(&bytes);
         let mut changes = file.overlay(ino, start as u64, length as u32, id);
-        changes.push(attributes(ino, (!file.unlinked).into()));
+        changes.push(placed(ino, (!file.unlinked).into(), Kind::File, file.directory));
 
-        let frame = frame::encode(Identity::Chunk(VOLUME, id), &bytes);
+        let frame = Framing::plain(VOLUME).encode(Identity::Chunk(id), &bytes);
         if length < 100_000 {
             let chunk = InlineChunk { ino, id, length: frame.len() as u32 };
             return self.commit(changes, vec![(chunk, frame)], overwritten);
@@ -89,6 +91,10 @@ impl World {
         changes.push((Key::pack(object), Some((body.len() as u64).encode())));
         self.backend.overwrite(&object.to_string(), body);
         self.commit(changes, Vec::new(), overwritten);
+    }
+
+    pub(crate) fn make_directory(&mut self, ino: Ino, parent: Ino) {
+        self.commit_metadata(vec![placed(ino, 2, Kind::Directory, parent)]);
     }
 
     pub(crate) fn unlink(&mut self, ino: Ino) {
@@ -115,8 +121,12 @@ impl World {
             freed_bytes: freed as u64,
         });
         let object = ObjectId::Segment { writer: WRITER, slot: self.counter };
-        let (body, durable) =
-            segment::encode(VOLUME, object, 0, &[LooseBatch { batch, frames, is_marked: false }]);
+        let (body, durable) = segment::encode(
+            &Framing::plain(VOLUME),
+            object,
+            0,
+            &[LooseBatch { batch, frames, is_marked: false }],
+        );
         self.backend.overwrite(&object.to_string(), body);
         self.uncheckpointed.extend(durable);
     }
@@ -283,11 +293,15 @@ async fn read(
 
 pub(crate) fn reader(host: &HostRef, store: &Store) -> Reader {
     let cache = CacheConfig { memory_bytes: 32 << 20, disk: None };
-    Reader::new(host.clone(), store.clone(), None, VOLUME, cache)
+    Reader::new(host.clone(), store.clone(), None, Framing::plain(VOLUME), cache)
 }
 
 /// Upkeep looks at nothing but the links.
 pub(crate) fn attributes(ino: Ino, links: u32) -> Change {
+    placed(ino, links, Kind::File, Ino(0))
+}
+
+fn placed(ino: Ino, links: u32, kind: Kind, parent: Ino) -> Change {
     let zeros = Attributes::decode(&[0; 13]).unwrap();
-    (Key::first_of(ino), Some(Attributes { links, ..zeros }.encode()))
+    (Key::first_of(ino), Some(Attributes { links, kind, parent, ..zeros }.encode()))
 }

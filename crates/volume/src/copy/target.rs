@@ -8,7 +8,8 @@ use std::iter::once;
 
 use tarn_chunks::Reader;
 use tarn_format::{
-    Epoch, ForkId, Head, History, Horizon, Kinship, Manifest, NoPolling, ObjectId, Origin, Phase,
+    Epoch, ForkId, Head, HeadError, History, Horizon, KeyError, Kinship, Manifest, NoPolling,
+    ObjectId, Origin, Phase,
 };
 use tarn_index::stored_bytes;
 use tarn_store::{Store, Version};
@@ -17,7 +18,7 @@ use tarn_upkeep::{Changed, Revision, Upkeep, history_of, record, thinning_is_due
 use crate::VolumeError;
 use crate::create::check_vacant;
 use crate::fork::{Source, new_id};
-use crate::head::{enter_findings, new_secret, read_head, swap_head};
+use crate::head::{enter_findings, new_keys, new_secret, read_head, swap_head};
 use crate::history::volume_of;
 use crate::recovery::Stalled;
 use crate::stored_view::reader_of;
@@ -48,8 +49,13 @@ impl Target {
     pub(super) async fn find(store: Store, source: &Source) -> Result<Self, VolumeError> {
         let (origin, volume) = (origin_of(source)?, source.head.volume);
         let (changed, merged) = Default::default();
-        if let Some(stored) = read_head(&store).await?
-            && let Ok(head) = Head::decode_in_any_phase(&stored.bytes)
+        let stored = read_head(&store).await?;
+        let head = stored.as_ref().map(|it| Head::decode_in_any_phase(&it.bytes));
+        // It may well be a copy of this source.
+        if let Some(Err(error @ HeadError::Key(KeyError::Wrong))) = head {
+            return Err(VolumeError::Taken(error));
+        }
+        if let Some((stored, Ok(head))) = stored.zip(head)
             && let Some(found) = &head.origin
         {
             if (head.volume, &found.url, found.id) != (volume, &origin.url, origin.id) {
@@ -87,6 +93,7 @@ impl Target {
             encryption: store.encryption(),
             kinship: Some(Box::new(kinship)),
             origin: Some(Box::new(origin)),
+            keys: new_keys(&store, Some(&source.head))?,
             ..Head::new(volume, new_secret(&store), Manifest::default())
         };
         let version = found.map(|found| found.version);
@@ -107,7 +114,7 @@ impl Target {
 
     /// One with an empty cache.
     pub(super) fn reader(&self) -> Reader {
-        reader_of(&self.store, self.head.volume)
+        reader_of(&self.store, &self.head)
     }
 
     pub(super) fn is_unfinished(&self) -> bool {

@@ -89,7 +89,7 @@ async fn used_objects(
     head: &Head,
     snapshots: &[Snapshot],
 ) -> Result<BTreeSet<ObjectId>, VolumeError> {
-    let (reader, mut objects) = (reader_of(store, head.volume), BTreeSet::new());
+    let (reader, mut objects) = (reader_of(store, head), BTreeSet::new());
     let mut add = async |reader: &Reader,
                          Manifest { runs, hint, .. }: &Manifest,
                          may_have_other_packs: bool| {
@@ -108,7 +108,7 @@ async fn used_objects(
     add(&reader, &head.manifest, true).await?;
     // A snapshot may have runs under its own prefix.
     for snapshot in snapshots {
-        add(&reader_of(&snapshot.store, head.volume), &snapshot.head.manifest, true).await?;
+        add(&reader_of(&snapshot.store, head), &snapshot.head.manifest, true).await?;
     }
     Ok(objects)
 }
@@ -119,17 +119,18 @@ async fn check_chunks(
     head: &Head,
     snapshots: &[Snapshot],
 ) -> Result<(), VolumeError> {
-    let (reader, points) = (reader_of(store, head.volume), Points::read(store).await?);
+    let (reader, points) = (reader_of(store, head), Points::read(store).await?);
     let own = points.timeline.points.iter().map(|it| &it.manifest).chain([&head.manifest]);
     let of_snapshots = snapshots.iter().map(|it| (&it.store, &it.head.manifest));
     let indexes = Vec::from_iter(own.map(|manifest| (store, manifest)).chain(of_snapshots));
     let (mut chunks, mut seen) = (Chunks::default(), BTreeSet::new());
     for (holder, manifest) in &indexes {
-        let reader = reader_of(holder, head.volume);
+        let reader = reader_of(holder, head);
         for run in &manifest.runs {
             // Two snapshots can each have a run of their own under one name.
             let object = run.contents.object;
-            if seen.insert((holder.cache_scopes(head.volume)(object), object)) {
+            let owner = holder.full_name_of_holder(head.volume, object);
+            if seen.insert((owner.unwrap_or_else(|| holder.full_name(head.volume)), object)) {
                 chunks.add(&reader, run).await?;
             }
         }
@@ -138,7 +139,7 @@ async fn check_chunks(
     let (mut bad, mut problems) = (chunks.find_bad(store, &reader, inherited).await?, Vec::new());
     for (holder, manifest) in indexes {
         if !bad.is_empty() {
-            let reader = reader_of(holder, head.volume);
+            let reader = reader_of(holder, head);
             blame(&reader, &manifest.runs, &mut bad, &mut problems).await?;
         }
     }

@@ -23,7 +23,7 @@ pub(super) async fn check(
 ) -> Result<(Vec<Point>, BTreeSet<ObjectId>), VolumeError> {
     let (head, history) = (&view.head, history_of(&view.head));
     report.history_bytes = history.bytes();
-    let timeline = match read_timeline(store, head.volume, &history).await {
+    let timeline = match read_timeline(store, &head.framing(), &history).await {
         Ok(timeline) => timeline,
         Err(error) => {
             report.history_problems.push(Problem::of(error)?);

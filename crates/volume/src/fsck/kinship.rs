@@ -45,7 +45,7 @@ async fn check_snapshot(
     store: &Store,
     ListedSnapshot { name, .. }: ListedSnapshot,
 ) -> Result<Option<Problem>, VolumeError> {
-    let (snapshot, stored) = match find_snapshot(store, &name).await {
+    let (snapshot, stored) = match find_snapshot(store, &name, None).await {
         Ok((snapshot, Some(stored))) => (snapshot, stored),
         Ok((_, None)) | Err(VolumeError::NoSnapshot(_)) => return Ok(None),
         Err(VolumeError::DamagedName(name)) => return Ok(Some(Problem::DamagedName(name))),

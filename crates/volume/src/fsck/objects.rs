@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tarn_format::{ChunkId, Epoch, Head, Ino, Member, ObjectId, Place, VolumeId};
+use tarn_format::{ChunkId, Epoch, Framing, Head, Ino, Member, ObjectId, Place};
 use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::find_leaks;
 
@@ -143,7 +143,7 @@ impl References {
                 find_leaks(&Head { epoch, ..head.clone() }, &listing, in_use, &BTreeSet::new());
         }
 
-        self.check_data(store, head.volume, readable, &mut report.problems).await?;
+        self.check_data(store, &head.framing(), readable, &mut report.problems).await?;
         if let Some(chunks) = &self.chunks {
             let checked = |object| {
                 let used = self.holders.get(&object).map(|it| chunks.get(it.group)).transpose()?;
@@ -159,7 +159,7 @@ impl References {
     async fn check_data(
         &self,
         store: &Store,
-        volume: VolumeId,
+        framing: &Framing,
         objects: Vec<ObjectId>,
         problems: &mut Vec<Problem>,
     ) -> Result<(), VolumeError> {
@@ -172,7 +172,7 @@ impl References {
             let chunks = chunks.get(self.holders[&object].group)?.into_iter();
             match body? {
                 Some(Object { bytes, .. }) => {
-                    problems.extend(chunks.filter_map(|chunk| chunk.check(volume, &bytes)))
+                    problems.extend(chunks.filter_map(|chunk| chunk.check(framing, &bytes)))
                 }
                 None => problems.push(Problem::Missing(object)),
             }
@@ -224,9 +224,9 @@ async fn measure(
 }
 
 impl UsedChunk {
-    fn check(&self, volume: VolumeId, body: &Bytes) -> Option<Problem> {
+    fn check(&self, framing: &Framing, body: &Bytes) -> Option<Problem> {
         let object = self.place.object;
-        let fault = match chunk_in(body, volume, self.id, self.place) {
+        let fault = match chunk_in(body, framing, self.id, self.place) {
             Ok(content) if content.len() as u64 >= self.bytes_needed => return None,
             Ok(_) => "has an extent that is longer than its chunk".into(),
             Err(why) => format!("has a damaged chunk in object {object}: {why}"),

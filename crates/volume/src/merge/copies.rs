@@ -12,11 +12,11 @@ use tarn_chunks::ReadError;
 use tarn_format::{Entry, Ino, Kind, Time};
 
 use super::decision::Plan;
-use super::record::Versions;
 use super::rows::Stored;
 use super::source::Source;
 use super::steps::{Stamp, Step};
 use super::target::{Found, Tree};
+use super::versions::Versions;
 use crate::content::digest_of;
 use crate::export::{export_inodes, timespec};
 use crate::guarded_path::path_of;

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use futures::future::{OptionFuture, try_join};
-use tarn_format::{Attributes, Digest, Entry, Ino, InodeSummary, Kind, MergedPath, Reason};
+use tarn_format::{Attributes, Digest, Entry, Ino, InodeSummary, Kind, Reason};
 
 use super::exclusions::Exclusions;
+use super::record::Bases;
 use super::source::{Source, summary_of};
 use super::target::{Found, Tree};
 use crate::VolumeError;
@@ -97,7 +98,7 @@ impl Row {
 /// The stored sides of the paths in `subtree` that have `changed` since the start or are on `record`, and of those above them.
 pub(super) async fn read(
     source: &Source,
-    record: &BTreeMap<PathBuf, MergedPath>,
+    record: &BTreeMap<PathBuf, Bases>,
     changed: Vec<PathBuf>,
     subtree: &Path,
     exclusions: &Exclusions,
@@ -134,7 +135,7 @@ pub(super) async fn read(
                     .await?;
             let recorded = record.get(&subtree.join(&path)).cloned().unwrap_or_default();
             let base =
-                recorded.merged.unwrap_or_else(|| start.as_ref().map(|it| it.summary.clone()));
+                recorded.certain.unwrap_or_else(|| start.as_ref().map(|it| it.summary.clone()));
             let mut row = Row {
                 path: path.clone(),
                 start,
@@ -143,6 +144,11 @@ pub(super) async fn read(
                 offered: recorded.offered,
                 ..Row::default()
             };
+            for received in recorded.received {
+                if source.are_alike(received.as_ref(), row.version()).await? {
+                    row.base = received;
+                }
+            }
             if !source.are_alike(row.base.as_ref(), row.version()).await? {
                 row.verdict = Verdict::Changed;
             }
@@ -232,14 +238,18 @@ async fn judge(row: &mut Row, source: &Source, tree: &Tree) -> Result<(), Volume
         true => row.verdict == Verdict::Changed,
         false => !source.are_alike(base, row.version()).await?,
     };
+    let may_be_alike = match base.zip(row.version()) {
+        Some((base, theirs)) if base.shape == theirs.shape => source.lacks_bytes_of(base).await?,
+        _ => false,
+    };
     let verdict = if !is_changed {
         Verdict::Unchanged
     } else if row.theirs.as_ref().is_some_and(|it| it.is_unsaved) {
         Verdict::Unsaved
+    } else if (!has_base || may_be_alike) && ours.holds(row.version()).await? {
+        Verdict::Agreed
     } else if has_base {
         Verdict::Changed
-    } else if ours.holds(row.version()).await? {
-        Verdict::Agreed
     } else {
         Verdict::Conflict
     };
@@ -269,7 +279,10 @@ impl Ours<'_> {
                 && (summary.kind != Kind::File || found.shape.size == attributes.size)
         };
         if let Some(start) = row.start.as_ref().filter(is_untouched) {
-            return source.are_alike(Some(&start.summary), Some(version)).await;
+            let is_alike = source.are_alike(Some(&start.summary), Some(version)).await?;
+            if is_alike || !source.lacks_bytes_of(&start.summary).await? {
+                return Ok(is_alike);
+            }
         }
         let shape = digest_of(&found.shape);
         let is_shaped_alike = shape == version.shape || Some(shape) == version.shape_of_copy;

@@ -13,6 +13,7 @@ use tarn_format::{
 use tarn_store::Store;
 use tarn_upkeep::Tails;
 
+use super::record::{Location, Record};
 use crate::content::{Shape, digest_of, read_digest};
 use crate::diff::names_to_compare;
 use crate::inode::Inode;
@@ -28,15 +29,15 @@ pub(super) struct Source {
     pub(super) start: State,
     /// What the start has in common with the target.
     pub(super) common: Common,
-    /// The volume that keeps the record of these merges, and its name there.
-    pub(super) record: (Store, MergeKey),
 }
 
 impl Source {
+    /// Also gives the record of the two volumes' merges, which may be newer than `theirs`.
     pub(super) async fn open(
         theirs: State,
-        (target_url, target_head): (&str, &Head),
-    ) -> Result<Self, VolumeError> {
+        (target_store, target_head): (&Store, &Head),
+    ) -> Result<(Self, Record), VolumeError> {
+        let target_url = target_store.url()?;
         let (store, target) = (&theirs.store, Lineage::of(target_url, target_head));
         let (common, volume) = (theirs.lineage.common(&target)?, theirs.lineage.volume());
         // A fork that takes in its ancestor's work has all that the ancestor did before they parted.
@@ -53,10 +54,21 @@ impl Source {
             let relative = store.relative(url)?;
             current_head(&relative).await.map(|head| (relative, head))
         };
-        let (fork, (keeper, _)) = try_join(open(&fork.url), open(keeper)).await?;
-        let start = start_of(fork, &theirs).await?;
-        let key = MergeKey::Record(volume.id, target_head.fork_id());
-        Ok(Self { theirs, start, common, record: (keeper, key) })
+        let (fork, keeper) = try_join(open(&fork.url), open(keeper)).await?;
+        let (keeper, ids) = ((&keeper.0, &keeper.1), (volume.id, target_head.fork_id()));
+        let is_descendant = theirs.lineage.descent_from(target.volume()).is_some();
+        let other_keeper = if is_descendant { keeper } else { (target_store, target_head) };
+        let locations =
+            [(keeper, ids), (other_keeper, (ids.1, ids.0))].map(|((store, head), (from, to))| {
+                Location {
+                    store: store.clone(),
+                    framing: head.framing(),
+                    key: MergeKey::Record(from, to),
+                }
+            });
+        let (start, record) =
+            try_join(start_of(fork, &theirs), Record::read(locations, target_head)).await?;
+        Ok((Self { theirs, start, common }, record))
     }
 
     /// Every path at which the fork may differ from its start.
@@ -114,6 +126,11 @@ impl Source {
         }
     }
 
+    /// Whether only the target may still have the bytes of `file`, as when the fork took them from its parent's lanes.
+    pub(super) async fn lacks_bytes_of(&self, file: &InodeSummary) -> Result<bool, VolumeError> {
+        Ok(file.kind == Kind::File && file.bytes.is_none() && self.inherited(file).await?.is_none())
+    }
+
     /// The inode in the start, if that has the bytes of `file` and they are pinned.
     pub(super) async fn inherited(
         &self,
@@ -160,13 +177,14 @@ async fn start_of((fork, head): (Store, Head), theirs: &State) -> Result<State, 
     .await?;
     let pin = pin.ok_or_else(|| VolumeError::Unpinned(parent.url.clone()))?;
     let runs = Pin::decode(pin_key, &pin.bytes)
+        .and_then(|pin| pin.base.pinned(&head.framing()))
         .map_err(|why| VolumeError::DamagedObject(format!("{}/{pin_key}", parent.url), why))?
-        .base
         .runs;
     let changes: Vec<Change> = match from_lanes {
         Some(stored) => {
             let url = format!("{}/{key}", fork.url()?);
-            key.decode(&stored.bytes).map_err(|why| VolumeError::DamagedObject(url, why))?
+            key.decode(&head.framing(), &stored.bytes)
+                .map_err(|why| VolumeError::DamagedObject(url, why))?
         }
         None => Vec::new(),
     };
@@ -182,7 +200,7 @@ async fn start_of((fork, head): (Store, Head), theirs: &State) -> Result<State, 
     let (reader, lookup) = if theirs.lineage.volume().id == head.fork_id() {
         (theirs.view.reader.clone(), theirs.lookup.with_runs(runs, changes))
     } else {
-        let reader = reader_of(&fork, head.volume);
+        let reader = reader_of(&fork, &head);
         (reader.clone(), Lookup::new(reader, runs, changes))
     };
     Ok(State {

@@ -51,7 +51,7 @@ async fn check_has(volume: &Store, entry: &Key) -> Result<(), VolumeError> {
     // Nothing else in a restore needs the lanes, or keys to a fast log. A checkpoint will soon show the entry too.
     for _ in 0..LOOKS_MAX {
         let head = current_head(volume).await?;
-        let (reader, tails) = (reader_of(volume, head.volume), Tails::of(&head));
+        let (reader, tails) = (reader_of(volume, &head), Tails::of(&head));
         if has(&StoredView { head, reader, tails }, entry).await.unwrap_or(false) {
             return Ok(());
         }

@@ -126,7 +126,7 @@ impl Fixture {
 
     pub(crate) fn reader(&self) -> Reader {
         let cache = CacheConfig { memory_bytes: 16 << 20, disk: None };
-        Reader::new(self.host.clone(), self.store.clone(), None, self.head().volume, cache)
+        Reader::new(self.host.clone(), self.store.clone(), None, self.head().framing(), cache)
     }
 
     /// The value of a key in the index.
@@ -159,7 +159,8 @@ impl Fixture {
         batches: &[LooseBatch],
     ) -> Vec<DurableBatch> {
         let object = ObjectId::Segment { writer, slot };
-        let (body, durable) = segment::encode(self.head().volume, object, settled_slot, batches);
+        let (body, durable) =
+            segment::encode(&self.head().framing(), object, settled_slot, batches);
         self.put(object, body);
         durable
     }
@@ -173,7 +174,7 @@ impl Fixture {
         text: &[u8; 8],
     ) -> LooseBatch {
         let id = ChunkId { writer, number: sequence };
-        let frame = frame::encode(Identity::Chunk(self.head().volume, id), text);
+        let frame = self.head().framing().encode(Identity::Chunk(id), text);
         let extent = put(FILE, Part::Extent(8), &Extent { length: 8, chunk: id, skip: 0 });
         let mut batch = batch(writer, sequence, stamp, vec![extent]);
         batch.chunks.push(InlineChunk { ino: FILE, id, length: frame.len() as u32 });

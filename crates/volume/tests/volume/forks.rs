@@ -129,7 +129,7 @@ async fn a_process_that_outsleeps_a_detaching_reads_the_adopted_objects_and_dele
     assert_eq!(fixture.keys(), [Head::KEY]);
     assert!(sleeper.read_if_present(&run).await.unwrap().is_some());
     let cache = CacheConfig { memory_bytes: 1 << 20, disk: None };
-    let reader = Reader::new(fixture.host.clone(), sleeper.clone(), None, head.volume, cache);
+    let reader = Reader::new(fixture.host.clone(), sleeper.clone(), None, head.framing(), cache);
     let upkeep = Upkeep::new(fixture.host.clone(), sleeper, reader, head.epoch);
     upkeep.delete(&head, vec![head.manifest.runs[0].contents.object]).await.unwrap();
     assert!(fsck(fixture.host.clone(), at(child), Depth::Data).await.unwrap().is_sound());

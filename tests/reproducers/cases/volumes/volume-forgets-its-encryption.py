@@ -52,6 +52,9 @@ def run(rig):
     rig.tarn("fork", f"{url}@s", "s3://other/heir", "--log", "s3://fast/three", check=True)
     write("s3://other/heir")
     check("a fork", b_secret="tenant", other_heir="tenant", fast_three="zonal")
+    (rig.mount("f", "--fork-of", f"{url}@s", url="s3://b/mounted") / "small").write_text("text")
+    assert rig.umount("f").returncode == 0
+    check("a fork that its mount makes", b_secret="tenant", b_mounted="tenant")
     rig.tarn("fork", url, "s3://b/own", env=key("second"), check=True)
     write("s3://b/own")
     check("a fork with a key of its own", b_secret="tenant", b_own="second")

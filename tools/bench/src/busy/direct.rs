@@ -11,12 +11,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use tarn_chunks::CacheConfig;
+use tarn_cloud::{CloudBackend, StoreConfig};
 use tarn_format::{Ino, Kind};
 use tarn_fs::{
     AttributeChanges, Author, CallContext, CallerId, Error, Filesystem, Handle, NewNode, OpenMode,
     Position, RenameMode, Setup, Trusted,
 };
-use tarn_s3::{CloudBackend, StoreConfig};
 use tarn_store::Store;
 use tarn_system::{SystemHost, TlsNetwork};
 

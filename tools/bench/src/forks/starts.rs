@@ -1,6 +1,6 @@
 //! Starts from a few templates, each timed from when it was due.
 //!
-//! Several hosts share the templates, and each makes an equal part of the starts.
+//! Several hosts share the templates, and each makes an equal part of the starts, through its agent and with one cache.
 
 use std::thread;
 
@@ -12,12 +12,8 @@ use crate::machine::{self, Meter};
 use crate::parallel;
 use crate::process::{children_cpu_seconds, output};
 use crate::seeded::Seeded;
-use crate::testbed::{Testbed, Traffic, Volume};
+use crate::testbed::{Testbed, Traffic, Volume, WorkersAgent};
 use crate::timeline::Timeline;
-
-const SNAPSHOT: &str = "ready";
-/// Each template has had this many of its files read, so that it has a hint.
-const HINTED_FILES: usize = 1000;
 
 #[derive(clap::Args)]
 #[group(id = "starts")]
@@ -35,17 +31,18 @@ pub(super) struct Options {
     seconds: f64,
 }
 
-const STAGES: [&str; 5] = ["forked", "mounted", "has read", "unmounted", "destroyed"];
+const STAGES: [&str; 4] = ["mounted", "has read", "unmounted", "destroyed"];
 
 pub(super) fn run(
     testbed: &Testbed,
     options: &Options,
+    snapshot: &str,
     make_template: impl Fn() -> Result<Volume> + Sync,
 ) -> Result<()> {
     let (crew, mut hosts) = (&testbed.crew, testbed.crew.meet_hosts("starts")?);
     let ours = crew.local_workers(options.templates);
-    let templates =
-        hosts.gather(&parallel::all(ours, |_| prepare(testbed, make_template()?))?)?.concat();
+    let templates = hosts.gather(&parallel::all(ours, |_| make_template())?)?.concat();
+    let agent = &testbed.start_agent(templates[0].target)?;
     let traffic = || parallel::all(&templates, |it| Ok(testbed.traffic(it)?.unwrap_or_default()));
     let (traffic_before, cpu_before) = (traffic()?, children_cpu_seconds()?);
     scale_limits(testbed, options.starts_per_minute / options.fleet_starts_per_minute)?;
@@ -62,7 +59,9 @@ pub(super) fn run(
             let template = &templates[choices.zipf(templates.len())];
             let file = choices.below(testbed.workspace.dependency_files());
             timeline.sleep_until(due);
-            lives.push(scope.spawn(move || live(testbed, template, file, || timeline.now() - due)));
+            lives.push(scope.spawn(move || {
+                live(testbed, (template, snapshot, agent), file, || timeline.now() - due)
+            }));
             due += choices.gap(options.starts_per_minute / 60.0 / crew.hosts as f64);
         }
         let lives = lives.into_iter().map(|it| it.join().expect("it panicked"));
@@ -80,7 +79,7 @@ pub(super) fn run(
         column.extend(name, "ms", lives.iter().map(|life| life.reached[stage] * 1e3));
     }
     let each = |row, unit, total: f64| column.add(row, unit, total / lives.len() as f64);
-    each("processor time of the commands", "ms", commands * 1e3);
+    each("processor time of the caller's commands", "ms", commands * 1e3);
     let daemons: f64 = lives.iter().filter_map(|life| life.daemon_cpu_seconds).sum();
     each("and of the daemon until it has read", "ms", daemons * 1e3);
     let used = traffic()?.into_iter().zip(traffic_before).map(|(now, before)| now - before);
@@ -99,16 +98,6 @@ pub(super) fn run(
     Ok(())
 }
 
-fn prepare(testbed: &Testbed, template: Volume) -> Result<Volume> {
-    let (workspace, mount) = (&testbed.workspace, testbed.mount(&template)?);
-    let mut choices = Seeded::new(workspace.seed, "hinted");
-    let files = [(); HINTED_FILES].map(|()| choices.below(workspace.dependency_files()));
-    parallel::map(&files, 16, |&index| workspace.dependency(index).verify(&mount.root))?;
-    mount.unmount()?;
-    output(testbed.command_on("snapshot", &template)?.arg(SNAPSHOT))?;
-    Ok(template)
-}
-
 /// The store has one setting for all prefixes, so each fork's own gets less than it would in the fleet.
 fn scale_limits(testbed: &Testbed, share: f64) -> Result<()> {
     let Some(settings) = testbed.store.settings() else { return Ok(()) };
@@ -125,13 +114,17 @@ struct Life {
     daemon_cpu_seconds: Option<f64>,
 }
 
-fn live(testbed: &Testbed, template: &Volume, file: usize, now: impl Fn() -> f64) -> Result<Life> {
-    let (fork, forked) = (testbed.fork_snapshot(template, SNAPSHOT)?, now());
-    let (mount, mounted) = (testbed.mount(&fork)?, now());
-    testbed.workspace.dependency(file).verify(&mount.root)?;
+fn live(
+    testbed: &Testbed,
+    (template, snapshot, agent): (&Volume, &str, &WorkersAgent),
+    file: usize,
+    now: impl Fn() -> f64,
+) -> Result<Life> {
+    let ((fork, mount), mounted) = (testbed.start_fork(template, snapshot, agent)?, now());
+    testbed.user.act(|| testbed.workspace.dependency(file).verify(&mount.root))?;
     let (has_read, daemon_cpu_seconds) = (now(), mount.cpu_seconds()?);
     mount.unmount()?;
     let unmounted = now();
     output(testbed.command_on("destroy", &fork)?.arg("--yes"))?;
-    Ok(Life { reached: [forked, mounted, has_read, unmounted, now()], daemon_cpu_seconds })
+    Ok(Life { reached: [mounted, has_read, unmounted, now()], daemon_cpu_seconds })
 }

@@ -1,7 +1,7 @@
 //! One host's workers: its part in every resume that has a mount there.
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread;
 
@@ -84,12 +84,19 @@ pub(super) struct Host<'a> {
     volumes: Volumes,
     /// By the worker's index and the number of mounts.
     rounds: HashMap<(usize, usize), (Round, Saved)>,
-    mounts: Mutex<Vec<Weak<Exposed>>>,
+    tenancies: Vec<Mutex<Tenancy>>,
     /// By the workers whose rounds have run to their end.
     work_done: Mutex<f64>,
 }
 
-/// A mount that a kill of its host would hit. It is `None` once that has happened.
+/// What one of the host's workers has.
+struct Tenancy {
+    mounts: Vec<Weak<Exposed>>,
+    /// Unless each mount has its own.
+    cache: Option<PathBuf>,
+}
+
+/// A mount that a kill of its worker would hit. It is `None` once that has happened.
 type Exposed = Mutex<Option<Mount>>;
 
 impl<'a> Host<'a> {
@@ -98,6 +105,7 @@ impl<'a> Host<'a> {
         testbed: &'a Testbed,
         schedule: &'a Schedule,
         volumes: Volumes,
+        shares_caches: bool,
     ) -> Result<Self> {
         let sizes = BTreeSet::from_iter(schedule.resumes.iter().map(|resume| resume.mounts));
         let parts = sizes.into_iter().flat_map(|of| (0..of).map(move |index| (index, of)));
@@ -107,8 +115,12 @@ impl<'a> Host<'a> {
             Saved::new(testbed, &round).map(|saved| (round, saved))
         })?;
         let rounds = parts.into_iter().zip(rounds).collect();
-        let (mounts, work_done) = Default::default();
-        Ok(Self { testbed, schedule, volumes, rounds, mounts, work_done })
+        let tenancy = |_| {
+            let cache = shares_caches.then(|| testbed.fresh_path("cache"));
+            Mutex::new(Tenancy { mounts: Vec::new(), cache })
+        };
+        let tenancies = (0..schedule.workers_per_host).map(tenancy).collect();
+        Ok(Self { testbed, schedule, volumes, rounds, tenancies, work_done: Mutex::default() })
     }
 
     /// Starts each of this host's workers when it is due, and waits for them all.
@@ -181,10 +193,14 @@ impl<'a> Host<'a> {
     }
 
     fn kill_when_due(&self, timeline: Timeline) {
-        let kills = self.schedule.kills.iter().filter(|(_, host)| *host == self.testbed.crew.host);
-        for &(due, _) in kills {
+        let kills =
+            self.schedule.kills.iter().filter(|(_, host, _)| *host == self.testbed.crew.host);
+        for &(due, _, worker) in kills {
             timeline.sleep_until(due);
-            let exposed = std::mem::take(&mut *self.mounts.lock());
+            let mut tenancy = self.tenancies[worker].lock();
+            tenancy.cache.iter_mut().for_each(|cache| *cache = self.testbed.fresh_path("cache"));
+            let exposed = std::mem::take(&mut tenancy.mounts);
+            drop(tenancy);
             let mounts = exposed.iter().filter_map(|mount| mount.upgrade()?.lock().take());
             let mounts = Vec::from_iter(mounts);
             // Dropping a mount kills it too, but slowly, and these should all die together.
@@ -198,15 +214,21 @@ impl<'a> Host<'a> {
         let Resume { number, mounts, .. } = *resume;
         let (round, saved) = &self.rounds[&(index, mounts)];
         let meeting = self.testbed.crew.meet(&format!("resume {number}"), index, mounts)?;
+        let tenancy = &self.tenancies[(number + index) % self.tenancies.len()];
+        let cache = tenancy.lock().cache.clone();
         let (mount, volume, copying) = match &self.volumes {
             Volumes::Copies(stores) => {
                 let (volume, copying) = &stores[number % stores.len()][number / stores.len()];
-                (self.testbed.mount(volume)?, volume, *copying)
+                let mount = match cache {
+                    Some(cache) => self.testbed.mount_sharing(volume, &cache)?,
+                    None => self.testbed.mount(volume)?,
+                };
+                (mount, volume, *copying)
             }
             Volumes::Overlays(volume) => (self.testbed.mount_overlay(volume)?, volume, None),
         };
         let (root, mount) = (mount.root.clone(), Arc::new(Mutex::new(Some(mount))));
-        self.mounts.lock().push(Arc::downgrade(&mount));
+        tenancy.lock().mounts.push(Arc::downgrade(&mount));
         let mut player = Player { testbed: self.testbed, index, meeting, mount, agent: None };
 
         let user = self.testbed.user;

@@ -1,4 +1,4 @@
-//! When each resume is due, how many mounts it has, and when a host is killed.
+//! When each resume is due, how many mounts it has, and when a worker is killed.
 
 use super::Options;
 use crate::seeded::Seeded;
@@ -7,8 +7,9 @@ const MOUNTS_MAX: usize = 25;
 
 pub(super) struct Schedule {
     pub(super) resumes: Vec<Resume>,
-    /// The second at which each kill is due, and its host.
-    pub(super) kills: Vec<(f64, usize)>,
+    /// The second at which each kill is due, its host, and which of that host's workers it hits.
+    pub(super) kills: Vec<(f64, usize, usize)>,
+    pub(super) workers_per_host: usize,
     /// When the last resume may arrive.
     pub(super) seconds: f64,
 }
@@ -22,7 +23,7 @@ pub(super) struct Resume {
 impl Schedule {
     pub(super) fn draw(options: &Options, seed: u64, hosts: usize) -> Self {
         let mut choices = Seeded::new(seed, "peak");
-        let mut due = 0.0;
+        let (mut due, workers_per_host) = (0.0, options.workers_per_host);
         let resumes = (0..).map_while(|number| {
             due += choices.gap(options.resumes_per_minute / 60.0);
             // Geometric, with a mean of five.
@@ -31,10 +32,17 @@ impl Schedule {
             (due <= options.seconds).then_some(Resume { number, due, mounts })
         });
         let kills = options.kill_every.into_iter().flat_map(|every| {
-            let kills = (1..).map(move |turn| (turn as f64 * f64::from(every), turn % hosts));
-            kills.take_while(|&(due, _)| due <= options.seconds)
+            let kills = (1..).map(move |turn| {
+                (turn as f64 * f64::from(every), turn % hosts, turn / hosts % workers_per_host)
+            });
+            kills.take_while(|&(due, ..)| due <= options.seconds)
         });
-        Self { resumes: resumes.collect(), kills: kills.collect(), seconds: options.seconds }
+        Self {
+            resumes: resumes.collect(),
+            kills: kills.collect(),
+            workers_per_host,
+            seconds: options.seconds,
+        }
     }
 }
 
@@ -50,6 +58,8 @@ mod tests {
             seconds: 300.0,
             mounts: None,
             placement: Policy::Equal,
+            workers_per_host: 1,
+            templates: None,
             kill_every: Some(30),
             shared_limit: None,
             originals: None,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Target, Testbed, Volume};
+use super::{Target, Testbed, Volume, WorkersAgent};
 use crate::leftovers::{self, Leftover};
 use crate::process::{Daemon, output, wait_until};
 
@@ -97,17 +97,55 @@ impl Testbed {
         Ok(mount)
     }
 
+    /// The same as `mount`, for one of Tarn's, with a `cache` that other mounts use too.
+    pub(crate) fn mount_sharing(&self, volume: &Volume, cache: &Path) -> Result<Mount> {
+        self.mount_tarn_as(volume, self.fresh_path("mount"), Some(cache), |_| {})
+    }
+
+    /// Forks a snapshot of `template` and mounts that, through `agent`. Earlier builds need two commands.
+    pub(crate) fn start_fork(
+        &self,
+        template: &Volume,
+        snapshot: &str,
+        agent: &WorkersAgent,
+    ) -> Result<(Volume, Mount)> {
+        let (fork, flag) = match template.target {
+            Target::Baseline => (self.fork_snapshot(template, snapshot)?, None),
+            _ => (
+                self.name_fork(template),
+                Some(format!("--fork-of={}@{snapshot}", template.location)),
+            ),
+        };
+        let adjust =
+            |command: &mut Command| _ = command.args(flag).env("TARN_AGENT", &agent.socket);
+        let mount =
+            self.mount_tarn_as(&fork, self.fresh_path("mount"), Some(&agent.cache), adjust)?;
+        Ok((fork, mount))
+    }
+
     fn mount_tarn(&self, volume: &Volume, home: PathBuf, flags: &[String]) -> Result<Mount> {
+        let cache = self.options.shared_cache.as_deref();
+        self.mount_tarn_as(volume, home, cache, |command| _ = command.args(flags))
+    }
+
+    fn mount_tarn_as(
+        &self,
+        volume: &Volume,
+        home: PathBuf,
+        shared_cache: Option<&Path>,
+        adjust: impl FnOnce(&mut Command),
+    ) -> Result<Mount> {
         let mut unmount = self.command(volume.target)?;
         unmount.arg("umount");
         self.mount_with(home, unmount, |root, cache| {
             let pid_file = cache.with_file_name("pid");
-            let cache = self.options.shared_cache.as_deref().unwrap_or(cache);
+            let cache = shared_cache.unwrap_or(cache);
             let mut command = self.command(volume.target)?;
             command.env("AWS_ENDPOINT_URL", &volume.endpoint);
             command.args(["mount", &volume.location]).arg(root);
             command.arg("--cache-dir").arg(cache).arg("--pid-file").arg(&pid_file);
-            command.arg("--log-file").arg(self.tarn_log()).args(flags);
+            command.arg("--log-file").arg(self.tarn_log());
+            adjust(&mut command);
             command.args(self.options.advertise.map(|host| format!("--advertise={host}")));
             command.args((volume.target == Target::Cached).then_some("--cached"));
             if volume.target != Target::Baseline {

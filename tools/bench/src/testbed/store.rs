@@ -191,7 +191,7 @@ pub(crate) struct Traffic {
     pub(crate) put: u64,
     list: u64,
     delete: u64,
-    bytes_in: u64,
+    pub(crate) bytes_in: u64,
     pub(crate) bytes_out: u64,
     pub(crate) throttled: u64,
     /// At the list prices of the kind of store that was imitated.

@@ -105,12 +105,17 @@ impl Testbed {
         Ok(command)
     }
 
-    fn fork_url(&self, parent: &Volume, url: &str) -> Result<Volume> {
+    /// A fork of `parent` that is yet to be made.
+    pub(super) fn name_fork(&self, parent: &Volume) -> Volume {
         let name = self.fresh_prefix("fork");
-        let location = parent.location.replace(&parent.name, &name);
-        let source = Volume { location: url.into(), ..parent.clone() };
-        output(self.command_on("fork", &source)?.arg(&location))?;
-        Ok(Volume { location, name, ..parent.clone() })
+        Volume { location: parent.location.replace(&parent.name, &name), name, ..parent.clone() }
+    }
+
+    fn fork_url(&self, parent: &Volume, url: &str) -> Result<Volume> {
+        let (fork, source) =
+            (self.name_fork(parent), Volume { location: url.into(), ..parent.clone() });
+        output(self.command_on("fork", &source)?.arg(&fork.location))?;
+        Ok(fork)
     }
 
     pub(crate) fn create_empty_volume(&self, target: Target) -> Result<Volume> {

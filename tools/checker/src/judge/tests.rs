@@ -294,6 +294,16 @@ fn a_zombie_cannot_fsync_even_a_clean_file() {
 }
 
 #[test]
+fn an_fsync_that_returns_as_a_pause_begins_is_no_zombies() {
+    assert_breaks(&[Fenced], |story, wrong| {
+        story.done(0, "probe", Action::Probe);
+        story.fault(FaultKind::Pause, 0, 40);
+        story.rewind(if wrong { 39 } else { 40 });
+        story.done(0, "probe", Action::Probe);
+    });
+}
+
+#[test]
 fn a_mount_that_was_not_writing_outlives_any_pause() {
     assert_breaks(&[Undisturbed], |story, wrong| {
         story.done(if wrong { 1 } else { 0 }, "f", OVERWRITE);

@@ -15,6 +15,8 @@ const HARMLESS_PAUSE: Time = 3 * SECOND / 2;
 const SHORT_PAUSE: Time = 28 * SECOND;
 /// 10 s without the store, plus that error. Calls wait that long, and do not fail.
 const SURVIVABLE_OUTAGE: Time = 11 * SECOND;
+/// A daemon's other threads go on answering until the one that was sent SIGSTOP gets a processor.
+const STOPPING: Time = 2 * SECOND;
 /// How long a mount may take to resume after a pause.
 const RESUMING: Time = 3 * SECOND;
 /// A busy mount that a pause has lapsed has begun a call that fails by this long afterwards.
@@ -188,6 +190,16 @@ impl<'a> Timeline<'a> {
         })
     }
 
+    /// Every `tarn upgrade` of the operation's own mount that overlaps it, even one that was refused.
+    pub(super) fn upgrades_during(&self, operation: &Operation) -> impl Iterator<Item = &'a Fault> {
+        self.history.faults.iter().filter(|it| {
+            it.label.starts_with("Upgrade")
+                && it.strikes(operation)
+                && it.began <= operation.end
+                && operation.start <= it.ended
+        })
+    }
+
     /// The stall of other mounts during which the operation ran, if no other fault came near it.
     pub(super) fn stall_beside(&self, operation: &Operation) -> Option<&Fault> {
         let mut near = self.faults.iter().filter(|it| it.touches(operation.start, operation.end));
@@ -207,6 +219,7 @@ impl<'a> Timeline<'a> {
             pause.nodes.contains(&operation.node())
                 && since < pause.began
                 && pause.in_force < operation.start
+                && pause.in_force + STOPPING < operation.end
         })
     }
 

@@ -20,6 +20,8 @@ use crate::survey::walk;
 use crate::volume::Volume;
 
 const INTERVAL: Duration = Duration::from_secs(4);
+/// The minute for which `tarn destroy` says to wait, by a store that counts in whole seconds.
+const ABANDONED_AFTER: Duration = Duration::from_secs(62);
 /// The forks keep what the load deletes, so only the latest few are kept.
 const KEPT_MAX: usize = 3;
 /// How many forks are made before the snapshot that stays mounted.
@@ -108,7 +110,12 @@ pub(super) fn orphan(surveyor: &Machine, forks: &[Fork], recorder: &Recorder) ->
     for line in parent.run("snapshot", &["--list"])?.lines() {
         parent.run("snapshot", &[line.split('\t').next().unwrap_or(line), "--delete"])?;
     }
-    parent.run("destroy", &["--yes"])?;
+    if let Err(refusal) = parent.run("destroy", &["--yes"]) {
+        // A mount that was killed lately may only have stalled, for all that a command can tell.
+        ensure!(format!("{refusal:#}").contains("it is mounted at"), refusal);
+        sleep(ABANDONED_AFTER);
+        parent.run("destroy", &["--yes"])?;
+    }
     for fork in forks {
         record(recorder, fork.check());
         let machine = Machine { volume: fork.volume.clone(), ..surveyor.clone() };

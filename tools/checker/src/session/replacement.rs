@@ -20,7 +20,9 @@ impl Session<'_> {
             let mut upgrade = Command::new(&self.machine.volume.tarn);
             upgrade.arg("upgrade").arg(self.machine.mount_point());
             if let Err(error) = process::run(&mut upgrade, PATIENCE) {
-                // It may be refused while another fault lasts, so only its successes are counted.
+                // It may be refused while another fault lasts, so refusals are counted apart. They may have committed files too.
+                let (kind, label) = (FaultKind::Nuisance, format!("{label}, refused"));
+                self.recorder.fault(Fault { kind, label, ended: now(), ..fault });
                 let complaint = format!("{error:#}");
                 eprintln!("{complaint}");
                 return self.inspect(complaint.contains("The old daemon goes on."), &complaint);

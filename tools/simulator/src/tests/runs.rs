@@ -15,6 +15,7 @@ use tarn_fs::{BatchKind, BatchTag, Errno, Handle, OpenMode, Result, Timing};
 use tokio::time::{Instant, sleep};
 
 use self::program::{Places, Program, Sign};
+use super::previews::{follow, gather};
 use super::{mount, mounts};
 use crate::Plan;
 use crate::client::Client;
@@ -285,6 +286,33 @@ fn only_an_outsider_that_looks_at_the_work_of_a_run_waits_for_the_store() {
             join_all(clients.iter().map(look)).await;
         };
         join(world.outage((None, Outage::Laneless), outage_end - Instant::now()), work).await;
+    });
+}
+
+#[test]
+fn no_preview_tells_of_the_work_of_a_run_or_of_what_follows_it() {
+    play(&Plan::calm(), 1, async |world| {
+        let clients = mounts(world, 3).await;
+        let places = outsider(&clients[1]).make_places().await.unwrap();
+        let mut follower = follow(&clients[2]).await;
+        gather(&clients[2]).await;
+        follower.drain().await;
+        let (run, before) = (begin(&clients[1]).await.unwrap(), follower.count_names());
+        let work = async {
+            outsider(&clients[1]).leave_sign(places, Sign::Directory, 6).await.unwrap();
+            member(&clients[1], run).leave_sign(places, Sign::Directory, 7).await.unwrap();
+            // This mount carries the first run's change.
+            let other = member(&clients[0], begin(&clients[0]).await.unwrap());
+            other.read_signs(places, Sign::Directory).await.unwrap();
+            other.leave_sign(places, Sign::Directory, 8).await.unwrap();
+            sleep(Duration::from_millis(500)).await;
+            follower.drain().await;
+            assert_eq!(follower.count_names(), before + 1);
+        };
+        join(world.outage((None, Outage::Laneless), Duration::from_secs(1)), work).await;
+        gather(&clients[2]).await;
+        follower.drain().await;
+        assert_eq!(follower.count_names(), before + 3);
     });
 }
 

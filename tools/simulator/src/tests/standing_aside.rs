@@ -4,18 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tarn_format::Ino;
+use tarn_format::{Ino, Kind};
 use tokio::time::{Instant, sleep};
 
-use super::{assert_sound, mount};
+use super::{assert_sound, harm, make_file, mount, root};
 use crate::client::Client;
+use crate::fault::Side;
 use crate::history::{Call, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::workload::Role;
 use crate::world::World;
-use crate::{Plan, chronicle};
+use crate::{Plan, chronicle, workload};
 
 const SEEDS: u64 = 12;
 const STEWARD: usize = 1;
@@ -184,5 +185,31 @@ fn a_new_steward_whose_roll_call_was_answered_late_gives_the_full_grace() {
             join(join_all(lists), strike).await;
         });
         assert_sound(&outcome);
+    }
+}
+
+/// Nobody can replace it, and its lane takes nothing more once its own write lease has run out.
+#[test]
+fn the_only_writer_outlasts_an_outage_of_the_fast_log_beside_a_read_only_mount() {
+    for seed in 0..4 {
+        let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+        let outcome = simulate(&plan, seed, async |world| {
+            let writer = mount(world).await;
+            let node = world.add_node(Role::ReadOnlyMount, None);
+            let reader = world.mount(&node).await.unwrap().unwrap();
+            make_file(&writer, "before").await;
+            [&writer, &reader].into_iter().for_each(harm);
+            let work = async {
+                writer.call(Call::Make(root("during"), Kind::File)).await.unwrap();
+                _ = reader.call(Call::Lookup(root("during"))).await;
+            };
+            let outage = world.outage((None, Outage::Silent), Duration::from_secs(45 + 20 * seed));
+            join(outage, work).await;
+            sleep(Duration::from_secs(10)).await;
+            workload::sync(&writer).await.expect("the log is back");
+            reader.call(Call::Lookup(root("during"))).await.expect("it is saved");
+        });
+        assert_sound(&outcome);
+        assert!(outcome.mentions("the steward stands aside") > 0, "{}", outcome.transcript());
     }
 }

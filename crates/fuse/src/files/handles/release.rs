@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
-use tarn_fs::Handle;
+use tarn_fs::{Handle, boxed};
 
 use super::Handles;
 use crate::open_files::OpenFile;
@@ -22,9 +22,12 @@ impl Handles {
     /// Commits what an outage or a call under way has kept from being committed sooner.
     pub(crate) async fn finish_release(self: &Arc<Self>, file: Arc<OpenFile>, handle: Handle) {
         match file.access.writes {
-            true if self.try_release(&file, handle).await => {}
+            true if boxed(|| self.try_release(&file, handle)).await => {}
             // A task of its own is not part of the request, whose time has run out.
-            true => _ = tokio::spawn(self.clone().release_after_outage(file.clone(), handle)).await,
+            true => {
+                let release = boxed(|| self.clone().release_after_outage(file.clone(), handle));
+                _ = tokio::spawn(release).await
+            }
             false => self.filesystem.handles.release(handle).await,
         }
         self.cache.release(file.ino, file.access, file.open_since);

@@ -246,21 +246,41 @@ pub(crate) fn may_have_sequel(length: usize) -> bool {
     !is_short_piece(length, usize::MAX)
 }
 
+/// What came before a piece, from the same thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sequence {
+    /// No call is unfinished.
+    First,
+    /// One is, but the file has had no commit since it began. So the piece has the same bytes whether or not it is of that call.
+    Unchanged,
+    /// It must be told from a new call.
+    InDoubt,
+}
+
 /// All the bytes of `ino` that `thread`'s call asks for, unless it cannot be seen. This may also give
-/// nothing for a call's only piece, which it tells by its `length`, but never if that `may_continue` a call.
+/// nothing for a call's last `piece`, unless that is in doubt.
 pub(crate) async fn bytes_asked(
     looks: &Looks,
     thread: Thread,
     ino: Ino,
-    length: usize,
-    may_continue: bool,
+    piece: Range<u64>,
+    sequence: Sequence,
 ) -> Option<Range<u64>> {
-    let is_only_piece = match thread.waiting_call().await?.read_buffers()? {
-        Buffers::One { length: asked, .. } => asked == length as u64,
-        buffers => !may_continue && is_short_piece(length, buffers.count()),
-    };
-    if is_only_piece {
-        return None;
+    let length = piece.end - piece.start;
+    match thread.waiting_call().await?.read_buffers()? {
+        Buffers::One { length: asked, .. } if asked == length => return None,
+        buffers
+            if sequence != Sequence::InDoubt
+                && is_short_piece(length as usize, buffers.count()) =>
+        {
+            return None;
+        }
+        // This spares most large calls a look by another thread, which takes as long as the read. Should the call be
+        // of another file, its layout is never used, since a piece in doubt gets that look.
+        Buffers::One { length: asked, .. } if sequence == Sequence::First => {
+            return Some(piece.start..piece.start.saturating_add(asked));
+        }
+        _ => {}
     }
     let call = looks.at(thread, move || thread.reading(ino.0)).await?;
     let asked = call.buffers.iter().map(|it| it.end - it.start).fold(0, u64::saturating_add);

@@ -35,8 +35,17 @@ struct Trail {
     has_missed: bool,
     /// A predecessor's record has no checks, so `last` may be of an earlier call.
     is_inherited: bool,
-    /// The name at which its rename has been refused, and whether that has started again since.
-    refusal: Option<(Dentry, bool)>,
+    /// The name at which its rename has been refused.
+    refusal: Option<(Dentry, Stage)>,
+}
+
+/// How far a refused rename has come. The kernel may look its target up twice in each try.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Refused,
+    /// Any other request shows that. A cached mount may send only the lookups of its paths.
+    Restarted,
+    Answered,
 }
 
 impl Trail {
@@ -97,8 +106,9 @@ impl Trails {
     pub(super) fn try_to_refuse(&self, thread: Thread, dentry: &Dentry) -> bool {
         let new = || Trail::new((dentry.clone(), None), None);
         let refusal = &mut self.trails.entry(thread).or_insert_with(new).refusal;
-        let is_first = *refusal != Some((dentry.clone(), true));
-        *refusal = Some((dentry.clone(), !is_first));
+        let is_first =
+            refusal.as_ref().is_none_or(|(at, it)| at != dentry || *it == Stage::Refused);
+        *refusal = Some((dentry.clone(), if is_first { Stage::Refused } else { Stage::Answered }));
         is_first
     }
 
@@ -116,12 +126,17 @@ impl Trails {
 
     pub(super) fn note(&self, thread: Thread, dentry: Dentry, found: Option<Ino>) {
         if let Some(mut trail) = self.trails.get_mut(&thread) {
+            trail.refusal = trail.refusal.take().and_then(|(at, stage)| match stage {
+                _ if at == dentry => Some((at, Stage::Answered)),
+                Stage::Answered => None,
+                _ => Some((at, Stage::Restarted)),
+            });
             let last = std::mem::replace(&mut trail.last, (dentry, found));
             let has_missed = std::mem::take(&mut trail.has_missed);
             if std::mem::take(&mut trail.checks) > 0 {
                 trail.previous = None;
             } else if last.0 != trail.last.0 {
-                (trail.previous, trail.refusal) = ((!has_missed).then_some(last), None);
+                trail.previous = (!has_missed).then_some(last);
             }
             return self.record(thread, &trail);
         }
@@ -147,7 +162,9 @@ impl Trails {
         let Trail { last, previous, checks, is_inherited, refusal, .. } =
             &mut *self.trails.get_mut(&thread)?;
         *is_inherited = false;
-        refusal.iter_mut().for_each(|(_, has_restarted)| *has_restarted = true);
+        if let Some((_, stage @ Stage::Refused)) = refusal {
+            *stage = Stage::Restarted;
+        }
         *checks = checks.saturating_add(1);
         match (previous, last, *checks) {
             (Some((source, Some(_))), (target, None), 1) if source.directory == checked => {

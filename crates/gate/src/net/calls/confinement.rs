@@ -3,6 +3,8 @@
 //! The kernel shows nobody's Landlock rules. So a process that takes some on is marked first, by a hard limit which
 //! its descendants inherit as they do the rules, and which it cannot raise again. It is that on message queues, which is
 //! finite already, and where a byte or two are not missed.
+//!
+//! A guest's rules can be older than its place in the run, so every guest may have some for ports.
 
 use std::fs;
 use std::io;
@@ -13,11 +15,12 @@ use rustix::io::Errno;
 use rustix::process::{Gid, Pid, Resource, Rlimit, Uid, getrlimit, prlimit};
 use rustix::thread::{set_thread_res_gid, set_thread_res_uid};
 
-use crate::net::call::Call;
+use crate::net::call::{Call, Origin, field};
 use crate::net::sockets::on_a_spare_thread;
 
+const LANDLOCK_CREATE_RULESET_VERSION: u32 = 1;
 const LANDLOCK_RULE_PATH_BENEATH: u32 = 1;
-/// Since version 9 of Landlock.
+const FIRST_VERSION_WITH_SOCKET_PATHS: i64 = 9;
 const LANDLOCK_ACCESS_FS_RESOLVE_UNIX: u64 = 1 << 16;
 
 /// What rules may govern. Each includes the one before, and its mark is this far below the keeper's own limit.
@@ -47,9 +50,34 @@ impl Confinement {
 
     pub(super) fn may_have(&self, call: &Call, rules: Rules) -> bool {
         let is_marked = || limits(call).is_none_or(|[_, hard]| hard <= mark_of(rules));
-        self.unmarked.load(SeqCst) >= rules as u64
+        let may_have_brought = match (call.origin, rules) {
+            (Origin::First, _) => false,
+            (Origin::Guest { .. }, Rules::Ports) => true,
+            (Origin::Guest { may_have_path_rules }, Rules::SocketPaths) => may_have_path_rules,
+        };
+        may_have_brought
+            || self.unmarked.load(SeqCst) >= rules as u64
             || self.taken.load(SeqCst) >= rules as u64 && is_marked()
             || has_own_label(call)
+    }
+}
+
+/// Judges the `process` that has come to the door. Suspecting it of rules for paths costs it the sockets outside, so that is
+/// only for one with `no_new_privs`. Any other would have needed `CAP_SYS_ADMIN` to take rules on.
+pub(in crate::net) fn origin_of_guest(process: i32) -> Origin {
+    // SAFETY: with this flag the kernel reads no memory.
+    let version = || unsafe {
+        let (nothing, size) = (std::ptr::null::<u8>(), 0usize);
+        libc::syscall(
+            libc::SYS_landlock_create_ruleset,
+            nothing,
+            size,
+            LANDLOCK_CREATE_RULESET_VERSION,
+        )
+    };
+    let may_be_sandboxed = field(process, "status", "NoNewPrivs") != Some(0);
+    Origin::Guest {
+        may_have_path_rules: may_be_sandboxed && version() >= FIRST_VERSION_WITH_SOCKET_PATHS,
     }
 }
 

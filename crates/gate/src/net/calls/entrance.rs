@@ -1,19 +1,20 @@
 //! How a child enters the namespace, and comes under the keeper's supervision.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::thread;
 
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
-use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space, set_no_new_privs};
 use tokio::runtime::Handle;
 
 use super::Supervisor;
-use crate::net::call::field;
+use crate::net::call::{Origin, field};
 use crate::net::filter::Program;
 use crate::net::policy;
 
@@ -22,19 +23,26 @@ const SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV: libc::c_ulong = 1 << 6;
 
 pub(crate) struct Entrance {
     namespace: File,
+    /// Entering the namespace takes the right that making it took.
+    may_enter: bool,
     program: Program,
     keeper: UnixStream,
 }
 
 impl Entrance {
-    pub(in crate::net) fn new(supervisor: Arc<Supervisor>) -> io::Result<Entrance> {
+    /// One that is for `another_user` takes only that user's processes.
+    pub(in crate::net) fn new(
+        supervisor: Arc<Supervisor>,
+        another_user: Option<u32>,
+        origin: Origin,
+    ) -> io::Result<Entrance> {
         let (namespace, runtime) = (supervisor.sides.namespace.open()?, Handle::current());
         let (keeper, children) = UnixStream::pair()?;
         // On a thread, since whoever spawns the child is blocked until it has entered.
         thread::Builder::new()
             .name("entrance".into())
-            .spawn(move || admit(&children, &supervisor, &runtime))?;
-        Ok(Entrance { namespace, program: policy::program(), keeper })
+            .spawn(move || admit(&children, another_user, origin, &supervisor, &runtime))?;
+        Ok(Entrance::from_parts([namespace.into(), keeper.into()], another_user.is_none()))
     }
 
     /// What another process needs to have its own children enter.
@@ -42,13 +50,20 @@ impl Entrance {
         [self.namespace.into(), self.keeper.into()]
     }
 
-    pub(crate) fn from_parts([namespace, keeper]: [OwnedFd; 2]) -> Entrance {
-        Entrance { namespace: namespace.into(), program: policy::program(), keeper: keeper.into() }
+    pub(crate) fn from_parts([namespace, keeper]: [OwnedFd; 2], may_enter: bool) -> Entrance {
+        let program = policy::program(may_enter);
+        Entrance { namespace: namespace.into(), may_enter, program, keeper: keeper.into() }
     }
 
     /// Runs between `fork` and `exec`, so it makes only system calls.
     pub(crate) fn enter(&self) -> io::Result<()> {
-        move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
+        match self.may_enter {
+            true => {
+                move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Network))?
+            }
+            // Without privilege, a filter takes this.
+            false => set_no_new_privs(true)?,
+        }
         let program = libc::sock_fprog {
             len: self.program.len() as u16,
             filter: self.program.as_ptr().cast_mut(),
@@ -77,6 +92,8 @@ impl Entrance {
 
 fn admit(
     mut children: &UnixStream,
+    another_user: Option<u32>,
+    origin: Origin,
     supervisor: &Arc<Supervisor>,
     runtime: &Handle,
 ) -> io::Result<()> {
@@ -86,10 +103,10 @@ fn admit(
         parent =
             parent.or_else(|| Some(supervisor.sides.keepers.add(field(child, "status", "PPid")?)));
         let (supervisor, runtime) = (supervisor.clone(), runtime.clone());
-        let started = fetch(child, read_number(children)?).and_then(|listener| {
+        let started = fetch(child, read_number(children)?, another_user).and_then(|listener| {
             thread::Builder::new().name("supervisor".into()).spawn(move || {
                 let _runtime = runtime.enter();
-                supervisor.supervise(listener);
+                supervisor.supervise(listener, origin);
             })
         });
         let error = started.err().map_or(0, |error| error.raw_os_error().unwrap_or(libc::EIO));
@@ -97,9 +114,21 @@ fn admit(
     }
 }
 
-fn fetch(child: i32, descriptor: i32) -> io::Result<OwnedFd> {
-    let child = pidfd_open(Pid::from_raw(child).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
-    Ok(pidfd_getfd(child, descriptor, PidfdGetfdFlags::empty())?)
+fn fetch(child: i32, descriptor: i32, another_user: Option<u32>) -> io::Result<OwnedFd> {
+    let process = pidfd_open(Pid::from_raw(child).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
+    // Root's keeper could take any descriptor of any process. This directory is root's if the process has gained a privilege.
+    if let Some(user) = another_user
+        && fs::metadata(format!("/proc/{child}/fd"))?.uid() != user
+    {
+        return Err(Errno::PERM.into());
+    }
+    let listener = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
+    let kind = fs::read_link(format!("/proc/self/fd/{}", listener.as_raw_fd()))?;
+    if kind.as_os_str() == "anon_inode:seccomp notify" {
+        Ok(listener)
+    } else {
+        Err(Errno::BADF.into())
+    }
 }
 
 fn read_number(mut stream: &UnixStream) -> io::Result<i32> {

@@ -222,6 +222,10 @@ impl Driver for World {
         self.have_walked.lock().contains(&thread)
     }
 
+    async fn has_started_again(&self, _: Thread) -> bool {
+        false
+    }
+
     fn time_if_runnable(&self, _: Thread) -> Option<Duration> {
         None
     }

@@ -164,7 +164,7 @@ pub(crate) async fn rename(
     let (world, [source, target]) = (&mount.driver, &[from, to].map(dentry));
     let _holding = world.holding(NodeId::ROOT);
     while !mount.may_move(source, world.volume.lock().resolve(from).ok_or(Errno(libc::ENOENT))?) {
-        mount.await_receipts([source, target]).await?;
+        mount.await_receipts([source, target], world.has_started_again(thread).await).await?;
         world.machine.delay().await;
     }
     world.volume.lock().rename(from, to);

@@ -52,6 +52,15 @@ impl Caller {
         Ok(())
     }
 
+    /// A rename that the daemon has turned back already, for a reason that the mirror does not know.
+    pub(crate) async fn rename_again(&self, from: u8, to: u8) {
+        self.locks.second_tries.lock().insert(self.thread);
+        if self.rename(from, to).await == Err(Errno(libc::ESTALE)) {
+            self.fail("a second ESTALE".into());
+        }
+        self.locks.second_tries.lock().remove(&self.thread);
+    }
+
     /// The check that the caller may search the root.
     async fn pass_gate(&self) -> Result<()> {
         self.log(format!("{:?} comes to the gate", self.thread));

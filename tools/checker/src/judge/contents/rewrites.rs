@@ -2,7 +2,8 @@
 //!
 //! A rewrite is one commit, unless another mount's rewrite recalls the file's token between two of its calls.
 //! Their calls then interleave, as on a local disk. One without `O_TRUNC` is also committed, as far as it has got, by a close
-//! that ends an `fcntl` lock of its process. A read that overlaps a rewrite may mix two versions.
+//! that ends an `fcntl` lock of its process. An upgrade of its mount commits it so too, but only once it has taken a second.
+//! A read that overlaps a rewrite may mix two versions.
 
 use std::collections::HashSet;
 
@@ -12,7 +13,7 @@ use crate::history::{Action, Manner, Operation, SECOND, Shrink, Time};
 use crate::judge::{Case, Promise, Verdict};
 
 const PAGE: u64 = 4_096;
-/// How long a mount that has emptied a file may keep its token from another.
+/// How long a mount that has emptied a file may keep its token from another, and how long an upgrade waits for any rewrite.
 const GRACE: Time = SECOND;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
@@ -32,10 +33,12 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
         let may_be_emptied = |it: &&Operation| {
             shape(it).is_some_and(|it| it.shrink == Shrink::OnOpen) && it.settled() >= reader.start
         };
-        if first.is_some() || !split.iter().any(may_be_emptied) {
+        let upgraded: Vec<_> =
+            met.iter().copied().filter(|it| is_shown_by_upgrade(case, it, reader)).collect();
+        if first.is_some() || !split.iter().chain(&upgraded).any(may_be_emptied) {
             reads.push((*reader, excerpt(pieces, 0, 1)));
         }
-        check_zeros(verdict, reader, pieces, &met, &split);
+        check_zeros(verdict, reader, pieces, &met, &split, &upgraded);
         let Some((write, expected)) = first.zip(first.and_then(finished)) else { continue };
         if !writes.iter().any(|write| write.overlaps(reader)) {
             let whole = expected == pieces
@@ -82,6 +85,15 @@ fn may_be_handed_over(case: &Case, write: &Operation) -> bool {
             .any(|it| process(it) == process(write) && it.overlaps(write))
 }
 
+/// Whether `reader` may find it unfinished because an upgrade has committed it, having given it time to end.
+fn is_shown_by_upgrade(case: &Case, write: &Operation, reader: &Operation) -> bool {
+    write.overlaps(reader)
+        && case.timeline.upgrades_during(write).any(|upgrade| {
+            let earliest = upgrade.began.max(write.start + GRACE);
+            earliest <= upgrade.ended.min(write.end).min(reader.end)
+        })
+}
+
 fn may_be_recalled(case: &Case, write: &Operation) -> bool {
     // A mount that has died or given up may have asked for the token just before.
     let is_rival = |it: &&Operation| {
@@ -124,6 +136,7 @@ fn finished(write: &Operation) -> Option<Vec<Stretch>> {
 pub(super) fn reach(case: &Case, write: &Operation, reader: &Operation) -> Option<u64> {
     let Shape { size, written, .. } = shape(write)?;
     let may_be_uncut = uncut_length(case, write).is_some()
+        || is_shown_by_upgrade(case, write, reader)
         || (write.settled() >= reader.start && may_be_split(case, write));
     Some(if may_be_uncut { written } else { size })
 }
@@ -155,14 +168,15 @@ fn is_uncut(case: &Case, write: &Operation, pieces: &[Stretch], writes: &[&Opera
 }
 
 /// Zeros come from the hole of a version that the reader could have met, not from past its end, or else from where a
-/// rewrite that was `split` has lengthened what another had cut. As on a local disk, the kernel may clear the rest
-/// of the last page under `sendfile`.
+/// rewrite that was `split` has lengthened what another had cut, or one that was `upgraded` has punched.
+/// As on a local disk, the kernel may clear the rest of the last page under `sendfile`.
 fn check_zeros(
     verdict: &mut Verdict,
     reader: &Operation,
     pieces: &[Stretch],
     met: &[&Operation],
     split: &[&Operation],
+    upgraded: &[&Operation],
 ) {
     let is_spliced =
         matches!(reader.action, Action::Read(Manner::Spliced | Manner::SplicedBlindly));
@@ -180,8 +194,10 @@ fn check_zeros(
         let start = met.iter().filter(|it| it.overlaps(write)).filter_map(least).min()?;
         Some(start..if is_unfinished { written } else { end })
     });
-    let zeros: Vec<_> =
-        holes.chain(gaps).map(|it| it.start..it.end.next_multiple_of(unit)).collect();
+    let punches =
+        upgraded.iter().filter_map(|it| shape(it).filter(|it| it.shrink == Shrink::Punch));
+    let zeros = holes.chain(gaps).chain(punches.map(|it| it.size..it.written));
+    let zeros: Vec<_> = zeros.map(|it| it.start..it.end.next_multiple_of(unit)).collect();
     let is_in_hole = |position| zeros.iter().any(|it| it.contains(&position));
     let mut end = 0;
     let explained = pieces.iter().all(|piece| {

@@ -89,6 +89,59 @@ fn the_end_of_an_fcntl_lock_never_shows_a_file_that_another_thread_has_emptied()
 }
 
 #[test]
+fn only_its_own_mounts_upgrade_shows_a_rewrite_unfinished_and_only_after_a_second() {
+    const WRITTEN: u64 = 32 + 4_112;
+    type Found = fn(OperationId, OperationId) -> Vec<Stretch>;
+    // Times are in tenths of a second from the rewrite's start.
+    let is_wrong = |shrink, took, (label, node, began, ended), (from, until), found: Found| {
+        let mut story = Story::new(Mode::default());
+        let old = story.done(0, "f", rewrite(8_192, 0));
+        let start = story.seconds * SECOND;
+        let at = |tenths: i64| start + tenths * SECOND / 10;
+        let retime = |story: &mut Story, times: [i64; 2]| {
+            for (event, tenths) in story.events.iter_mut().rev().zip(times.into_iter().rev()) {
+                if let Event::Began { at: time, .. } | Event::Ended { at: time, .. } = event {
+                    *time = at(tenths);
+                }
+            }
+        };
+        let action = Action::Rewrite { size: 32, hole: 0, shrink, commit: Commit::Close };
+        let new = story.done(1, "f", action);
+        retime(&mut story, [0, took]);
+        story.read(2, "f", &found(old, new));
+        retime(&mut story, [from, until]);
+        let (kind, began, ended) = (FaultKind::Nuisance, at(began), at(ended));
+        let (label, nodes) = (String::from(label), vec![node]);
+        let fault = Fault { kind, label, nodes, began, in_force: began, ended };
+        story.events.push(Event::Fault(fault));
+        !story.broken(0).is_empty()
+    };
+    fn zeros(length: u64) -> Stretch {
+        Stretch { origin: Origin::Zeros, length }
+    }
+    let uncut: Found = |old, new| vec![part(new, 0, WRITTEN), part(old, WRITTEN, 8_192)];
+    let punched: Found = |old, new| vec![part(new, 0, 32), zeros(4_112), part(old, WRITTEN, 8_192)];
+    let emptied: Found = |_, _| vec![];
+    let (own, late) = (("Upgrade(Any)", 1, 5, 15), (12, 14));
+    for (shrink, found) in
+        [(Shrink::Truncate, uncut), (Shrink::Punch, punched), (Shrink::OnOpen, emptied)]
+    {
+        assert!(!is_wrong(shrink, 20, own, late, found));
+        assert!(is_wrong(shrink, 9, own, (8, 14), found), "the rewrite was quick");
+        assert!(is_wrong(shrink, 20, own, (6, 9), found), "it had not had its second");
+        assert!(is_wrong(shrink, 20, own, (21, 22), found), "it has been closed");
+        let others = [("Upgrade(Any)", 0, 5, 15), ("Cleanup", 1, 5, 15)];
+        for fault in others.into_iter().chain([(own.0, 1, 5, 9), (own.0, 1, 15, 19)]) {
+            assert!(is_wrong(shrink, 20, fault, late, found), "{fault:?}");
+        }
+    }
+    assert!(is_wrong(Shrink::Truncate, 20, own, late, emptied));
+    assert!(is_wrong(Shrink::Truncate, 20, own, late, punched));
+    assert!(is_wrong(Shrink::OnOpen, 20, own, late, |_, _| vec![zeros(32)]));
+    assert!(is_wrong(Shrink::Truncate, 20, own, late, |_, new| vec![part(new, 0, WRITTEN + 16)]));
+}
+
+#[test]
 fn only_its_own_mounts_sigterm_commits_a_rewrite_before_it_is_shrunk() {
     const WRITTEN: u64 = 32 + 4_112;
     let tell = |(label, node, delay): (&str, u32, i64), outcome, length, old_end| {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tarn_format::{Head, ObjectId};
+use tarn_format::{Head, HeadError, ObjectId};
 use tarn_store::{
     Backend, Condition, Listing, MemoryBackend, Object, Page, Progress, RequestError, Store,
     Version,
@@ -60,6 +60,7 @@ impl Endpoint {
             Arc::new(Wire { bucket: endpoint.bucket(url), process: id, may_write: true })
         };
         store_over(wire, process.clone(), trap.clone(), self.deletions.clone(), url)
+            .with_keychain(self.world.keychain())
     }
 
     /// Every volume's objects.
@@ -70,8 +71,16 @@ impl Endpoint {
     /// The volumes and snapshots that can be used.
     pub(super) fn living(&self) -> Vec<String> {
         let mut contents = self.contents();
-        contents.retain(|_, it| it.get(Head::KEY).is_some_and(|head| Head::decode(head).is_ok()));
+        let is_live =
+            |head: &Bytes| Head::decode(&self.world.keychain().decrypt_head(head.clone())).is_ok();
+        contents.retain(|_, it| it.get(Head::KEY).is_some_and(is_live));
         contents.into_keys().collect()
+    }
+
+    /// Whether the head at `url` is missing, or is a claim.
+    pub(super) fn is_only_claimed(&self, url: &str) -> bool {
+        let head = self.bucket(url).objects.snapshot().remove(Head::KEY);
+        head.is_none_or(|head| matches!(Head::decode(&head), Err(HeadError::Forking)))
     }
 
     /// Reads every byte of every volume, point and snapshot, as they are at this instant.
@@ -84,7 +93,8 @@ impl Endpoint {
             }
             Arc::new(backend)
         };
-        let root = store_over(frozen, self.world.tool().0, Arc::default(), Arc::default(), ROOT);
+        let root = store_over(frozen, self.world.tool().0, Arc::default(), Arc::default(), ROOT)
+            .with_keychain(self.world.keychain());
         for url in living {
             match tarn_volume::fsck(root.host().clone(), root.relative(&url).unwrap(), Depth::Data)
                 .await

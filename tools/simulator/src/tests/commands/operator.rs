@@ -5,14 +5,17 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use tarn_chunks::CacheConfig;
 use tarn_coordination::{Mount, Retention};
 use tarn_format::{Ino, Kind, Millis};
 use tarn_fs::{Filesystem, NewNode, OpenMode, Options, Position, Setup, Trusted};
 use tarn_store::Store;
-use tarn_volume::{Parent, Points, SnapshotName, Stalled};
+use tarn_volume::{Parent, Points, SnapshotName, Stalled, Vacancy, fork_to_mount};
+use tokio::sync::oneshot;
 
 use super::endpoint::{Endpoint, Trap};
+use crate::chronicle;
 use crate::machine::process::Process;
 
 pub(super) type Outcome<T = ()> = Result<T, Box<dyn Error>>;
@@ -77,9 +80,13 @@ impl Operator {
 
     /// Mounts the volume and gives the file `name` new bytes. It leaves the volume mounted.
     pub(super) async fn write(&self, url: &str, name: &str) -> Outcome<Arc<Filesystem>> {
-        let dice = &self.endpoint.world.dice;
         let filesystem = Filesystem::mount(self.setup(url), Options::default()).await?;
-        let Filesystem { names, handles, writes, .. } = &*filesystem;
+        self.save(&filesystem, name).await.map(|()| filesystem)
+    }
+
+    async fn save(&self, filesystem: &Filesystem, name: &str) -> Outcome {
+        let dice = &self.endpoint.world.dice;
+        let Filesystem { names, handles, writes, .. } = filesystem;
         let _ = names.unlink(&Trusted, Ino::ROOT, name.as_bytes()).await;
         let node =
             NewNode { kind: Kind::File, mode: 0o644, uid: 0, gid: 0, device: 0, target: vec![] };
@@ -91,7 +98,7 @@ impl Operator {
         writes.write(handle, Position::At(0), bytes.into()).await.map_err(errno)?;
         handles.sync(handle).await.map_err(errno)?;
         handles.release(handle).await;
-        Ok(filesystem)
+        Ok(())
     }
 
     pub(super) async fn session(&self, url: &str, name: &str, length: Duration) -> Outcome {
@@ -125,6 +132,28 @@ impl Operator {
     pub(super) async fn fork(&self, url: &str, state: State, target: &str) -> Outcome {
         tarn_volume::fork(self.open(url, state).await?, self.store(target), None, None).await?;
         Ok(())
+    }
+
+    /// As `tarn mount --fork-of` does. It saves a file as soon as it may, and unmounts.
+    pub(super) async fn fork_and_mount(&self, url: &str, state: State, target: &str) -> Outcome {
+        let (setup, (announce, announced)) = (self.setup(target), oneshot::channel());
+        let parent = Parent::new(self.open(url, state).await?, None).await?;
+        let (vacancy, address) =
+            (Vacancy::check(self.store(target)).await?, setup.network.address());
+        let unfinished = fork_to_mount(parent, vacancy, &setup.store, address, None).await?;
+        let finish = OptionFuture::from(unfinished.map(|it| it.finish(|| _ = announce.send(()))));
+        let work = async {
+            let filesystem = Filesystem::mount(setup, Options::default()).await?;
+            _ = announced.await;
+            let saved = self.save(&filesystem, "saved").await;
+            if saved.is_ok() && self.endpoint.is_only_claimed(target) {
+                chronicle::violation(format!("{target} has confirmed a write before it was made"));
+            }
+            saved.and(filesystem.unmount().await.map_err(|error| errno(error).into()))
+        };
+        let (finished, worked) = join(finish, Box::pin(work)).await;
+        finished.transpose()?;
+        worked
     }
 
     pub(super) async fn copy(&self, url: &str, state: State, target: &str) -> Outcome {

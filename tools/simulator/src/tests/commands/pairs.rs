@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_coordination::Retention;
 use tokio::time::sleep;
@@ -19,6 +20,7 @@ use crate::world::World;
 
 /// A fork of the root, on which every step works.
 const URL: &str = "s3://bucket/workspace";
+const CHILD: &str = "s3://bucket/child";
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -26,6 +28,12 @@ enum Step {
     Collect,
     RollBack(State),
     Fork(State),
+    ForkAndMount,
+    /// These two are on the fork that the others make.
+    ChildSession,
+    DestroyChild,
+    /// Until a stalled command's claim looks abandoned.
+    Wait,
     Snapshot,
     DeleteSnapshot,
     Detach,
@@ -38,7 +46,11 @@ impl Step {
             Session => operator.session(URL, "file", Duration::ZERO).await,
             Collect => operator.collect(URL).await,
             RollBack(state) => operator.roll_back(URL, state).await.map(drop),
-            Fork(state) => operator.fork(URL, state, "s3://bucket/child").await,
+            Fork(state) => operator.fork(URL, state, CHILD).await,
+            ForkAndMount => operator.fork_and_mount(URL, State::Snapshot, CHILD).await,
+            ChildSession => operator.session(CHILD, "other", Duration::ZERO).await,
+            DestroyChild => operator.destroy(CHILD).await,
+            Wait => sleep(Duration::from_secs(70)).map(Ok).await,
             Snapshot => operator.snapshot(URL).await,
             DeleteSnapshot => operator.delete_snapshot(URL).await,
             Detach => operator.detach(URL).await,
@@ -92,6 +104,10 @@ fn stall_everywhere(stalled: Step) {
         &[RollBack(State::Snapshot), DeleteSnapshot],
         &[DeleteSnapshot, Destroy],
     ];
+    stall_beside(stalled, &meanwhile);
+}
+
+fn stall_beside(stalled: Step, meanwhile: &[&[Step]]) {
     let mut seed = 0;
     for others in meanwhile {
         for (keep_seconds, prefix) in [(0, "pin"), (0, "head"), (3600, "pin"), (3600, "head")] {
@@ -134,6 +150,19 @@ fn a_stalled_fork_costs_no_object() {
         .into_iter()
         .map(Fork)
         .for_each(stall_everywhere);
+}
+
+#[test]
+fn a_fork_that_stalls_under_its_mount_confirms_nothing_early_and_costs_no_object() {
+    let meanwhile: [&[Step]; 6] = [
+        &[Detach],
+        &[Fork(State::Snapshot), ChildSession],
+        &[ChildSession],
+        &[DestroyChild, ForkAndMount],
+        &[DeleteSnapshot, Session, Collect, Snapshot],
+        &[Wait, DeleteSnapshot, Destroy],
+    ];
+    stall_beside(ForkAndMount, &meanwhile);
 }
 
 #[test]

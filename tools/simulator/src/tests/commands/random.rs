@@ -35,6 +35,7 @@ enum Command {
     Snapshot,
     DeleteSnapshot,
     Fork,
+    ForkAndMount,
     Copy,
     Detach,
     Destroy,
@@ -51,12 +52,13 @@ struct Scene {
 }
 
 impl Scene {
-    fn new(world: &Arc<World>) -> Self {
+    fn new(world: &Arc<World>, sure: &[Command]) -> Self {
         use Command::*;
         let mut menu = vec![Crash, Retain, Purge, RollBack, RollBack, Snapshot, DeleteSnapshot];
         menu.extend([Fork, Fork, Copy, Detach, Destroy]);
         menu.retain(|_| world.dice.chance(0.5));
         menu.extend([Session, Collect]);
+        menu.extend(sure);
         let (focus, (undos, wiped)) = (world.dice.pick(&[ROOT, FORK, FORK]), Default::default());
         Self { endpoint: Endpoint::new(world), menu, focus, undos, wiped }
     }
@@ -96,6 +98,10 @@ impl Scene {
             Command::Snapshot => operator.snapshot(url).await,
             Command::DeleteSnapshot => operator.delete_snapshot(url).await,
             Command::Fork => operator.fork(url, state, other).await,
+            Command::ForkAndMount => {
+                let state = dice.pick(&[State::Snapshot, State::Snapshot, state]);
+                operator.fork_and_mount(url, state, other).await
+            }
             Command::Copy => operator.copy(url, state, other).await,
             Command::Detach => operator.detach(url).await,
             Command::Destroy => operator.destroy(url).await,
@@ -199,8 +205,8 @@ impl Scene {
     }
 }
 
-async fn script(world: &Arc<World>) {
-    let scene = Scene::new(world);
+async fn script(world: &Arc<World>, sure: &[Command]) {
+    let scene = Scene::new(world, sure);
     let watch = async {
         loop {
             scene.endpoint.deletions.notified().await;
@@ -216,19 +222,37 @@ async fn script(world: &Arc<World>) {
     }
 }
 
-/// `TARN_COMMAND_SEEDS=FIRST..END` runs others. If that is one seed, its log is printed.
 #[test]
 fn no_command_costs_any_volume_an_object_or_an_undo() {
-    let seeds = std::env::var("TARN_COMMAND_SEEDS").map_or(0..SEEDS, |range| {
+    play_seeds(&Plan::calm(), SEEDS, &[], "RollBack");
+}
+
+#[test]
+fn nor_does_a_fork_that_is_made_under_its_mount() {
+    use Command::{ForkAndMount, Snapshot};
+    play_seeds(&Plan::calm(), SEEDS / 4, &[ForkAndMount, ForkAndMount, Snapshot], "ForkAndMount");
+}
+
+#[test]
+fn nor_does_any_if_the_volumes_are_encrypted() {
+    let plan = Plan { is_encrypted: true, ..Plan::calm() };
+    play_seeds(&plan, SEEDS / 4, &[Command::ForkAndMount, Command::Snapshot], "RollBack");
+}
+
+/// Every seed has the `sure` commands on its menu, and the `counted` one must often succeed.
+/// `TARN_COMMAND_SEEDS=FIRST..END` runs other seeds. If that is one, its log is printed.
+fn play_seeds(plan: &Plan, seeds: u64, sure: &[Command], counted: &str) {
+    let seeds = std::env::var("TARN_COMMAND_SEEDS").map_or(0..seeds, |range| {
         let (first, end) = range.split_once("..").unwrap();
         first.parse().unwrap()..end.parse().unwrap()
     });
-    let (count, mut failed, mut rollbacks) = (seeds.end - seeds.start, Vec::new(), 0);
+    let (count, mut failed, mut successes) = (seeds.end - seeds.start, Vec::new(), 0);
+    let ending = format!("{counted} ends");
     for seed in seeds {
-        let chronicle = enact(2 * History::DEFAULT_WINDOW, &Plan::calm(), seed, script);
+        let chronicle =
+            enact(2 * History::DEFAULT_WINDOW, plan, seed, async |world| script(world, sure).await);
         for line in &chronicle.lines {
-            rollbacks +=
-                u64::from(line.text.contains("RollBack ends") && line.text.contains("Ok("));
+            successes += u64::from(line.text.contains(&ending) && line.text.contains("Ok("));
             if count == 1 {
                 println!("{:?} {}", line.at, line.text);
             }
@@ -239,5 +263,5 @@ fn no_command_costs_any_volume_an_object_or_an_undo() {
         }
     }
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
-    assert!(rollbacks >= count / 4, "only {rollbacks} rollbacks succeeded");
+    assert!(successes >= count / 4, "{counted} succeeded only {successes} times");
 }

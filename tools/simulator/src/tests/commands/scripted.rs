@@ -49,7 +49,8 @@ async fn edit(operator: &Operator, change: impl FnOnce(&mut Head, &mut History))
     let mut history = head.history.take().unwrap();
     if let Some(archive) = history.archive.take() {
         let stored = &operator.endpoint.contents()[ROOT][&archive.to_string()];
-        let Timeline { points, retained } = Timeline::decode(head.volume, archive, stored).unwrap();
+        let Timeline { points, retained } =
+            Timeline::decode(&head.framing(), archive, stored).unwrap();
         history.recent.points.splice(..0, points);
         history.recent.retained.extend(retained);
     }
@@ -228,7 +229,7 @@ fn a_rollback_of_level_0_leaves_a_pin_for_deleters_that_know_no_fence() {
             panic!("there is not exactly one pin");
         };
         let pin = Pin::decode(key, &operator.endpoint.contents()[ROOT][&key.to_string()])?;
-        assert_eq!(pin.base.runs, head.manifest.runs);
+        assert_eq!(pin.base.pinned(&head.framing())?.runs, head.manifest.runs);
         assert_eq!(tarn_volume::destroy(operator.store(ROOT)).await?.dependants, 0);
         assert!(keys(operator, "pin/").is_empty());
         Ok(())
@@ -254,7 +255,7 @@ fn in_format_3(head: &Head) -> Vec<u8> {
     let Head { stray_read_lease, manifest, garbage, secret, log, kinship, .. } = head;
     let office = (volume, revision, nonce, epoch, steward, next_writer, members);
     let fields = (office, stray_read_lease, manifest, garbage, secret, log, kinship);
-    let frame = tarn_format::frame::encode(Identity::Head, &postcard::to_stdvec(&fields).unwrap());
+    let frame = head.framing().encode(Identity::Head, &postcard::to_stdvec(&fields).unwrap());
     [&head.encode()[..4], &3u32.to_le_bytes(), &frame].concat()
 }
 

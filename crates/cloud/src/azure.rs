@@ -1,0 +1,186 @@
+//! From the user's Azure settings to a client of Azure Blob Storage.
+
+use std::collections::BTreeMap;
+
+use object_store::RetryConfig;
+use object_store::azure::{AzureCredential, MicrosoftAzure, MicrosoftAzureBuilder};
+
+use crate::clock::Dates;
+use crate::http_client::is_yes;
+use crate::rejection::root_cause;
+use crate::replacement::{Provider, Replacement};
+use crate::transport::Connector;
+
+/// How all the variables begin.
+pub(crate) const PREFIX: &str = "AZURE_";
+pub(crate) const ALLOW_HTTP: &str = "AZURE_ALLOW_HTTP";
+pub(crate) const TOKEN_FILE: &str = "AZURE_FEDERATED_TOKEN_FILE";
+pub(crate) const CONNECTION_STRING: &str = "AZURE_STORAGE_CONNECTION_STRING";
+
+// The variables that give each setting. The first is the library's name for it, and the first that is set wins.
+pub(crate) const ACCOUNT: &[&str] = &["AZURE_STORAGE_ACCOUNT_NAME", "AZURE_STORAGE_ACCOUNT"];
+pub(crate) const ENDPOINT: &[&str] = &["AZURE_STORAGE_ENDPOINT"];
+const KEY: &[&str] = &["AZURE_STORAGE_ACCOUNT_KEY", "AZURE_STORAGE_KEY"];
+const SAS: &[&str] = &["AZURE_STORAGE_SAS_TOKEN"];
+/// With one of these, no file, program or service is asked for a token.
+pub(crate) const SECRETS: &[&[&str]] = &[KEY, SAS, &["AZURE_STORAGE_TOKEN"]];
+/// These say how to get a token, which is otherwise that of the machine's managed identity.
+const IDENTITY: &[&[&str]] = &[
+    &["AZURE_TENANT_ID"],
+    &["AZURE_CLIENT_ID"],
+    &["AZURE_CLIENT_SECRET"],
+    &[TOKEN_FILE],
+    &["AZURE_AUTHORITY_HOST"],
+    &["AZURE_IDENTITY_ENDPOINT", "IDENTITY_ENDPOINT"],
+    &["AZURE_USE_AZURE_CLI"],
+];
+
+/// The settings, each under the library's name.
+pub(crate) struct Settings(BTreeMap<&'static str, String>);
+
+impl Settings {
+    /// A variable outranks what the connection string says.
+    pub(crate) fn among(variables: &BTreeMap<String, String>) -> Self {
+        let connection = variables.get(CONNECTION_STRING).map_or("", String::as_str);
+        let part = |name: &str| {
+            connection.split(';').find_map(|it| it.trim().strip_prefix(name)?.strip_prefix('='))
+        };
+        let parts = [
+            (ACCOUNT, "AccountName"),
+            (ENDPOINT, "BlobEndpoint"),
+            (KEY, "AccountKey"),
+            (SAS, "SharedAccessSignature"),
+        ];
+        let mut settings = BTreeMap::from_iter(
+            parts.iter().filter_map(|(names, name)| Some((names[0], part(name)?.to_owned()))),
+        );
+        for names in [&[ACCOUNT, ENDPOINT, &[ALLOW_HTTP]], SECRETS, IDENTITY].concat() {
+            settings.extend(
+                names
+                    .iter()
+                    .find_map(|name| variables.get(*name))
+                    .map(|it| (names[0], it.trim().to_owned())),
+            );
+        }
+        if let Some(account) = settings.get(ACCOUNT[0]) {
+            let usual = format!(
+                "https://{account}.blob.{}",
+                part("EndpointSuffix").unwrap_or("core.windows.net")
+            );
+            settings.entry(ENDPOINT[0]).or_insert(usual);
+        }
+        settings.entry(ENDPOINT[0]).and_modify(|url| url.truncate(url.trim_end_matches('/').len()));
+        Self(settings)
+    }
+
+    pub(crate) fn has_secret(&self) -> bool {
+        SECRETS.iter().any(|names| self.0.contains_key(names[0]))
+    }
+
+    /// Whether they could lead to a request.
+    pub(crate) fn has_endpoint(&self) -> bool {
+        self.0.contains_key(ENDPOINT[0])
+    }
+
+    /// Gives the endpoint too, or says what is wrong with the settings.
+    pub(crate) fn client(
+        &self,
+        container: &str,
+        dates: Dates,
+        replacement: &Replacement<AzureCredential>,
+    ) -> Result<(MicrosoftAzure, String), String> {
+        let endpoint = self
+            .0
+            .get(ENDPOINT[0])
+            .ok_or("set AZURE_STORAGE_ACCOUNT, or AZURE_STORAGE_CONNECTION_STRING")?;
+        // It is quoted in errors and in logs.
+        if endpoint.contains(['@', '?']) {
+            return Err(
+                "the endpoint may hold no password and no token; use AZURE_STORAGE_SAS_TOKEN"
+                    .into(),
+            );
+        }
+        let is_plain = match endpoint.split_once("://") {
+            Some(("https", _)) => false,
+            Some(("http", _)) if self.0.get(ALLOW_HTTP).is_some_and(|it| is_yes(it)) => true,
+            Some(("http", _)) => {
+                return Err(format!(
+                    "the endpoint {endpoint} is not encrypted; set {ALLOW_HTTP}=true to use it anyway"
+                ));
+            }
+            _ => {
+                return Err(format!("the endpoint {endpoint} must start with https:// or http://"));
+            }
+        };
+        let mut builder = self.builder();
+        if let Some(secret) = self.secret()? {
+            builder = builder.with_credentials(replacement.after(secret));
+        }
+        // Loading the system's roots takes up to 36 ms.
+        let roots = (is_plain && self.has_secret()).then(Vec::new);
+        let client = builder
+            .with_container_name(container)
+            .with_http_connector(Connector::for_azure(roots, dates))
+            // A hidden retry would report our own write as somebody else's.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .build();
+        Ok((client.map_err(|error| root_cause(&error))?, endpoint.clone()))
+    }
+
+    /// The key or the token that is among them, as the library reads it.
+    pub(crate) fn secret(&self) -> Result<Option<Provider<AzureCredential>>, String> {
+        if !self.has_secret() {
+            return Ok(None);
+        }
+        // It makes no request, and so needs no roots.
+        let connector = Connector::for_azure(Some(Vec::new()), Dates::default());
+        let client =
+            self.builder().with_container_name("any").with_http_connector(connector).build();
+        Ok(Some(client.map_err(|error| root_cause(&error))?.credentials().clone()))
+    }
+
+    fn builder(&self) -> MicrosoftAzureBuilder {
+        // Only a key signs with the account's name, and a connection string with a token need not have it.
+        let mut builder = MicrosoftAzureBuilder::new();
+        if !self.0.contains_key(KEY[0]) {
+            builder = builder.with_account("");
+        }
+        self.0.iter().fold(builder, |builder, (name, value)| {
+            builder
+                .with_config(name.to_ascii_lowercase().parse().expect("it is the library's"), value)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn endpoint(variables: &[(&str, &str)]) -> Result<String, String> {
+        let variables = variables.iter().map(|(name, value)| (name.to_string(), value.to_string()));
+        Ok(Settings::among(&variables.collect())
+            .client("c", Dates::default(), &Replacement::default())?
+            .1)
+    }
+
+    #[test]
+    fn the_endpoint_follows_from_the_account_or_the_connection_string_and_shows_no_secret() {
+        let key = ("AZURE_STORAGE_KEY", "c2VjcmV0");
+        assert_eq!(
+            endpoint(&[("AZURE_STORAGE_ACCOUNT", "acme"), key]).unwrap(),
+            "https://acme.blob.core.windows.net"
+        );
+        let china = "DefaultEndpointsProtocol=https;AccountName=acme;AccountKey=c2VjcmV0cw==;EndpointSuffix=core.chinacloudapi.cn";
+        assert_eq!(
+            endpoint(&[(CONNECTION_STRING, china)]).unwrap(),
+            "https://acme.blob.core.chinacloudapi.cn"
+        );
+        let shared = "BlobEndpoint=https://host/;SharedAccessSignature=sv=1&sig=secret";
+        assert_eq!(endpoint(&[(CONNECTION_STRING, shared)]).unwrap(), "https://host");
+        for url in ["http://host", "host", "https://host?sig=secret", "https://user:secret@host"] {
+            let why = endpoint(&[(ACCOUNT[0], "acme"), (ENDPOINT[0], url), key]).unwrap_err();
+            assert!(why.starts_with("the endpoint") && !why.contains("secret"), "{why}");
+        }
+        assert!(endpoint(&[key]).unwrap_err().contains("AZURE_STORAGE_ACCOUNT"));
+    }
+}
