@@ -3,4 +3,4 @@
 resources: [driver.yaml, node.yaml, controller.yaml, storage-class.yaml]
 images:
   # Where you have pushed the image that packaging/Dockerfile makes.
-  - {name: tarn, newName: tarn, newTag: 0.2.0}
+  - {name: tarn, newName: tarn, newTag: 0.3.0}

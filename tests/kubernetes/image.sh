@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced by machine.sh.
 
-# make_image TARN: prints the image tarn:0.2.0, with that program and busybox, as `docker save` would. It needs no registry.
+# make_image TARN: prints the image tarn:0.3.0, with that program and busybox, as `docker save` would. It needs no registry.
 make_image() {
     local digest
     mkdir --parents image/root/{bin,tmp}
@@ -15,6 +15,6 @@ make_image() {
         os: "linux", $architecture, rootfs: {type: "layers", diff_ids: [$layer]},
         config: {Env: ["PATH=/bin"], Cmd: ["sleep", "infinity"]}
     }' >image/config.json
-    echo '[{"Config": "config.json", "Layers": ["layer.tar"], "RepoTags": ["tarn:0.2.0"]}]' >image/manifest.json
+    echo '[{"Config": "config.json", "Layers": ["layer.tar"], "RepoTags": ["tarn:0.3.0"]}]' >image/manifest.json
     tar --create --directory image manifest.json config.json layer.tar
 }

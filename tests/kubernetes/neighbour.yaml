@@ -9,7 +9,7 @@ spec:
   securityContext: {runAsUser: 1000, runAsGroup: 1000, fsGroup: 2000}
   containers:
     - name: shell
-      image: tarn:0.2.0
+      image: tarn:0.3.0
       workingDir: /workspace
       volumeMounts:
         - {name: workspace, mountPath: /workspace}

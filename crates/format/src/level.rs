@@ -14,6 +14,8 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// No build of an earlier level shares a volume with one of this. `docs/format.md` lists what it adds.
     pub const SECOND: Self = Self(2);
+    /// What release 0.2.0 could misread. `docs/format.md` lists it.
+    pub const THIRD: Self = Self(3);
 
     /// Whether this build only reads such a volume, and raises it before it serves as its steward.
     pub fn is_outdated(self) -> bool {
@@ -33,7 +35,7 @@ pub struct Levels {
 
 impl Levels {
     /// This build's.
-    pub const SPOKEN: Self = Self { lowest: Level::SECOND, highest: Level::SECOND };
+    pub const SPOKEN: Self = Self { lowest: Level::SECOND, highest: Level::THIRD };
     /// Those of a build that has no tagged messages.
     pub const POSITIONAL: Self = Self { lowest: Level::POSITIONAL, highest: Level::POSITIONAL };
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{try_join, try_join3};
 use tarn_format::{
-    Epoch, Head, HeadError, History, Horizon, Manifest, NoPolling, Quota, Stage, StandIn, Usage,
-    VolumeId, WriterId,
+    Epoch, Head, HeadError, History, Horizon, Level, Levels, Manifest, NoPolling, Quota, Stage,
+    StandIn, Usage, VolumeId, WriterId,
 };
 use tarn_host::HostRef;
 use tarn_store::{Object, Store, Version};
@@ -71,7 +71,8 @@ pub async fn create(
     secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
     let (claim, next_writer) = claim(&store, vacancy).await?;
     let keys = new_keys(&store, None)?;
-    let empty = Head { keys, ..Head::new(volume, secret, Manifest::default()) };
+    let level = if keys.is_some() { Level::THIRD } else { Levels::SPOKEN.lowest };
+    let empty = Head { level, keys, ..Head::new(volume, secret, Manifest::default()) };
     let framing = empty.framing();
     let destination = Destination::new(host, store.clone(), framing.clone(), Epoch(0), None);
     let manifest = import(source.into(), quota, &framing, &destination, progress).await?;

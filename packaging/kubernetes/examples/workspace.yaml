@@ -16,7 +16,7 @@ spec:
   containers:
     - name: shell
       # Your own image needs `COPY --from=tarn /usr/local/bin/tarn /usr/local/bin/`.
-      image: tarn:0.2.0
+      image: tarn:0.3.0
       command: [tarn, run, /workspace, --user=1000:1000, --join, --]
       args: [sh, -c, "date >>started && echo ready && exec sleep infinity"]
       workingDir: /workspace

@@ -18,7 +18,7 @@ never falls, so raise it only when no machine will go back to a release that doe
 
 Examples:
   tarn level s3://workspaces/ws-42
-  tarn level s3://workspaces/ws-42 --raise 2")]
+  tarn level s3://workspaces/ws-42 --raise 3")]
 pub(crate) struct Args {
     /// The volume, as s3://BUCKET/VOLUME
     url: VolumeUrl,
