@@ -1,7 +1,7 @@
 """Programs call `exec` after a `write` whose buffer went bad half-way, because the mount that it was mapped from died."""
 import subprocess
-import time
-from pathlib import Path
+
+from processes import await_any_stack
 
 THREADED_WRITER = r"""
 #include <fcntl.h>
@@ -46,8 +46,7 @@ def fail_buffers(rig, source, programs):
     for writer in writers:
         writer.stdin.write(b"\n")
     for writer in writers:
-        while not any("filemap_fault" in stack.read_text() for stack in Path(f"/proc/{writer.pid}/task").glob("*/stack")):
-            time.sleep(0.01)
+        await_any_stack(writer.pid, "filemap_fault")
     rig.kill("slow")
     for path, writer in zip(paths, writers):
         count = int(writer.stdout.readline())

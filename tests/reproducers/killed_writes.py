@@ -3,8 +3,8 @@ import ctypes
 import mmap
 import os
 import subprocess
-import time
-from pathlib import Path
+
+from processes import await_stack
 
 MIB = 1 << 20
 SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
@@ -40,8 +40,7 @@ def kill_write_beside_stores(rig, stores):
     assert writer.stdout.readline() == b"ready\n"
     rig.pause("slow")
     writer.stdin.write(b"\n")
-    while "filemap_fault" not in Path(f"/proc/{writer.pid}/stack").read_text():
-        time.sleep(0.01)
+    await_stack(writer.pid, "filemap_fault")
 
     for place, data in stores.items():
         mapping[place:place + len(data)] = data

@@ -36,8 +36,8 @@ def write_times(times):
     TIMES.write_text(HEADING + "".join(f"{name} {seconds:.0f} {used:.1f}\n" for name, (seconds, used) in sorted(times.items())))
 
 
-def run_all(play, times):
-    """Returns play(case) for each case in `times`. The longest start first, so that none is left to the end."""
+def run_all(play, times, rounds):
+    """Returns play(case) for each case in `times`, in each round. The longest start first, so that none is left to the end."""
     cores = free = len(os.sched_getaffinity(0))
     changed, results = threading.Condition(), []
 
@@ -51,7 +51,7 @@ def run_all(play, times):
                 changed.notify()
 
     with ThreadPoolExecutor(10 * cores) as pool:
-        for case in sorted(times, key=times.get, reverse=True):
+        for case in sorted(times, key=times.get, reverse=True) * rounds:
             share = min(cores, times[case].cores())
             with changed:
                 while round(free - share, 3) < 0:

@@ -1,8 +1,8 @@
 """A program submits several appends to Linux's AIO together, and is killed where one of them has stalled."""
 import os
 import subprocess
-import time
-from pathlib import Path
+
+from processes import await_stack
 
 MIB = 1 << 20
 WRITER = r"""
@@ -44,8 +44,7 @@ def kill_stalled_append(rig, scenes):
         writer.stdout.readline()
         rig.pause("slow")
         writer.stdin.write(b"\n")
-        while "filemap_fault" not in Path(f"/proc/{writer.pid}/stack").read_text():
-            time.sleep(0.01)
+        await_stack(writer.pid, "filemap_fault")
         writer.kill()
         rig.resume("slow")
         writer.wait()

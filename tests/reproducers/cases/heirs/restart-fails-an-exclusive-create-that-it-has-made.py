@@ -1,6 +1,5 @@
 """A daemon with `--restart` is killed while programs take locks by `mkdir` and `O_EXCL`. No call that fails leaves its name. CONTROL=1 upgrades instead."""
 import os
-import signal
 import threading
 import time
 
@@ -33,7 +32,7 @@ def run(rig):
         if CONTROL:
             rig.tarn("upgrade", a, check=True)
         else:
-            os.kill(int((rig.home / "a.pid").read_text()), signal.SIGKILL)
+            rig.restart("a")
     done.set()
     for thread in threads:
         thread.join()

@@ -10,8 +10,8 @@ A possible fix: look at the descendants of those processes too. That would still
 import errno
 import mmap
 import os
-import time
-from pathlib import Path
+
+from processes import await_stack
 
 PART = 1 << 20
 
@@ -29,8 +29,7 @@ def run(rig):
     rig.pause("b")
     if not (child := os.fork()):
         os._exit(os.preadv(source, [pages], 0) != PART)
-    while "fuse_direct_io" not in Path(f"/proc/{child}/stack").read_text():
-        time.sleep(0.01)
+    await_stack(child, "fuse_direct_io")
     mmap.mmap(target, PART, offset=PART)
     rig.resume("b")
     assert os.waitpid(child, 0)[1] == 0

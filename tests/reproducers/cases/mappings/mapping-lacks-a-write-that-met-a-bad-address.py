@@ -2,10 +2,9 @@
 import mmap
 import os
 import subprocess
-import time
-from pathlib import Path
 
 from killed_writes import MIB, WRITER
+from processes import await_stack
 
 ROUNDS = 10
 MAP = "char *pages = mmap(0, MIB, PROT_READ, MAP_SHARED, open(words[1], O_RDONLY), 0);"
@@ -25,8 +24,7 @@ def run(rig):
         with open(a / name, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
             rig.pause("slow")
             writer.stdin.write(b"\n")
-            while "filemap_fault" not in Path(f"/proc/{writer.pid}/stack").read_text():
-                time.sleep(0.01)
+            await_stack(writer.pid, "filemap_fault")
             assert mapping[:1] in b"on"
             os.truncate(shrinker / name, 2 * MIB)
             rig.resume("slow")

@@ -3,7 +3,8 @@ import itertools
 import mmap
 import os
 import time
-from pathlib import Path
+
+from processes import await_stack
 
 SIZE = 3 << 20
 
@@ -24,8 +25,7 @@ def run(rig):
             if (child := os.fork()) == 0:
                 view = memoryview(pages)
                 os._exit(os.preadv(source, [view[10:5000], bytearray(1000), view[6000:]], 10) != SIZE - 10)
-            while "fuse_direct_io" not in Path(f"/proc/{child}/stack").read_text():
-                time.sleep(0.01)
+            await_stack(child, "fuse_direct_io")
             time.sleep(0.2)
             if drop == "mmap":
                 mmap.mmap(target.fileno(), 0).close()

@@ -3,10 +3,9 @@ import ctypes
 import mmap
 import os
 import subprocess
-import time
-from pathlib import Path
 
 from killed_writes import MIB, SYNC_FILE_RANGE_WRITE_AND_WAIT, WRITER
+from processes import await_stack
 
 
 def run(rig):
@@ -23,8 +22,7 @@ def run(rig):
         os.write(file, b"o" * 10)
         rig.pause("slow")
         writer.stdin.write(b"\n")
-        while "filemap_fault" not in Path(f"/proc/{writer.pid}/stack").read_text():
-            time.sleep(0.01)
+        await_stack(writer.pid, "filemap_fault")
         mapping = mmap.mmap(file, 4096)
         assert mapping[100:104] == b"nnnn"
         mapping[100:104] = b"SnSn"

@@ -1,7 +1,6 @@
 """Every mount heeds the loss of an append that came after another mount's truncation."""
 import contextlib
 import os
-import signal
 import time
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -15,7 +14,7 @@ def run(rig):
     os.fsync(log)
     os.truncate((a if CONTROL else b) / "log", 8)
     os.write(log, b"new")
-    os.kill(rig.pids["a"], signal.SIGKILL)
+    rig.restart("a")
     time.sleep(2)
     with contextlib.suppress(OSError):
         (b / "log").rename(b / "file")

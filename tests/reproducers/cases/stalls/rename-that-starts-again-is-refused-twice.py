@@ -6,7 +6,8 @@ Cause: see journal/before-the-locks.md. The kernel starts a call again only once
 """
 import subprocess
 import time
-from pathlib import Path
+
+from processes import proc
 
 WRITER = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), b'new'); print(flush=True); sys.stdin.read()"
 MOVER = "import os, sys; os.rename(*sys.argv[1:])"
@@ -16,7 +17,7 @@ def await_wait(mover, place):
     """Returns once the mover has been waiting for the daemon in `place` for half a second."""
     looks = 0
     while looks < 10 and mover.poll() is None:
-        stack = Path(f"/proc/{mover.pid}/stack").read_text()
+        stack = proc(mover.pid, "stack")
         looks = looks + 1 if "request_wait_answer" in stack and place in stack else 0
         time.sleep(0.05)
 

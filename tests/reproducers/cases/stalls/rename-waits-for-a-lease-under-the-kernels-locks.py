@@ -9,7 +9,8 @@ import subprocess
 import threading
 import time
 from collections import Counter
-from pathlib import Path
+
+from processes import proc
 
 MOVER = "import os, sys; print(flush=True); sys.stdin.readline(); os.rename(*sys.argv[1:])"
 
@@ -42,7 +43,7 @@ def run(rig):
     mover.stdin.close()
     places = Counter()
     while mover.poll() is None:
-        stack = Path(f"/proc/{mover.pid}/stack").read_text()
+        stack = proc(mover.pid, "stack")
         if "request_wait_answer" in stack:
             places["walking" if "link_path_walk" in stack else "locked"] += 1
         time.sleep(0.02)

@@ -7,8 +7,8 @@ import contextlib
 import mmap
 import os
 import threading
-import time
-from pathlib import Path
+
+from processes import await_stack
 
 
 def run(rig):
@@ -29,8 +29,7 @@ def run(rig):
     rig.pause("slow")
     writer = threading.Thread(target=append)
     writer.start()
-    while "filemap_fault" not in Path(f"/proc/self/task/{writer.native_id}/stack").read_text():
-        time.sleep(0.01)
+    await_stack(writer.native_id, "filemap_fault")
     with open(a / "log", "ab") as log:
         log.write(b"THEIRS\n")
     rig.resume("slow")

@@ -1,7 +1,8 @@
 """A program with threads is killed inside a large write, while its buffer is slow to be paged in. Its file is closed only once its threads are gone. The call leaves nothing."""
 import subprocess
 import time
-from pathlib import Path
+
+from processes import await_any_stack
 
 MIB = 1 << 20
 WRITER = r"""
@@ -44,8 +45,7 @@ def run(rig):
     assert child.stdout.readline() == b"ready\n"
     rig.pause("slow")
     child.stdin.write(b"\n")
-    while not any("filemap_fault" in stack.read_text() for stack in Path(f"/proc/{child.pid}/task").glob("*/stack")):
-        time.sleep(0.01)
+    await_any_stack(child.pid, "filemap_fault")
     child.kill(), child.wait()
     child.stdin.close()
     time.sleep(0.1)

@@ -5,7 +5,8 @@ may be killed by a signal or by another thread's `exit`. But a call that stops a
 """
 import subprocess
 import time
-from pathlib import Path
+
+from processes import is_in, threads
 
 MIB = 1 << 20
 WRITER = r"""
@@ -80,7 +81,7 @@ def run(rig):
 
 
 def is_awaiting_a_page(process):
-    return any("filemap_fault" in stack.read_text() for stack in Path(f"/proc/{process}/task").glob("*/stack"))
+    return any(is_in(thread, "filemap_fault") for thread in threads(process))
 
 
 def is_dying(process):

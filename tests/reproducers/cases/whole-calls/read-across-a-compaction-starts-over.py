@@ -3,8 +3,8 @@ import hashlib
 import os
 import subprocess
 import sys
-import time
-from pathlib import Path
+
+from processes import await_stack
 
 MIB = 1 << 20
 SIZE = 128 * MIB
@@ -32,8 +32,7 @@ def run(rig):
         reader.stdout.readline()
         rig.pause("stalled")
         reader.stdin.write(b"\n")
-        while "filemap_fault" not in Path(f"/proc/{reader.pid}/stack").read_text():
-            time.sleep(0.01)
+        await_stack(reader.pid, "filemap_fault")
         (b / "file").write_bytes(new)
         rig.tarn("gc", rig.url, check=True)
         rig.resume("stalled")

@@ -8,10 +8,9 @@ import itertools
 import mmap
 import os
 import subprocess
-import time
-from pathlib import Path
 
 from killed_writes import MIB, SYNC_FILE_RANGE_WRITE_AND_WAIT, WRITER
+from processes import await_stack
 
 TIMEOUT = 300
 
@@ -33,8 +32,7 @@ def run(rig):
         mapping = mmap.mmap(file, 0)
         rig.pause("slow")
         writer.stdin.write(b"\n")
-        while "filemap_fault" not in Path(f"/proc/{writer.pid}/stack").read_text():
-            time.sleep(0.01)
+        await_stack(writer.pid, "filemap_fault")
         assert not is_read_first or os.pread(file, MIB, 0) == b"n" * MIB
         mapping[place] = record
         ctypes.CDLL(None).sync_file_range(file, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE_AND_WAIT)
